@@ -1,0 +1,86 @@
+package duty
+
+import "time"
+
+// NodeStatus describes a scheduler at one instant.
+type NodeStatus struct {
+	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
+	Ready           bool     `json:"ready"`
+	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
+	// SnapshotVersion increases when duties resolve or are invalidated.
+	SnapshotVersion uint64     `json:"snapshot_version,string"`
+	Slot            Slot       `json:"slot"`
+	Epoch           Epoch      `json:"epoch"`
+	Chain           *ChainSpec `json:"chain,omitempty"`
+	// DisabledTypes lists the duty types that have no window at the current clock uncertainty.
+	DisabledTypes []Type `json:"disabled_types,omitempty"`
+	// FaultInjection is true while a fault file is in use.
+	FaultInjection bool `json:"fault_injection"`
+
+	Clock       ClockStatus        `json:"clock"`
+	Validators  ValidatorCounts    `json:"validators"`
+	Upstreams   []UpstreamStatus   `json:"upstreams"`
+	Epochs      []EpochStatus      `json:"epochs"`
+	Subscribers []SubscriberStatus `json:"subscribers"`
+	Store       StoreStatus        `json:"store"`
+}
+
+// ValidatorCounts counts the managed validators by their state on the chain.
+type ValidatorCounts struct {
+	Total   int `json:"total"`
+	Active  int `json:"active"`
+	Pending int `json:"pending"`
+	Exited  int `json:"exited"`
+	// Unknown counts the validators that no lookup has found.
+	Unknown int `json:"unknown"`
+}
+
+// UpstreamState says whether an upstream votes on the canonical chain, or why it does not.
+type UpstreamState string
+
+// The states of an upstream.
+const (
+	UpstreamVoting      UpstreamState = "voting"
+	UpstreamConnecting  UpstreamState = "connecting"
+	UpstreamUnreachable UpstreamState = "unreachable"
+	UpstreamSyncing     UpstreamState = "syncing"
+	UpstreamOtherChain  UpstreamState = "other_chain"
+	UpstreamFrozen      UpstreamState = "frozen"
+)
+
+// UpstreamStatus describes one beacon node.
+type UpstreamStatus struct {
+	// Name is the scheme, host and port. It never contains credentials.
+	Name       string        `json:"name"`
+	State      UpstreamState `json:"state"`
+	StreamOpen bool          `json:"stream_open"`
+	HeadSlot   Slot          `json:"head_slot"`
+	LastError  string        `json:"last_error,omitempty"`
+}
+
+// EpochStatus says whether queries for one duty type and epoch are answered.
+type EpochStatus struct {
+	Epoch         Epoch  `json:"epoch"`
+	Type          Type   `json:"type"`
+	Resolved      bool   `json:"resolved"`
+	Reason        Reason `json:"reason,omitempty"`
+	DependentRoot Root   `json:"dependent_root,omitzero"`
+	DutyCount     int    `json:"duty_count"`
+}
+
+// SubscriberStatus describes one open subscription.
+type SubscriberStatus struct {
+	Name string `json:"name"`
+	// Slot is the slot of the last event that the subscriber received.
+	Slot     Slot   `json:"slot"`
+	LagSlots uint64 `json:"lag_slots"`
+}
+
+// StoreStatus describes the durable records.
+type StoreStatus struct {
+	SizeBytes int64 `json:"size_bytes"`
+	// Error is set while writes fail or a sync is stalled.
+	Error string `json:"error,omitempty"`
+	// FencedUntil is set while duties are reported missed with ReasonHistoryUnknown. All firing resumes then.
+	FencedUntil time.Time `json:"fenced_until,omitzero"`
+}

@@ -1,0 +1,49 @@
+// Package clock turns raw clock samples into an interval that contains true time. It performs no I/O.
+package clock
+
+import "time"
+
+// Sample is one raw reading of the host's two clocks.
+type Sample struct {
+	// Wall carries no monotonic reading.
+	Wall time.Time
+	// Monotonic is positive and counts from an arbitrary origin. It stops during a suspend.
+	Monotonic time.Duration
+}
+
+// Reading is a sample, an estimate of true time and an interval that contains true time.
+type Reading struct {
+	Sample
+	Estimate, Earliest, Latest time.Time
+	// Elapsed advances by the larger of the two clocks' increments, so it never undercounts a suspend.
+	// Leases are measured on it.
+	Elapsed time.Duration
+	// Confirmed is false while the interval cannot be relied on. Nothing is emitted then.
+	Confirmed bool
+}
+
+// Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than
+// the actor. If the two clocks disagree on the increment, the interval spans both.
+func (r Reading) Advance(sample Sample) Reading {
+	wallIncrement, monotonicIncrement := sample.Wall.Sub(r.Wall), sample.Monotonic-r.Monotonic
+	r.Sample = sample
+	r.Estimate = r.Estimate.Add(monotonicIncrement)
+	r.Earliest = r.Earliest.Add(min(wallIncrement, monotonicIncrement))
+	r.Latest = r.Latest.Add(max(wallIncrement, monotonicIncrement))
+	r.Elapsed += max(wallIncrement, monotonicIncrement)
+	return r
+}
+
+// GetDeadline returns the wall clock time at which Latest reaches slotEnd.
+func (r Reading) GetDeadline(slotEnd time.Time) time.Time {
+	return slotEnd.Add(r.Wall.Sub(r.Latest))
+}
+
+// SlotCheck is an upstream's current slot, read between two instants of the monotonic clock.
+type SlotCheck struct {
+	Upstream           int
+	SentAt, ReceivedAt time.Duration
+	// SlotStart is the zero time for slot 0, which upstreams also report before genesis.
+	SlotStart, SlotEnd time.Time
+	SlotDuration       time.Duration
+}

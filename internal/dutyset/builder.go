@@ -1,0 +1,150 @@
+package dutyset
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Builder validates the rows of one duty response as they are decoded, and builds a Set from them.
+type Builder struct {
+	set      *Set
+	registry *Registry
+	// nextPosition predicts the next row's validator, since most servers answer in request order.
+	nextPosition int
+	// hasProposer has an element per slot. A proposer response must fill each, managed validator or not.
+	hasProposer []bool
+}
+
+// NewBuilder starts the set of a request for the confirmed validators of registry.
+func NewBuilder(spec *duty.ChainSpec, registry *Registry, endpoint Endpoint, epoch duty.Epoch) *Builder {
+	set := &Set{Epoch: epoch, endpoint: endpoint, firstSlot: spec.FirstSlot(epoch), members: registry.members}
+	builder := &Builder{set: set, registry: registry}
+	rowCapacity := 0
+	switch endpoint {
+	case SyncEndpoint:
+		set.slots, set.syncIndices = []View{{set: set}}, map[uint32][]duty.SyncCommitteeIndex{}
+		return builder
+	case ProposerEndpoint:
+		builder.hasProposer = make([]bool, spec.SlotsPerEpoch)
+	case AttesterEndpoint:
+		// A slot's row count is binomial: four standard deviations above the mean avoid regrowth.
+		mean := len(registry.indices) / int(spec.SlotsPerEpoch)
+		rowCapacity = mean + 4*int(math.Sqrt(float64(mean)))
+	}
+	set.slots = make([]View, spec.SlotsPerEpoch)
+	for offset := range set.slots {
+		set.slots[offset] = View{set: set, slot: set.firstSlot + duty.Slot(offset), rows: make([]row, 0, rowCapacity)}
+	}
+	return builder
+}
+
+// AddDuty validates and adds one row. It ignores validators that were not requested, and does not retain definition.
+func (b *Builder) AddDuty(definition *duty.Definition) error {
+	set := b.set
+	var slotOffset uint64
+	if set.endpoint != SyncEndpoint {
+		if slotOffset = uint64(definition.Slot - set.firstSlot); slotOffset >= uint64(len(set.slots)) {
+			return fmt.Errorf("validator %d: slot %d is outside epoch %d", definition.ValidatorIndex, definition.Slot, set.Epoch)
+		}
+	}
+	if set.endpoint == ProposerEndpoint {
+		if b.hasProposer[slotOffset] {
+			return fmt.Errorf("slot %d has more than one proposer", definition.Slot)
+		}
+		b.hasProposer[slotOffset] = true
+	}
+	position, found := b.findPosition(definition.ValidatorIndex)
+	if !found {
+		return nil
+	}
+	if definition.PublicKey != set.members.publicKeys[position] {
+		return fmt.Errorf("validator %d: public key is %s, expected %s", definition.ValidatorIndex, definition.PublicKey, set.members.publicKeys[position])
+	}
+	added := row{position: uint32(position)}
+	switch set.endpoint {
+	case AttesterEndpoint:
+		if err := added.setCommittee(definition); err != nil {
+			return err
+		}
+	case SyncEndpoint:
+		if len(definition.SyncCommitteeIndices) == 0 {
+			return nil
+		}
+		set.syncIndices[added.position] = slices.Clone(definition.SyncCommitteeIndices)
+	}
+	set.slots[slotOffset].rows = append(set.slots[slotOffset].rows, added)
+	return nil
+}
+
+func (b *Builder) findPosition(index duty.ValidatorIndex) (int, bool) {
+	indices := b.set.members.indices
+	position, found := b.nextPosition, true
+	if position >= len(indices) || indices[position] != index {
+		position, found = slices.BinarySearch(indices, index)
+	}
+	b.nextPosition = position + 1
+	return position, found
+}
+
+func (r *row) setCommittee(d *duty.Definition) error {
+	if d.CommitteeIndex >= d.CommitteesAtSlot || d.ValidatorCommitteeIndex >= d.CommitteeLength || max(d.CommitteesAtSlot, d.CommitteeLength) > math.MaxUint16 {
+		return fmt.Errorf("validator %d: committee %d of %d with position %d of %d is out of range",
+			d.ValidatorIndex, d.CommitteeIndex, d.CommitteesAtSlot, d.ValidatorCommitteeIndex, d.CommitteeLength)
+	}
+	r.committeeIndex, r.committeesAtSlot = uint16(d.CommitteeIndex), uint16(d.CommitteesAtSlot)
+	r.validatorCommitteeIndex, r.committeeLength = uint16(d.ValidatorCommitteeIndex), uint16(d.CommitteeLength)
+	return nil
+}
+
+// BuildSet validates the response as a whole and returns its set. The builder must not be used afterwards.
+func (b *Builder) BuildSet(dependentRoot duty.Root) (*Set, error) {
+	set := b.set
+	if set.endpoint != SyncEndpoint {
+		if dependentRoot.IsZero() {
+			return nil, errors.New("dependent_root is missing or zero")
+		}
+		set.DependentRoot = dependentRoot
+	}
+	for offset, hasProposer := range b.hasProposer {
+		if slot := set.firstSlot + duty.Slot(offset); !hasProposer && slot != 0 {
+			return nil, fmt.Errorf("slot %d has no proposer", slot)
+		}
+	}
+	for offset := range set.slots {
+		view := &set.slots[offset]
+		slices.SortFunc(view.rows, func(a, b row) int { return cmp.Compare(a.position, b.position) })
+		view.rows = slices.Compact(view.rows)
+		set.dutyCount += len(view.rows)
+	}
+	if set.endpoint == AttesterEndpoint {
+		if err := b.checkAttesters(); err != nil {
+			return nil, err
+		}
+	}
+	return set, nil
+}
+
+// checkAttesters rejects a second attestation of a validator, and records the active validators that have none.
+func (b *Builder) checkAttesters() error {
+	set := b.set
+	hasDuty := make([]bool, len(set.members.indices))
+	for _, view := range set.slots {
+		for _, r := range view.rows {
+			if hasDuty[r.position] {
+				return fmt.Errorf("validator %d has two different attestations in epoch %d", set.members.indices[r.position], set.Epoch)
+			}
+			hasDuty[r.position] = true
+		}
+	}
+	for position, index := range set.members.indices {
+		if !hasDuty[position] && b.registry.lifetimes[position].containsEpoch(set.Epoch) {
+			set.omitted = append(set.omitted, index)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+// Package dutyset holds the managed validators and their duties in immutable columns.
+package dutyset
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// Registry is the immutable list of managed validators, with what lookups have confirmed about them.
+type Registry struct {
+	*members
+	// lifetimes is parallel to the columns of members.
+	lifetimes []lifetime
+	// unconfirmed holds the validators that no lookup has found, sorted by compareNames.
+	unconfirmed []listEntry
+	// lookupPending is true if some unconfirmed validator has not been looked up yet.
+	lookupPending bool
+	// unscheduledCount counts the confirmed validators that have no activation epoch yet.
+	unscheduledCount int
+	clusterNames     map[record.ClusterKey]string
+}
+
+// members holds the confirmed validators in parallel columns, in increasing index. Registries with equal members
+// share one value, so that a pointer comparison tells whether a duty set matches a registry.
+type members struct {
+	indices    []duty.ValidatorIndex
+	publicKeys []duty.PublicKey
+	clusters   []record.ClusterKey
+	// positionsByKey holds the positions in increasing public key.
+	positionsByKey []uint32
+}
+
+type lifetime struct{ activationEpoch, exitEpoch duty.Epoch }
+
+func (l lifetime) containsEpoch(epoch duty.Epoch) bool {
+	return l.activationEpoch <= epoch && epoch < l.exitEpoch
+}
+
+// validatorName has either a public key and index 0, or an index and the zero key.
+type validatorName struct {
+	publicKey duty.PublicKey
+	index     duty.ValidatorIndex
+}
+
+func newValidatorName(validator duty.Validator) validatorName {
+	if validator.PublicKey.IsZero() {
+		return validatorName{index: validator.Index}
+	}
+	return validatorName{publicKey: validator.PublicKey}
+}
+
+func compareNames(a, b validatorName) int {
+	return cmp.Or(cmp.Compare(a.index, b.index), bytes.Compare(a.publicKey[:], b.publicKey[:]))
+}
+
+type listEntry struct {
+	validatorName
+	cluster record.ClusterKey
+}
+
+// GetIndices returns the confirmed indices in increasing order. The caller must not modify them.
+func (r *Registry) GetIndices() []duty.ValidatorIndex { return r.indices }
+
+// IsLookupPending reports whether a validator has never been looked up.
+func (r *Registry) IsLookupPending() bool { return r.lookupPending }
+
+// NeedsRefresh reports whether a validator is unknown to the chain or has no activation epoch yet.
+func (r *Registry) NeedsRefresh() bool { return len(r.unconfirmed) > 0 || r.unscheduledCount > 0 }
+
+// FindIndex returns the index of a managed validator that a lookup has confirmed.
+func (r *Registry) FindIndex(validator duty.Validator) (duty.ValidatorIndex, bool) {
+	position, found := r.findPosition(newValidatorName(validator))
+	if !found {
+		return 0, false
+	}
+	return r.indices[position], true
+}
+
+// IsUnconfirmed reports whether the validator is managed, but no lookup has found it.
+func (r *Registry) IsUnconfirmed(validator duty.Validator) bool {
+	_, found := r.findUnconfirmed(newValidatorName(validator))
+	return found
+}
+
+// IsActive reports whether the validator is managed and must attest in epoch.
+func (r *Registry) IsActive(index duty.ValidatorIndex, epoch duty.Epoch) bool {
+	position, found := slices.BinarySearch(r.indices, index)
+	return found && r.lifetimes[position].containsEpoch(epoch)
+}
+
+// CountValidators counts the managed validators by their state in epoch.
+func (r *Registry) CountValidators(epoch duty.Epoch) duty.ValidatorCounts {
+	counts := duty.ValidatorCounts{Total: len(r.indices) + len(r.unconfirmed), Unknown: len(r.unconfirmed)}
+	for _, lifetime := range r.lifetimes {
+		switch {
+		case lifetime.containsEpoch(epoch):
+			counts.Active++
+		case epoch < lifetime.activationEpoch:
+			counts.Pending++
+		default:
+			counts.Exited++
+		}
+	}
+	return counts
+}
+
+func (m *members) findPosition(name validatorName) (int, bool) {
+	if name.publicKey.IsZero() {
+		return slices.BinarySearch(m.indices, name.index)
+	}
+	rank, found := slices.BinarySearchFunc(m.positionsByKey, name.publicKey, func(position uint32, key duty.PublicKey) int {
+		return bytes.Compare(m.publicKeys[position][:], key[:])
+	})
+	if !found {
+		return 0, false
+	}
+	return int(m.positionsByKey[rank]), true
+}
+
+func (r *Registry) findUnconfirmed(name validatorName) (int, bool) {
+	return slices.BinarySearchFunc(r.unconfirmed, name, func(entry listEntry, name validatorName) int {
+		return compareNames(entry.validatorName, name)
+	})
+}

@@ -1,0 +1,189 @@
+package dutyset
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// Endpoint is a Beacon API duty endpoint. Several duty types can share one.
+type Endpoint uint8
+
+// The duty endpoints.
+const (
+	ProposerEndpoint Endpoint = iota
+	AttesterEndpoint
+	SyncEndpoint
+	PTCEndpoint
+
+	// EndpointCount is the number of endpoints.
+	EndpointCount
+)
+
+// String returns the endpoint's path segment.
+func (e Endpoint) String() string { return [...]string{"proposer", "attester", "sync", "ptc"}[e] }
+
+// Set holds one endpoint's validated duties of one epoch and dependent root. It is immutable.
+type Set struct {
+	Epoch duty.Epoch
+	// DependentRoot is the root in the upstream's response. It is zero for SyncEndpoint.
+	DependentRoot duty.Root
+
+	endpoint  Endpoint
+	firstSlot duty.Slot
+	// members are the validators that the request covered.
+	members *members
+	// omitted lists the validators that the registry held active, but that the response has no attestation for.
+	omitted []duty.ValidatorIndex
+	// slots has one view per slot, or a single view for SyncEndpoint.
+	slots       []View
+	syncIndices map[uint32][]duty.SyncCommitteeIndex
+	dutyCount   int
+}
+
+// row is one duty in 12 bytes. The public key and the index are in members, and the slot is in the view.
+type row struct {
+	position                                                                   uint32
+	committeeIndex, committeeLength, committeesAtSlot, validatorCommitteeIndex uint16
+}
+
+// View is an immutable selection of one slot's duties, in increasing validator index.
+type View struct {
+	set  *Set
+	slot duty.Slot
+	rows []row
+}
+
+// GetDutyCount returns the number of duties in the set.
+func (s *Set) GetDutyCount() int { return s.dutyCount }
+
+// CoversValidator reports whether the set determines the duties of a validator of registry.
+func (s *Set) CoversValidator(registry *Registry, index duty.ValidatorIndex) bool {
+	if _, isOmitted := slices.BinarySearch(s.omitted, index); isOmitted {
+		return !registry.IsActive(index, s.Epoch)
+	}
+	if s.members == registry.members {
+		return true
+	}
+	_, found := slices.BinarySearch(s.members.indices, index)
+	return found
+}
+
+// CoversRegistry reports whether the set determines the duties of all confirmed validators of registry.
+func (s *Set) CoversRegistry(registry *Registry) bool {
+	if len(s.ListOmitted(registry)) > 0 {
+		return false
+	}
+	if s.members == registry.members {
+		return true
+	}
+	required := registry.indices
+	for _, index := range s.members.indices {
+		if len(required) > 0 && required[0] == index {
+			required = required[1:]
+		}
+	}
+	return len(required) == 0
+}
+
+// ListOmitted returns the validators that registry holds active, but that the upstream assigned no attestation.
+// Either they have exited since their lookup, or the response was incomplete.
+func (s *Set) ListOmitted(registry *Registry) []duty.ValidatorIndex {
+	return slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
+}
+
+// FindDuty returns a validator's duty in slot.
+func (s *Set) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definition, bool) {
+	view := s.getSlot(slot)
+	rowIndex, found := slices.BinarySearchFunc(view.rows, index, func(r row, index duty.ValidatorIndex) int {
+		return cmp.Compare(s.members.indices[r.position], index)
+	})
+	if !found {
+		return duty.Definition{}, false
+	}
+	return view.At(rowIndex), true
+}
+
+// GetView returns the duties in slot of the validators that registry manages. It does not allocate unless the
+// validator list has changed since the set was fetched.
+func (s *Set) GetView(registry *Registry, slot duty.Slot) *View {
+	view := s.getSlot(slot)
+	if s.members == registry.members {
+		return view
+	}
+	return view.Filter(func(rowIndex int) bool {
+		_, found := slices.BinarySearch(registry.indices, view.GetIndex(rowIndex))
+		return found
+	})
+}
+
+func (s *Set) getSlot(slot duty.Slot) *View {
+	if s.endpoint == SyncEndpoint {
+		return &s.slots[0]
+	}
+	return &s.slots[slot-s.firstSlot]
+}
+
+// Len returns the number of duties.
+func (v *View) Len() int { return len(v.rows) }
+
+// At returns the duty at rowIndex.
+func (v *View) At(rowIndex int) duty.Definition {
+	r := v.rows[rowIndex]
+	return duty.Definition{
+		PublicKey:               v.set.members.publicKeys[r.position],
+		ValidatorIndex:          v.set.members.indices[r.position],
+		Slot:                    v.slot,
+		CommitteeIndex:          uint64(r.committeeIndex),
+		CommitteeLength:         uint64(r.committeeLength),
+		CommitteesAtSlot:        uint64(r.committeesAtSlot),
+		ValidatorCommitteeIndex: uint64(r.validatorCommitteeIndex),
+		SyncCommitteeIndices:    v.set.syncIndices[r.position],
+	}
+}
+
+// GetIndex returns the validator index of the duty at rowIndex.
+func (v *View) GetIndex(rowIndex int) duty.ValidatorIndex {
+	return v.set.members.indices[v.rows[rowIndex].position]
+}
+
+// GetCluster returns the cluster of the duty at rowIndex. registry must be the one passed to GetView.
+func (v *View) GetCluster(registry *Registry, rowIndex int) record.ClusterKey {
+	position := int(v.rows[rowIndex].position)
+	if v.set.members != registry.members {
+		position, _ = slices.BinarySearch(registry.indices, v.GetIndex(rowIndex))
+	}
+	return registry.clusters[position]
+}
+
+// Filter returns the duties for which keep returns true.
+func (v *View) Filter(keep func(rowIndex int) bool) *View {
+	filtered := &View{set: v.set, slot: v.slot}
+	for rowIndex, r := range v.rows {
+		if keep(rowIndex) {
+			filtered.rows = append(filtered.rows, r)
+		}
+	}
+	return filtered
+}
+
+// BuildRows copies the duties into the form that events carry. It returns nil for an empty view.
+func (v *View) BuildRows(registry *Registry, withDefinitions bool) *record.Rows {
+	count := v.Len()
+	if count == 0 {
+		return nil
+	}
+	rows := &record.Rows{Validators: make([]duty.ValidatorIndex, count), Clusters: make([]record.ClusterKey, count)}
+	for rowIndex := range count {
+		rows.Validators[rowIndex], rows.Clusters[rowIndex] = v.GetIndex(rowIndex), v.GetCluster(registry, rowIndex)
+	}
+	if withDefinitions {
+		rows.Definitions = make([]duty.Definition, count)
+		for rowIndex := range count {
+			rows.Definitions[rowIndex] = v.At(rowIndex)
+		}
+	}
+	return rows
+}

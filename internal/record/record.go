@@ -1,0 +1,54 @@
+// Package record holds the values that the state machine hands to the store and to the event log.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Record is an event with its stored status. A record whose outcome is not decided has status Unconfirmed.
+type Record struct {
+	// Header is the event without Validators and Definitions.
+	Header duty.Event
+	// Rows is nil in slot events and if the validators are unknown.
+	Rows *Rows
+}
+
+// Rows holds the duties of one event in parallel slices, in increasing validator index. It is immutable, and is
+// shared by events with equal duties, such as a slot's attester and aggregator events.
+type Rows struct {
+	Validators []duty.ValidatorIndex
+	Clusters   []ClusterKey
+	// Definitions is nil if the event cannot be delivered as fired.
+	Definitions []duty.Definition
+
+	// StoreEncoding and JSONEncoding are filled outside the actor, ahead of the due time if possible.
+	StoreEncoding, JSONEncoding Encoding
+}
+
+// Encoding caches bytes that are built at most once.
+type Encoding struct {
+	once  sync.Once
+	bytes []byte
+}
+
+// Get returns the cached bytes. The first call obtains them from build.
+func (e *Encoding) Get(build func() []byte) []byte {
+	e.once.Do(func() { e.bytes = build() })
+	return e.bytes
+}
+
+// ClusterKey is a stable 64-bit digest of a cluster ID. It lets stored records be filtered without the validator list.
+type ClusterKey uint64
+
+// NewClusterKey returns the key of clusterID. The empty ID has key 0.
+func NewClusterKey(clusterID string) ClusterKey {
+	if clusterID == "" {
+		return 0
+	}
+	digest := sha256.Sum256([]byte(clusterID))
+	return ClusterKey(binary.LittleEndian.Uint64(digest[:]))
+}

@@ -1,0 +1,59 @@
+package scheduler
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Defaults of Config.
+const (
+	DefaultDataDir   = "dutyd-data"
+	DefaultRetention = 168 * time.Hour
+	DefaultMaxDrift  = 500 * time.Millisecond
+)
+
+// Config configures a Scheduler. Only BeaconNodes is required; a zero field takes its default.
+type Config struct {
+	// BeaconNodes holds the upstreams' base URLs, in order of preference.
+	BeaconNodes []string
+	// BeaconHeaders holds request headers, keyed by an element of BeaconNodes.
+	BeaconHeaders map[string]http.Header
+	// Validators is the initial list. Validators that SetValidators adds later are fenced, these are not.
+	Validators []duty.Validator
+
+	// DataDir holds the durable records. One process locks it.
+	DataDir string
+	// RuntimeDir holds the rollback marker. It must survive restarts, and must not be backed up with DataDir.
+	// The default is $RUNTIME_DIRECTORY, or else a private per-user directory in the temporary directory.
+	RuntimeDir string
+	// Retention is how long records are kept.
+	Retention time.Duration
+	// TrustStore treats an intact store as complete after a reboot, which saves the rest of one epoch's
+	// attestations. It is off because a restored host looks like a rebooted one, and would attest twice.
+	// Turn it on only if DataDir is never restored from a backup or snapshot. See journal/rollback-marker.md.
+	TrustStore bool
+
+	// MaxDrift bounds the error of the wall clock.
+	MaxDrift time.Duration
+	// TimeSources holds "ntp://HOST[:PORT]" or "kernel". They align operators to within milliseconds instead of
+	// MaxDrift. There are none by default, so that the node contacts only its upstreams. Set three or more
+	// wherever NTP is reachable. See journal/time-sources.md.
+	TimeSources []string
+	// DutyOffsets overrides the chain's offsets into the slot, in every fork.
+	DutyOffsets map[duty.Type]time.Duration
+
+	// FaultFile names a JSON file of clock and disk faults to inject in tests. ReloadFaults reads it again.
+	FaultFile string
+
+	// Logger receives the logs. The default discards them.
+	Logger *slog.Logger
+	// Registerer receives the metrics. The default registers none.
+	Registerer prometheus.Registerer
+	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open.
+	HTTPClient *http.Client
+}
