@@ -1,0 +1,116 @@
+// Package placement assigns a plan's components to shards and ports. The result depends only on the plan
+// and the shard lists, so every shard computes the same one.
+package placement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+// Shards lists the shards of a run by role. One shard can have several roles.
+// Entry i of Operators and of Observers is in site i % site count.
+type Shards struct {
+	// Operators[m] runs the operators of machine m.
+	Operators []Address
+	// Observers run subscribers and queries. If empty, each operator shard observes another one of its site.
+	Observers []Address
+	// Upstreams run beacon nodes and time servers. If empty, the observers do.
+	Upstreams []Address
+}
+
+// Service is the location of one server.
+type Service struct {
+	Shard, Address Address
+}
+
+// Placement locates every component of a plan. Its slices have the indices of the plan's.
+type Placement struct {
+	Operators, Upstreams, TimeServers []Service
+	// Observers[i] is the shard that runs the clients of operator i.
+	Observers []Address
+	// Reference is the shard whose clock defines true time.
+	Reference Address
+	// ClockSources maps every other shard to the shard whose clock it measures: the first observer of its
+	// site, which in turn measures Reference. An operator and its observer so differ by one local measurement.
+	ClockSources map[Address]Address
+
+	portCounts map[Address]int
+}
+
+// New places plan on shards.
+func New(plan *scenario.Plan, shards Shards) (*Placement, error) {
+	topology := plan.Scenario.Topology
+	if len(shards.Operators) != topology.MachineCount {
+		return nil, fmt.Errorf("there are %d operator shards, expected topology.machine_count %d", len(shards.Operators), topology.MachineCount)
+	}
+	if len(shards.Observers) > 1 && len(shards.Observers)%topology.SiteCount != 0 {
+		return nil, fmt.Errorf("there are %d observer shards, expected 1 or a multiple of topology.site_count %d", len(shards.Observers), topology.SiteCount)
+	}
+	if len(shards.Observers) == 0 {
+		shards.Observers = slices.Concat(shards.Operators[topology.SiteCount:], shards.Operators[:topology.SiteCount])
+	}
+	if len(shards.Upstreams) == 0 {
+		shards.Upstreams = shards.Observers
+	}
+	p := &Placement{Reference: shards.Observers[0], ClockSources: map[Address]Address{}, portCounts: map[Address]int{}}
+	p.assignClockSources(shards, topology.SiteCount)
+	for index := range plan.Scenario.TimeServers {
+		p.TimeServers = append(p.TimeServers, p.allocatePort(selectShard(shards.Upstreams, index)))
+	}
+	for index := range plan.Upstreams {
+		p.Upstreams = append(p.Upstreams, p.allocatePort(selectShard(shards.Upstreams, index)))
+	}
+	for _, operator := range plan.Operators {
+		p.Operators = append(p.Operators, p.allocatePort(shards.Operators[operator.Machine]))
+		p.Observers = append(p.Observers, selectShard(shards.Observers, operator.Machine))
+	}
+	return p, p.validatePorts()
+}
+
+// HasShard reports whether shard is in one of the shard lists.
+func (p *Placement) HasShard(shard Address) bool { return p.portCounts[shard] > 0 }
+
+// GetShardCount returns the number of distinct shards.
+func (p *Placement) GetShardCount() int { return len(p.portCounts) }
+
+func selectShard(shards []Address, index int) Address { return shards[index%len(shards)] }
+
+func (p *Placement) assignClockSources(shards Shards, siteCount int) {
+	for _, list := range [][]Address{shards.Observers, shards.Operators, shards.Upstreams} {
+		for index, shard := range list {
+			if p.HasShard(shard) {
+				continue
+			}
+			p.portCounts[shard] = 1 // The base port serves the shard's true time.
+			if siteSource := selectShard(shards.Observers, index%siteCount); siteSource != shard {
+				p.ClockSources[shard] = siteSource
+			} else if shard != p.Reference {
+				p.ClockSources[shard] = p.Reference
+			}
+		}
+	}
+}
+
+func (p *Placement) allocatePort(shard Address) Service {
+	address := Address{Host: shard.Host, Port: shard.Port + p.portCounts[shard]}
+	p.portCounts[shard]++
+	return Service{Shard: shard, Address: address}
+}
+
+func (p *Placement) validatePorts() error {
+	for shard, portCount := range p.portCounts {
+		lastPort := shard.Port + portCount - 1
+		if lastPort > math.MaxUint16 {
+			return fmt.Errorf("shard %s needs %d ports, which exceeds port %d", shard, portCount, math.MaxUint16)
+		}
+		for other := range p.portCounts {
+			if other.Host == shard.Host && shard.Port < other.Port && other.Port <= lastPort {
+				return fmt.Errorf("shard %s needs ports %d to %d, which overlap shard %s", shard, shard.Port, lastPort, other)
+			}
+		}
+	}
+	return nil
+}
