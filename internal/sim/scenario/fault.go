@@ -53,8 +53,9 @@ var faultKinds = []FaultKind{
 // ListUpstreamModes returns the valid values of Fault.Mode.
 func ListUpstreamModes() []string {
 	return []string{
-		"hang", "status_400", "status_429", "status_500", "status_503", "syncing", "frozen", "minority_fork",
-		"other_chain", "stall_stream", "drop_stream", "stale_branch", "truncated", "oversized", "inconsistent",
+		"hang", "cut_off", "error_400", "error_429", "error_500", "error_503", "syncing", "frozen", "minority_fork",
+		"other_chain", "stream_stalled", "stream_dropped", "stream_lossy", "old_branch", "reorg_without_head",
+		"truncated_body", "oversized_body", "inconsistent_body",
 	}
 }
 

@@ -1,0 +1,25 @@
+package scenario
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+// NewChainConfig returns the plan's chain, reorgs included, for a run with the given genesis time.
+func (p *Plan) NewChainConfig(genesisTime time.Time) chain.Config {
+	source := p.Scenario.Chain
+	config := chain.NewConfig(p.Seed, genesisTime, uint64(p.Scenario.Topology.ValidatorCount))
+	config.SlotDuration = source.SlotDuration
+	config.SlotsPerEpoch = source.SlotsPerEpoch
+	config.EmptySlotProbability = source.EmptySlotProbability
+	config.LateBlockProbability = source.LateBlockProbability
+	if source.GloasEpoch != nil {
+		config.GloasEpoch = duty.Epoch(*source.GloasEpoch)
+	}
+	for _, reorg := range p.ListFaults(TargetChain, 0) {
+		config.Reorgs = append(config.Reorgs, chain.Reorg{Time: genesisTime.Add(reorg.Start), Depth: reorg.Depth})
+	}
+	return config
+}
