@@ -1,0 +1,106 @@
+package telemetry
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// eventLogger writes one line per proposal and one summary per epoch.
+type eventLogger struct {
+	logger  *slog.Logger
+	summary *epochSummary
+}
+
+// epochSummary accumulates the events of firstEpoch to lastEpoch, which differ only after a run of missed slots.
+type epochSummary struct {
+	firstEpoch, lastEpoch                        duty.Epoch
+	slotsByStatus, firedByType, missedByReason   map[string]int
+	lateCount, unverifiedCount, unconfirmedCount int
+	maxLag, maxSyncDuration                      time.Duration
+}
+
+func (l *eventLogger) observeSlot(event *duty.Event) {
+	// A missed slot does not end the summary, so that catching up on many epochs logs one line.
+	if l.summary != nil && event.Epoch > l.summary.firstEpoch && event.Status != duty.Missed {
+		l.logSummary()
+		l.summary = nil
+	}
+	l.extendSummary(event.Epoch).slotsByStatus[string(event.Status)]++
+}
+
+func (l *eventLogger) observeDuty(event *record.Record) {
+	header := &event.Header
+	l.extendSummary(header.Epoch).addDuties(header, countDuties(event))
+	// During an outage every slot has a missed proposer event without validators. The summary counts those.
+	if header.Type == duty.Proposer && event.Rows != nil {
+		for _, validator := range event.Rows.Validators {
+			l.logProposal(header, validator)
+		}
+	}
+}
+
+func (l *eventLogger) extendSummary(epoch duty.Epoch) *epochSummary {
+	if l.summary == nil {
+		l.summary = &epochSummary{firstEpoch: epoch, slotsByStatus: map[string]int{}, firedByType: map[string]int{}, missedByReason: map[string]int{}}
+	}
+	l.summary.lastEpoch = max(l.summary.lastEpoch, epoch)
+	return l.summary
+}
+
+func (s *epochSummary) addDuties(event *duty.Event, count int) {
+	s.maxSyncDuration = max(s.maxSyncDuration, event.SyncDuration)
+	switch event.Status {
+	case duty.Missed:
+		s.missedByReason[string(event.Reason)] += count
+	case duty.Unconfirmed:
+		s.unconfirmedCount += count
+	case duty.Fired:
+		s.firedByType[event.Type.String()] += count
+		s.maxLag = max(s.maxLag, event.FiredAt.Sub(event.DueAt))
+		if event.Late {
+			s.lateCount += count
+		}
+		if !event.Verified {
+			s.unverifiedCount += count
+		}
+	}
+}
+
+func (l *eventLogger) logSummary() {
+	s, level := l.summary, slog.LevelInfo
+	if len(s.missedByReason) > 0 || s.unconfirmedCount > 0 || s.slotsByStatus[string(duty.Missed)] > 0 {
+		level = slog.LevelWarn
+	}
+	l.logger.Log(context.Background(), level, "epoch summary", "epoch", uint64(s.lastEpoch), "epoch_count", uint64(s.lastEpoch-s.firstEpoch)+1,
+		groupCounts("slots", s.slotsByStatus), groupCounts("fired", s.firedByType), groupCounts("missed", s.missedByReason),
+		"late", s.lateCount, "unverified", s.unverifiedCount, "unconfirmed", s.unconfirmedCount,
+		"max_lag", s.maxLag, "max_sync_duration", s.maxSyncDuration)
+}
+
+func groupCounts(name string, counts map[string]int) slog.Attr {
+	var attributes []slog.Attr
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		attributes = append(attributes, slog.Int(key, counts[key]))
+	}
+	return slog.GroupAttrs(name, attributes...)
+}
+
+func (l *eventLogger) logProposal(event *duty.Event, validator duty.ValidatorIndex) {
+	level := slog.LevelInfo
+	attributes := []any{"slot", uint64(event.Slot), "validator", uint64(validator), "due_at", event.DueAt}
+	if event.Status == duty.Fired {
+		attributes = append(attributes, "fired_at", event.FiredAt, "lag", event.FiredAt.Sub(event.DueAt), "late", event.Late, "verified", event.Verified)
+	} else {
+		level = slog.LevelError
+		attributes = append(attributes, "reason", event.Reason, "voided", event.Voided)
+	}
+	attributes = append(attributes, "sync_duration", event.SyncDuration, "clock_earliest", event.ClockEarliest,
+		"clock_latest", event.ClockLatest, "dependent_root", event.DependentRoot)
+	l.logger.Log(context.Background(), level, "proposal "+string(event.Status), attributes...)
+}

@@ -1,0 +1,166 @@
+package telemetry
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// statusCollector derives gauges from one duty.NodeStatus per scrape.
+type statusCollector struct {
+	getStatus func() duty.NodeStatus
+	gauges    []statusGauge
+}
+
+type statusGauge struct {
+	descriptor *prometheus.Desc
+	collect    func(*duty.NodeStatus, emitFunc)
+}
+
+// emitFunc reports one sample of a gauge.
+type emitFunc func(value float64, labelValues ...string)
+
+func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
+	c := &statusCollector{getStatus: getStatus}
+	c.addNodeGauges()
+	c.addDutyGauges()
+	c.addClockGauges()
+	c.addUpstreamGauges()
+	return c
+}
+
+func (c *statusCollector) addNodeGauges() {
+	c.addGauge("dutyd_ready", "1 if the node can fire all of its duties.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Ready) })
+	c.addGauge("dutyd_slot", "Slot in progress.",
+		func(s *duty.NodeStatus) float64 { return float64(s.Slot) })
+	c.addGauge("dutyd_epoch_progress_ratio", "Fraction of the current epoch's slots that have ended.", getEpochProgress)
+	c.addGauge("dutyd_fault_injection", "1 while a fault file is in use.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.FaultInjection) })
+	c.addGauge("dutyd_subscribers", "Open subscriptions.",
+		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
+	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber.", getMaxSubscriberLag)
+	c.addGauge("dutyd_store_size_bytes", "Size of the durable records.",
+		func(s *duty.NodeStatus) float64 { return float64(s.Store.SizeBytes) })
+	c.addGauge("dutyd_store_failing", "1 while writes fail or a sync is stalled.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Store.Error != "") })
+	c.addGauge("dutyd_store_fenced", "1 while duties that an earlier process could have fired are barred.",
+		func(s *duty.NodeStatus) float64 { return convertBool(!s.Store.FencedUntil.IsZero()) })
+}
+
+func (c *statusCollector) addDutyGauges() {
+	c.addGaugeVector("dutyd_validators", "Managed validators, by state on the chain.", func(s *duty.NodeStatus, emit emitFunc) {
+		emit(float64(s.Validators.Active), "active")
+		emit(float64(s.Validators.Pending), "pending")
+		emit(float64(s.Validators.Exited), "exited")
+		emit(float64(s.Validators.Unknown), "unknown")
+	}, "state")
+	c.addGaugeVector("dutyd_epoch_resolved", "1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
+		collectResolvedEpochs, "type", "epoch")
+	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type has no firing window at the current clock uncertainty.", func(s *duty.NodeStatus, emit emitFunc) {
+		for dutyType := range duty.TypeCount {
+			emit(convertBool(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
+		}
+	}, "type")
+}
+
+func (c *statusCollector) addClockGauges() {
+	c.addGauge("dutyd_clock_offset_seconds", "Estimate of true time minus the wall clock.",
+		func(s *duty.NodeStatus) float64 { return s.Clock.Estimate.Sub(s.Clock.Wall).Seconds() })
+	c.addGauge("dutyd_clock_uncertainty_seconds", "Half the width of the interval that contains true time.",
+		func(s *duty.NodeStatus) float64 { return s.Clock.Latest.Sub(s.Clock.Earliest).Seconds() / 2 })
+	c.addGauge("dutyd_clock_confirmed", "1 if the upstreams' current slot agrees with the clock.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Confirmed) })
+	c.addGauge("dutyd_clock_problem", "1 while the status reports a clock fault.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Problem != "") })
+}
+
+func (c *statusCollector) addUpstreamGauges() {
+	states := []duty.UpstreamState{
+		duty.UpstreamVoting, duty.UpstreamConnecting, duty.UpstreamUnreachable, duty.UpstreamSyncing, duty.UpstreamOtherChain, duty.UpstreamFrozen,
+	}
+	c.addGaugeVector("dutyd_upstream_state", "1 for the upstream's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, upstream := range s.Upstreams {
+			for _, state := range states {
+				emit(convertBool(upstream.State == state), upstream.Name, string(state))
+			}
+		}
+	}, "upstream", "state")
+	c.addGaugeVector("dutyd_upstream_stream_open", "1 while the upstream's event stream is open.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, upstream := range s.Upstreams {
+			emit(convertBool(upstream.StreamOpen), upstream.Name)
+		}
+	}, "upstream")
+	c.addGaugeVector("dutyd_upstream_head_slot", "Slot of the upstream's head block.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, upstream := range s.Upstreams {
+			emit(float64(upstream.HeadSlot), upstream.Name)
+		}
+	}, "upstream")
+}
+
+func (c *statusCollector) addGauge(name, help string, getValue func(*duty.NodeStatus) float64) {
+	c.addGaugeVector(name, help, func(status *duty.NodeStatus, emit emitFunc) { emit(getValue(status)) })
+}
+
+func (c *statusCollector) addGaugeVector(name, help string, collect func(*duty.NodeStatus, emitFunc), labels ...string) {
+	c.gauges = append(c.gauges, statusGauge{prometheus.NewDesc(name, help, labels, nil), collect})
+}
+
+// Describe implements prometheus.Collector.
+func (c *statusCollector) Describe(descriptors chan<- *prometheus.Desc) {
+	for _, gauge := range c.gauges {
+		descriptors <- gauge.descriptor
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c *statusCollector) Collect(samples chan<- prometheus.Metric) {
+	status := c.getStatus()
+	for _, gauge := range c.gauges {
+		gauge.collect(&status, func(value float64, labelValues ...string) {
+			sample, err := prometheus.NewConstMetric(gauge.descriptor, prometheus.GaugeValue, value, labelValues...)
+			if err != nil {
+				sample = prometheus.NewInvalidMetric(gauge.descriptor, err)
+			}
+			samples <- sample
+		})
+	}
+}
+
+func collectResolvedEpochs(status *duty.NodeStatus, emit emitFunc) {
+	for _, epoch := range status.Epochs {
+		if epoch.Reason == duty.ReasonBeyondLookahead {
+			continue
+		}
+		switch epoch.Epoch {
+		case status.Epoch:
+			emit(convertBool(epoch.Resolved), epoch.Type.String(), "current")
+		case status.Epoch + 1:
+			emit(convertBool(epoch.Resolved), epoch.Type.String(), "next")
+		}
+	}
+}
+
+func getEpochProgress(status *duty.NodeStatus) float64 {
+	if status.Chain == nil {
+		return 0
+	}
+	return float64(uint64(status.Slot)%status.Chain.SlotsPerEpoch) / float64(status.Chain.SlotsPerEpoch)
+}
+
+func getMaxSubscriberLag(status *duty.NodeStatus) float64 {
+	var lag uint64
+	for _, subscriber := range status.Subscribers {
+		lag = max(lag, subscriber.LagSlots)
+	}
+	return float64(lag)
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,127 @@
+package telemetry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Each condition logs at most transitionBurst changes at once, and then one per transitionInterval.
+const (
+	transitionBurst    = 6
+	transitionInterval = time.Minute
+)
+
+// statusLogger logs the differences between successive statuses.
+type statusLogger struct {
+	logger     *slog.Logger
+	conditions map[string]*condition
+	roots      map[setKey]duty.Root
+}
+
+// condition is one aspect of the status. Its empty value is the initial one, which is not logged.
+type condition struct {
+	value, loggedValue string
+	changeCount        int // since the last line
+	limiter            *rate.Limiter
+}
+
+type setKey struct {
+	dutyType duty.Type
+	epoch    duty.Epoch
+}
+
+func newStatusLogger(logger *slog.Logger) statusLogger {
+	return statusLogger{logger, map[string]*condition{}, map[setKey]duty.Root{}}
+}
+
+func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
+	for index := range status.Upstreams {
+		l.logUpstream(&status.Upstreams[index])
+	}
+	var fencedUntil, disabledTypes string
+	if !status.Store.FencedUntil.IsZero() {
+		fencedUntil = status.Store.FencedUntil.UTC().Format(time.RFC3339)
+	}
+	if len(status.DisabledTypes) > 0 {
+		disabledTypes = fmt.Sprint(status.DisabledTypes)
+	}
+	l.logProblem("firing_resumes_at", fencedUntil, slog.LevelWarn, "history unknown: duties that another process could have fired are fenced", "fence ended, all duties fire")
+	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing, no duty fires", "store recovered")
+	l.logProblem("problem", status.Clock.Problem, slog.LevelError, "clock problem", "clock problem ended")
+	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: no window at this clock uncertainty", "all duty types enabled")
+	if status.Ready {
+		l.logChange("readiness", "ready", slog.LevelInfo, "ready", "slot", uint64(status.Slot), "active_validators", status.Validators.Active)
+	} else {
+		reasons := strings.Join(status.NotReadyReasons, "; ")
+		l.logChange("readiness", reasons, slog.LevelWarn, "not ready", "reasons", reasons)
+	}
+}
+
+func (l *statusLogger) logUpstream(upstream *duty.UpstreamStatus) {
+	level, attributes := slog.LevelWarn, []any{"upstream", upstream.Name, "state", upstream.State}
+	switch {
+	case upstream.State == duty.UpstreamVoting:
+		level = slog.LevelInfo
+	case upstream.LastError != "":
+		attributes = append(attributes, "last_error", upstream.LastError)
+	case upstream.State == duty.UpstreamConnecting:
+		return
+	}
+	l.logChange("upstream "+upstream.Name, string(upstream.State), level, "upstream state changed", attributes...)
+}
+
+// logProblem logs startMessage when value becomes non-empty or changes, and endMessage when it becomes empty.
+func (l *statusLogger) logProblem(attributeKey, value string, level slog.Level, startMessage, endMessage string) {
+	if value == "" {
+		l.logChange(startMessage, value, slog.LevelInfo, endMessage)
+	} else {
+		l.logChange(startMessage, value, level, startMessage, attributeKey, value)
+	}
+}
+
+// logChange logs message if value differs from the condition's last logged value and its rate limit allows.
+func (l *statusLogger) logChange(name, value string, level slog.Level, message string, attributes ...any) {
+	c := l.conditions[name]
+	if c == nil {
+		c = &condition{limiter: rate.NewLimiter(rate.Every(transitionInterval), transitionBurst)}
+		l.conditions[name] = c
+	}
+	if value != c.value {
+		c.value = value
+		c.changeCount++
+	}
+	if value == c.loggedValue || !c.limiter.Allow() {
+		return
+	}
+	if c.changeCount > 1 {
+		attributes = append(attributes, "suppressed_changes", c.changeCount-1)
+	}
+	c.loggedValue, c.changeCount = value, 0
+	l.logger.Log(context.Background(), level, message, attributes...)
+}
+
+// logRootChanges logs each resolved duty set whose dependent root changed, and returns the types of those sets.
+func (l *statusLogger) logRootChanges(status *duty.NodeStatus) (changedTypes []duty.Type) {
+	maps.DeleteFunc(l.roots, func(key setKey, _ duty.Root) bool { return key.epoch < status.Epoch })
+	for _, set := range status.Epochs {
+		if !set.Resolved {
+			continue
+		}
+		key := setKey{set.Type, set.Epoch}
+		if previous, known := l.roots[key]; known && previous != set.DependentRoot {
+			changedTypes = append(changedTypes, set.Type)
+			l.logChange("root "+set.Type.String(), fmt.Sprint(set.Epoch, set.DependentRoot), slog.LevelInfo, "reorg changed duties",
+				"type", set.Type, "epoch", uint64(set.Epoch), "previous_root", previous, "dependent_root", set.DependentRoot)
+		}
+		l.roots[key] = set.DependentRoot
+	}
+	return changedTypes
+}

@@ -1,0 +1,77 @@
+// Package telemetry turns a scheduler's events, status and upstream requests into logs and Prometheus metrics.
+// Nothing in it runs on the firing path. Every label has a fixed set of values, or one per configured endpoint.
+package telemetry
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// Telemetry holds one scheduler's metrics and log state.
+// ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest is safe for concurrent use.
+type Telemetry struct {
+	logger    *slog.Logger
+	metrics   *metrics
+	eventLog  eventLogger
+	statusLog statusLogger
+}
+
+// New registers the metrics with registerer, which may be nil. Each scrape calls getStatus once.
+func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func() duty.NodeStatus) (*Telemetry, error) {
+	metrics := newMetrics(getStatus)
+	if registerer != nil {
+		if err := registerer.Register(metrics); err != nil {
+			return nil, fmt.Errorf("register metrics: %w", err)
+		}
+	}
+	return &Telemetry{logger: logger, metrics: metrics, eventLog: eventLogger{logger: logger}, statusLog: newStatusLogger(logger)}, nil
+}
+
+// ObserveEvent counts and logs a published slot or duty event.
+func (t *Telemetry) ObserveEvent(event record.Record) {
+	if event.Header.Kind == duty.SlotEvent {
+		t.metrics.slots.WithLabelValues(string(event.Header.Status)).Inc()
+		t.eventLog.observeSlot(&event.Header)
+		return
+	}
+	t.metrics.observeDuty(&event)
+	t.eventLog.observeDuty(&event)
+}
+
+// ObserveStatus logs how status differs from the previous one. Changes of a flapping condition are logged by a
+// later call, so call it periodically as well as on changes.
+func (t *Telemetry) ObserveStatus(status duty.NodeStatus) {
+	t.statusLog.logTransitions(&status)
+	for _, dutyType := range t.statusLog.logRootChanges(&status) {
+		t.metrics.rootChanges.WithLabelValues(dutyType.String()).Inc()
+	}
+}
+
+// ObserveRequest counts a completed request to the upstream named upstreamName, and logs it at debug level.
+func (t *Telemetry) ObserveRequest(upstreamName string, request upstream.Request, response upstream.Response, duration time.Duration) {
+	kind, result := request.Kind.String(), classifyResponse(&response)
+	t.metrics.requests.WithLabelValues(upstreamName, kind, result).Inc()
+	if response.Err == nil {
+		t.metrics.requestDuration.WithLabelValues(upstreamName, kind).Observe(duration.Seconds())
+	}
+	if t.logger.Enabled(context.Background(), slog.LevelDebug) {
+		t.logger.Debug("upstream request completed", "upstream", upstreamName, "kind", kind, "epoch", uint64(request.Epoch),
+			"result", result, "duration", duration, "error", response.Err)
+	}
+}
+
+// countDuties returns the number of duties in a duty event. An event whose validators are unknown counts as one.
+func countDuties(event *record.Record) int {
+	if event.Rows == nil {
+		return 1
+	}
+	return len(event.Rows.Validators)
+}
