@@ -1,0 +1,242 @@
+package duty
+
+import (
+	"encoding"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-faster/jx"
+)
+
+// Upper estimates of encoded sizes on mainnet, used to allocate a buffer once.
+const (
+	validatorJSONBytes  = 11
+	definitionJSONBytes = 264
+)
+
+// MarshalJSON encodes the data object of the HTTP event stream.
+func (e Event) MarshalJSON() ([]byte, error) { return e.AppendJSON(nil), nil }
+
+// AppendJSON appends the data object of the HTTP event stream to buffer. It contains no newline.
+func (e *Event) AppendJSON(buffer []byte) []byte {
+	return e.AppendJSONSuffix(e.AppendJSONPrefix(buffer))
+}
+
+// AppendJSONPrefix appends the part of AppendJSON's output that precedes Validators.
+func (e *Event) AppendJSONPrefix(buffer []byte) []byte {
+	buffer = appendDecimal(buffer, `{"slot":"`, uint64(e.Slot))
+	buffer = append(appendDecimal(buffer, `","epoch":"`, uint64(e.Epoch)), '"')
+	if !e.ID.IsZero() {
+		buffer, _ = e.ID.AppendText(append(buffer, `,"id":"`...))
+		buffer = append(buffer, '"')
+	}
+	if e.Kind != SlotEvent {
+		buffer = appendString(buffer, `,"type":`, e.Type.String())
+	}
+	buffer = appendStatus(append(buffer, ','), e.Status, e.Reason)
+	buffer = appendTime(buffer, `,"slot_start":"`, e.SlotStart)
+	buffer = appendTime(buffer, `,"slot_end":"`, e.SlotEnd)
+	buffer = appendTime(buffer, `,"deadline":"`, e.Deadline)
+	if e.Kind == SlotEvent {
+		return buffer
+	}
+	return e.appendDutyFields(buffer)
+}
+
+func (e *Event) appendDutyFields(buffer []byte) []byte {
+	buffer = strconv.AppendBool(append(buffer, `,"late":`...), e.Late)
+	buffer = strconv.AppendBool(append(buffer, `,"verified":`...), e.Verified)
+	if e.Voided {
+		buffer = append(buffer, `,"voided":true`...)
+	}
+	buffer = appendTime(buffer, `,"due_at":"`, e.DueAt)
+	buffer = appendTime(buffer, `,"fired_at":"`, e.FiredAt)
+	if e.SyncDuration != 0 {
+		buffer = strconv.AppendInt(append(buffer, `,"sync_duration_ns":`...), int64(e.SyncDuration), 10)
+	}
+	buffer = appendTime(buffer, `,"clock_earliest":"`, e.ClockEarliest)
+	buffer = appendTime(buffer, `,"clock_latest":"`, e.ClockLatest)
+	if len(e.Validators) > 0 || !e.DependentRoot.IsZero() {
+		buffer = appendDependentRoot(buffer, &e.DependentRoot)
+	}
+	return buffer
+}
+
+// AppendJSONSuffix appends the rest of AppendJSON's output. In a duty event it depends only on Validators and
+// Definitions, so a server can encode it once for all subscribers.
+func (e *Event) AppendJSONSuffix(buffer []byte) []byte {
+	if e.Kind == SlotEvent {
+		return append(buffer, '}')
+	}
+	buffer = slices.Grow(buffer, len(e.Validators)*validatorJSONBytes+len(e.Definitions)*definitionJSONBytes)
+	buffer = append(buffer, `,"validators":[`...)
+	for _, validator := range e.Validators {
+		buffer = append(appendDecimal(buffer, `"`, uint64(validator)), `",`...)
+	}
+	buffer = closeArray(buffer)
+	if len(e.Definitions) > 0 {
+		buffer = append(buffer, `,"definitions":[`...)
+		for index := range e.Definitions {
+			buffer = append(e.Definitions[index].AppendJSON(buffer), ',')
+		}
+		buffer = closeArray(buffer)
+	}
+	return append(buffer, '}')
+}
+
+// closeArray ends an array in which a comma follows each element.
+func closeArray(buffer []byte) []byte {
+	if last := len(buffer) - 1; buffer[last] == ',' {
+		buffer = buffer[:last]
+	}
+	return append(buffer, ']')
+}
+
+func appendString(buffer []byte, prefix, value string) []byte {
+	writer := jx.Writer{Buf: append(buffer, prefix...)}
+	writer.Str(value)
+	return writer.Buf
+}
+
+func appendStatus(buffer []byte, status Status, reason Reason) []byte {
+	buffer = appendString(buffer, `"status":`, string(status))
+	if reason != "" {
+		buffer = appendString(buffer, `,"reason":`, string(reason))
+	}
+	return buffer
+}
+
+// appendTime appends nothing if value is zero.
+func appendTime(buffer []byte, prefix string, value time.Time) []byte {
+	if value.IsZero() {
+		return buffer
+	}
+	return append(value.UTC().AppendFormat(append(buffer, prefix...), time.RFC3339Nano), '"')
+}
+
+func appendDependentRoot(buffer []byte, root *Root) []byte {
+	return append(appendHex(append(buffer, `,"dependent_root":"`...), root[:]), '"')
+}
+
+// UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys. An object with a type is a duty event.
+func (e *Event) UnmarshalJSON(data []byte) error {
+	decoder := jx.DecodeBytes(data)
+	if decoder.Next() == jx.Null {
+		return decoder.Null()
+	}
+	*e = Event{Kind: SlotEvent}
+	return decoder.ObjBytes(func(decoder *jx.Decoder, key []byte) error {
+		if err := e.decodeField(decoder, key); err != nil {
+			return fmt.Errorf("decode event field %.40q: %w", key, err)
+		}
+		return nil
+	})
+}
+
+func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
+	switch string(key) {
+	case "id":
+		err = decodeText(decoder, &e.ID)
+	case "slot":
+		err = decodeText(decoder, &e.Slot)
+	case "epoch":
+		err = decodeText(decoder, &e.Epoch)
+	case "type":
+		e.Kind, err = DutyEvent, decodeText(decoder, &e.Type)
+	case "status":
+		*(*string)(&e.Status), err = decoder.Str()
+	case "reason":
+		*(*string)(&e.Reason), err = decoder.Str()
+	case "slot_start":
+		err = decodeText(decoder, &e.SlotStart)
+	case "slot_end":
+		err = decodeText(decoder, &e.SlotEnd)
+	case "deadline":
+		err = decodeText(decoder, &e.Deadline)
+	case "late":
+		e.Late, err = decoder.Bool()
+	case "verified":
+		e.Verified, err = decoder.Bool()
+	case "voided":
+		e.Voided, err = decoder.Bool()
+	case "due_at":
+		err = decodeText(decoder, &e.DueAt)
+	case "fired_at":
+		err = decodeText(decoder, &e.FiredAt)
+	case "sync_duration_ns":
+		*(*int64)(&e.SyncDuration), err = decoder.Int64()
+	case "clock_earliest":
+		err = decodeText(decoder, &e.ClockEarliest)
+	case "clock_latest":
+		err = decodeText(decoder, &e.ClockLatest)
+	case "dependent_root":
+		err = decodeText(decoder, &e.DependentRoot)
+	case "validators":
+		e.Validators, err = decodeDecimals[ValidatorIndex](decoder, "validator index")
+	case "definitions":
+		e.Definitions, err = decodeDefinitions(decoder, len(e.Validators))
+	default:
+		err = decoder.Skip()
+	}
+	return err
+}
+
+func decodeDefinitions(decoder *jx.Decoder, expectedCount int) ([]Definition, error) {
+	definitions := slices.Grow([]Definition(nil), expectedCount)
+	err := decoder.Arr(func(decoder *jx.Decoder) error {
+		definitions = append(definitions, Definition{})
+		return decoder.ObjBytes(definitions[len(definitions)-1].decodeField)
+	})
+	return definitions, err
+}
+
+func (d *Definition) decodeField(decoder *jx.Decoder, key []byte) (err error) {
+	switch string(key) {
+	case "pubkey":
+		err = decodeText(decoder, &d.PublicKey)
+	case "validator_index":
+		err = decodeText(decoder, &d.ValidatorIndex)
+	case "slot":
+		err = decodeText(decoder, &d.Slot)
+	case "committee_index":
+		err = decodeQuotedDecimal(decoder, &d.CommitteeIndex, "committee_index")
+	case "committee_length":
+		err = decodeQuotedDecimal(decoder, &d.CommitteeLength, "committee_length")
+	case "committees_at_slot":
+		err = decodeQuotedDecimal(decoder, &d.CommitteesAtSlot, "committees_at_slot")
+	case "validator_committee_index":
+		err = decodeQuotedDecimal(decoder, &d.ValidatorCommitteeIndex, "validator_committee_index")
+	case "validator_sync_committee_indices":
+		d.SyncCommitteeIndices, err = decodeDecimals[SyncCommitteeIndex](decoder, "sync committee index")
+	default:
+		err = decoder.Skip()
+	}
+	return err
+}
+
+func decodeText(decoder *jx.Decoder, target encoding.TextUnmarshaler) error {
+	text, err := decoder.StrBytes()
+	if err != nil {
+		return err
+	}
+	return target.UnmarshalText(text)
+}
+
+func decodeQuotedDecimal[T ~uint64](decoder *jx.Decoder, target *T, name string) error {
+	text, err := decoder.StrBytes()
+	if err != nil {
+		return err
+	}
+	return decodeDecimal(target, name, text)
+}
+
+func decodeDecimals[T ~uint64](decoder *jx.Decoder, name string) ([]T, error) {
+	var values []T
+	err := decoder.Arr(func(decoder *jx.Decoder) error {
+		values = append(values, 0)
+		return decodeQuotedDecimal(decoder, &values[len(values)-1], name)
+	})
+	return values, err
+}

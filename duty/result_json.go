@@ -1,0 +1,112 @@
+package duty
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/go-faster/jx"
+)
+
+// MarshalJSON encodes the HTTP API's response.
+func (r Result) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
+
+// AppendJSON appends the HTTP API's response to buffer.
+func (r *Result) AppendJSON(buffer []byte) []byte {
+	buffer = appendResultPrefix(buffer, r.Status, r.Reason, &r.DependentRoot)
+	if r.Status == Assigned {
+		buffer = r.Definition.AppendJSON(append(buffer, `,"definition":`...))
+	}
+	return append(buffer, '}')
+}
+
+// MarshalJSON encodes the HTTP API's response.
+func (r SetResult) MarshalJSON() ([]byte, error) { return r.AppendJSON(nil), nil }
+
+// AppendJSON appends the HTTP API's response to buffer. An unresolved result has no definitions key, so that it
+// cannot be read as an empty set.
+func (r *SetResult) AppendJSON(buffer []byte) []byte {
+	buffer = appendResultPrefix(buffer, r.Status, r.Reason, &r.DependentRoot)
+	if r.Status != Unresolved {
+		buffer = slices.Grow(append(buffer, `,"definitions":[`...), r.Definitions.Len()*definitionJSONBytes)
+		for definition := range r.Definitions.Values() {
+			buffer = append(definition.AppendJSON(buffer), ',')
+		}
+		buffer = closeArray(buffer)
+	}
+	return append(buffer, '}')
+}
+
+// appendResultPrefix includes a zero root if there is no reason: that is the root of sync committee duties.
+func appendResultPrefix(buffer []byte, status Status, reason Reason, root *Root) []byte {
+	buffer = appendStatus(append(buffer, '{'), status, reason)
+	if reason == "" || !root.IsZero() {
+		buffer = appendDependentRoot(buffer, root)
+	}
+	return buffer
+}
+
+// UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys.
+func (r *SetResult) UnmarshalJSON(data []byte) error {
+	decoder := jx.DecodeBytes(data)
+	if decoder.Next() == jx.Null {
+		return decoder.Null()
+	}
+	*r = SetResult{}
+	return decoder.ObjBytes(r.decodeField)
+}
+
+func (r *SetResult) decodeField(decoder *jx.Decoder, key []byte) (err error) {
+	switch string(key) {
+	case "status":
+		*(*string)(&r.Status), err = decoder.Str()
+	case "reason":
+		*(*string)(&r.Reason), err = decoder.Str()
+	case "dependent_root":
+		err = decodeText(decoder, &r.DependentRoot)
+	case "definitions":
+		var definitions definitionSlice
+		if definitions, err = decodeDefinitions(decoder, 0); len(definitions) > 0 {
+			r.Definitions = NewDefinitionList(definitions)
+		}
+	default:
+		err = decoder.Skip()
+	}
+	return err
+}
+
+type definitionSlice []Definition
+
+func (s definitionSlice) Len() int                { return len(s) }
+func (s definitionSlice) At(index int) Definition { return s[index] }
+
+// validatorJSON has either an index or a public key.
+type validatorJSON struct {
+	Index     *ValidatorIndex `json:"index,omitempty"`
+	PublicKey *PublicKey      `json:"pubkey,omitempty"`
+	Cluster   string          `json:"cluster,omitempty"`
+}
+
+// MarshalJSON encodes the public key or the index, whichever names the validator, and the cluster.
+func (v Validator) MarshalJSON() ([]byte, error) {
+	if v.PublicKey.IsZero() {
+		return json.Marshal(validatorJSON{Index: &v.Index, Cluster: v.Cluster})
+	}
+	return json.Marshal(validatorJSON{PublicKey: &v.PublicKey, Cluster: v.Cluster})
+}
+
+// UnmarshalJSON decodes what MarshalJSON encodes.
+func (v *Validator) UnmarshalJSON(data []byte) error {
+	fields := validatorJSON{Index: &v.Index, PublicKey: &v.PublicKey}
+	err := json.Unmarshal(data, &fields)
+	v.Cluster = fields.Cluster
+	return err
+}
+
+// MarshalJSON encodes the HTTP API's response, in which an empty list is [] and not null.
+func (c ValidatorChanges) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string][]Validator{
+		"added":   append([]Validator{}, c.Added...),
+		"removed": append([]Validator{}, c.Removed...),
+		"pending": append([]Validator{}, c.Pending...),
+	})
+}

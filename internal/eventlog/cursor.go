@@ -1,0 +1,187 @@
+package eventlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
+const clockRetryInterval = 5 * time.Millisecond
+
+// Cursor is one subscriber's position in the log. Only Close is safe to call concurrently with its other methods.
+type Cursor struct {
+	log      *Log
+	name     string
+	filter   filter
+	lastSlot duty.Slot
+	position position
+	// delivery is the event being delivered. It is a field so that a read allocates nothing.
+	delivery Delivery
+	wait     waitState
+
+	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
+	reportedSlot    atomic.Uint64
+	encoded, closed atomic.Bool
+}
+
+// Delivery is an event as one subscriber receives it.
+type Delivery struct {
+	Event duty.Event
+	// sharedRows is set if Event has all of its validators and definitions.
+	sharedRows *record.Rows
+}
+
+// GetSharedJSONSuffix returns the immutable output of Event.AppendJSONSuffix that all subscribers share, or nil if
+// the event was filtered or has no definitions.
+func (d *Delivery) GetSharedJSONSuffix() []byte {
+	if d.sharedRows == nil {
+		return nil
+	}
+	return getJSONSuffix(d.sharedRows)
+}
+
+func getJSONSuffix(rows *record.Rows) []byte {
+	return rows.JSONEncoding.Get(func() []byte {
+		event := duty.Event{Kind: duty.DutyEvent, Validators: rows.Validators, Definitions: rows.Definitions}
+		return event.AppendJSONSuffix(nil)
+	})
+}
+
+// Subscribe opens a cursor, also before Start. The caller must close it.
+func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
+	if l.isStopped() {
+		return nil, ErrStopped
+	}
+	selection, err := newFilter(&options)
+	if err != nil {
+		return nil, err
+	}
+	cursor := &Cursor{log: l, name: options.Name, filter: selection, lastSlot: math.MaxUint64}
+	if options.ToSlot != nil {
+		if options.Cursor.IsZero() && options.FromSlot != nil && *options.FromSlot > *options.ToSlot {
+			return nil, fmt.Errorf("from_slot %d is greater than to_slot %d", *options.FromSlot, *options.ToSlot)
+		}
+		cursor.lastSlot = *options.ToSlot
+	}
+	cursor.wait.wakeup = make(chan struct{}, 1)
+	cursor.position = l.getStartPosition(&options)
+	cursor.reportedSlot.Store(uint64(cursor.position.slot))
+	l.notifier.addCursor(cursor)
+	return cursor, nil
+}
+
+// EnableEncoding declares that the subscriber calls GetSharedJSONSuffix, so that PrepareRows encodes ahead of time.
+func (c *Cursor) EnableEncoding() {
+	if c.filter.cluster == allClusters && !c.filter.omitDefinitions && !c.encoded.Swap(true) {
+		c.log.encodedCursorCount.Add(1)
+	}
+}
+
+// Close makes blocked and future reads fail with ErrClosed. It is idempotent.
+func (c *Cursor) Close() {
+	if c.closed.Swap(true) {
+		return
+	}
+	if c.encoded.Load() {
+		c.log.encodedCursorCount.Add(-1)
+	}
+	c.log.notifier.removeCursor(c)
+}
+
+// Poll is Next without waiting: found is false if no event is available.
+func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
+	err = c.readAvailable(c.log.snapshot.Load(), func(delivery *Delivery) bool {
+		event, found = delivery.Event, true
+		return false
+	})
+	if isTemporary(err) {
+		err = nil
+	}
+	return event, found, err
+}
+
+// Next waits for the next event. It returns io.EOF after the last slot. An error consumes no event.
+func (c *Cursor) Next(ctx context.Context) (event duty.Event, err error) {
+	err = c.NextBatch(ctx, func(delivery *Delivery) bool {
+		event = delivery.Event
+		return false
+	})
+	return event, err
+}
+
+// NextBatch waits for an event, then passes the available events to consume until that returns false.
+// consume must not block or retain its argument. If NextBatch returns an error, it has not called consume.
+func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) error {
+	for ctx.Err() == nil {
+		current := c.log.snapshot.Load()
+		var err error
+		if current != nil && c.position.slot < current.getOldestSlot() {
+			err = c.replayArchive(ctx, consume)
+		} else {
+			err = c.readAvailable(current, consume)
+		}
+		if !isTemporary(err) {
+			return err
+		}
+		var retry <-chan time.Time
+		if errors.Is(err, errClockUnconfirmed) {
+			retry = time.After(clockRetryInterval)
+		}
+		c.waitForChange(ctx, current, retry)
+	}
+	return ctx.Err()
+}
+
+func (c *Cursor) replayArchive(ctx context.Context, consume func(*Delivery) bool) error {
+	select {
+	case c.log.replaySemaphore <- struct{}{}:
+		defer func() { <-c.log.replaySemaphore }()
+		return c.readAvailable(c.log.snapshot.Load(), consume)
+	case <-c.log.closed:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// readAvailable returns nil if it has called consume. The error that ended such a batch recurs in the next call.
+func (c *Cursor) readAvailable(current *snapshot, consume func(*Delivery) bool) error {
+	defer func() { c.delivery = Delivery{} }() // An idle cursor must not keep definitions in memory.
+	if err := c.readEvent(current); err != nil {
+		return err
+	}
+	for hasEvent := true; hasEvent; {
+		hasEvent = consume(&c.delivery) && c.readEvent(current) == nil
+	}
+	return nil
+}
+
+func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {
+	c.log.notifier.parkCursor(c)
+	defer c.log.notifier.resumeCursor(c)
+	if c.log.snapshot.Load() != previous || c.checkOpen() != nil {
+		return
+	}
+	select {
+	case <-c.wait.wakeup:
+	case <-retry:
+	case <-ctx.Done():
+	}
+}
+
+func (c *Cursor) checkOpen() error {
+	switch {
+	case c.closed.Load():
+		return ErrClosed
+	case c.log.isStopped():
+		return ErrStopped
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package eventlog
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+const (
+	// recentSlotCount is the number of ended slots that stay in memory although they are stored.
+	recentSlotCount = 2
+	// maxEndedBytes bounds the memory of ended slots while the store accepts no writes.
+	maxEndedBytes = 32 << 20
+
+	// Approximate sizes in memory.
+	slotBytes   = 24
+	recordBytes = 512
+	rowBytes    = 16
+)
+
+// snapshot is the part of the log that is in memory. It holds duty events only: slot events follow from the chain
+// spec. A stored snapshot is immutable. Its successor shares the backing arrays and writes only beyond their lengths.
+type snapshot struct {
+	incarnation uint64
+	// firstSlot and headSlot are the slots of this process's first and last slot events.
+	firstSlot, headSlot duty.Slot
+	headRecords         []record.Record
+	// endedSlots holds the slots immediately before headSlot, without definitions.
+	endedSlots [][]record.Record
+	endedBytes int
+	// [droppedStart, droppedEnd) is the last range of slots that left memory while the store was behind.
+	droppedStart, droppedEnd duty.Slot
+}
+
+func newSnapshot(firstID duty.EventID) snapshot {
+	return snapshot{incarnation: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot}
+}
+
+func (s *snapshot) getOldestSlot() duty.Slot { return s.headSlot - duty.Slot(len(s.endedSlots)) }
+
+// getRecords requires getOldestSlot() <= slot <= headSlot.
+func (s *snapshot) getRecords(slot duty.Slot) []record.Record {
+	if slot == s.headSlot {
+		return s.headRecords
+	}
+	return s.endedSlots[slot-s.getOldestSlot()]
+}
+
+func (s *snapshot) appendRecord(published *record.Record) {
+	switch {
+	case published.Header.Kind != duty.SlotEvent:
+		s.headRecords = append(s.headRecords, *published)
+	case published.Header.ID.Slot > s.headSlot:
+		s.endedSlots = append(s.endedSlots, copyWithoutDefinitions(s.headRecords))
+		s.endedBytes += estimateBytes(s.headRecords)
+		s.headSlot, s.headRecords = published.Header.ID.Slot, nil
+	}
+}
+
+// trimSlots removes old slots whose records have IDs up to storedID, and any slots beyond maxEndedBytes.
+func (s *snapshot) trimSlots(storedID duty.EventID) {
+	for len(s.endedSlots) > recentSlotCount {
+		slot, records := s.getOldestSlot(), s.endedSlots[0]
+		if len(records) > 0 && records[len(records)-1].Header.ID.Compare(storedID) > 0 {
+			if s.endedBytes <= maxEndedBytes {
+				return
+			}
+			if storedID.Slot >= s.droppedEnd {
+				s.droppedStart = slot
+			}
+			s.droppedEnd = slot + 1
+		}
+		s.endedSlots = s.endedSlots[1:]
+		s.endedBytes -= estimateBytes(records)
+	}
+}
+
+func copyWithoutDefinitions(records []record.Record) []record.Record {
+	copies := make([]record.Record, len(records))
+	for index := range records {
+		copies[index].Header = records[index].Header
+		if rows := records[index].Rows; rows != nil {
+			copies[index].Rows = &record.Rows{Validators: rows.Validators, Clusters: rows.Clusters}
+		}
+	}
+	return copies
+}
+
+func estimateBytes(records []record.Record) int {
+	size := slotBytes + len(records)*recordBytes
+	for index := range records {
+		size += countRows(records[index].Rows) * rowBytes
+	}
+	return size
+}
+
+func countRows(rows *record.Rows) int {
+	if rows == nil {
+		return 0
+	}
+	return len(rows.Validators)
+}

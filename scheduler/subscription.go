@@ -1,0 +1,33 @@
+package scheduler
+
+import (
+	"context"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+)
+
+var (
+	// ErrStopped is returned once the context of Run is cancelled, or Run has returned.
+	ErrStopped = eventlog.ErrStopped
+	// ErrSubscriptionClosed is returned by Next after Close.
+	ErrSubscriptionClosed = eventlog.ErrClosed
+)
+
+// SubscribeOptions selects the range and the content of a subscription.
+type SubscribeOptions = duty.SubscribeOptions
+
+// Subscription is a cursor into the scheduler's event log. It receives every slot once, in increasing order, however
+// far it falls behind. It has no queue, is never evicted and never delays the scheduler.
+type Subscription eventlog.Cursor
+
+// Next waits for the next event and computes its status as of now. Act on a duty only if that is [duty.Fired].
+//
+// Next returns [io.EOF] after ToSlot, [ErrStopped], [ErrSubscriptionClosed], or the error of ctx. An error consumes
+// no event, so Next can be called again after a timeout. It must not be called concurrently with itself.
+func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
+	return (*eventlog.Cursor)(s).Next(ctx)
+}
+
+// Close ends the subscription and unblocks Next. It is idempotent and safe for concurrent use.
+func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
