@@ -1,0 +1,85 @@
+package beacon
+
+import (
+	"bytes"
+	"encoding/hex"
+	"iter"
+	"net/http"
+	"strconv"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	// maxBatchBytes holds 41,000 public keys or 419,000 seven-digit indices. Lodestar refuses bodies above 20 MiB.
+	maxBatchBytes = 4 << 20
+	// minBatchBytes is the size up to which status 413 is an error instead of a reason to split the batch.
+	minBatchBytes = 8 << 10
+	// maxElementBytes is the size of a quoted public key and its comma.
+	maxElementBytes = len(`"0x",`) + 2*len(duty.PublicKey{})
+)
+
+// batchSender posts elements, the content of a JSON array of idCount validator IDs.
+type batchSender func(elements []byte, idCount int) error
+
+// sendBatches passes ids to send in as few batches as the server accepts, one after the other. No batch is empty.
+func sendBatches(ids iter.Seq[duty.Validator], send batchSender) error {
+	_, remainingBytes := measureIDs(ids)
+	splitter := batchSplitter{send: send, maxBytes: maxBatchBytes}
+	var elements []byte
+	for id := range ids {
+		if elements == nil {
+			// The transport can still be reading the previous buffer, so it is not reused.
+			elements = make([]byte, 0, min(remainingBytes, maxBatchBytes))
+		}
+		if elements = appendElement(elements, id); len(elements) > maxBatchBytes-maxElementBytes {
+			if err := splitter.sendElements(elements); err != nil {
+				return err
+			}
+			remainingBytes, elements = remainingBytes-len(elements), nil
+		}
+	}
+	return splitter.sendElements(elements)
+}
+
+// batchSplitter halves the batch size whenever the server or a proxy answers 413.
+type batchSplitter struct {
+	send     batchSender
+	maxBytes int
+}
+
+func (s *batchSplitter) sendElements(elements []byte) error {
+	for len(elements) > 0 {
+		size := bytes.LastIndexByte(elements[:min(len(elements), s.maxBytes)], ',') + 1
+		switch err := s.send(elements[:size-1], bytes.Count(elements[:size], []byte(","))); {
+		case err == nil:
+			elements = elements[size:]
+		case hasStatus(err, http.StatusRequestEntityTooLarge) && size > minBatchBytes:
+			s.maxBytes = size/2 + maxElementBytes
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// measureIDs returns the number of ids and their total size as array elements.
+func measureIDs(ids iter.Seq[duty.Validator]) (idCount, byteCount int) {
+	var buffer [maxElementBytes]byte
+	for id := range ids {
+		idCount++
+		byteCount += len(appendElement(buffer[:0], id))
+	}
+	return idCount, byteCount
+}
+
+func appendElement(buffer []byte, id duty.Validator) []byte {
+	return append(appendID(append(buffer, '"'), id), `",`...)
+}
+
+func appendID(buffer []byte, id duty.Validator) []byte {
+	if id.PublicKey.IsZero() {
+		return strconv.AppendUint(buffer, uint64(id.Index), 10)
+	}
+	return hex.AppendEncode(append(buffer, "0x"...), id.PublicKey[:])
+}

@@ -1,0 +1,142 @@
+// Package beacon is the Beacon API client. Each call is one attempt at one upstream: the state machine decides on
+// retries, hedges, backoff and reconnects.
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// Client talks to one beacon node. It is immutable and safe for concurrent use. It does not cache which endpoints
+// the node supports, so a node can be upgraded or replaced behind its URL.
+type Client struct {
+	name       string
+	baseURL    *url.URL
+	headers    http.Header
+	httpClient http.Client
+	secrets    secretList
+}
+
+// NewClient validates its arguments and returns a client that sends headers with every request. It uses a copy of
+// httpClient that has no timeout and follows no redirect. Its errors contain no credentials.
+func NewClient(rawURL string, headers http.Header, httpClient *http.Client) (*Client, error) {
+	baseURL, name, err := parseBaseURL(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	if httpClient == nil {
+		return nil, fmt.Errorf("beacon node %s: httpClient is nil", name)
+	}
+	client := &Client{name: name, baseURL: baseURL, httpClient: *httpClient, secrets: listSecrets(baseURL, headers)}
+	if client.headers, err = copyHeaders(headers); err != nil {
+		return nil, fmt.Errorf("beacon node %s: %w", name, err)
+	}
+	// A timeout would end event streams, and a redirect would forward custom headers to another host.
+	client.httpClient.Timeout = 0
+	client.httpClient.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return client, nil
+}
+
+// NewHTTPClient returns the default HTTP client, with a transport of its own. It uses HTTP/1.1, so that a hedge
+// never shares a connection with the request that it hedges. Call CloseIdleConnections to end its goroutines.
+func NewHTTPClient() *http.Client {
+	const connectTimeout = 10 * time.Second
+	dialer := &net.Dialer{
+		Timeout: connectTimeout,
+		// Some servers send no keep-alive comments, so only TCP can detect a dead event stream.
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 4},
+	}
+	return &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         dialer.DialContext,
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     time.Minute,
+		MaxIdleConnsPerHost: maxConcurrentLookups,
+		DisableCompression:  true,
+	}}
+}
+
+// GetName returns scheme://host:port, which identifies the node in logs, metrics and the status.
+func (c *Client) GetName() string { return c.name }
+
+// Execute performs request within upstream.RequestTimeout. For LookUpValidators and FetchDuties it calls onHeaders,
+// which may be nil, once when the first response with status 200 starts.
+func (c *Client) Execute(ctx context.Context, request upstream.Request, onHeaders func()) upstream.Response {
+	ctx, cancel := context.WithTimeoutCause(ctx, upstream.RequestTimeout, errTimeout)
+	defer cancel()
+	if onHeaders != nil {
+		onHeaders = sync.OnceFunc(onHeaders)
+	}
+
+	response := upstream.Response{RequestID: request.ID}
+	var err error
+	switch request.Kind {
+	case upstream.FetchSpec:
+		response.Spec, err = c.fetchSpec(ctx)
+	case upstream.FetchHealth:
+		response.Health, err = c.fetchHealth(ctx)
+	case upstream.ProbeRoot:
+		response.Root, err = c.probeRoot(ctx, request)
+	case upstream.LookUpValidators:
+		response.Registry, err = c.lookUpValidators(ctx, request, onHeaders)
+	case upstream.FetchDuties:
+		response.Set, response.ProposerV1, err = c.fetchDuties(ctx, request, onHeaders)
+	default:
+		err = fmt.Errorf("unknown request kind %d", request.Kind)
+	}
+	if err != nil {
+		statusCode, retryAfter := getErrorDetails(err)
+		return upstream.Response{RequestID: request.ID, Err: err, StatusCode: statusCode, RetryAfter: retryAfter}
+	}
+	return response
+}
+
+// parseBaseURL returns the URL and its name. Errors do not quote rawURL, since any part of it can be a credential.
+func parseBaseURL(rawURL string) (*url.URL, string, error) {
+	parsed, err := url.Parse(strings.TrimSpace(rawURL))
+	// An unescaped "/", "?" or "#" in the userinfo would turn a part of it into the host.
+	if err != nil || strings.Contains(parsed.EscapedPath()+parsed.RawQuery, "@") || parsed.Fragment != "" {
+		return nil, "", errors.New("beacon node URL is malformed: check the port, and percent-encode special characters in credentials")
+	}
+	defaultPort := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]
+	if defaultPort == "" || parsed.Hostname() == "" {
+		return nil, "", errors.New("beacon node URL must start with http://HOST or https://HOST")
+	}
+	port := cmp.Or(parsed.Port(), defaultPort)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return nil, "", fmt.Errorf("beacon node URL has port %s, expected 1 to 65535", port)
+	}
+	parsed.Path = cmp.Or(parsed.Path, "/")
+	return parsed, parsed.Scheme + "://" + net.JoinHostPort(parsed.Hostname(), port), nil
+}
+
+// copyHeaders validates headers and returns a copy with canonical names.
+func copyHeaders(headers http.Header) (http.Header, error) {
+	isInvalidInName := func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r) }
+	copied := http.Header{}
+	for name, values := range headers {
+		// An invalid name is often a whole "Name: token" line, so the error does not quote it.
+		if name == "" || strings.ContainsFunc(name, isInvalidInName) {
+			return nil, errors.New("a header name is empty or contains a space, a separator or a non-ASCII character")
+		}
+		for _, value := range values {
+			if strings.ContainsFunc(value, unicode.IsControl) {
+				return nil, fmt.Errorf("the value of header %s contains a control character", name)
+			}
+			copied.Add(name, value)
+		}
+	}
+	return copied, nil
+}

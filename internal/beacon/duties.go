@@ -1,0 +1,76 @@
+package beacon
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// fetchDuties also reports whether the set came from the v1 proposer endpoint.
+func (c *Client) fetchDuties(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Set, bool, error) {
+	isProposer := request.Endpoint == dutyset.ProposerEndpoint
+	// Up to and including the fork epoch, servers disagree on the dependent root of v2.
+	if isProposer && request.Epoch > request.Spec.FuluForkEpoch {
+		set, err := c.fetchSet(ctx, request, "v2", onHeaders)
+		// Lighthouse answers an endpoint version that it does not know with 400.
+		if !isMissingRoute(err) && !hasStatus(err, http.StatusBadRequest) {
+			return set, false, err
+		}
+	}
+	set, err := c.fetchSet(ctx, request, "v1", onHeaders)
+	return set, isProposer, err
+}
+
+func (c *Client) fetchSet(ctx context.Context, request upstream.Request, version string, onHeaders func()) (*dutyset.Set, error) {
+	builder := dutyset.NewBuilder(request.Spec, request.Registry, request.Endpoint, request.Epoch)
+	reader := newDutyReader(request.Endpoint, builder.AddDuty)
+	call := httpCall{path: formatDutyPath(version, request.Endpoint, request.Epoch), onHeaders: onHeaders}
+	var err error
+	if request.Endpoint == dutyset.ProposerEndpoint {
+		call.maxRowCount = int(request.Spec.SlotsPerEpoch)
+		err = c.fetchJSON(ctx, call, reader.readResponse)
+	} else {
+		err = c.postIndices(ctx, call, request.Registry.GetIndices(), reader)
+	}
+	if err != nil {
+		return nil, err
+	}
+	set, err := builder.BuildSet(reader.dependentRoot)
+	if err != nil {
+		return nil, c.wrapError(ctx, call, http.StatusOK, err)
+	}
+	return set, nil
+}
+
+func (c *Client) probeRoot(ctx context.Context, request upstream.Request) (duty.Root, error) {
+	indices := request.Registry.GetIndices()
+	reader := newDutyReader(dutyset.AttesterEndpoint, func(*duty.Definition) error { return nil })
+	call := httpCall{path: formatDutyPath("v1", dutyset.AttesterEndpoint, request.Epoch)}
+	err := c.postIndices(ctx, call, indices[:min(len(indices), 1)], reader)
+	return reader.dependentRoot, err
+}
+
+func (c *Client) postIndices(ctx context.Context, call httpCall, indices []duty.ValidatorIndex, reader *dutyReader) error {
+	if len(indices) == 0 {
+		return errNoIndex
+	}
+	ids := func(yield func(duty.Validator) bool) {
+		for _, index := range indices {
+			if !yield(duty.Validator{Index: index}) {
+				return
+			}
+		}
+	}
+	return sendBatches(ids, func(elements []byte, idCount int) error {
+		call.bodyParts, call.maxRowCount = [][]byte{[]byte("["), elements, []byte("]")}, idCount
+		return c.fetchJSON(ctx, call, reader.readResponse)
+	})
+}
+
+func formatDutyPath(version string, endpoint dutyset.Endpoint, epoch duty.Epoch) string {
+	return fmt.Sprintf("/eth/%s/validator/duties/%s/%d", version, endpoint, epoch)
+}

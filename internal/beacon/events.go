@@ -1,0 +1,79 @@
+package beacon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tmaxmax/go-sse"
+
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+const (
+	eventStreamType = "text/event-stream"
+	maxEventBytes   = 64 << 10
+)
+
+// FollowEvents follows one connection to the event stream until it fails or ctx is cancelled. On the calling
+// goroutine it delivers StreamOpened if the server accepts the subscription, then the events, and always exactly one
+// StreamClosed, whose Err is set. A Head event can repeat the previous one. The caller sets Event.Upstream.
+func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event)) {
+	var err error
+	// A server either ignores an unknown topic, so the first query has both head topics, or rejects it with 400.
+	for _, query := range []string{
+		"topics=head_v2&topics=head&topics=chain_reorg",
+		"topics=head&topics=chain_reorg",
+		"topics=head_v2&topics=chain_reorg",
+	} {
+		if err = c.followTopics(ctx, query, deliver); !hasStatus(err, http.StatusBadRequest) {
+			break
+		}
+	}
+	_, retryAfter := getErrorDetails(err)
+	deliver(upstream.Event{Kind: upstream.StreamClosed, Err: err, RetryAfter: retryAfter})
+}
+
+// followTopics returns why the stream ended. upstream.RequestTimeout applies only until it opens.
+func (c *Client) followTopics(ctx context.Context, query string, deliver func(upstream.Event)) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	openTimer := time.AfterFunc(upstream.RequestTimeout, func() { cancel(errTimeout) })
+	defer openTimer.Stop()
+	return c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: query, accept: eventStreamType}, func(response *http.Response) error {
+		openTimer.Stop()
+		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
+			return fmt.Errorf("content type is %q, expected %s", contentType, eventStreamType)
+		}
+		deliver(upstream.Event{Kind: upstream.StreamOpened})
+		return readEvents(response.Body, deliver)
+	})
+}
+
+// readEvents returns why the stream ended. An undecodable event ends it, because skipping one could hide a reorg.
+func readEvents(stream io.Reader, deliver func(upstream.Event)) error {
+	parsers := map[string]func([]byte) (upstream.Event, error){"head": parseHead, "head_v2": parseHeadV2, "chain_reorg": parseChainReorg}
+	for message, err := range sse.Read(stream, &sse.ReadConfig{MaxEventSize: maxEventBytes}) {
+		if err != nil {
+			return fmt.Errorf("read event of at most %d bytes: %w", maxEventBytes, err)
+		}
+		parse, isSubscribed := parsers[message.Type]
+		if !isSubscribed {
+			continue
+		}
+		if message.Type == "head_v2" {
+			// Topics are not ordered relative to each other, so mixing both could look like a reorg.
+			delete(parsers, "head")
+		}
+		event, err := parse([]byte(message.Data))
+		if err != nil {
+			return fmt.Errorf("decode %s event: %w", message.Type, err)
+		}
+		deliver(event)
+	}
+	return errors.New("server closed the event stream")
+}

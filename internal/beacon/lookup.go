@@ -1,0 +1,114 @@
+package beacon
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+const (
+	lookupPath = "/eth/v1/beacon/states/head/validators"
+	// maxQueryIDs is the Beacon API's limit for a lookup with GET.
+	maxQueryIDs          = 64
+	maxConcurrentLookups = 8
+)
+
+// lookUpValidators sends no request without an ID, because that would return every validator of the chain.
+func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
+	ids := request.Registry.GetLookupIDs(request.Recheck)
+	totalIDCount, _ := measureIDs(ids)
+	reader := &lookupReader{rows: make([]dutyset.LookupRow, 0, totalIDCount)}
+	err := sendBatches(ids, func(elements []byte, idCount int) error {
+		bodyParts := [][]byte{[]byte(`{"ids":[`), elements, []byte("]}")}
+		return c.fetchJSON(ctx, httpCall{path: lookupPath, bodyParts: bodyParts, maxRowCount: idCount, onHeaders: onHeaders}, reader.readResponse)
+	})
+	if isMissingRoute(err) {
+		reader.rows = reader.rows[:0]
+		err = c.lookUpWithQueries(ctx, ids, reader, onHeaders)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return request.Registry.ApplyLookup(reader.rows), nil
+}
+
+// lookUpWithQueries uses GET. Its requests are concurrent, because 40,000 validators need 625 within one timeout.
+func (c *Client) lookUpWithQueries(ctx context.Context, ids iter.Seq[duty.Validator], reader *lookupReader, onHeaders func()) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentLookups)
+	for query := range encodeQueries(ids) {
+		if ctx.Err() != nil {
+			return cmp.Or(group.Wait(), context.Cause(ctx))
+		}
+		group.Go(func() error {
+			return c.fetchJSON(ctx, httpCall{path: lookupPath, query: query, maxRowCount: maxQueryIDs, onHeaders: onHeaders}, reader.readResponse)
+		})
+	}
+	return group.Wait()
+}
+
+// encodeQueries yields URL queries of 1 to maxQueryIDs IDs. It repeats "id=", since not all servers split at commas.
+func encodeQueries(ids iter.Seq[duty.Validator]) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		var query []byte
+		idCount := 0
+		for id := range ids {
+			query = appendID(append(query, "&id="...), id)
+			if idCount++; idCount%maxQueryIDs == 0 {
+				if !yield(string(query[1:])) {
+					return
+				}
+				query = query[:0]
+			}
+		}
+		if len(query) > 0 {
+			yield(string(query[1:]))
+		}
+	}
+}
+
+// lookupReader collects the rows of concurrent lookup responses.
+type lookupReader struct {
+	mutex sync.Mutex
+	rows  []dutyset.LookupRow
+}
+
+func (r *lookupReader) readResponse(d *decoder) error {
+	var row dutyset.LookupRow
+	return d.readObject([]string{"data"}, func(string) error {
+		return d.readArray(func() error {
+			if err := readLookupRow(d, &row); err != nil {
+				return err
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.rows = append(r.rows, row)
+			return nil
+		})
+	})
+}
+
+func readLookupRow(d *decoder, row *dutyset.LookupRow) error {
+	return d.readObject([]string{"index", "validator"}, func(name string) error {
+		if name == "index" {
+			return d.readText(&row.Index)
+		}
+		return d.readObject([]string{"pubkey", "activation_epoch", "exit_epoch"}, func(name string) error {
+			switch name {
+			case "pubkey":
+				return d.readText(&row.PublicKey)
+			case "activation_epoch":
+				return d.readText(&row.ActivationEpoch)
+			default:
+				return d.readText(&row.ExitEpoch)
+			}
+		})
+	})
+}
