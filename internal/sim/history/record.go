@@ -1,0 +1,173 @@
+// Package history is the file format for the observations of a simulation run.
+//
+// Every time in a record is a true time since genesis, stored in microseconds. Operators, subscribers, upstreams and
+// faults are indices into the run's plan. Only the Event records of one subscriber need to be appended in order.
+package history
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Manifest identifies the run and the shard that wrote a file.
+type Manifest struct {
+	// Scenario is the scenario's YAML, with all defaults resolved.
+	Scenario    string    `json:"scenario"`
+	Seed        uint64    `json:"seed"`
+	GenesisTime time.Time `json:"genesis_time"`
+	Shard       string    `json:"shard"`
+	// StartedAt orders the files of a shard that was restarted.
+	StartedAt time.Duration `json:"started_at_ns"`
+}
+
+// Record is a pointer to one of the record types in this file.
+type Record interface {
+	getKind() recordKind
+	transcode(c *codec)
+}
+
+// Outcome is the part of an event that both subscribers and the store report.
+type Outcome struct {
+	Slot          duty.Slot
+	Type          duty.Type
+	Status        duty.Status
+	Reason        duty.Reason
+	Voided        bool
+	DependentRoot duty.Root
+	Validators    []duty.ValidatorIndex
+	// Digest is zero if the event had no definitions.
+	Digest Digest
+	// NodeFiredAt is the event's fired_at minus genesis: a reading of the node's wall clock, not true time.
+	NodeFiredAt time.Duration
+}
+
+func newOutcome(event *duty.Event, genesisTime time.Time) Outcome {
+	outcome := Outcome{
+		Slot: event.Slot, Type: event.Type, Status: event.Status, Reason: event.Reason, Voided: event.Voided,
+		DependentRoot: event.DependentRoot, Validators: event.Validators, Digest: ComputeDigest(event.Definitions...),
+	}
+	if !event.FiredAt.IsZero() {
+		outcome.NodeFiredAt = event.FiredAt.Sub(genesisTime)
+	}
+	return outcome
+}
+
+// Event is a slot or duty event that a subscriber received.
+type Event struct {
+	Subscriber     int
+	ReceivedAt     time.Duration
+	ID             duty.EventID
+	Kind           duty.EventKind
+	Late, Verified bool
+	Outcome
+}
+
+// NewEvent returns the record of a received event.
+func NewEvent(subscriber int, receivedAt time.Duration, event *duty.Event, genesisTime time.Time) *Event {
+	return &Event{
+		Subscriber: subscriber, ReceivedAt: receivedAt, ID: event.ID, Kind: event.Kind, Late: event.Late,
+		Verified: event.Verified, Outcome: newOutcome(event, genesisTime),
+	}
+}
+
+// StoreRead states that an operator's store was listed from FirstSlot on. Append it after the listing's Stored
+// records. List each store at the end of the run, before its directory is wiped or restored, and before retention
+// prunes a record that is not listed yet. Listings may overlap.
+type StoreRead struct {
+	Operator int
+	// ReadAt is the time at which the listing started.
+	ReadAt    time.Duration
+	FirstSlot duty.Slot
+}
+
+// Stored is one duty event in a listing of an operator's store.
+type Stored struct {
+	Operator int
+	// ReadAt equals the ReadAt of the listing's StoreRead.
+	ReadAt time.Duration
+	Outcome
+}
+
+// NewStored returns the record of a stored event.
+func NewStored(operator int, readAt time.Duration, event *duty.Event, genesisTime time.Time) *Stored {
+	return &Stored{Operator: operator, ReadAt: readAt, Outcome: newOutcome(event, genesisTime)}
+}
+
+// Query is one duty query and its answer.
+type Query struct {
+	Operator int
+	Type     duty.Type
+	Slot     duty.Slot
+	// Validator is the queried validator or, if IsClusterQuery, any validator of the queried cluster.
+	Validator      duty.ValidatorIndex
+	IsClusterQuery bool
+	// ScheduledAt is the time at which the open-loop generator should have sent the query.
+	ScheduledAt, SentAt, ReceivedAt time.Duration
+
+	// Error is set if there was no valid answer.
+	Error         string
+	Status        duty.Status
+	Reason        duty.Reason
+	DependentRoot duty.Root
+	// Digest covers the answer's definitions, and is zero if there are none.
+	Digest Digest
+}
+
+// ProcessAction is a step in the lifecycle of an operator's process.
+type ProcessAction string
+
+// The process actions.
+const (
+	ProcessStarted    ProcessAction = "started"
+	ProcessTerminated ProcessAction = "terminated" // SIGTERM or SIGINT was sent.
+	ProcessKilled     ProcessAction = "killed"     // SIGKILL was sent.
+	ProcessExited     ProcessAction = "exited"
+)
+
+// Process is the start or exit of an operator's process, or a signal that ends it.
+type Process struct {
+	Operator int
+	// At is read immediately before a start or a signal, and immediately after an exit.
+	At     time.Duration
+	Action ProcessAction
+	// ExitCode applies to ProcessExited. It is -1 if a signal ended the process.
+	ExitCode int
+}
+
+// Fault is the time at which the runner had applied, or had reverted, a fault of the plan on its targets in this shard.
+type Fault struct {
+	Index int
+	At    time.Duration
+	IsEnd bool
+}
+
+// Resources is a sample of one operator's resource use. A value that was not measured is zero.
+type Resources struct {
+	Operator int
+	At       time.Duration
+	// CPUTime is the user and system time since the process started.
+	CPUTime                             time.Duration
+	RSSBytes, PeakRSSBytes, DiskBytes   int64
+	GoroutineCount, FileDescriptorCount int64
+}
+
+// UpstreamRequests counts the requests that an upstream received in the second that starts at At.
+type UpstreamRequests struct {
+	Upstream int
+	At       time.Duration
+	// RejectedCount is the part of RequestCount that exceeded the upstream's capacity.
+	RequestCount, RejectedCount int64
+}
+
+// Lateness states that a timer of the runner, due at At, was served Delay later. It measures stalls of the runner or
+// its host. Append the worst sample of each second, and every sample of at least 10 ms.
+type Lateness struct {
+	At, Delay time.Duration
+}
+
+// ClockOffset is a measurement of the host's clock minus the reference clock. The runner subtracts Offset from every
+// time that it records, so only Uncertainty remains as an error of those times.
+type ClockOffset struct {
+	At, Offset, Uncertainty time.Duration
+}
