@@ -19,7 +19,7 @@ func (n *Node) registerAdminRoutes() {
 		if err := DecodeJSON(body, &reorg); err != nil {
 			return nil, err
 		}
-		reorg.Time = replaceZeroTime(reorg.Time)
+		reorg.Time = n.clock.replaceZeroTime(reorg.Time)
 		return reorg, n.InjectReorg(reorg)
 	})
 	n.registerAdminRoute("POST /admin/faults", func(body io.Reader) (any, error) {
@@ -27,7 +27,7 @@ func (n *Node) registerAdminRoutes() {
 		if err := DecodeJSON(body, &fault); err != nil {
 			return nil, err
 		}
-		fault.Start = replaceZeroTime(fault.Start)
+		fault.Start = n.clock.replaceZeroTime(fault.Start)
 		return fault, n.AddFault(fault)
 	})
 	n.registerAdminRoute("DELETE /admin/faults", func(io.Reader) (any, error) {

@@ -14,6 +14,8 @@ type Config struct {
 	// Seed selects the node's latencies and losses. Nodes of one chain should have different seeds.
 	Seed uint64 `json:"seed"`
 
+	// HostClockOffset is true time minus the host's clock, for runs on several machines.
+	HostClockOffset time.Duration `json:"host_clock_offset_ns"`
 	// The node's clock is true time + ClockOffset + ClockRatePPM × the time since New. It determines the node's
 	// current slot. Blocks, reorgs and faults follow true time.
 	ClockOffset  time.Duration `json:"clock_offset_ns"`

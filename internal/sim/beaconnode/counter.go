@@ -27,10 +27,10 @@ type requestCounter struct {
 	seconds []RequestCount
 }
 
-func (c *requestCounter) updateCurrent(update func(*RequestCount)) {
+func (c *requestCounter) updateSecond(instant time.Time, update func(*RequestCount)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if second := time.Now().Unix(); len(c.seconds) == 0 || c.seconds[len(c.seconds)-1].UnixSecond < second {
+	if second := instant.Unix(); len(c.seconds) == 0 || c.seconds[len(c.seconds)-1].UnixSecond < second {
 		c.seconds = append(c.seconds, RequestCount{UnixSecond: second, Requests: map[Endpoint]uint64{}})
 		c.seconds = c.seconds[max(0, len(c.seconds)-maxCountedSeconds):]
 	}

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/chain"
@@ -36,7 +35,7 @@ func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) (err error) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("Cache-Control", "no-cache")
 	controller := http.NewResponseController(w)
-	for instant := time.Now(); ; {
+	for instant := n.clock.getTime(); ; {
 		schedule := n.timeline.Load()
 		isOpen := stream.advanceView(schedule.getView(EndpointEvents, instant))
 		stream.flushBuffer()

@@ -59,7 +59,6 @@ type Fault struct {
 }
 
 func (f *Fault) applyDefaults(config *chain.Config) {
-	f.Start = replaceZeroTime(f.Start)
 	f.StatusCode = cmp.Or(f.StatusCode, http.StatusInternalServerError)
 	f.Depth = cmp.Or(f.Depth, 2*config.SlotsPerEpoch+1)
 	f.Probability = cmp.Or(f.Probability, 0.5)

@@ -1,5 +1,5 @@
 // Package beaconnode serves the Beacon API of a simulated chain, with configurable latency, capacity, clock error and
-// faults. The host's clock is true time.
+// faults.
 package beaconnode
 
 import (
@@ -18,6 +18,7 @@ import (
 // Node is an http.Handler. It starts no goroutine, so it needs no shutdown and works under testing/synctest.
 type Node struct {
 	config     Config
+	clock      trueClock
 	startTime  time.Time
 	otherChain *chain.Chain
 	mux        http.ServeMux
@@ -39,13 +40,14 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{config: config, startTime: time.Now(), queue: newRequestQueue(config.Capacity)}
+	clock := trueClock{hostOffset: config.HostClockOffset}
+	node := &Node{config: config, clock: clock, startTime: clock.getTime(), queue: newRequestQueue(config.Capacity)}
 	otherConfig := config.Chain
 	otherConfig.Seed, otherConfig.Reorgs = ^otherConfig.Seed, nil
 	if node.otherChain, err = chain.New(otherConfig); err != nil {
 		return nil, err
 	}
-	node.timeline.Store(&timeline{chain: canonical, replaced: make(chan struct{})})
+	node.timeline.Store(&timeline{clock: clock, chain: canonical, replaced: make(chan struct{})})
 	for index, fault := range config.Faults {
 		if err := node.AddFault(fault); err != nil {
 			return nil, fmt.Errorf("faults[%d]: %w", index, err)
@@ -65,7 +67,7 @@ func (n *Node) GetChain() *chain.Chain { return n.timeline.Load().chain }
 // InjectReorg adds a reorg. A zero Time means now. Nodes of one chain agree only if they receive equal values.
 func (n *Node) InjectReorg(reorg chain.Reorg) error {
 	return n.updateTimeline(func(next *timeline) (err error) {
-		reorg.Time = replaceZeroTime(reorg.Time)
+		reorg.Time = n.clock.replaceZeroTime(reorg.Time)
 		next.chain, err = next.chain.AddReorg(reorg)
 		return err
 	})
@@ -74,6 +76,7 @@ func (n *Node) InjectReorg(reorg chain.Reorg) error {
 // AddFault schedules a fault.
 func (n *Node) AddFault(fault Fault) error {
 	return n.updateTimeline(func(next *timeline) error {
+		fault.Start = n.clock.replaceZeroTime(fault.Start)
 		fault.applyDefaults(&n.config.Chain)
 		next.faults = append(slices.Clip(next.faults), fault)
 		return fault.validate()
@@ -93,7 +96,7 @@ func (n *Node) updateTimeline(update func(next *timeline) error) error {
 	n.updateMutex.Lock()
 	defer n.updateMutex.Unlock()
 	current := n.timeline.Load()
-	next := &timeline{chain: current.chain, faults: current.faults, replaced: make(chan struct{})}
+	next := &timeline{clock: n.clock, chain: current.chain, faults: current.faults, replaced: make(chan struct{})}
 	if err := update(next); err != nil {
 		return err
 	}
@@ -105,9 +108,14 @@ func (n *Node) updateTimeline(update func(next *timeline) error) error {
 	return nil
 }
 
-func replaceZeroTime(instant time.Time) time.Time {
+// trueClock reads true time.
+type trueClock struct{ hostOffset time.Duration }
+
+func (c trueClock) getTime() time.Time { return time.Now().Round(0).Add(c.hostOffset) }
+
+func (c trueClock) replaceZeroTime(instant time.Time) time.Time {
 	if instant.IsZero() {
-		return time.Now().Round(0)
+		return c.getTime()
 	}
 	return instant
 }

@@ -66,7 +66,7 @@ func (n *Node) evaluateQuery(ctx context.Context, endpoint Endpoint, q *query) (
 	if q.view, err = n.waitForView(ctx, endpoint); err != nil {
 		return err
 	}
-	q.currentSlot = max(q.chain.GetSlot(n.getLocalTime(time.Now())), q.head.Slot)
+	q.currentSlot = max(q.chain.GetSlot(n.getLocalTime(n.clock.getTime())), q.head.Slot)
 	return nil
 }
 
@@ -82,7 +82,7 @@ func (n *Node) countRows(endpoint Endpoint, p *parameters) uint64 {
 
 func (n *Node) waitForCapacity(ctx context.Context, rowCount uint64) error {
 	err := n.queue.waitForService(ctx, rowCount)
-	n.counter.updateCurrent(func(count *RequestCount) {
+	n.counter.updateSecond(n.clock.getTime(), func(count *RequestCount) {
 		switch {
 		case err == nil:
 			count.RowCount += rowCount
@@ -98,7 +98,7 @@ func (n *Node) waitForCapacity(ctx context.Context, rowCount uint64) error {
 // waitForView returns the endpoint's view once it does not hang, or the error of a fault that fails the request.
 func (n *Node) waitForView(ctx context.Context, endpoint Endpoint) (view, error) {
 	for {
-		schedule, now := n.timeline.Load(), time.Now()
+		schedule, now := n.timeline.Load(), n.clock.getTime()
 		current := schedule.getView(endpoint, now)
 		if current.hasFault(FaultCutOff) {
 			return view{}, http.ErrAbortHandler

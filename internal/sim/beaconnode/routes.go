@@ -57,7 +57,7 @@ func (n *Node) registerRoute(pattern string, endpoint Endpoint, parse parseFunc,
 
 func (n *Node) newCountingHandler(endpoint Endpoint, serve func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		n.counter.updateCurrent(func(count *RequestCount) { count.Requests[endpoint]++ })
+		n.counter.updateSecond(n.clock.getTime(), func(count *RequestCount) { count.Requests[endpoint]++ })
 		if err := serve(w, r); err != nil {
 			writeError(w, err)
 		}

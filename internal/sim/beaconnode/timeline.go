@@ -10,6 +10,7 @@ import (
 
 // timeline is an immutable schedule of blocks, reorgs and faults.
 type timeline struct {
+	clock  trueClock
 	chain  *chain.Chain
 	faults []Fault
 	// replaced is closed when a newer timeline is installed.
@@ -93,13 +94,13 @@ func (t *timeline) waitForChange(ctx context.Context, current *view, instant tim
 			}
 		}
 	}
-	timer := time.NewTimer(time.Until(changeTime))
+	timer := time.NewTimer(changeTime.Sub(t.clock.getTime()))
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():
 	case <-timer.C:
 	case <-t.replaced:
-		if now := time.Now(); now.Before(changeTime) {
+		if now := t.clock.getTime(); now.Before(changeTime) {
 			changeTime = now
 		}
 	}
