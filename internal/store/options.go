@@ -1,0 +1,43 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/store/vfs"
+)
+
+// Options configures Init and Open.
+type Options struct {
+	// DataDir holds the records.
+	DataDir string
+	// RuntimeDir holds the rollback marker and must be outside DataDir. Empty means $RUNTIME_DIRECTORY, or else a
+	// private per-user directory in the temporary directory.
+	RuntimeDir string
+	// TrustStore counts an intact store as complete if there is no marker from this boot. It saves the rest of an
+	// epoch's attestations after a reboot. It is off by default because a restored host looks like a rebooted one:
+	// set it only if DataDir is never restored from a backup. See journal/rollback-marker.md.
+	TrustStore bool
+	// Faults injects disk faults. It can be nil.
+	Faults *fault.Injector
+	// FileSystem replaces the host's file system in tests and simulations. It can be nil.
+	FileSystem vfs.FileSystem
+}
+
+func (o *Options) newFileSystem(ctx context.Context) vfs.FileSystem {
+	return vfs.InjectFaults(ctx, cmp.Or[vfs.FileSystem](o.FileSystem, vfs.OS{}), o.Faults)
+}
+
+// getRuntimeDirectory returns the marker's directory, and whether other users can write to its parent.
+func (o *Options) getRuntimeDirectory() (directory string, hasSharedParent bool) {
+	serviceDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	if directory := cmp.Or(o.RuntimeDir, serviceDirectory); directory != "" {
+		return directory, false
+	}
+	return filepath.Join(os.TempDir(), fmt.Sprintf("dutyd-%d", os.Geteuid())), true
+}

@@ -1,0 +1,82 @@
+package vfs
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"bifrost.internal/dutyd/internal/fault"
+)
+
+// InjectFaults returns fileSystem with the disk faults of injector applied to each write and sync.
+// Cancelling ctx ends an injected latency or stall with the context's error.
+func InjectFaults(ctx context.Context, fileSystem FileSystem, injector *fault.Injector) FileSystem {
+	return &faultyFileSystem{fileSystem, ctx, injector}
+}
+
+type faultyFileSystem struct {
+	FileSystem
+	ctx      context.Context
+	injector *fault.Injector
+}
+
+func (f *faultyFileSystem) SyncDirectory(path string) error {
+	if err := f.delaySync(); err != nil {
+		return err
+	}
+	return f.FileSystem.SyncDirectory(path)
+}
+
+func (f *faultyFileSystem) OpenWriter(path string) (Writer, error) {
+	writer, err := f.FileSystem.OpenWriter(path)
+	if err != nil {
+		return nil, err
+	}
+	return &faultyWriter{writer, f, path}, nil
+}
+
+// delaySync blocks while syncs are stalled and until the latency has passed. A reload applies to a waiting sync too.
+func (f *faultyFileSystem) delaySync() error {
+	var elapsed time.Duration
+	for {
+		changed := f.injector.Changed()
+		settings := f.injector.GetSettings()
+		var timeout <-chan time.Time
+		if !settings.SyncStalled {
+			if elapsed >= settings.SyncLatency {
+				return nil
+			}
+			timeout = time.After(settings.SyncLatency - elapsed)
+		}
+		start := time.Now()
+		select {
+		case <-timeout:
+			return nil
+		case <-changed:
+			elapsed += time.Since(start)
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		}
+	}
+}
+
+type faultyWriter struct {
+	Writer
+	fileSystem *faultyFileSystem
+	path       string
+}
+
+func (w *faultyWriter) WriteAt(content []byte, offset int64) (int, error) {
+	if w.fileSystem.injector.GetSettings().DiskFull {
+		return 0, &fs.PathError{Op: "write", Path: w.path, Err: syscall.ENOSPC}
+	}
+	return w.Writer.WriteAt(content, offset)
+}
+
+func (w *faultyWriter) Sync() error {
+	if err := w.fileSystem.delaySync(); err != nil {
+		return err
+	}
+	return w.Writer.Sync()
+}

@@ -1,0 +1,60 @@
+// Package vfs is the store's interface to the operating system, with the real implementation and a wrapper that
+// injects disk faults.
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrLocked means that another process, or another store in this process, holds the directory lock.
+var ErrLocked = errors.New("locked by another dutyd process")
+
+// FileSystem holds every operation through which the store reaches its host. It is safe for concurrent use.
+// A missing file or directory is an error that matches fs.ErrNotExist.
+type FileSystem interface {
+	// ResolvePath returns the absolute form of path without symbolic links. The path need not exist.
+	ResolvePath(path string) (string, error)
+	// MakeDirectory creates path and its missing parents, accessible to this user only.
+	MakeDirectory(path string) error
+	// CheckPrivateDirectory returns an error unless path is a directory that only this user can access.
+	CheckPrivateDirectory(path string) error
+	// LockDirectory takes an exclusive lock that ends with the process, or returns ErrLocked. It writes nothing.
+	LockDirectory(path string) (io.Closer, error)
+	// ListDirectory returns the files in path, sorted by name.
+	ListDirectory(path string) ([]FileInfo, error)
+	// SyncDirectory makes the creation and removal of the entries of path durable.
+	SyncDirectory(path string) error
+	// OpenReader opens an existing file.
+	OpenReader(path string) (Reader, error)
+	// OpenWriter opens a file without truncating it, and creates it if it is missing.
+	OpenWriter(path string) (Writer, error)
+	// RemoveFile unlinks path. Open readers keep its content.
+	RemoveFile(path string) error
+	// GetBootID returns a value that changes when the host reboots.
+	GetBootID() (string, error)
+	// GenerateID returns a random number.
+	GenerateID() uint64
+}
+
+// FileInfo describes a directory entry.
+type FileInfo struct {
+	Name string
+	Size int64
+}
+
+// Reader is a file that is open for reading.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Writer is a file that is open for writing.
+type Writer interface {
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's content and size durable. After an error, earlier writes may never become durable.
+	Sync() error
+	// Truncate shortens the file to size bytes.
+	Truncate(size int64) error
+}
