@@ -1,0 +1,104 @@
+// Package client is the Go client of dutyd's HTTP API. It returns the same types as the scheduler library.
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// DefaultMaxDrift is the default of Options.MaxDrift.
+const DefaultMaxDrift = 500 * time.Millisecond
+
+// Options configures a Client. A zero field takes its default.
+type Options struct {
+	// AuthToken is the daemon's bearer token.
+	AuthToken string
+	// MaxDrift bounds the error of this host's wall clock. An event that is received later than MaxDrift before
+	// its slot's end has passed its deadline.
+	MaxDrift time.Duration
+	// HTTPClient sends the requests. Subscriptions ignore its Timeout. The default is http.DefaultClient.
+	HTTPClient *http.Client
+	// Logger receives one line when a subscription loses its connection, and one when it resumes.
+	Logger *slog.Logger
+}
+
+// Client sends requests to one daemon. It is safe for concurrent use.
+type Client struct {
+	baseURL string
+	options Options
+}
+
+// New returns a client of the daemon at baseURL, such as "http://127.0.0.1:3700". It opens no connection.
+func New(baseURL string, options Options) (*Client, error) {
+	parsed, err := url.Parse(baseURL)
+	switch {
+	case strings.ContainsAny(baseURL, "@?#"):
+		return nil, errors.New("the daemon's URL must not contain credentials, a query or a fragment")
+	case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+		return nil, fmt.Errorf("the daemon's URL is %.100q, expected http://HOST:PORT or https://HOST:PORT", baseURL)
+	case options.MaxDrift < 0:
+		return nil, fmt.Errorf("MaxDrift %s is negative", options.MaxDrift)
+	}
+	options.MaxDrift = cmp.Or(options.MaxDrift, DefaultMaxDrift)
+	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options}, nil
+}
+
+// QueryDuty returns one validator's duty.
+func (c *Client) QueryDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) (duty.Result, error) {
+	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%d", dutyType, slot, index))
+}
+
+// QueryDutyByPublicKey returns the duty of the validator with publicKey.
+func (c *Client) QueryDutyByPublicKey(ctx context.Context, dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) (duty.Result, error) {
+	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, publicKey))
+}
+
+// QueryDuties returns all of a slot's duties of one type.
+func (c *Client) QueryDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot) (duty.SetResult, error) {
+	return fetchJSON[duty.SetResult](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot))
+}
+
+// QueryClusterDuties is QueryDuties for the validators of one cluster.
+func (c *Client) QueryClusterDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, cluster string) (duty.SetResult, error) {
+	target := fmt.Sprintf("/v1/duties/%s/%d?cluster=%s", dutyType, slot, url.QueryEscape(cluster))
+	return fetchJSON[duty.SetResult](ctx, c, http.MethodGet, target)
+}
+
+// GetStatus describes the daemon.
+func (c *Client) GetStatus(ctx context.Context) (duty.NodeStatus, error) {
+	return fetchJSON[duty.NodeStatus](ctx, c, http.MethodGet, "/v1/status")
+}
+
+// Reload makes the daemon read its validator list again. If the list is invalid, the daemon keeps the previous one.
+func (c *Client) Reload(ctx context.Context) (duty.ValidatorChanges, error) {
+	return fetchJSON[duty.ValidatorChanges](ctx, c, http.MethodPost, "/v1/reload")
+}
+
+func fetchJSON[T any](ctx context.Context, client *Client, method, target string) (T, error) {
+	var value, zero T
+	body, err := client.fetchBody(ctx, method, target)
+	if err != nil {
+		return zero, err
+	}
+	if unmarshaler, hasDecoder := any(&value).(json.Unmarshaler); hasDecoder {
+		err = unmarshaler.UnmarshalJSON(body) // json.Unmarshal would scan the body twice before this call.
+	} else {
+		err = json.Unmarshal(body, &value)
+	}
+	if err != nil {
+		return zero, fmt.Errorf("decode response to %s %s: %w", method, target, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const readBufferBytes = 32 << 10
+
+var (
+	// ErrProtocol ends a subscription whose response is not a dutyd event stream.
+	ErrProtocol = errors.New("invalid event stream")
+
+	errRangeEnded = errors.New("the requested slot range has ended")
+)
+
+// eventReader parses the daemon's server-sent events, each of which has one data line that includes its ID and kind.
+// A general SSE library would copy that line, which can have megabytes, several times.
+type eventReader struct {
+	reader *bufio.Reader
+	line   []byte
+}
+
+func newEventReader(source io.Reader) *eventReader {
+	return &eventReader{reader: bufio.NewReaderSize(source, readBufferBytes)}
+}
+
+// readEvent skips events of unknown kinds, which a later daemon can add. It never decodes a truncated line.
+func (r *eventReader) readEvent() (duty.Event, error) {
+	var kind duty.EventKind
+	for {
+		if err := r.readLine(); err != nil {
+			return duty.Event{}, err
+		}
+		name, value, _ := bytes.Cut(r.line, []byte(":"))
+		value = bytes.TrimSpace(value)
+		switch {
+		case len(name) == 0 && string(value) == "end":
+			return duty.Event{}, errRangeEnded
+		case string(name) == "event":
+			kind = duty.EventKind(value)
+		case string(name) == "data" && (kind == duty.SlotEvent || kind == duty.DutyEvent):
+			return decodeEvent(kind, value)
+		}
+	}
+}
+
+func (r *eventReader) readLine() error {
+	r.line = r.line[:0]
+	for len(r.line) <= maxMessageBytes {
+		fragment, err := r.reader.ReadSlice('\n')
+		r.line = append(r.line, fragment...)
+		if !errors.Is(err, bufio.ErrBufferFull) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: a line exceeds %d bytes", ErrProtocol, maxMessageBytes)
+}
+
+func decodeEvent(kind duty.EventKind, data []byte) (event duty.Event, err error) {
+	if err := event.UnmarshalJSON(data); err != nil {
+		return duty.Event{}, fmt.Errorf("%w: %s", ErrProtocol, err.Error())
+	}
+	if event.Kind != kind || event.ID.IsZero() {
+		return duty.Event{}, fmt.Errorf("%w: data %.100q is not a %s event with an id", ErrProtocol, data, kind)
+	}
+	return event, nil
+}

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+const (
+	// maxMessageBytes bounds a response or an event. An attester event of 1,000,000 validators has about 8 MiB.
+	maxMessageBytes = 256 << 20
+	maxErrorBytes   = 64 << 10
+)
+
+// Error is a response with a status code other than 200.
+type Error struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Message) }
+
+func (c *Client) newRequest(ctx context.Context, method, target string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, nil)
+	if err == nil && c.options.AuthToken != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.AuthToken)
+	}
+	return request, err
+}
+
+func (c *Client) fetchBody(ctx context.Context, method, target string) ([]byte, error) {
+	request, err := c.newRequest(ctx, method, target)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.options.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if err := checkStatus(response); err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes+1))
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("read response to %s %s: %w", method, target, err)
+	case len(body) > maxMessageBytes:
+		return nil, fmt.Errorf("response to %s %s exceeds %d bytes", method, target, maxMessageBytes)
+	}
+	return body, nil
+}
+
+func checkStatus(response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	var body Error
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body); err != nil || body.Message == "" {
+		body.Message = http.StatusText(response.StatusCode) // A proxy's error page is not JSON.
+	}
+	return &Error{Code: response.StatusCode, Message: body.Message}
+}

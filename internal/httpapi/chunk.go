@@ -1,0 +1,73 @@
+package httpapi
+
+import (
+	"net"
+	"strconv"
+
+	"bifrost.internal/dutyd/internal/eventlog"
+)
+
+const (
+	// sizeLineBytes is the space reserved for a chunk's size line: 16 hex digits and CRLF.
+	sizeLineBytes = 18
+	// targetChunkBytes is the size at which a batch of replayed events is written.
+	targetChunkBytes = 32 << 10
+	// maxIdleBufferBytes is the largest buffer that a subscriber keeps once it has caught up.
+	maxIdleBufferBytes = 4 << 10
+)
+
+// chunk is the content of one write: the subscriber's own bytes, then optionally an encoding that all share.
+type chunk struct {
+	// buffer starts with sizeLineBytes of reserved space.
+	buffer []byte
+	shared []byte
+	isLast bool
+
+	// vector and its backing array are fields so that a write allocates nothing.
+	vector      net.Buffers
+	vectorArray [3][]byte
+}
+
+func newTextChunk(text string) *chunk {
+	return &chunk{buffer: append(make([]byte, sizeLineBytes), text...)}
+}
+
+func (c *chunk) resetBuffer() {
+	if cap(c.buffer) > maxIdleBufferBytes && len(c.buffer) < targetChunkBytes {
+		c.buffer = nil
+	}
+	*c = chunk{buffer: append(c.buffer[:0], make([]byte, sizeLineBytes)...)}
+}
+
+// appendEvent appends one server-sent event, and reports whether the chunk can take another.
+func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
+	event := &delivery.Event
+	c.buffer, _ = event.ID.AppendText(append(c.buffer, "id: "...))
+	c.buffer = append(append(c.buffer, "\nevent: "...), event.Kind...)
+	c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
+	if c.shared = delivery.GetSharedJSONSuffix(); c.shared != nil {
+		return false
+	}
+	c.buffer = append(event.AppendJSONSuffix(c.buffer), "\n\n"...)
+	return len(c.buffer) < targetChunkBytes
+}
+
+// getBuffers completes the chunk and returns its bytes. HTTP/1.0 has no chunk framing.
+func (c *chunk) getBuffers(isChunked bool) *net.Buffers {
+	start, sharedOffset := sizeLineBytes, len(c.buffer)
+	if c.shared != nil {
+		c.buffer = append(c.buffer, "\n\n"...)
+	}
+	if isChunked {
+		size := len(c.buffer) - sizeLineBytes + len(c.shared)
+		sizeLine := append(strconv.AppendInt(c.buffer[:0], int64(size), 16), "\r\n"...)
+		start -= len(sizeLine)
+		copy(c.buffer[start:], sizeLine)
+		c.buffer = append(c.buffer, "\r\n"...)
+		if c.isLast {
+			c.buffer = append(c.buffer, "0\r\n\r\n"...)
+		}
+	}
+	c.vector = append(c.vectorArray[:0], c.buffer[start:sharedOffset], c.shared, c.buffer[sharedOffset:])
+	return &c.vector
+}

@@ -1,0 +1,58 @@
+package httpapi
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"syscall"
+)
+
+const (
+	maxConnections = 40_000
+	// refusalConnections is how many connections above the limit stay open to receive a 503. Further ones are closed.
+	refusalConnections = 64
+
+	maxHeaderBytes  = 16 << 10
+	maxTargetBytes  = 2 << 10
+	maxClusterBytes = 512
+	maxNameBytes    = 128
+)
+
+type limits struct {
+	maxConnections int64
+	maxSubscribers int64
+}
+
+// readLimits leaves a quarter of the file descriptors to the store and the upstreams, and a fifth of the
+// connections to queries.
+func readLimits() (limits, error) {
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return limits{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	connections := int64(min(maxConnections, fileLimit.Cur/4*3))
+	return limits{maxConnections: connections, maxSubscribers: connections * 4 / 5}, nil
+}
+
+// trackConnection counts open connections. A hijacked one is subtracted when its stream ends.
+func (s *server) trackConnection(connection net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if s.connectionCount.Add(1) > s.limits.maxConnections+refusalConnections {
+			connection.Close()
+		}
+	case http.StateClosed:
+		s.connectionCount.Add(-1)
+	}
+}
+
+func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) error {
+	if s.connectionCount.Load() > s.limits.maxConnections {
+		writer.Header().Set("Connection", "close")
+		return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
+	}
+	if length := len(request.RequestURI); length > maxTargetBytes {
+		return newError(http.StatusRequestURITooLong, "path and query have %d bytes, the limit is %d", length, maxTargetBytes)
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+func parseDutyPath(request *http.Request) (dutyType duty.Type, slot duty.Slot, err error) {
+	if dutyType, err = duty.ParseType(request.PathValue("type")); err == nil {
+		err = slot.UnmarshalText([]byte(request.PathValue("slot")))
+	}
+	return dutyType, slot, err
+}
+
+// parseQuery refuses unknown and repeated parameters: an ignored filter would deliver other clusters' duties.
+func parseQuery(request *http.Request, names ...string) (url.Values, error) {
+	if request.URL.RawQuery == "" {
+		return nil, nil
+	}
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("parse query string: %w", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("unknown parameter %.40q, expected %s", name, cmp.Or(strings.Join(names, ", "), "none"))
+		}
+		if len(values) > 1 && name != "types" {
+			return nil, fmt.Errorf("parameter %s occurs %d times, expected once", name, len(values))
+		}
+	}
+	return query, nil
+}
+
+func parseSubscribeOptions(request *http.Request) (options duty.SubscribeOptions, err error) {
+	query, err := parseQuery(request, "from_slot", "to_slot", "types", "cluster", "definitions", "subscriber")
+	if err != nil {
+		return options, err
+	}
+	var errs [7]error
+	options.FromSlot, errs[0] = parseSlot(query, "from_slot")
+	options.ToSlot, errs[1] = parseSlot(query, "to_slot")
+	options.Types, errs[2] = parseTypes(query["types"])
+	options.Cluster, errs[3] = parseCluster(query)
+	options.OmitDefinitions, errs[4] = parseOmitDefinitions(query)
+	options.Name, errs[5] = parseText(query, "subscriber", maxNameBytes)
+	options.Cursor, errs[6] = parseCursor(request.Header.Get("Last-Event-ID"))
+	options.Name = cmp.Or(options.Name, request.RemoteAddr)
+	return options, cmp.Or(errs[:]...)
+}
+
+func parseSlot(query url.Values, name string) (*duty.Slot, error) {
+	if !query.Has(name) {
+		return nil, nil
+	}
+	var slot duty.Slot
+	if err := slot.UnmarshalText([]byte(query.Get(name))); err != nil {
+		return nil, fmt.Errorf("parameter %s: %w", name, err)
+	}
+	return &slot, nil
+}
+
+func parseTypes(lists []string) ([]duty.Type, error) {
+	var types []duty.Type
+	for _, list := range lists {
+		for name := range strings.SplitSeq(list, ",") {
+			dutyType, err := duty.ParseType(name)
+			if err != nil {
+				return nil, fmt.Errorf("parameter types: %w", err)
+			}
+			types = append(types, dutyType)
+		}
+	}
+	return types, nil
+}
+
+func parseCluster(query url.Values) (string, error) {
+	if query.Has("cluster") && query.Get("cluster") == "" {
+		return "", errors.New("parameter cluster is empty: omit it to select every cluster")
+	}
+	return parseText(query, "cluster", maxClusterBytes)
+}
+
+func parseOmitDefinitions(query url.Values) (bool, error) {
+	if !query.Has("definitions") {
+		return false, nil
+	}
+	include, err := strconv.ParseBool(query.Get("definitions"))
+	if err != nil {
+		return false, fmt.Errorf("parameter definitions is %.40q, expected true or false", query.Get("definitions"))
+	}
+	return !include, nil
+}
+
+// parseText accepts only printable UTF-8, so the value is safe in a log or a terminal.
+func parseText(query url.Values, name string, maxBytes int) (string, error) {
+	value := query.Get(name)
+	if len(value) > maxBytes {
+		return "", fmt.Errorf("parameter %s has %d bytes, the limit is %d", name, len(value), maxBytes)
+	}
+	if !utf8.ValidString(value) || strings.ContainsFunc(value, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return "", fmt.Errorf("parameter %s is %+q, expected printable UTF-8", name, value)
+	}
+	return value, nil
+}
+
+func parseCursor(text string) (cursor duty.EventID, err error) {
+	if text == "" {
+		return cursor, nil
+	}
+	if err := cursor.UnmarshalText([]byte(text)); err != nil {
+		return cursor, fmt.Errorf("header Last-Event-ID: %w", err)
+	}
+	return cursor, nil
+}

@@ -1,0 +1,53 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+)
+
+// apiError is the body of every error response.
+type apiError struct {
+	Code    int    `json:"code"`
+	Message string `json:"message"`
+	// Reasons is set by /readyz.
+	Reasons []string `json:"reasons,omitempty"`
+}
+
+func newError(code int, format string, arguments ...any) *apiError {
+	return &apiError{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *apiError) Error() string { return e.Message }
+
+// writeError answers 400 unless err is an apiError.
+func writeError(writer http.ResponseWriter, err error) {
+	response, hasCode := errors.AsType[*apiError](err)
+	if !hasCode {
+		response = newError(http.StatusBadRequest, "%v", err)
+	}
+	body, _ := json.Marshal(response) // Integers and strings always encode.
+	writeBody(writer, response.Code, body)
+}
+
+func writeJSON(writer http.ResponseWriter, value any) error {
+	body, err := json.Marshal(value)
+	if err != nil {
+		return newError(http.StatusInternalServerError, "encode response: %v", err)
+	}
+	writeBody(writer, http.StatusOK, body)
+	return nil
+}
+
+// writeBody forbids caching, because a reorg can make any answer stale.
+func writeBody(writer http.ResponseWriter, code int, body []byte) {
+	body = append(body, '\n')
+	header := writer.Header()
+	header["Content-Type"] = []string{"application/json"}
+	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	header["Cache-Control"] = []string{"no-store"}
+	writer.WriteHeader(code)
+	_, _ = writer.Write(body) // An error means that the client has disconnected.
+}

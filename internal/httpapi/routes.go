@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// handlerFunc returns an error only if it has written nothing. See writeError for the status code.
+type handlerFunc func(http.ResponseWriter, *http.Request) error
+
+type route struct {
+	methods []string
+	pattern string
+	handle  handlerFunc
+	// isPublic exempts the route from checkAccess.
+	isPublic bool
+}
+
+// listRoutes returns the enabled routes. Event streams end when ctx is cancelled.
+func (s *server) listRoutes(ctx context.Context) []route {
+	readMethods := []string{http.MethodGet, http.MethodHead}
+	handleEvents := func(writer http.ResponseWriter, request *http.Request) error {
+		return s.handleEvents(ctx, writer, request)
+	}
+	routes := []route{
+		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}/{validator}", handle: s.handleDuty},
+		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties},
+		{methods: []string{http.MethodGet}, pattern: "/v1/events", handle: handleEvents},
+		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
+		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
+		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
+	}
+	if s.Metrics != nil {
+		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics})
+	}
+	if s.Reload != nil {
+		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: "/v1/reload", handle: s.handleReload})
+	}
+	return routes
+}
+
+func (s *server) newHandler(ctx context.Context) http.Handler {
+	mux := http.NewServeMux()
+	for _, route := range append(s.listRoutes(ctx), route{pattern: "/", handle: handleUnknownPath}) {
+		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := s.serveRoute(&route, writer, request); err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return mux
+}
+
+func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *http.Request) error {
+	if err := s.checkLimits(writer, request); err != nil {
+		return err
+	}
+	if !route.isPublic {
+		if err := s.checkAccess(writer, request); err != nil {
+			return err
+		}
+	}
+	if route.methods != nil && !slices.Contains(route.methods, request.Method) {
+		allowed := strings.Join(route.methods, ", ")
+		writer.Header().Set("Allow", allowed)
+		return newError(http.StatusMethodNotAllowed, "method %.20q is not allowed for %s, expected %s", request.Method, route.pattern, allowed)
+	}
+	return route.handle(writer, request)
+}
+
+func handleUnknownPath(_ http.ResponseWriter, request *http.Request) error {
+	return newError(http.StatusNotFound, "no route matches path %.200q", request.URL.Path)
+}

@@ -1,0 +1,97 @@
+// Package httpapi serves the daemon's HTTP API, which docs/http-api.md describes.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+// Timeouts of requests other than event streams.
+const (
+	readTimeout  = 10 * time.Second
+	writeTimeout = 2 * time.Minute
+	idleTimeout  = 2 * time.Minute
+)
+
+// Scheduler is the part of [scheduler.Scheduler] that the API exposes.
+type Scheduler interface {
+	QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result
+	QueryDutyByPublicKey(duty.Type, duty.Slot, duty.PublicKey) duty.Result
+	QueryDuties(duty.Type, duty.Slot) duty.SetResult
+	QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult
+	GetStatus() duty.NodeStatus
+	Subscribe(duty.SubscribeOptions) (*scheduler.Subscription, error)
+}
+
+// Options configures Serve. Only Scheduler is required.
+type Options struct {
+	Scheduler Scheduler
+	// AuthToken is the bearer token. It is required unless the listener is on a loopback address.
+	AuthToken string
+	// Metrics serves GET /metrics.
+	Metrics http.Handler
+	// Reload serves POST /v1/reload. It must be safe for concurrent use.
+	Reload func() (duty.ValidatorChanges, error)
+	Logger *slog.Logger
+}
+
+type server struct {
+	Options
+	limits          limits
+	connectionCount atomic.Int64
+	streams         streamGroup
+}
+
+// Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
+func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	defer listener.Close()
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.AuthToken == "" {
+		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
+	}
+	processLimits, err := readLimits()
+	if err != nil {
+		return err
+	}
+	return newServer(options, processLimits).serveListener(ctx, listener)
+}
+
+func newServer(options Options, limits limits) *server {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	return &server{Options: options, limits: limits, streams: streamGroup{maxCount: limits.maxSubscribers}}
+}
+
+func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	httpServer := &http.Server{
+		Handler:        s.newHandler(ctx),
+		ConnState:      s.trackConnection,
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(s.Logger.Handler(), slog.LevelWarn),
+	}
+	closed := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		defer close(closed)
+		httpServer.Close()
+	})
+	err := httpServer.Serve(listener)
+	cancel()
+	<-closed
+	s.streams.closeAndWait()
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+}

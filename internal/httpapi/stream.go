@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/internal/eventlog"
+)
+
+const (
+	// heartbeatInterval is the longest time without a write. It lets a client detect a dead connection.
+	heartbeatInterval = 3 * time.Second
+
+	streamHeaders = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n" +
+		"X-Accel-Buffering: no\r\nConnection: close\r\n"
+	// retryField shortens a stock EventSource's reconnection delay from about 3 s. It joins the first event's fields.
+	retryField       = "retry: 250\n"
+	heartbeatComment = ": heartbeat\n"
+	// endComment tells the end of the requested range from a lost connection.
+	endComment = ": end\n"
+)
+
+// stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
+// encoding without a copy. Writes have no timeout: a subscriber is live while it is connected.
+type stream struct {
+	connection net.Conn
+	cursor     *eventlog.Cursor
+	isChunked  bool
+
+	writeMutex  sync.Mutex
+	lastWriteAt time.Time
+	hasEnded    bool
+}
+
+// serveSubscriber closes the connection and the cursor, and returns why the stream ended.
+func (s *stream) serveSubscriber(ctx context.Context) error {
+	s.cursor.EnableEncoding()
+	defer context.AfterFunc(ctx, s.closeStream)()
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer s.closeStream()
+	if err := s.writeHeaders(); err != nil {
+		return err
+	}
+	monitor.Go(s.monitorConnection)
+	return s.writeEvents()
+}
+
+// closeStream unblocks both of the stream's goroutines.
+func (s *stream) closeStream() {
+	s.cursor.Close()
+	s.connection.Close()
+}
+
+func (s *stream) writeHeaders() error {
+	headers := streamHeaders
+	if s.isChunked {
+		headers += "Transfer-Encoding: chunked\r\n"
+	}
+	if _, err := io.WriteString(s.connection, headers+"\r\n"); err != nil {
+		return err
+	}
+	return s.writeChunk(newTextChunk(retryField))
+}
+
+func (s *stream) writeEvents() error {
+	var events chunk
+	for {
+		events.resetBuffer()
+		// closeStream ends this wait. A context shared by all streams would make them contend for its channel's lock.
+		err := s.cursor.NextBatch(context.Background(), events.appendEvent)
+		if errors.Is(err, io.EOF) {
+			last := newTextChunk(endComment)
+			last.isLast = true
+			return s.writeChunk(last)
+		}
+		if err == nil {
+			err = s.writeChunk(&events)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *stream) writeChunk(chunk *chunk) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.hasEnded {
+		return net.ErrClosed
+	}
+	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection); err != nil {
+		return fmt.Errorf("write events: %w", err)
+	}
+	s.lastWriteAt, s.hasEnded = time.Now(), chunk.isLast
+	return nil
+}
+
+// monitorConnection sends heartbeats, and ends the stream when the client disconnects.
+func (s *stream) monitorConnection() {
+	defer s.closeStream()
+	discarded := make([]byte, 64)
+	for s.connection.SetReadDeadline(s.getHeartbeatTime()) == nil {
+		if _, err := s.connection.Read(discarded); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		if time.Until(s.getHeartbeatTime()) <= 0 && s.writeChunk(newTextChunk(heartbeatComment)) != nil {
+			return
+		}
+	}
+}
+
+// getHeartbeatTime blocks during a write, so a stalled subscriber uses no CPU.
+func (s *stream) getHeartbeatTime() time.Time {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.lastWriteAt.Add(heartbeatInterval)
+}
