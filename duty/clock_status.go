@@ -8,8 +8,44 @@ type ClockStatus struct {
 	Estimate time.Time `json:"estimate"`
 	Earliest time.Time `json:"earliest"`
 	Latest   time.Time `json:"latest"`
+	// OffsetSeconds is Estimate minus Wall: positive if the wall clock is behind.
+	OffsetSeconds float64 `json:"offset_seconds"`
+	// UncertaintySeconds is the largest possible error of Estimate.
+	UncertaintySeconds float64 `json:"uncertainty_seconds"`
 	// Confirmed is true if the upstreams' current slot agrees with the interval.
 	Confirmed bool `json:"confirmed"`
+	// Synchronized is true if a majority of the time sources narrows the interval.
+	Synchronized bool               `json:"synchronized"`
+	Sources      []TimeSourceStatus `json:"sources,omitempty"`
 	// Problem describes a clock fault that needs an operator's attention.
 	Problem string `json:"problem,omitempty"`
+}
+
+// TimeSourceState says whether a time source contributes to the clock.
+type TimeSourceState string
+
+// The states of a time source.
+const (
+	// TimeSourcePending means that the first poll has not finished.
+	TimeSourcePending TimeSourceState = "pending"
+	// TimeSourceSelected means that the source agrees with the majority that narrows the interval.
+	TimeSourceSelected TimeSourceState = "selected"
+	// TimeSourceRejected means that the source is not part of a majority that agrees with the wall clock.
+	TimeSourceRejected TimeSourceState = "rejected"
+	// TimeSourceUnavailable means that polls fail and no usable measurement remains.
+	TimeSourceUnavailable TimeSourceState = "unavailable"
+)
+
+// TimeSourceStatus describes one time source. Its numbers are 0 while it is pending or unavailable.
+type TimeSourceStatus struct {
+	Name  string          `json:"name"`
+	State TimeSourceState `json:"state"`
+	// OffsetSeconds is the source's time minus the wall clock.
+	OffsetSeconds float64 `json:"offset_seconds"`
+	// UncertaintySeconds is the largest possible error of OffsetSeconds if the source is correct.
+	UncertaintySeconds float64 `json:"uncertainty_seconds"`
+	// AgeSeconds is the time since the last successful poll.
+	AgeSeconds float64 `json:"age_seconds"`
+	// Error is set if the last poll failed.
+	Error string `json:"error,omitempty"`
 }

@@ -11,6 +11,15 @@ type Sample struct {
 	Monotonic time.Duration
 }
 
+// GetForwardStep returns how much further the wall clock has advanced since earlier than the monotonic clock: a
+// forward step or a suspend. A difference below 1 ms is sampling noise and returned as 0.
+func (s Sample) GetForwardStep(earlier Sample) time.Duration {
+	if step := s.Wall.Sub(earlier.Wall.Add(s.Monotonic - earlier.Monotonic)); step >= time.Millisecond {
+		return step
+	}
+	return 0
+}
+
 // Reading is a sample, an estimate of true time and an interval that contains true time.
 type Reading struct {
 	Sample

@@ -1,0 +1,107 @@
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A settled clock is checked in settledRoundCount consecutive rounds, then once in settledPeriodSlots slots.
+	settledRoundCount  = 3
+	settledPeriodSlots = 32
+	// The same for a clock that is rejected, ambiguous or disputed.
+	unsettledRoundCount  = 16
+	unsettledPeriodSlots = 4
+	// checkMargin allows for a check that is sent late or answered more slowly than the last one.
+	checkMargin = 20 * time.Millisecond
+	// maxChecksPerSlot limits the request rate to each upstream.
+	maxChecksPerSlot = 8
+)
+
+// checkSchedule times slot checks. A check tells on which side of a slot boundary the upstream's clock is, so one
+// that is sent when a clock with a target offset reaches a boundary compares the upstream's offset with that target.
+// A round sends one check for each of its targets.
+type checkSchedule struct {
+	nextCheckAt time.Duration
+	targets     []time.Duration
+	roundCount  int
+	settled     bool
+}
+
+// restart requests a check at checkAt and consecutive rounds after it.
+func (s *checkSchedule) restart(checkAt time.Duration, settled bool) {
+	*s = checkSchedule{nextCheckAt: checkAt, targets: s.targets[:0], settled: settled}
+}
+
+// startRound counts a round and returns the number of slots to wait before its first check.
+func (s *checkSchedule) startRound() (delaySlots int) {
+	s.roundCount++
+	switch {
+	case s.settled && s.roundCount > settledRoundCount:
+		return settledPeriodSlots
+	case s.roundCount > unsettledRoundCount:
+		return unsettledPeriodSlots
+	}
+	return 0
+}
+
+// scheduleNextTarget consumes the target that first reaches a slot boundary at or after notBefore.
+func (s *checkSchedule) scheduleNextTarget(notBefore time.Duration, check SlotCheck) {
+	getDelay := func(target time.Duration) time.Duration {
+		remainder := (computeOffset(check.SlotEnd, notBefore) - target) % check.SlotDuration
+		return (remainder + check.SlotDuration) % check.SlotDuration
+	}
+	slices.SortFunc(s.targets, func(a, b time.Duration) int { return cmp.Compare(getDelay(a), getDelay(b)) })
+	s.nextCheckAt = notBefore + getDelay(s.targets[0])
+	s.targets = slices.Delete(s.targets, 0, 1)
+}
+
+// scheduleCheck sets the time of the next check, given the one that was just answered.
+func (e *Estimator) scheduleCheck(check SlotCheck) {
+	now := check.ReceivedAt
+	settled := e.set.countAccepted() == 1 && !e.votes.isDisputed(&e.set, now)
+	if settled != e.schedule.settled {
+		e.schedule.restart(check.SentAt, settled)
+	}
+	if check.SentAt < e.schedule.nextCheckAt {
+		return
+	}
+	notBefore := max(now, check.SentAt+check.SlotDuration/maxChecksPerSlot)
+	if len(e.schedule.targets) == 0 {
+		notBefore += time.Duration(e.schedule.startRound()) * check.SlotDuration
+		e.schedule.targets = e.appendTargets(e.schedule.targets, now)
+	}
+	e.schedule.scheduleNextTarget(notBefore, check)
+}
+
+// appendTargets appends the targets of one round: the nearest upstream offsets that would contradict each accepted
+// candidate and, while the clock is not settled, a bisection of each upstream's bounds.
+func (e *Estimator) appendTargets(targets []time.Duration, now time.Duration) []time.Duration {
+	var latencies []time.Duration
+	for index := range e.votes.upstreams {
+		if upstream := &e.votes.upstreams[index]; upstream.hasVote(now) {
+			latencies = append(latencies, upstream.lastCheck.ReceivedAt-upstream.lastCheck.SentAt)
+			if !e.schedule.settled {
+				targets = append(targets, upstream.bounds.getMidpoint())
+			}
+		}
+	}
+	for _, c := range e.set.candidates {
+		if c.accepted || c == e.set.getReference() {
+			// A lower bound is dated at the response, so its check is sent one latency earlier.
+			compatible := e.set.getBounds(c).widen(e.votes.upstreamDrift + checkMargin)
+			targets = append(targets, compatible.lower, compatible.upper+computeMedian(latencies))
+		}
+	}
+	return targets
+}
+
+// computeMedian sorts durations and returns their upper median, or 0 if there are none.
+func computeMedian(durations []time.Duration) time.Duration {
+	if len(durations) == 0 {
+		return 0
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}

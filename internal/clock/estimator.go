@@ -1,0 +1,151 @@
+package clock
+
+import "time"
+
+// Config configures an Estimator.
+type Config struct {
+	// MaxDrift bounds the error of the wall clock.
+	MaxDrift time.Duration
+	// SourceNames lists the time sources in the order of Measurement.Source.
+	SourceNames []string
+	// UpstreamCount is the exclusive upper limit of SlotCheck.Upstream.
+	UpstreamCount int
+}
+
+// Estimator combines clock samples, slot checks and time source measurements into readings.
+// It is deterministic and not safe for concurrent use.
+type Estimator struct {
+	set      candidateSet
+	votes    slotVotes
+	schedule checkSchedule
+	sources  []source
+	// sourceBuffer is scratch space for intersectSources.
+	sourceBuffer []interval
+	// synchronized is true if the sources narrowed the last reading.
+	synchronized bool
+	reading      Reading
+}
+
+// NewEstimator returns an estimator whose readings are unconfirmed until a slot check agrees with the wall clock.
+func NewEstimator(config Config) *Estimator {
+	estimator := &Estimator{
+		set: candidateSet{maxDrift: config.MaxDrift, candidates: make([]candidate, 1, maxCandidateCount)},
+		votes: slotVotes{
+			upstreamDrift: max(config.MaxDrift, minUpstreamDrift),
+			upstreams:     make([]upstreamClock, config.UpstreamCount),
+			buffer:        make([]interval, config.UpstreamCount),
+		},
+		sourceBuffer: make([]interval, len(config.SourceNames)),
+	}
+	for _, name := range config.SourceNames {
+		estimator.sources = append(estimator.sources, source{name: name})
+	}
+	return estimator
+}
+
+// Read returns the reading for sample, which must not precede that of the last call. It does not allocate.
+func (e *Estimator) Read(sample Sample) Reading {
+	e.observeSample(sample)
+	if e.set.countAccepted() > 1 {
+		e.votes.updateCandidates(&e.set, sample.Monotonic) // voteTimeout may have expired.
+	}
+	bounds, estimate := e.computeBounds(sample.Monotonic)
+	wallOffset := e.set.getWall().offset
+	e.reading.Estimate = sample.Wall.Add(estimate - wallOffset)
+	e.reading.Earliest = sample.Wall.Add(bounds.lower - wallOffset)
+	e.reading.Latest = sample.Wall.Add(bounds.upper - wallOffset)
+	// Several clocks that together span a slot leave no firing window and do not identify the current slot.
+	acceptedCount := e.set.countAccepted()
+	e.reading.Confirmed = acceptedCount == 1 || acceptedCount > 1 && bounds.getWidth() < e.votes.slotDuration
+	return e.reading
+}
+
+// observeSample advances the reading to sample and handles a step of the wall clock.
+func (e *Estimator) observeSample(sample Sample) {
+	current := timedOffset{computeOffset(sample.Wall, sample.Monotonic), sample.Monotonic}
+	if e.reading.Wall.IsZero() {
+		e.reading = Reading{Sample: sample, Elapsed: sample.Monotonic}
+		e.set.resetWall(current)
+		e.schedule.restart(sample.Monotonic, false)
+	}
+	if step := sample.GetForwardStep(e.reading.Sample); step > 0 {
+		for index := range e.sources {
+			e.sources[index].suspendMargin = addSaturating(e.sources[index].suspendMargin, step)
+		}
+	}
+	e.reading = e.reading.Advance(sample)
+	if e.set.updateWall(current) {
+		// A check with the same monotonic send time may have been sent before a suspend.
+		e.votes.invalidate(sample.Monotonic + 1)
+		e.schedule.restart(e.votes.validFrom, false)
+	}
+}
+
+// computeBounds returns the bounds on the true offset at now and its estimate.
+func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate time.Duration) {
+	reference := e.set.getReference()
+	bounds, estimate = e.set.spanAccepted(), reference.offset
+	if e.set.countAccepted() > 1 {
+		// Clocks that are too close for slot checks to separate still get a usable interval from them.
+		majority := intersectMajority(e.votes.collectVotes(now, getTightestBounds), len(e.votes.upstreams))
+		if narrowed := e.set.spanAcceptedWithin(majority); !narrowed.isEmpty() {
+			bounds = narrowed
+		}
+	}
+
+	// Sources never select a stepped wall clock: the host's time daemon may have followed the same wrong servers.
+	agreed := e.intersectSources(now, (*source).getBounds).intersect(bounds)
+	e.synchronized = agreed.overlaps(e.set.getBounds(reference))
+	if e.synchronized {
+		bounds = e.set.spanAcceptedWithin(agreed)
+		if nominal := e.intersectSources(now, (*source).getNominalBounds); !nominal.isEmpty() {
+			estimate = nominal.getMidpoint()
+		}
+	}
+
+	// An estimate within MaxDrift of both ends keeps every firing window as long as it is without sources.
+	centered := newInterval(bounds.lower+e.set.maxDrift, 0).span(newInterval(bounds.upper-e.set.maxDrift, 0))
+	return bounds, bounds.clamp(centered.clamp(estimate))
+}
+
+// intersectSources returns the offsets on which a strict majority of the configured sources agrees.
+func (e *Estimator) intersectSources(now time.Duration, getBounds func(*source, time.Duration) interval) interval {
+	for index := range e.sources {
+		e.sourceBuffer[index] = getBounds(&e.sources[index], now)
+	}
+	return intersectMajority(e.sourceBuffer, len(e.sources))
+}
+
+// AddSlotCheck records an upstream's answer. It must follow the first Read, and the next Read reflects it.
+func (e *Estimator) AddSlotCheck(check SlotCheck) {
+	if check.SentAt < e.votes.validFrom {
+		return
+	}
+	e.votes.addCheck(check)
+	e.votes.updateCandidates(&e.set, check.ReceivedAt)
+	e.scheduleCheck(check)
+}
+
+// GetNextCheckTime returns the monotonic time at or after which each upstream is to be sent a slot check.
+// The time moves on when one such check has been answered. ok is false before the first Read.
+func (e *Estimator) GetNextCheckTime() (monotonic time.Duration, ok bool) {
+	return e.schedule.nextCheckAt, !e.reading.Wall.IsZero()
+}
+
+// AddMeasurement records the result of a poll. It must follow the first Read, and the next Read reflects it.
+// After a failed poll the source's earlier measurements stay in use, widened by their age. A measurement that
+// precedes a forward step is discarded, because the step triggers another poll.
+func (e *Estimator) AddMeasurement(measurement Measurement) {
+	source := &e.sources[measurement.Source]
+	source.lastError = measurement.Err
+	measuredAt := measurement.Sample.Monotonic
+	precedesStep := measuredAt <= e.reading.Monotonic && e.reading.GetForwardStep(measurement.Sample) > 0
+	if measurement.Err != nil || precedesStep {
+		return
+	}
+	if measurement.Filtered {
+		source.history = source.history[:0]
+	}
+	bounds := interval{computeOffset(measurement.Earliest, measuredAt), computeOffset(measurement.Latest, measuredAt)}
+	source.addBounds(timedBounds{bounds.widen(scaleDuration(measurement.Duration, maxRateError)), measuredAt})
+}

@@ -1,0 +1,45 @@
+// Package host reads the host's clocks and provides timers, with injected faults applied.
+package host
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/fault"
+)
+
+// maxSampleDuration bounds the time between the two clock reads of one sample.
+const maxSampleDuration = 100 * time.Microsecond
+
+// Clock samples the wall clock and the monotonic clock. It is safe for concurrent use.
+type Clock struct {
+	injector *fault.Injector
+	start    time.Time
+}
+
+// New returns a clock whose monotonic time counts from now. injector may be nil.
+func New(injector *fault.Injector) *Clock {
+	return &Clock{injector: injector, start: time.Now()}
+}
+
+// Now returns a sample. An injected rate error affects both clocks, an injected offset only the wall clock.
+func (c *Clock) Now() clock.Sample {
+	now := c.readHostClocks()
+	settings := c.injector.GetSettings()
+	elapsed := now.Sub(c.start)
+	rateError := time.Duration(float64(elapsed) * settings.ClockRatePPM / 1e6)
+	return clock.Sample{
+		Wall:      now.Round(0).Add(settings.ClockOffset + rateError),
+		Monotonic: time.Nanosecond + elapsed + rateError,
+	}
+}
+
+// readHostClocks repeats time.Now if the thread was descheduled inside it, which would look like a clock step.
+func (c *Clock) readHostClocks() time.Time {
+	for {
+		before := time.Since(c.start)
+		if now := time.Now(); now.Sub(c.start)-before <= maxSampleDuration {
+			return now
+		}
+	}
+}

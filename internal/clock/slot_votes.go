@@ -1,0 +1,120 @@
+package clock
+
+import "time"
+
+// voteTimeout is how long after a step the choice between clocks waits for upstreams that have not answered.
+const voteTimeout = 5 * time.Second
+
+// slotVotes accepts and rejects candidate clocks by the upstreams' slot checks.
+type slotVotes struct {
+	upstreamDrift time.Duration
+	upstreams     []upstreamClock
+	// validFrom is the earliest send time of a check that no unexplained step has invalidated.
+	validFrom time.Duration
+	// slotDuration is that of the last check.
+	slotDuration time.Duration
+	// buffer backs the result of collectVotes.
+	buffer []interval
+}
+
+func (v *slotVotes) addCheck(check SlotCheck) {
+	v.slotDuration = check.SlotDuration
+	v.upstreams[check.Upstream].addCheck(check, v.upstreamDrift)
+}
+
+// invalidate discards all checks that were sent before validFrom.
+func (v *slotVotes) invalidate(validFrom time.Duration) {
+	v.validFrom = validFrom
+	for index := range v.upstreams {
+		v.upstreams[index].hasBounds = false
+	}
+}
+
+func getTightestBounds(u *upstreamClock) interval { return u.bounds }
+
+// getCorroboratedBounds returns bounds that also hold if the upstream has just frozen.
+func getCorroboratedBounds(u *upstreamClock) interval { return interval{u.bounds.lower, u.secondUpper} }
+
+// collectVotes returns each voting upstream's bounds on the true offset. The result is valid until the next call.
+func (v *slotVotes) collectVotes(now time.Duration, getBounds func(*upstreamClock) interval) []interval {
+	votes := v.buffer[:0]
+	for index := range v.upstreams {
+		if upstream := &v.upstreams[index]; upstream.hasVote(now) {
+			votes = append(votes, getBounds(upstream).widen(v.upstreamDrift+upstream.getRateMargin(now)))
+		}
+	}
+	return votes
+}
+
+// updateCandidates applies the current votes to set.
+func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
+	if isMajority(countDissenters(set, v.collectVotes(now, getCorroboratedBounds)), len(v.upstreams)) {
+		for index := range set.candidates {
+			set.candidates[index].accepted = false
+		}
+	}
+	if set.countAccepted() == 0 {
+		acceptSupported(set, v.collectVotes(now, getTightestBounds))
+	}
+	if set.countAccepted() > 1 {
+		rejectOutvoted(set, v.collectVotes(now, getTightestBounds), v.countPending(now))
+	}
+}
+
+// countPending returns the number of upstreams whose first answer after a step is still awaited.
+func (v *slotVotes) countPending(now time.Duration) (pendingCount int) {
+	if now-v.validFrom >= voteTimeout {
+		return 0
+	}
+	for index := range v.upstreams {
+		if v.upstreams[index].lastCheck.SentAt < v.validFrom {
+			pendingCount++
+		}
+	}
+	return pendingCount
+}
+
+// isDisputed reports whether most voting upstreams contradict every accepted candidate.
+func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration) bool {
+	votes := v.collectVotes(now, getTightestBounds)
+	return isMajority(countDissenters(set, votes), len(votes))
+}
+
+// acceptSupported accepts each candidate that at least half of votes agree with.
+func acceptSupported(set *candidateSet, votes []interval) {
+	for index, c := range set.candidates {
+		supporterCount := countSupporters(set.getBounds(c), votes)
+		set.candidates[index].accepted = supporterCount > 0 && 2*supporterCount >= len(votes)
+	}
+}
+
+// rejectOutvoted rejects each candidate that a majority contradicts in favor of another one, newest first.
+// A vote for none of the candidates is an abstention, so the last accepted candidate is never rejected here.
+func rejectOutvoted(set *candidateSet, votes []interval, pendingCount int) {
+	for index := len(set.candidates) - 1; index >= 0; index-- {
+		c := &set.candidates[index]
+		voterCount := len(votes) - countDissenters(set, votes)
+		if isMajority(voterCount-countSupporters(set.getBounds(*c), votes), voterCount+pendingCount) {
+			c.accepted = false
+		}
+	}
+}
+
+func countSupporters(bounds interval, votes []interval) (supporterCount int) {
+	for _, vote := range votes {
+		if vote.overlaps(bounds) {
+			supporterCount++
+		}
+	}
+	return supporterCount
+}
+
+// countDissenters returns the number of votes that agree with no accepted candidate.
+func countDissenters(set *candidateSet, votes []interval) (dissenterCount int) {
+	for _, vote := range votes {
+		if set.spanAcceptedWithin(vote).isEmpty() {
+			dissenterCount++
+		}
+	}
+	return dissenterCount
+}
