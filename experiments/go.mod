@@ -1,0 +1,17 @@
+module bifrost.internal/dutyd/experiments
+
+go 1.26.8
+
+require bifrost.internal/dutyd v0.0.0
+
+require (
+	github.com/tidwall/gjson v1.10.2 // indirect
+	github.com/tidwall/match v1.1.1 // indirect
+	github.com/tidwall/pretty v1.2.0 // indirect
+	github.com/tidwall/tinylru v1.1.0 // indirect
+	github.com/tidwall/wal v1.2.1 // indirect
+	go.etcd.io/bbolt v1.5.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
+
+replace bifrost.internal/dutyd => ../
