@@ -1,0 +1,66 @@
+package settings
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"go.yaml.in/yaml/v3"
+
+	"bifrost.internal/dutyd/internal/textfile"
+)
+
+// maxFileSize bounds the configuration, token and header files.
+const maxFileSize = 1 << 20
+
+// visitYAMLFile calls visit for each entry of the file's top-level mapping. Errors name the file and the line.
+func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
+	content, err := textfile.Read(path, maxFileSize)
+	if err != nil {
+		return err
+	}
+	root, err := decodeMapping(content)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	lines := map[string]int{}
+	for index := 0; index < len(root.Content); index += 2 {
+		key := root.Content[index]
+		if line, found := lines[key.Value]; found {
+			return fmt.Errorf("%s:%d: duplicate of the key on line %d", path, key.Line, line)
+		}
+		lines[key.Value] = key.Line
+		if err := visit(key, resolveAlias(root.Content[index+1])); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, key.Line, err)
+		}
+	}
+	return nil
+}
+
+// decodeMapping returns the only non-empty document of content, or an empty node.
+func decodeMapping(content []byte) (*yaml.Node, error) {
+	root := &yaml.Node{}
+	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
+		var document yaml.Node
+		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+			return root, nil
+		} else if err != nil {
+			return nil, err
+		}
+		switch node := document.Content[0]; {
+		case node.ShortTag() == "!!null":
+		case node.Kind != yaml.MappingNode || !root.IsZero():
+			return nil, fmt.Errorf(`line %d: expected one YAML document of "key: value" entries`, node.Line)
+		default:
+			root = node
+		}
+	}
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}

@@ -1,0 +1,93 @@
+// Package validatorfile reads validator lists: plain text and CSV, Charon's cluster-lock.json, SSV's keyshares.json
+// and deposit data. The format is detected from the content. Errors name the file and the line.
+package validatorfile
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/textfile"
+)
+
+const (
+	maxFileSize   = 256 << 20
+	maxLineLength = 16 << 10
+)
+
+// Load reads a file, or the files of a directory in name order. Each validator is returned once.
+// Skipped directory entries and title lines are reported to logger.
+func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
+	paths, err := listFiles(path, logger)
+	if err != nil {
+		return nil, err
+	}
+	list, reader := newValidatorList(), bufio.NewReaderSize(nil, maxLineLength)
+	for _, path := range paths {
+		file, err := textfile.Open(path, maxFileSize)
+		if err != nil {
+			return nil, err
+		}
+		reader.Reset(file)
+		err = parseFile(path, reader, list, logger)
+		file.Close()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return list.collectValidators(), nil
+}
+
+func listFiles(path string, logger *slog.Logger) ([]string, error) {
+	if !isDirectory(path) {
+		return []string{path}, nil
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	var paths, skippedNames []string
+	for _, entry := range entries {
+		switch entryPath := filepath.Join(path, entry.Name()); {
+		case strings.HasPrefix(entry.Name(), "."):
+		case isBackupName(entry.Name()) || !entry.Type().IsRegular() && isDirectory(entryPath):
+			skippedNames = append(skippedNames, entry.Name())
+		default:
+			paths = append(paths, entryPath)
+		}
+	}
+	if len(skippedNames) > 0 {
+		if len(paths) == 0 {
+			return nil, fmt.Errorf("%s: no validator file; subdirectories and backup files such as %q are not read", path, skippedNames[0])
+		}
+		logger.Warn("skipped subdirectories and backup files", "directory", path, "count", len(skippedNames), "first", skippedNames[0])
+	}
+	return paths, nil
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
+}
+
+// isBackupName matches editors' copies, which would keep a removed validator in the list.
+func isBackupName(name string) bool {
+	return slices.ContainsFunc([]string{"~", "#", ".bak", ".old", ".orig", ".swp", ".tmp"}, func(suffix string) bool {
+		return strings.HasSuffix(name, suffix)
+	})
+}
+
+func parseFile(path string, reader *bufio.Reader, list *validatorList, logger *slog.Logger) error {
+	list.startFile(path)
+	prefix, _ := reader.Peek(512) // The parser's first read reports an error again.
+	if prefix = bytes.TrimSpace(prefix); len(prefix) > 0 && (prefix[0] == '{' || prefix[0] == '[') {
+		return parseJSON(reader, list)
+	}
+	return parseText(reader, list, logger)
+}

@@ -1,0 +1,105 @@
+package validatorfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+)
+
+// maxTitleLines bounds the lines before the first row that are neither comments nor a header.
+const maxTitleLines = 5
+
+// textParser reads one validator per line.
+type textParser struct {
+	list     *validatorList
+	splitter fieldSplitter
+	layout   columnLayout
+	line     int
+	// hasRow is true after the first header or validator. Title lines can only precede it.
+	hasRow     bool
+	titleCount int
+	// titleErr says why the first title line is not a validator.
+	titleErr error
+	// cluster is the previous row's cluster ID, which consecutive rows share.
+	cluster string
+}
+
+func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error {
+	parser := textParser{list: list, layout: getDefaultLayout()}
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxLineLength)
+	scanner.Split(splitLines)
+	for scanner.Scan() {
+		parser.line++
+		if err := parser.parseLine(scanner.Text()); err != nil {
+			return list.locateError(parser.line, err)
+		}
+	}
+	switch err := scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return list.locateError(parser.line+1, fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength))
+	case err != nil:
+		return list.locateError(parser.line+1, err)
+	case !parser.hasRow:
+		return parser.titleErr
+	case parser.titleCount > 0:
+		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
+	}
+	return nil
+}
+
+// splitLines is bufio.ScanLines that also ends a line at a lone CR, as spreadsheets on macOS write it.
+func splitLines(data []byte, atEOF bool) (int, []byte, error) {
+	advance, line, err := bufio.ScanLines(data, atEOF)
+	searched := line
+	if advance == 0 {
+		searched = bytes.TrimSuffix(data, []byte("\r"))
+	}
+	if index := bytes.IndexByte(searched, '\r'); index >= 0 {
+		return index + 1, data[:index], nil
+	}
+	return advance, line, err
+}
+
+func (p *textParser) parseLine(line string) error {
+	fields, err := p.splitter.splitFields(line)
+	if err != nil || len(fields) == 0 {
+		return err
+	}
+	validator, err := ParseValidator(getField(fields, p.layout.validatorColumn))
+	if err != nil {
+		return p.parseHeading(fields, err)
+	}
+	p.hasRow = true
+	cluster, err := p.layout.getCluster(fields)
+	if err != nil {
+		return err
+	}
+	if cluster != p.cluster {
+		p.cluster = strings.Clone(cluster) // A substring would retain the whole line.
+	}
+	validator.Cluster = p.cluster
+	return p.list.addValidator(validator, p.line)
+}
+
+// parseHeading accepts fields as a header or a title, and otherwise returns validatorErr.
+func (p *textParser) parseHeading(fields []string, validatorErr error) error {
+	if layout, isHeader := parseHeader(fields); isHeader {
+		p.layout, p.hasRow = layout, true
+		return nil
+	}
+	if p.hasRow || !isTitle(fields) {
+		return validatorErr
+	}
+	if p.titleCount++; p.titleCount > maxTitleLines {
+		return fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, validatorErr)
+	}
+	if p.titleErr == nil {
+		p.titleErr = p.list.locateError(p.line, validatorErr)
+	}
+	return nil
+}
