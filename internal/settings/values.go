@@ -34,6 +34,14 @@ func NewValue[T any](target *T, defaultText string, parse func(string) (T, error
 	}}
 }
 
+// NewOptionalValue is NewValue for a target that stays nil unless the flag is set.
+func NewOptionalValue[T any](target **T, parse func(string) (T, error)) pflag.Value {
+	return NewValue(target, "", func(text string) (*T, error) {
+		value, err := parse(text)
+		return &value, err
+	})
+}
+
 // NewListValue returns a flag value that calls add for each element. Commas or white space separate the elements,
 // and the flag can be repeated.
 func NewListValue(add func(element string) error) pflag.Value {

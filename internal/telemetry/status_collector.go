@@ -27,6 +27,7 @@ func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
 	c.addNodeGauges()
 	c.addDutyGauges()
 	c.addClockGauges()
+	c.addTimeSourceGauges()
 	c.addUpstreamGauges()
 	return c
 }
@@ -68,13 +69,33 @@ func (c *statusCollector) addDutyGauges() {
 
 func (c *statusCollector) addClockGauges() {
 	c.addGauge("dutyd_clock_offset_seconds", "Estimate of true time minus the wall clock.",
-		func(s *duty.NodeStatus) float64 { return s.Clock.Estimate.Sub(s.Clock.Wall).Seconds() })
-	c.addGauge("dutyd_clock_uncertainty_seconds", "Half the width of the interval that contains true time.",
-		func(s *duty.NodeStatus) float64 { return s.Clock.Latest.Sub(s.Clock.Earliest).Seconds() / 2 })
+		func(s *duty.NodeStatus) float64 { return s.Clock.OffsetSeconds })
+	c.addGauge("dutyd_clock_uncertainty_seconds", "Largest possible error of the estimate of true time.",
+		func(s *duty.NodeStatus) float64 { return s.Clock.UncertaintySeconds })
 	c.addGauge("dutyd_clock_confirmed", "1 if the upstreams' current slot agrees with the clock.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Confirmed) })
 	c.addGauge("dutyd_clock_problem", "1 while the status reports a clock fault.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Problem != "") })
+	c.addGauge("dutyd_clock_synchronized", "1 if a majority of the time sources narrows the clock interval.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Synchronized) })
+}
+
+func (c *statusCollector) addTimeSourceGauges() {
+	states := []duty.TimeSourceState{duty.TimeSourcePending, duty.TimeSourceSelected, duty.TimeSourceRejected, duty.TimeSourceUnavailable}
+	c.addGaugeVector("dutyd_time_source_state", "1 for the time source's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, source := range s.Clock.Sources {
+			for _, state := range states {
+				emit(convertBool(source.State == state), source.Name, string(state))
+			}
+		}
+	}, "source", "state")
+	c.addGaugeVector("dutyd_time_source_offset_seconds", "The source's time minus the wall clock. Absent without a measurement.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, source := range s.Clock.Sources {
+			if source.State == duty.TimeSourceSelected || source.State == duty.TimeSourceRejected {
+				emit(source.OffsetSeconds, source.Name)
+			}
+		}
+	}, "source")
 }
 
 func (c *statusCollector) addUpstreamGauges() {

@@ -1,0 +1,28 @@
+package display
+
+import (
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// maxChangeRows bounds the validators that are listed per kind of change.
+const maxChangeRows = 50
+
+// FormatChanges returns the outcome of a reload.
+func FormatChanges(changes duty.ValidatorChanges) string {
+	summary := fmt.Sprintf("%d added, %d removed, %d pending\n", len(changes.Added), len(changes.Removed), len(changes.Pending))
+	return summary + formatTable(slices.Concat(
+		listChangeRows("added", changes.Added), listChangeRows("removed", changes.Removed), listChangeRows("pending", changes.Pending)))
+}
+
+func listChangeRows(change string, validators []duty.Validator) (rows [][]string) {
+	for _, validator := range validators[:min(len(validators), maxChangeRows)] {
+		rows = append(rows, []string{change, validator.String(), validator.Cluster})
+	}
+	if len(validators) > maxChangeRows {
+		rows = append(rows, []string{change, fmt.Sprintf("and %d more", len(validators)-maxChangeRows)})
+	}
+	return rows
+}

@@ -1,0 +1,62 @@
+// Package display formats the scheduler's values for a terminal.
+package display
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// formatTable aligns rows of cells in columns.
+func formatTable(rows [][]string) string {
+	var aligned, text strings.Builder
+	writer := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		for _, cell := range row {
+			fmt.Fprint(writer, escapeControls(cell), "\t")
+		}
+		fmt.Fprintln(writer)
+	}
+	writer.Flush()
+	for line := range strings.Lines(aligned.String()) {
+		text.WriteString(strings.TrimRight(line, " \n") + "\n")
+	}
+	return text.String()
+}
+
+// escapeControls quotes text from subscribers and upstreams if a terminal would interpret it.
+func escapeControls(text string) string {
+	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format("2006-01-02T15:04:05.000Z") }
+
+func formatDuration(duration time.Duration) string {
+	return duration.Round(10 * time.Microsecond).String()
+}
+
+func formatSeconds(seconds float64) string {
+	return formatDuration(time.Duration(seconds * float64(time.Second)))
+}
+
+func formatOutcome(status duty.Status, reason duty.Reason) string {
+	if reason == "" {
+		return string(status)
+	}
+	return fmt.Sprintf("%s (%s)", status, reason)
+}
+
+func abbreviateRoot(root duty.Root) string {
+	if root.IsZero() {
+		return "-"
+	}
+	return root.String()[:14]
+}

@@ -1,0 +1,124 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// maxSubscriberRows bounds the subscriber table, which lists the slowest first.
+const maxSubscriberRows = 10
+
+// FormatStatus returns a summary, followed by tables of upstreams, time sources, duty sets and subscribers.
+func FormatStatus(status duty.NodeStatus) string {
+	sections := []string{formatTable(listSummaryRows(&status))}
+	for _, rows := range [][][]string{
+		listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources), listEpochRows(status.Epochs), listSubscriberRows(status.Subscribers),
+	} {
+		if len(rows) > 1 {
+			sections = append(sections, formatTable(rows))
+		}
+	}
+	return strings.Join(sections, "\n")
+}
+
+func listSummaryRows(status *duty.NodeStatus) [][]string {
+	readiness, slot := "yes", "unknown until an upstream answers"
+	if !status.Ready {
+		readiness = "no: " + strings.Join(status.NotReadyReasons, "; ")
+	}
+	if status.Chain != nil {
+		slot = fmt.Sprintf("%d (epoch %d)", status.Slot, status.Epoch)
+	}
+	counts := status.Validators
+	rows := [][]string{
+		{"Ready", readiness},
+		{"Slot", slot},
+		{"Clock", describeClock(&status.Clock)},
+		{"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown", counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown)},
+		{"Subscribers", strconv.Itoa(len(status.Subscribers))},
+		{"Store", describeStore(&status.Store)},
+	}
+	if len(status.DisabledTypes) > 0 {
+		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: no window at this clock uncertainty", status.DisabledTypes)})
+	}
+	if status.FaultInjection {
+		rows = append(rows, []string{"Warning", "fault injection is enabled"})
+	}
+	return rows
+}
+
+func describeClock(clock *duty.ClockStatus) string {
+	text := fmt.Sprintf("%s ± %s", formatTime(clock.Estimate), formatSeconds(clock.UncertaintySeconds))
+	if clock.Synchronized {
+		text += ", corrected by " + formatSeconds(clock.OffsetSeconds)
+	}
+	if !clock.Confirmed {
+		text += ", not confirmed by the upstreams"
+	}
+	if clock.Problem != "" {
+		text += "; " + clock.Problem
+	}
+	return text
+}
+
+func describeStore(store *duty.StoreStatus) string {
+	text := fmt.Sprintf("%.1f MiB", float64(store.SizeBytes)/(1<<20))
+	if !store.FencedUntil.IsZero() {
+		text += "; history unknown, all firing resumes at " + formatTime(store.FencedUntil)
+	}
+	if store.Error != "" {
+		text += "; " + store.Error
+	}
+	return text
+}
+
+func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {
+	rows := [][]string{{"UPSTREAM", "STATE", "STREAM", "HEAD SLOT", "LAST ERROR"}}
+	for _, upstream := range upstreams {
+		stream := "closed"
+		if upstream.StreamOpen {
+			stream = "open"
+		}
+		rows = append(rows, []string{upstream.Name, string(upstream.State), stream, fmt.Sprint(upstream.HeadSlot), upstream.LastError})
+	}
+	return rows
+}
+
+func listTimeSourceRows(sources []duty.TimeSourceStatus) [][]string {
+	rows := [][]string{{"TIME SOURCE", "STATE", "OFFSET", "UNCERTAINTY", "ERROR"}}
+	for _, source := range sources {
+		rows = append(rows, []string{source.Name, string(source.State), formatSeconds(source.OffsetSeconds), formatSeconds(source.UncertaintySeconds), source.Error})
+	}
+	return rows
+}
+
+func listEpochRows(epochs []duty.EpochStatus) [][]string {
+	rows := [][]string{{"EPOCH", "TYPE", "DUTIES", "DEPENDENT ROOT"}}
+	for _, epoch := range epochs {
+		duties := formatOutcome(duty.Unresolved, epoch.Reason)
+		if epoch.Resolved {
+			duties = strconv.Itoa(epoch.DutyCount)
+		}
+		rows = append(rows, []string{fmt.Sprint(epoch.Epoch), epoch.Type.String(), duties, abbreviateRoot(epoch.DependentRoot)})
+	}
+	return rows
+}
+
+func listSubscriberRows(subscribers []duty.SubscriberStatus) [][]string {
+	sorted := slices.SortedFunc(slices.Values(subscribers), func(a, b duty.SubscriberStatus) int {
+		return cmp.Or(cmp.Compare(b.LagSlots, a.LagSlots), cmp.Compare(a.Name, b.Name))
+	})
+	rows := [][]string{{"SUBSCRIBER", "SLOT", "LAG IN SLOTS"}}
+	for _, subscriber := range sorted[:min(len(sorted), maxSubscriberRows)] {
+		rows = append(rows, []string{cmp.Or(subscriber.Name, "-"), fmt.Sprint(subscriber.Slot), fmt.Sprint(subscriber.LagSlots)})
+	}
+	if len(sorted) > maxSubscriberRows {
+		rows = append(rows, []string{fmt.Sprintf("and %d more", len(sorted)-maxSubscriberRows)})
+	}
+	return rows
+}
