@@ -26,19 +26,20 @@ type checkSchedule struct {
 	nextCheckAt time.Duration
 	targets     []time.Duration
 	roundCount  int
-	settled     bool
+	// acceptedCount is the number of accepted candidates at the last restart.
+	acceptedCount int
 }
 
 // restart requests a check at checkAt and consecutive rounds after it.
-func (s *checkSchedule) restart(checkAt time.Duration, settled bool) {
-	*s = checkSchedule{nextCheckAt: checkAt, targets: s.targets[:0], settled: settled}
+func (s *checkSchedule) restart(checkAt time.Duration, acceptedCount int) {
+	*s = checkSchedule{nextCheckAt: checkAt, acceptedCount: acceptedCount}
 }
 
 // startRound counts a round and returns the number of slots to wait before its first check.
-func (s *checkSchedule) startRound() (delaySlots int) {
+func (s *checkSchedule) startRound(settled bool) (delaySlots int) {
 	s.roundCount++
 	switch {
-	case s.settled && s.roundCount > settledRoundCount:
+	case settled && s.roundCount > settledRoundCount:
 		return settledPeriodSlots
 	case s.roundCount > unsettledRoundCount:
 		return unsettledPeriodSlots
@@ -60,29 +61,30 @@ func (s *checkSchedule) scheduleNextTarget(notBefore time.Duration, check SlotCh
 // scheduleCheck sets the time of the next check, given the one that was just answered.
 func (e *Estimator) scheduleCheck(check SlotCheck) {
 	now := check.ReceivedAt
-	settled := e.set.countAccepted() == 1 && !e.votes.isDisputed(&e.set, now)
-	if settled != e.schedule.settled {
-		e.schedule.restart(check.SentAt, settled)
+	acceptedCount := e.set.countAccepted()
+	if acceptedCount != e.schedule.acceptedCount {
+		e.schedule.restart(check.SentAt, acceptedCount)
 	}
 	if check.SentAt < e.schedule.nextCheckAt {
 		return
 	}
 	notBefore := max(now, check.SentAt+check.SlotDuration/maxChecksPerSlot)
 	if len(e.schedule.targets) == 0 {
-		notBefore += time.Duration(e.schedule.startRound()) * check.SlotDuration
-		e.schedule.targets = e.appendTargets(e.schedule.targets, now)
+		settled := acceptedCount == 1 && !e.votes.isDisputed(&e.set, now, (*upstreamClock).getTightestBounds)
+		notBefore += time.Duration(e.schedule.startRound(settled)) * check.SlotDuration
+		e.schedule.targets = e.computeTargets(now, settled)
 	}
 	e.schedule.scheduleNextTarget(notBefore, check)
 }
 
-// appendTargets appends the targets of one round: the nearest upstream offsets that would contradict each accepted
+// computeTargets returns the targets of one round: the nearest upstream offsets that would contradict each accepted
 // candidate and, while the clock is not settled, a bisection of each upstream's bounds.
-func (e *Estimator) appendTargets(targets []time.Duration, now time.Duration) []time.Duration {
+func (e *Estimator) computeTargets(now time.Duration, settled bool) (targets []time.Duration) {
 	var latencies []time.Duration
 	for index := range e.votes.upstreams {
 		if upstream := &e.votes.upstreams[index]; upstream.hasVote(now) {
 			latencies = append(latencies, upstream.lastCheck.ReceivedAt-upstream.lastCheck.SentAt)
-			if !e.schedule.settled {
+			if !settled {
 				targets = append(targets, upstream.bounds.getMidpoint())
 			}
 		}

@@ -66,7 +66,7 @@ func (e *Estimator) observeSample(sample Sample) {
 	if e.reading.Wall.IsZero() {
 		e.reading = Reading{Sample: sample, Elapsed: sample.Monotonic}
 		e.set.resetWall(current)
-		e.schedule.restart(sample.Monotonic, false)
+		e.schedule.restart(sample.Monotonic, 0)
 	}
 	if step := sample.GetForwardStep(e.reading.Sample); step > 0 {
 		for index := range e.sources {
@@ -77,7 +77,7 @@ func (e *Estimator) observeSample(sample Sample) {
 	if e.set.updateWall(current) {
 		// A check with the same monotonic send time may have been sent before a suspend.
 		e.votes.invalidate(sample.Monotonic + 1)
-		e.schedule.restart(e.votes.validFrom, false)
+		e.schedule.restart(e.votes.validFrom, e.set.countAccepted())
 	}
 }
 
@@ -87,7 +87,7 @@ func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate 
 	bounds, estimate = e.set.spanAccepted(), reference.offset
 	if e.set.countAccepted() > 1 {
 		// Clocks that are too close for slot checks to separate still get a usable interval from them.
-		majority := intersectMajority(e.votes.collectVotes(now, getTightestBounds), len(e.votes.upstreams))
+		majority := intersectMajority(e.votes.collectVotes(now, (*upstreamClock).getCorroboratedBounds), len(e.votes.upstreams))
 		if narrowed := e.set.spanAcceptedWithin(majority); !narrowed.isEmpty() {
 			bounds = narrowed
 		}

@@ -55,4 +55,7 @@ type SlotCheck struct {
 	// SlotStart is the zero time for slot 0, which upstreams also report before genesis.
 	SlotStart, SlotEnd time.Time
 	SlotDuration       time.Duration
+	// HeadOnly is true if the slot may come from the upstream's head instead of its clock: the sync distance is 0 or
+	// the upstream is syncing. A synced Teku always reports a distance of 0.
+	HeadOnly bool
 }

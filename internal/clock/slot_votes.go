@@ -30,11 +30,6 @@ func (v *slotVotes) invalidate(validFrom time.Duration) {
 	}
 }
 
-func getTightestBounds(u *upstreamClock) interval { return u.bounds }
-
-// getCorroboratedBounds returns bounds that also hold if the upstream has just frozen.
-func getCorroboratedBounds(u *upstreamClock) interval { return interval{u.bounds.lower, u.secondUpper} }
-
 // collectVotes returns each voting upstream's bounds on the true offset. The result is valid until the next call.
 func (v *slotVotes) collectVotes(now time.Duration, getBounds func(*upstreamClock) interval) []interval {
 	votes := v.buffer[:0]
@@ -48,16 +43,16 @@ func (v *slotVotes) collectVotes(now time.Duration, getBounds func(*upstreamCloc
 
 // updateCandidates applies the current votes to set.
 func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
-	if isMajority(countDissenters(set, v.collectVotes(now, getCorroboratedBounds)), len(v.upstreams)) {
+	if isMajority(countDissenters(set, v.collectVotes(now, (*upstreamClock).getCorroboratedBounds)), len(v.upstreams)) {
 		for index := range set.candidates {
 			set.candidates[index].accepted = false
 		}
 	}
 	if set.countAccepted() == 0 {
-		acceptSupported(set, v.collectVotes(now, getTightestBounds))
+		acceptSupported(set, v.collectVotes(now, (*upstreamClock).getBounds))
 	}
 	if set.countAccepted() > 1 {
-		rejectOutvoted(set, v.collectVotes(now, getTightestBounds), v.countPending(now))
+		v.rejectOutvoted(set, now)
 	}
 }
 
@@ -75,8 +70,8 @@ func (v *slotVotes) countPending(now time.Duration) (pendingCount int) {
 }
 
 // isDisputed reports whether most voting upstreams contradict every accepted candidate.
-func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration) bool {
-	votes := v.collectVotes(now, getTightestBounds)
+func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration, getBounds func(*upstreamClock) interval) bool {
+	votes := v.collectVotes(now, getBounds)
 	return isMajority(countDissenters(set, votes), len(votes))
 }
 
@@ -90,11 +85,15 @@ func acceptSupported(set *candidateSet, votes []interval) {
 
 // rejectOutvoted rejects each candidate that a majority contradicts in favor of another one, newest first.
 // A vote for none of the candidates is an abstention, so the last accepted candidate is never rejected here.
-func rejectOutvoted(set *candidateSet, votes []interval, pendingCount int) {
+func (v *slotVotes) rejectOutvoted(set *candidateSet, now time.Duration) {
 	for index := len(set.candidates) - 1; index >= 0; index-- {
-		c := &set.candidates[index]
+		c, getBounds := &set.candidates[index], (*upstreamClock).getBounds
+		if *c == set.getReference() {
+			getBounds = (*upstreamClock).getCorroboratedBounds
+		}
+		votes := v.collectVotes(now, getBounds)
 		voterCount := len(votes) - countDissenters(set, votes)
-		if isMajority(voterCount-countSupporters(set.getBounds(*c), votes), voterCount+pendingCount) {
+		if isMajority(voterCount-countSupporters(set.getBounds(*c), votes), voterCount+v.countPending(now)) {
 			c.accepted = false
 		}
 	}

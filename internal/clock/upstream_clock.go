@@ -7,6 +7,8 @@ const (
 	minUpstreamDrift = 500 * time.Millisecond
 	// voteLifetimeSlots is the number of slots for which an upstream keeps its vote after its last slot check.
 	voteLifetimeSlots = 16
+	// maxHeadLagSlots is how far the head of an upstream that reports only its head may be behind its clock.
+	maxHeadLagSlots = 32
 )
 
 // upstreamClock bounds the offset of one upstream's clock by intersecting its consecutive consistent slot checks.
@@ -24,6 +26,10 @@ type upstreamClock struct {
 	// secondUpper is the lowest upper bound from any other slot. A frozen upstream repeats one slot, so it can
 	// falsify bounds.upper but not secondUpper.
 	secondUpper time.Duration
+	// lastUpper is the upper bound from lastCheck alone.
+	lastUpper time.Duration
+	// reportsClock is true once a check was not HeadOnly. Until then each late block falsifies an upper bound.
+	reportsClock bool
 }
 
 func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
@@ -32,7 +38,7 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	if !check.SlotEnd.Equal(u.lastCheck.SlotEnd) {
 		u.slotSeenAt = check.ReceivedAt
 	}
-	u.lastCheck = check
+	u.lastCheck, u.reportsClock = check, u.reportsClock || !check.HeadOnly
 
 	bounds := interval{computeOffset(check.SlotStart, check.ReceivedAt), computeOffset(check.SlotEnd, check.SentAt)}
 	bounds = bounds.widen(scaleDuration(check.ReceivedAt-check.SentAt, maxRateError))
@@ -45,10 +51,29 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	if bounds.upper < u.bounds.upper {
 		u.upperSlotEnd = check.SlotEnd
 	}
-	u.bounds = u.bounds.intersect(bounds)
+	u.bounds, u.lastUpper = u.bounds.intersect(bounds), bounds.upper
 
 	frozen := !check.SlotStart.IsZero() && check.SentAt-u.slotSeenAt > check.SlotDuration+2*upstreamDrift
 	u.hasBounds = !frozen
+}
+
+// getTightestBounds returns bounds that hold if every check reported the upstream's clock.
+func (u *upstreamClock) getTightestBounds() interval { return u.bounds }
+
+// getBounds returns bounds that do not retain the effect of an earlier late block.
+func (u *upstreamClock) getBounds() interval {
+	if u.reportsClock {
+		return u.bounds
+	}
+	return interval{u.bounds.lower, u.lastUpper}
+}
+
+// getCorroboratedBounds returns bounds that also hold if the upstream has just frozen or its head is behind.
+func (u *upstreamClock) getCorroboratedBounds() interval {
+	if u.reportsClock {
+		return interval{u.bounds.lower, u.secondUpper}
+	}
+	return interval{u.bounds.lower, u.secondUpper + maxHeadLagSlots*u.lastCheck.SlotDuration}
 }
 
 func (u *upstreamClock) getRateMargin(now time.Duration) time.Duration {
