@@ -1,0 +1,80 @@
+package beaconnode_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+const (
+	slotDuration = 12 * time.Second
+	attesterPath = "/eth/v1/validator/duties/attester/3"
+	syncingPath  = "/eth/v1/node/syncing"
+	lookupPath   = "/eth/v1/beacon/states/head/validators"
+	eventsPath   = "/eth/v1/events?topics=head&topics=chain_reorg"
+	maxReadBytes = 1 << 20
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// newConfig returns a chain of 1,000 validators whose slot 100 (epoch 3) starts in the current second.
+func newConfig() beaconnode.Config {
+	return beaconnode.Config{Chain: chain.NewConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000)}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newNode(t testing.TB, config beaconnode.Config) *beaconnode.Node {
+	t.Helper()
+	node, err := beaconnode.New(config)
+	requireNoError(t, err)
+	return node
+}
+
+type result struct {
+	statusCode int
+	retryAfter string
+	body       string
+	err        error
+}
+
+// sendRequest sends a GET, or a POST if body is not empty, and reads the response until timeout.
+func sendRequest(node *beaconnode.Node, path, body string, timeout time.Duration) result {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "http://node"+path, strings.NewReader(body))
+	if err != nil {
+		return result{err: err}
+	}
+	response, err := node.NewClient().Do(request)
+	if err != nil {
+		return result{err: err}
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxReadBytes))
+	return result{response.StatusCode, response.Header.Get("Retry-After"), string(data), err}
+}
+
+func assertResponse(t *testing.T, node *beaconnode.Node, path, body string, expectedStatus int, expectedText string) {
+	t.Helper()
+	if actual := sendRequest(node, path, body, time.Minute); actual.statusCode != expectedStatus || !strings.Contains(actual.body, expectedText) {
+		t.Errorf("%s %s: status %d, body %.300q, error %v; expected status %d and %q", path, body, actual.statusCode, actual.body, actual.err, expectedStatus, expectedText)
+	}
+}
