@@ -12,7 +12,7 @@ type NodeStatus struct {
 	Slot            Slot       `json:"slot"`
 	Epoch           Epoch      `json:"epoch"`
 	Chain           *ChainSpec `json:"chain,omitempty"`
-	// DisabledTypes lists the duty types that have no window at the current clock uncertainty.
+	// DisabledTypes lists the duty types that have no window, given their offset and max-drift.
 	DisabledTypes []Type `json:"disabled_types,omitempty"`
 	// FaultInjection is true while a fault file is in use.
 	FaultInjection bool `json:"fault_injection"`

@@ -65,6 +65,9 @@ type listEntry struct {
 // GetIndices returns the confirmed indices in increasing order. The caller must not modify them.
 func (r *Registry) GetIndices() []duty.ValidatorIndex { return r.indices }
 
+// GetValidatorCount returns the number of managed validators, confirmed or not.
+func (r *Registry) GetValidatorCount() int { return len(r.indices) + len(r.unconfirmed) }
+
 // IsLookupPending reports whether a validator has never been looked up.
 func (r *Registry) IsLookupPending() bool { return r.lookupPending }
 
@@ -94,7 +97,7 @@ func (r *Registry) IsActive(index duty.ValidatorIndex, epoch duty.Epoch) bool {
 
 // CountValidators counts the managed validators by their state in epoch.
 func (r *Registry) CountValidators(epoch duty.Epoch) duty.ValidatorCounts {
-	counts := duty.ValidatorCounts{Total: len(r.indices) + len(r.unconfirmed), Unknown: len(r.unconfirmed)}
+	counts := duty.ValidatorCounts{Total: r.GetValidatorCount(), Unknown: len(r.unconfirmed)}
 	for _, lifetime := range r.lifetimes {
 		switch {
 		case lifetime.containsEpoch(epoch):

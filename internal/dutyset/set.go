@@ -56,6 +56,13 @@ type View struct {
 	rows []row
 }
 
+// ReplaceDependentRoot returns a set with the same duties and another dependent root.
+func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
+	replaced := *s
+	replaced.DependentRoot = root
+	return &replaced
+}
+
 // GetDutyCount returns the number of duties in the set.
 func (s *Set) GetDutyCount() int { return s.dutyCount }
 
@@ -93,6 +100,9 @@ func (s *Set) CoversRegistry(registry *Registry) bool {
 func (s *Set) ListOmitted(registry *Registry) []duty.ValidatorIndex {
 	return slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
 }
+
+// HasDuties reports whether the set has a duty in slot.
+func (s *Set) HasDuties(slot duty.Slot) bool { return s.getSlot(slot).Len() > 0 }
 
 // FindDuty returns a validator's duty in slot.
 func (s *Set) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definition, bool) {
@@ -170,20 +180,19 @@ func (v *View) Filter(keep func(rowIndex int) bool) *View {
 }
 
 // BuildRows copies the duties into the form that events carry. It returns nil for an empty view.
-func (v *View) BuildRows(registry *Registry, withDefinitions bool) *record.Rows {
+func (v *View) BuildRows(registry *Registry) *record.Rows {
 	count := v.Len()
 	if count == 0 {
 		return nil
 	}
-	rows := &record.Rows{Validators: make([]duty.ValidatorIndex, count), Clusters: make([]record.ClusterKey, count)}
+	rows := &record.Rows{
+		Validators:  make([]duty.ValidatorIndex, count),
+		Clusters:    make([]record.ClusterKey, count),
+		Definitions: make([]duty.Definition, count),
+	}
 	for rowIndex := range count {
 		rows.Validators[rowIndex], rows.Clusters[rowIndex] = v.GetIndex(rowIndex), v.GetCluster(registry, rowIndex)
-	}
-	if withDefinitions {
-		rows.Definitions = make([]duty.Definition, count)
-		for rowIndex := range count {
-			rows.Definitions[rowIndex] = v.At(rowIndex)
-		}
+		rows.Definitions[rowIndex] = v.At(rowIndex)
 	}
 	return rows
 }

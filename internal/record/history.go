@@ -30,6 +30,21 @@ type Fence struct {
 	PublicKeys []duty.PublicKey
 }
 
+// NewFence returns a fence that names validators. The caller sets its times.
+func NewFence(validators []duty.Validator) Fence {
+	var fence Fence
+	for _, validator := range validators {
+		if validator.PublicKey.IsZero() {
+			fence.Indices = append(fence.Indices, validator.Index)
+		} else {
+			fence.PublicKeys = append(fence.PublicKeys, validator.PublicKey)
+		}
+	}
+	slices.Sort(fence.Indices)
+	slices.SortFunc(fence.PublicKeys, ComparePublicKeys)
+	return fence
+}
+
 // IsGlobal reports whether the fence covers every validator.
 func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys) == 0 }
 

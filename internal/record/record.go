@@ -29,6 +29,34 @@ type Rows struct {
 	StoreEncoding, JSONEncoding Encoding
 }
 
+// SelectRows copies the rows for which keep returns true. It returns nil if there is none.
+func (r *Rows) SelectRows(keep func(rowIndex int) bool, withDefinitions bool) *Rows {
+	selected := &Rows{}
+	for rowIndex, validator := range r.Validators {
+		if !keep(rowIndex) {
+			continue
+		}
+		selected.Validators = append(selected.Validators, validator)
+		selected.Clusters = append(selected.Clusters, r.Clusters[rowIndex])
+		if withDefinitions {
+			selected.Definitions = append(selected.Definitions, r.Definitions[rowIndex])
+		}
+	}
+	if len(selected.Validators) == 0 {
+		return nil
+	}
+	return selected
+}
+
+// StripDefinitions returns the rows without their definitions and encodings, which hold most of the memory.
+// It is valid on a nil receiver.
+func (r *Rows) StripDefinitions() *Rows {
+	if r == nil {
+		return nil
+	}
+	return &Rows{Validators: r.Validators, Clusters: r.Clusters}
+}
+
 // Encoding caches bytes that are built at most once.
 type Encoding struct {
 	once  sync.Once

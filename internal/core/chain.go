@@ -1,0 +1,103 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// chainSelectionTimeout is how long a node with an unbound store waits for a majority of its upstreams.
+const chainSelectionTimeout = 3 * time.Second
+
+// selectChain adopts the store's chain, or else the chain of most upstreams, with ties decided by preference.
+func (m *Machine) selectChain() {
+	if m.spec != nil {
+		return
+	}
+	isBound := m.config.StoreChain != record.ChainID{}
+	var best *duty.ChainSpec
+	var bestCount, answerCount, failureCount int
+	for _, node := range m.upstreams {
+		if node.spec == nil {
+			failureCount += min(node.specJob.failureCount, 1)
+			continue
+		}
+		answerCount++
+		if count := m.countUpstreamsOnChain(node.spec); count > bestCount && (!isBound || record.NewChainID(node.spec) == m.config.StoreChain) {
+			best, bestCount = node.spec, count
+		}
+	}
+	if best == nil {
+		if answerCount == len(m.upstreams) {
+			stored, reported := m.config.StoreChain, record.NewChainID(m.upstreams[0].spec)
+			m.effects.Fatal = fmt.Errorf("data-dir belongs to the chain with genesis validators root %s and genesis time %d, but the beacon nodes report %s and %d",
+				stored.GenesisValidatorsRoot, stored.GenesisUnixSeconds, reported.GenesisValidatorsRoot, reported.GenesisUnixSeconds)
+		}
+		return
+	}
+	if m.chainDeadline == 0 {
+		m.chainDeadline = m.now.Monotonic + chainSelectionTimeout
+	}
+	if isBound || 2*bestCount > len(m.upstreams) || answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
+		spec := m.applyOffsetOverrides(best)
+		if m.effects.Fatal = m.checkWindows(spec); m.effects.Fatal == nil {
+			m.spec = spec
+		}
+	}
+}
+
+func (m *Machine) countUpstreamsOnChain(spec *duty.ChainSpec) int {
+	count := 0
+	for _, node := range m.upstreams {
+		if isSameChain(node.spec, spec) {
+			count++
+		}
+	}
+	return count
+}
+
+func isSameChain(a, b *duty.ChainSpec) bool {
+	return a != nil && b != nil && record.NewChainID(a) == record.NewChainID(b) && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
+}
+
+// adoptForkSchedule follows the upstream that schedules the next fork earliest. An upstream that has not been
+// upgraded does not know the fork at all.
+func (m *Machine) adoptForkSchedule() {
+	var best *duty.ChainSpec
+	for _, node := range m.upstreams {
+		if isSameChain(node.spec, m.spec) && (best == nil || node.spec.FuluForkEpoch < best.FuluForkEpoch || node.spec.GloasForkEpoch < best.GloasForkEpoch) {
+			best = node.spec
+		}
+	}
+	if best != nil && (best.FuluForkEpoch != m.spec.FuluForkEpoch || best.GloasForkEpoch != m.spec.GloasForkEpoch) {
+		m.spec = m.applyOffsetOverrides(best)
+	}
+}
+
+func (m *Machine) applyOffsetOverrides(reported *duty.ChainSpec) *duty.ChainSpec {
+	spec := *reported
+	for dutyType, offset := range m.config.DutyOffsets {
+		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
+	}
+	return &spec
+}
+
+// checkWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork.
+func (m *Machine) checkWindows(spec *duty.ChainSpec) error {
+	for _, epoch := range [...]duty.Epoch{0, duty.FarFutureEpoch - 1} {
+		for dutyType := range duty.TypeCount {
+			if dutyTable[dutyType].isRequired && !m.hasWindow(spec, dutyType, epoch) {
+				return fmt.Errorf("%s duties have no window: offset %s and max-drift %s leave no time that is certainly inside a slot of %s",
+					dutyType, spec.Offset(dutyType, epoch), m.config.MaxDrift, spec.SlotDuration)
+			}
+		}
+	}
+	return nil
+}
+
+// hasWindow reports whether a duty is due before its deadline without the help of time sources.
+func (m *Machine) hasWindow(spec *duty.ChainSpec, dutyType duty.Type, epoch duty.Epoch) bool {
+	return max(spec.Offset(dutyType, epoch), m.config.MaxDrift) < spec.SlotDuration-m.config.MaxDrift
+}

@@ -1,0 +1,60 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, upstream.Response, upstream.Event,
+// record.Result and clock.Measurement.
+type Input any
+
+// Wakeup says that time may have passed. It can arrive early, late or without cause.
+type Wakeup struct{}
+
+// Cancel is the last input. Its effects can hold one store operation, to run after the one in flight.
+type Cancel struct{}
+
+// ReplaceValidators installs a new validator list.
+type ReplaceValidators struct {
+	// Registry must derive from the registry of the latest snapshot.
+	Registry *dutyset.Registry
+	// Added names the new validators. It is nil if there is none.
+	Added *record.Fence
+}
+
+// ResponseStarted says that the body of a successful response is arriving, so that a hedge would be wasted.
+type ResponseStarted struct{ RequestID uint64 }
+
+// Effects lists what the caller must do after a step, in the order of the fields.
+type Effects struct {
+	// Reading is the clock reading that the step used.
+	Reading clock.Reading
+	// Snapshot replaces the snapshot that answers queries, unless it is nil.
+	Snapshot *Snapshot
+	// Publish is appended to the event log.
+	Publish []record.Record
+	// Store is executed, and its result is an input. At most one operation is in flight.
+	Store *record.Operation
+	// Prepare holds rows that are due soon. Encoding them ahead of time is optional.
+	Prepare []*record.Rows
+	// Requests are sent, and their responses are inputs.
+	Requests []upstream.Request
+	// CancelRequests holds the IDs of requests whose responses will be ignored.
+	CancelRequests []uint64
+	// OpenStreams and CloseStreams hold upstream indices. Each opened stream must end with a StreamClosed input.
+	OpenStreams, CloseStreams []int
+	// WakeAfter is the delay after which the next step is needed.
+	WakeAfter time.Duration
+	// Fatal is set if the configuration cannot work on the upstreams' chain. The caller then cancels.
+	Fatal error
+}
+
+func (e *Effects) reset() {
+	clear(e.Publish)
+	*e = Effects{Publish: e.Publish[:0], WakeAfter: maxSleep}
+}

@@ -1,0 +1,92 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// fetchDuties requests the sets that are missing, orphaned or incomplete. Duties that are due soonest go first.
+func (m *Machine) fetchDuties() {
+	registry := m.validators.registry
+	if len(registry.GetIndices()) == 0 {
+		return
+	}
+	epoch := m.getEpoch()
+	for _, t := range m.tracks {
+		b := m.findBoundary(t.boundary)
+		switch {
+		case t.isUsable() && t.isComplete:
+			m.resetJob(&t.fetchJob)
+		case t.epoch < epoch:
+		case t.set != nil && !t.isUsable() && b.root.IsZero():
+			// The response overtook the probes that will tell whether it is canonical.
+		case t.epoch > epoch && !m.isPrefetchAllowed(t):
+		default:
+			isUrgent := t.hasBeenUsable || m.isDueSoon(t)
+			m.pursueJob(&t.fetchJob, upstream.Request{Kind: upstream.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
+		}
+	}
+}
+
+// isDueSoon reports whether the track's epoch has started or starts within four slots.
+func (m *Machine) isDueSoon(t *track) bool { return m.spec.FirstSlot(t.epoch) <= m.cursor.slot+4 }
+
+// isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the first
+// attempt at the same endpoint's current epoch is running, unless the next epoch is about to start.
+func (m *Machine) isPrefetchAllowed(t *track) bool {
+	current := m.findTrack(t.endpoint, t.epoch-1)
+	isCurrentFetching := current != nil && len(current.fetchJob.inFlight) > 0 && current.fetchJob.failureCount == 0
+	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t))
+}
+
+// isPrefetchTime reports whether this process's random time in the first half of the epoch has passed.
+func (m *Machine) isPrefetchTime() bool {
+	offset := time.Duration(m.prefetchPhase * float64(m.spec.SlotsPerEpoch) * float64(m.spec.SlotDuration))
+	return m.waitFor(m.spec.SlotStart(m.spec.FirstSlot(m.getEpoch())).Add(offset).Sub(m.now.Estimate))
+}
+
+// listSources returns, in order of preference, the voters that hold the boundary's root in use, followed by the
+// other upstreams that are not known to hold another root. b can be nil.
+func (m *Machine) listSources(b *boundary) []*upstreamNode {
+	var voters, others, dissenters []*upstreamNode
+	for index, node := range m.upstreams {
+		switch {
+		case !m.canServe(node):
+		case b != nil && b.reports[index].root != b.root && !b.reports[index].root.IsZero():
+			dissenters = append(dissenters, node)
+		case m.isVoter(node):
+			voters = append(voters, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	if len(voters)+len(others) == 0 {
+		return dissenters
+	}
+	return append(voters, others...)
+}
+
+func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstream.Response) {
+	m.renewLeaseByResponse(node, sent)
+	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
+	root := m.findBoundary(t.boundary).root
+	needsV2Key := response.ProposerV1 && t.boundary < t.epoch
+	received := *t
+	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
+	received.v1Source, received.coveredRegistry = nil, nil
+	if needsV2Key && received.keyRoot != root {
+		received.v1Source = node
+		m.keyV1Set(&received)
+	}
+	isCanonical := t.isRootless || received.keyRoot == root
+	if isCanonical || !t.isUsable() {
+		*t = received
+		m.recheckValidators(set.ListOmitted(m.validators.registry))
+	}
+	// The job ends in fetchDuties if the set is usable and complete. Otherwise this backoff applies.
+	m.delayRetry(&t.fetchJob)
+	if !isCanonical && !root.IsZero() {
+		m.recheckRoots(node)
+	}
+}

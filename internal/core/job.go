@@ -1,0 +1,209 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+const (
+	maxRequestsPerJob = 4
+	// hedgeDelay separates the first three attempts of an urgent job, while the budget lasts.
+	hedgeDelay = 200 * time.Millisecond
+	// stallDelay separates all other concurrent attempts.
+	stallDelay = 4 * time.Second
+	// Both delays grow with the number of validators in the request.
+	hedgeDelayPerValidator = 2 * time.Microsecond
+	stallDelayPerValidator = 20 * time.Microsecond
+	// Each upstream adds hedgeBurst hedges to the budget, and one more per hedgeInterval.
+	hedgeBurst    = 16
+	hedgeInterval = time.Second
+
+	minBackoff         = 40 * time.Millisecond
+	maxBackoff         = 2 * time.Second
+	minOverloadBackoff = 400 * time.Millisecond
+	maxRetryAfter      = 2 * time.Minute
+
+	statusTooManyRequests    = 429
+	statusServiceUnavailable = 503
+)
+
+// job is one piece of information that is needed from an upstream, and the attempts to get it.
+type job struct {
+	inFlight     []*request
+	attemptCount int
+	failureCount int
+	// retryAt is on the monotonic clock.
+	retryAt time.Duration
+}
+
+// request is an attempt in flight.
+type request struct {
+	upstream.Request
+	job *job
+	// sentAt is on the monotonic clock, sentElapsed on the Elapsed clock.
+	sentAt, sentElapsed time.Duration
+	hasStarted          bool
+}
+
+// route is a path of an upstream. A 429 or 503 throttles only its own, so it cannot hold up other duty types.
+type route struct {
+	kind     upstream.RequestKind
+	endpoint dutyset.Endpoint
+}
+
+func getRoute(r *upstream.Request) route {
+	if r.Kind == upstream.ProbeRoot {
+		return route{upstream.FetchDuties, dutyset.AttesterEndpoint}
+	}
+	return route{r.Kind, r.Endpoint}
+}
+
+// tokenBucket is a rate limit, stored as the time at which the bucket is full again.
+type tokenBucket struct{ fullAt time.Duration }
+
+// pursueJob sends the job's next attempt if one is due. It rotates through the candidates that are not throttled.
+func (m *Machine) pursueJob(j *job, template upstream.Request, candidates []*upstreamNode, isUrgent bool) {
+	if len(candidates) == 0 || !m.waitUntil(j.retryAt) {
+		return
+	}
+	isDue, isHedge := m.isAttemptDue(j, &template, isUrgent)
+	if !isDue {
+		return
+	}
+	for offset := range candidates {
+		node := candidates[(j.attemptCount+offset)%len(candidates)]
+		if !m.waitUntil(node.throttledUntil[getRoute(&template)]) {
+			continue
+		}
+		if isHedge {
+			m.hedgeBudget.fullAt = max(m.hedgeBudget.fullAt, m.now.Monotonic) + hedgeInterval/time.Duration(len(m.upstreams))
+		}
+		if len(j.inFlight) == maxRequestsPerJob {
+			// The older attempts stay, because they finish first on an upstream that is merely slow.
+			m.cancelRequests(j, maxRequestsPerJob-1, maxRequestsPerJob)
+		}
+		template.ID, template.Upstream, template.Spec = m.advanceOrder(), node.index, m.spec
+		sent := &request{Request: template, job: j, sentAt: m.now.Monotonic, sentElapsed: m.now.Elapsed}
+		m.requests[sent.ID] = sent
+		j.inFlight = append(j.inFlight, sent)
+		j.attemptCount += offset + 1
+		m.effects.Requests = append(m.effects.Requests, template)
+		m.isAttemptDue(j, &template, isUrgent) // Arms the wake-up for the next attempt.
+		return
+	}
+}
+
+// isAttemptDue reports whether the attempts in flight allow another, and whether it is paid from the hedge budget.
+func (m *Machine) isAttemptDue(j *job, template *upstream.Request, isUrgent bool) (isDue, isHedge bool) {
+	if len(j.inFlight) == 0 {
+		return true, false
+	}
+	var size time.Duration
+	if template.Kind == upstream.LookUpValidators || (template.Kind == upstream.FetchDuties && template.Endpoint != dutyset.ProposerEndpoint) {
+		size = time.Duration(template.Registry.GetValidatorCount())
+	}
+	lastSentAt := j.inFlight[len(j.inFlight)-1].sentAt
+	if m.waitUntil(lastSentAt + stallDelay + size*stallDelayPerValidator) {
+		return true, false
+	}
+	if !isUrgent || len(j.inFlight) == maxRequestsPerJob || !m.waitUntil(m.hedgeBudget.fullAt-hedgeBurst*hedgeInterval) {
+		return false, false
+	}
+	delay := (hedgeDelay + size*hedgeDelayPerValidator) << max(len(j.inFlight)-2, 0)
+	if slices.ContainsFunc(j.inFlight, func(r *request) bool { return r.hasStarted }) {
+		delay *= 4
+	}
+	return m.waitUntil(lastSentAt + delay), true
+}
+
+func (m *Machine) markResponseStarted(requestID uint64) {
+	if sent := m.requests[requestID]; sent != nil {
+		sent.hasStarted = true
+	}
+}
+
+func (m *Machine) applyResponse(response upstream.Response) {
+	sent := m.requests[response.RequestID]
+	if sent == nil {
+		return
+	}
+	delete(m.requests, sent.ID)
+	j, node := sent.job, m.upstreams[sent.Upstream]
+	position := slices.Index(j.inFlight, sent)
+	j.inFlight = slices.Delete(j.inFlight, position, position+1)
+	if response.Err != nil {
+		m.applyFailure(node, sent, response)
+		return
+	}
+	switch sent.Kind {
+	case upstream.FetchSpec:
+		m.applySpec(node, response.Spec)
+	case upstream.FetchHealth:
+		m.applyHealth(node, sent, response.Health)
+	case upstream.ProbeRoot:
+		m.applyProbe(node, sent, response.Root)
+	case upstream.LookUpValidators:
+		m.applyLookup(node, response.Registry)
+	case upstream.FetchDuties:
+		m.applyDutySet(node, sent, response)
+	}
+}
+
+func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstream.Response) {
+	isOverloaded := response.StatusCode == statusTooManyRequests || response.StatusCode == statusServiceUnavailable
+	if response.StatusCode != 0 && !isOverloaded && m.isPremature(sent) {
+		sent.job.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff)
+		return
+	}
+	m.delayRetry(sent.job)
+	node.recordFailure(response.Err, response.StatusCode == 0)
+	if isOverloaded {
+		delay := max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
+		node.throttleRoute(getRoute(&sent.Request), m.now.Monotonic+m.addJitter(delay))
+	}
+}
+
+// isPremature reports whether an upstream with a slower clock may have rejected the request's epoch as too high.
+func (m *Machine) isPremature(sent *request) bool {
+	if sent.Kind != upstream.FetchDuties && sent.Kind != upstream.ProbeRoot {
+		return false
+	}
+	boundary := getDependency(m.spec, getRoute(&sent.Request).endpoint, sent.Epoch).boundary
+	upstreamTime := m.now.Earliest.Add(sent.sentAt - m.now.Monotonic - m.config.MaxDrift)
+	return boundary > 0 && upstreamTime.Before(m.spec.SlotStart(m.spec.FirstSlot(boundary)))
+}
+
+// delayRetry counts a failure and applies exponential backoff.
+func (m *Machine) delayRetry(j *job) {
+	j.retryAt = m.now.Monotonic + m.addJitter(min(minBackoff<<min(j.failureCount, 16), maxBackoff))
+	j.failureCount++
+}
+
+// resetJob cancels the job's attempts and forgets its failures.
+func (m *Machine) resetJob(j *job) {
+	m.cancelRequests(j, 0, len(j.inFlight))
+	*j = job{}
+}
+
+// completeAttempt is resetJob for information that ages: attempts sent after the answered one stay in flight.
+func (m *Machine) completeAttempt(answered *request) {
+	j := answered.job
+	olderCount := 0
+	for olderCount < len(j.inFlight) && j.inFlight[olderCount].ID < answered.ID {
+		olderCount++
+	}
+	m.cancelRequests(j, 0, olderCount)
+	*j = job{inFlight: j.inFlight}
+}
+
+// cancelRequests cancels j.inFlight[start:end].
+func (m *Machine) cancelRequests(j *job, start, end int) {
+	for _, sent := range j.inFlight[start:end] {
+		delete(m.requests, sent.ID)
+		m.effects.CancelRequests = append(m.effects.CancelRequests, sent.ID)
+	}
+	j.inFlight = slices.Delete(j.inFlight, start, end)
+}

@@ -1,0 +1,183 @@
+// Package core is the scheduler's state machine. Step takes a clock sample and an input and returns effects.
+// It has no I/O, lock, goroutine or clock of its own, so a seeded simulation can drive the production logic.
+//
+// R(e), the root of the last block before epoch e, is called the root of boundary e. Upstreams report boundary
+// roots (reports.go), votes choose the canonical ones (votes.go), tracks hold the duty sets that depend on them
+// (tracks.go), and the slot cursor (slots.go) turns those into batches (batch.go) that fire (firing.go).
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+const (
+	// maxSleep bounds the time between two steps.
+	maxSleep = time.Second
+	// pauseThreshold is the wake-up delay from which the process counts as having been paused.
+	pauseThreshold = 500 * time.Millisecond
+)
+
+// Config holds the state that a process starts with.
+type Config struct {
+	UpstreamNames   []string
+	TimeSourceNames []string
+	MaxDrift        time.Duration
+	DutyOffsets     map[duty.Type]time.Duration
+	Retention       time.Duration
+	Registry        *dutyset.Registry
+	// StoreChain is the chain that the store is bound to, if any.
+	StoreChain record.ChainID
+	// HistoryLoss is empty if the store's history is complete, and otherwise describes why it is not.
+	HistoryLoss string
+	// Seed determines all jitter.
+	Seed uint64
+}
+
+// Machine holds all scheduler state. It is not safe for concurrent use.
+type Machine struct {
+	config  Config
+	random  *rand.Rand
+	clock   *clock.Estimator
+	now     clock.Reading
+	effects Effects
+	// order is a logical clock. It numbers requests and stream events in the order in which the machine saw them.
+	order uint64
+	// wakeAt is the requested time of the next step, on the Elapsed clock.
+	wakeAt    time.Duration
+	isStopped bool
+
+	spec          *duty.ChainSpec
+	chainDeadline time.Duration
+	upstreams     []*upstreamNode
+	requests      map[uint64]*request
+	hedgeBudget   tokenBucket
+	boundaries    []*boundary
+	tracks        []*track
+	// prefetchPhase is the fraction of each epoch after which this process fetches the next one.
+	prefetchPhase float64
+	validators    validatorState
+
+	cursor  slotCursor
+	batches batchCache
+	ledger  ledger
+	fences  fenceState
+	write   *pendingWrite
+	storage storageState
+
+	snapshot *Snapshot
+}
+
+// New returns a machine whose first step starts its requests.
+func New(config Config) *Machine {
+	m := &Machine{
+		config:     config,
+		random:     rand.New(rand.NewPCG(config.Seed, 0)),
+		clock:      clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames)}),
+		requests:   map[uint64]*request{},
+		validators: validatorState{registry: config.Registry},
+		snapshot:   NewSnapshot(config.Registry),
+	}
+	m.config.Registry = nil // The first lookup replaces the registry, whose memory must then be released.
+	m.prefetchPhase = 0.03 + 0.42*m.random.Float64()
+	for index := range config.UpstreamNames {
+		m.upstreams = append(m.upstreams, &upstreamNode{index: index, needsSpec: true})
+	}
+	return m
+}
+
+// Step applies input at the time of sample and does whatever is due. The effects are valid until the next step.
+func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
+	m.effects.reset()
+	if m.isStopped {
+		return &m.effects
+	}
+	m.now = m.clock.Read(sample)
+	switch {
+	case m.wakeAt == 0 && m.config.HistoryLoss != "":
+		m.requestFence(record.Fence{})
+	case m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold:
+		m.requireNewProbes()
+	}
+	m.applyInput(input)
+	if !m.isStopped {
+		m.reconcileState()
+	}
+	m.updateSnapshot()
+	m.effects.Reading = m.now
+	m.wakeAt = m.now.Elapsed + m.effects.WakeAfter
+	return &m.effects
+}
+
+func (m *Machine) applyInput(input Input) {
+	switch input := input.(type) {
+	case Wakeup:
+	case record.Result:
+		m.completeStoreOperation(input)
+	case upstream.Event:
+		m.applyStreamEvent(input)
+	case upstream.Response:
+		m.applyResponse(input)
+	case ResponseStarted:
+		m.markResponseStarted(input.RequestID)
+	case clock.Measurement:
+		m.clock.AddMeasurement(input)
+		m.now = m.clock.Read(m.now.Sample)
+	case ReplaceValidators:
+		m.replaceValidators(input)
+	case Cancel:
+		m.isStopped = true
+		m.abandonWrite(duty.ReasonCancelled)
+		m.submitFinalOutcomes()
+	default:
+		panic(fmt.Sprintf("core: input has unsupported type %T", input))
+	}
+}
+
+// reconcileState compares what is needed now with what is held, and emits the effects that close the gap.
+// Nothing depends on why the step happened, so a wake-up is only a hint.
+func (m *Machine) reconcileState() {
+	m.selectChain()
+	m.startCursor()
+	m.activateFences()
+	if m.cursor.isStarted {
+		m.updateEpochRange()
+		m.tallyVotes()
+		m.updateTracks()
+		if isCurrent := m.advanceCursor(); isCurrent {
+			m.sendProbes()
+			m.fetchDuties()
+		}
+		m.submitStoreOperation()
+	}
+	m.connectUpstreams()
+	m.lookUpValidators()
+}
+
+// waitFor reports whether delay is over. If it is not, the machine is woken when it is.
+func (m *Machine) waitFor(delay time.Duration) bool {
+	if delay > 0 {
+		m.effects.WakeAfter = min(m.effects.WakeAfter, delay)
+	}
+	return delay <= 0
+}
+
+// waitUntil is waitFor for an instant on the monotonic clock.
+func (m *Machine) waitUntil(instant time.Duration) bool { return m.waitFor(instant - m.now.Monotonic) }
+
+func (m *Machine) advanceOrder() uint64 {
+	m.order++
+	return m.order
+}
+
+// addJitter returns a random duration between duration and 1.5 times duration.
+func (m *Machine) addJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(m.random.Float64()*float64(duration)/2)
+}

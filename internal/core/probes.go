@@ -1,0 +1,96 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// probeLead is how long before the end of a lease it is probed. A head event in each slot keeps the lease further
+// from its end than this, so probes are sent in slots without one.
+const probeLead = leaseMargin - 250*time.Millisecond
+
+// sendProbes asks each upstream for the roots that are unknown, in doubt or near the end of their lease.
+func (m *Machine) sendProbes() {
+	registry := m.validators.registry
+	if len(registry.GetIndices()) == 0 {
+		return
+	}
+	for index, node := range m.upstreams {
+		if !m.canServe(node) {
+			continue
+		}
+		for _, b := range m.boundaries {
+			j := &b.reports[index].probeJob
+			for len(j.inFlight) > 0 && (j.inFlight[0].ID < node.lease.minOrder || m.now.Elapsed > j.inFlight[0].sentElapsed+2*m.getLeaseDuration()) {
+				m.cancelRequests(j, 0, 1)
+			}
+			if m.needsProbe(node, b) {
+				m.pursueJob(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], true)
+			}
+		}
+	}
+}
+
+func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
+	r := &b.reports[node.index]
+	if r.isUnsettled || r.order < b.contestedOrder {
+		return true
+	}
+	if next := m.findBoundary(b.epoch + 1); next != nil && isImpliedBy(r, &next.reports[node.index]) && next.reports[node.index].probeJob.retryAt == 0 {
+		return false
+	}
+	lead := min(max(probeLead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
+	return r.order < r.recheckOrder || m.waitFor(r.leaseEnd-lead-m.now.Elapsed)
+}
+
+// isImpliedBy reports whether one head event named both roots, so that the later block commits to the earlier one
+// and a single probe confirms both.
+func isImpliedBy(earlier, later *report) bool {
+	return earlier.eventOrder != 0 && earlier.eventOrder == later.eventOrder && !earlier.isUnsettled && !later.isUnsettled
+}
+
+func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) {
+	b := m.findBoundary(sent.Epoch - 1)
+	r := &b.reports[node.index]
+	leaseEnd := m.renewLeaseByResponse(node, sent)
+	node.lease.probeLatency = m.now.Monotonic - sent.sentAt
+
+	switch {
+	case root == r.root && r.isUnsettled && sent.sentElapsed < r.settleAfter:
+		m.delayRetry(sent.job)
+		sent.job.retryAt = min(sent.job.retryAt, m.now.Monotonic+r.settleAfter-m.now.Elapsed)
+		return
+	case root != r.root && sent.ID < r.order:
+		return // The upstream has since delivered an event or answered a later probe.
+	case root != r.root && m.mayBeOldBranch(r, sent, root):
+		m.unsettleReport(node, b, 0)
+		m.delayRetry(sent.job)
+		return
+	case root != r.root && !r.root.IsZero():
+		// The stream has lost an event, so the upstream's other roots are in doubt too.
+		node.lastHead = headEvent{}
+		for _, other := range m.boundaries {
+			if other != b && other.reports[node.index].order < sent.ID {
+				m.unsettleReport(node, other, 0)
+			}
+		}
+	}
+	m.completeAttempt(sent)
+	m.setRoot(node, b, root, sent.ID)
+	r.leaseEnd = max(r.leaseEnd, leaseEnd)
+	if previous := m.findBoundary(b.epoch - 1); previous != nil {
+		if implied := &previous.reports[node.index]; isImpliedBy(implied, r) {
+			m.setRoot(node, previous, implied.root, sent.ID)
+			implied.leaseEnd = max(implied.leaseEnd, leaseEnd)
+		}
+	}
+}
+
+// mayBeOldBranch reports whether a probe that contradicts a recent head event may have been answered from the
+// branch that the event left.
+func (m *Machine) mayBeOldBranch(r *report, sent *request, root duty.Root) bool {
+	eventAge := sent.sentElapsed - r.eventAt
+	return r.eventOrder != 0 && root == r.previousRoot && eventAge < m.getLeaseDuration()
+}

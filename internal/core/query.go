@@ -1,0 +1,82 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
+func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	index, isConfirmed := s.Registry.FindIndex(validator)
+	// Until its lookup, a validator that is listed by key can turn out to have any index, and the reverse.
+	if !isConfirmed && s.isLookupCurrent && !s.Registry.IsUnconfirmed(validator) {
+		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
+	}
+	entry := s.findEntry(elapsed, dutyType, slot)
+	switch {
+	case entry.reason != "":
+		return duty.Result{Status: duty.Unresolved, Reason: entry.reason}
+	case entry.set == nil:
+		return duty.Result{Status: duty.NotAssigned}
+	case !isConfirmed && !s.isLookupCurrent, isConfirmed && !entry.isComplete && !entry.set.CoversValidator(s.Registry, index):
+		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}
+	}
+	result := duty.Result{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
+	if definition, isAssigned := entry.set.FindDuty(slot, index); isConfirmed && isAssigned {
+		result.Status, result.Definition = duty.Assigned, definition
+	}
+	return result
+}
+
+// QueryDuties answers for all validators, or for one cluster's if clusterID is not empty.
+func (s *Snapshot) QueryDuties(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	entry := s.findEntry(elapsed, dutyType, slot)
+	switch {
+	case entry.reason != "":
+		return duty.SetResult{Status: duty.Unresolved, Reason: entry.reason}
+	case entry.set == nil:
+		return duty.SetResult{Status: duty.NotAssigned}
+	case !entry.isComplete || !s.isLookupCurrent:
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonFetching}
+	}
+	view := entry.set.GetView(s.Registry, slot)
+	if clusterID != "" {
+		all, cluster := view, record.NewClusterKey(clusterID)
+		view = all.Filter(func(rowIndex int) bool { return all.GetCluster(s.Registry, rowIndex) == cluster })
+	}
+	if view.Len() == 0 {
+		return duty.SetResult{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
+	}
+	return duty.SetResult{Status: duty.Assigned, DependentRoot: entry.set.DependentRoot, Definitions: duty.NewDefinitionList(view)}
+}
+
+// findEntry returns the verified set of a type and slot, or the reason why there is none. It returns neither if
+// there certainly are no such duties.
+func (s *Snapshot) findEntry(elapsed time.Duration, dutyType duty.Type, slot duty.Slot) snapshotEntry {
+	if dutyType >= duty.TypeCount {
+		return snapshotEntry{}
+	}
+	if !s.isStarted {
+		return snapshotEntry{reason: duty.ReasonStarting}
+	}
+	endpoint := dutyTable[dutyType].endpoint
+	epoch, firstEpoch := getSetEpoch(s.Spec, endpoint, slot), getPreviousEpoch(s.epoch)
+	switch d := getDependency(s.Spec, endpoint, epoch); {
+	case epoch < firstEpoch:
+		return snapshotEntry{reason: duty.ReasonPruned}
+	case d.boundary > s.epoch:
+		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
+	case !d.exists, s.isLookupCurrent && len(s.Registry.GetIndices()) == 0:
+		return snapshotEntry{}
+	}
+	switch entry := s.entries[epoch-firstEpoch][endpoint]; {
+	case entry == snapshotEntry{}:
+		return snapshotEntry{reason: duty.ReasonPruned}
+	case entry.set != nil && elapsed >= s.leaseEnds[epoch-firstEpoch][endpoint]:
+		return snapshotEntry{reason: duty.ReasonUnverified}
+	default:
+		return entry
+	}
+}

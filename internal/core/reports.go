@@ -1,0 +1,136 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// branchSwitchDelay is how long after an event an upstream's duty endpoints are expected to serve the old branch.
+const branchSwitchDelay = time.Second
+
+// report is one upstream's root of one boundary. Its times are on the Elapsed clock.
+type report struct {
+	root, previousRoot duty.Root
+	// order and reportedAt date the latest information. A probe that was sent earlier is discarded.
+	order      uint64
+	reportedAt time.Duration
+	// adoptedOrder is when the upstream switched to root from another root. It breaks ties.
+	adoptedOrder uint64
+	leaseEnd     time.Duration
+
+	// eventOrder and eventAt date the last head event that named root. They are zero if only probes did.
+	eventOrder uint64
+	eventAt    time.Duration
+
+	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
+	isUnsettled bool
+	settleAfter time.Duration
+	// recheckOrder requests information that is at least this recent.
+	recheckOrder uint64
+	probeJob     job
+}
+
+// headEvent is a head event with the dates that it gives to the roots it names.
+type headEvent struct {
+	upstream.Event
+	order    uint64
+	leaseEnd time.Duration
+}
+
+// getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
+func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty.Root {
+	switch headEpoch := spec.EpochOf(e.Slot); {
+	case boundaryEpoch > headEpoch:
+		return e.Block
+	case boundaryEpoch == headEpoch:
+		return e.CurrentRoot
+	case boundaryEpoch+1 == headEpoch:
+		return e.PreviousRoot
+	default:
+		return duty.Root{}
+	}
+}
+
+func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
+	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
+	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
+	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), leaseEnd: m.renewLeaseByEvent(node, happenedAt)}
+	m.moveHead(node, event)
+	for _, b := range m.boundaries {
+		m.reportHeadRoot(node, b)
+	}
+}
+
+func (m *Machine) moveHead(node *upstreamNode, event upstream.Event) {
+	if event.Slot != node.head.slot || (event.Block != node.head.block && !node.head.block.IsZero()) {
+		node.head.moveTo(event.Slot, event.Block, m.now.Monotonic)
+	}
+	node.head.block, node.head.eventOrder = event.Block, m.advanceOrder()
+}
+
+// reportHeadRoot applies the node's last head event to one boundary.
+func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
+	event, r := &node.lastHead, &b.reports[node.index]
+	root := event.getRoot(m.spec, b.epoch)
+	if root.IsZero() {
+		return
+	}
+	// A stream can lag behind the probes. If a probe has shown the upstream leaving root, and the event can be older
+	// than that answer, only another probe can tell whether the upstream has returned.
+	earliestEventTime := m.now.Elapsed - m.now.Latest.Sub(m.spec.SlotStart(event.Slot)) - m.config.MaxDrift
+	if root == r.previousRoot && r.eventOrder == 0 && earliestEventTime < r.reportedAt {
+		m.unsettleReport(node, b, branchSwitchDelay)
+		return
+	}
+	m.setRoot(node, b, root, event.order)
+	r.eventOrder, r.eventAt = event.order, m.now.Elapsed
+	r.leaseEnd = max(r.leaseEnd, event.leaseEnd)
+}
+
+// applyChainReorg unsettles the roots that the reorg's depth can reach, unless its head event came first.
+func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
+	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
+		return
+	}
+	// Servers measure the depth from either head, so the lower one bounds the common ancestor.
+	lowerHeadSlot := min(event.Slot, node.head.slot)
+	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
+	node.lastHead = headEvent{}
+	m.moveHead(node, event)
+	for _, b := range m.boundaries {
+		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
+			m.unsettleReport(node, b, branchSwitchDelay)
+			r := &b.reports[node.index]
+			r.order, r.eventOrder = m.advanceOrder(), 0
+			m.resetJob(&r.probeJob)
+		}
+	}
+}
+
+// setRoot records the node's settled root of a boundary, as known at order.
+func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order uint64) {
+	r := &b.reports[node.index]
+	if root != r.root && !r.root.IsZero() {
+		m.contestRoot(node, b)
+		order = m.advanceOrder()
+		r.previousRoot, r.adoptedOrder, r.eventOrder = r.root, order, 0
+	}
+	r.root, r.order, r.reportedAt, r.isUnsettled = root, max(r.order, order), m.now.Elapsed, false
+}
+
+// unsettleReport withdraws the node's confirmation of a boundary. A probe that repeats the root can restore it
+// only if it is sent after delay.
+func (m *Machine) unsettleReport(node *upstreamNode, b *boundary, delay time.Duration) {
+	m.contestRoot(node, b)
+	r := &b.reports[node.index]
+	r.isUnsettled, r.settleAfter = true, m.now.Elapsed+delay
+}
+
+// recheckRoots has the node's roots probed, without withdrawing them meanwhile.
+func (m *Machine) recheckRoots(node *upstreamNode) {
+	for _, b := range m.boundaries {
+		b.reports[node.index].recheckOrder = m.advanceOrder()
+	}
+}

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// slotCursor is the slot whose deadline comes next. It advances by one and never moves back.
+type slotCursor struct {
+	isStarted bool
+	slot      duty.Slot
+	// isOpen is true once the slot's event has been published.
+	isOpen      bool
+	incarnation uint64
+	// sequence is the last sequence number used in the slot.
+	sequence uint32
+}
+
+func (m *Machine) getEpoch() duty.Epoch { return m.spec.EpochOf(m.cursor.slot) }
+
+// getStartDelay returns the time until slot has certainly started.
+func (m *Machine) getStartDelay(slot duty.Slot) time.Duration {
+	return m.spec.SlotStart(slot).Sub(m.now.Earliest)
+}
+
+// getDeadlineDelay returns the time until the cursor's slot may have ended.
+func (m *Machine) getDeadlineDelay() time.Duration {
+	return m.spec.SlotStart(m.cursor.slot + 1).Sub(m.now.Latest)
+}
+
+// startCursor selects the first slot once the upstreams have confirmed the clock. No earlier process can have
+// published an event of a later slot, so the event log stays sorted across restarts.
+func (m *Machine) startCursor() {
+	if !m.cursor.isStarted && m.spec != nil && m.now.Confirmed {
+		m.cursor = slotCursor{isStarted: true, slot: m.spec.SlotAt(m.now.Latest)}
+	}
+}
+
+// advanceCursor opens the slot, fires what is due and closes the slot at its deadline. It closes at most one slot
+// per step, and returns false if it did.
+func (m *Machine) advanceCursor() bool {
+	if !m.now.Confirmed || !m.storage.isHistoryLoaded {
+		return true
+	}
+	if !m.cursor.isOpen && m.waitFor(m.getStartDelay(m.cursor.slot)) {
+		m.cursor.isOpen = true
+		m.effects.Publish = append(m.effects.Publish, record.Record{Header: m.newHeader(duty.SlotEvent)})
+		m.resumeRecoveredRecords()
+	}
+	if m.cursor.isOpen {
+		if m.waitFor(m.getDeadlineDelay()) {
+			m.closeSlot()
+			m.effects.WakeAfter = 0
+			return false
+		}
+		m.publishWrite()
+		m.startWrite()
+	}
+	m.prepareBatches()
+	return true
+}
+
+// closeSlot reports each duty of the slot that has no event yet as missed, and moves the cursor.
+func (m *Machine) closeSlot() {
+	reason := duty.ReasonDeadline
+	if m.storage.lastError != nil {
+		reason = duty.ReasonStoreError
+	}
+	m.abandonWrite(reason)
+	if m.storage.inFlight != nil && m.storage.hasBlockedWrite {
+		reason = duty.ReasonStoreError
+	}
+	slot, epoch := m.cursor.slot, m.getEpoch()
+	for dutyType := range duty.TypeCount {
+		if m.hasDuties(dutyType, slot) {
+			if rows := m.takeBatch(dutyType, false); rows != nil {
+				m.publishMissed(dutyType, reason, rows)
+			}
+		}
+		if getDependency(m.spec, dutyTable[dutyType].endpoint, epoch).exists && m.hasWindow(m.spec, dutyType, epoch) && !m.isResolved(m.findDutyTrack(dutyType, slot)) {
+			m.publishMissed(dutyType, duty.ReasonUnresolved, nil)
+		}
+	}
+	m.batches[slot%2], m.effects.Prepare = slotBatches{}, nil
+	m.cursor.slot, m.cursor.isOpen, m.cursor.sequence = slot+1, false, 0
+	m.ledger.pruneEntries(m.spec, m.cursor.slot)
+}
+
+// isResolved reports whether the track's duties are known for every managed validator. t can be nil.
+func (m *Machine) isResolved(t *track) bool {
+	return m.isLookupCurrent() && (len(m.validators.registry.GetIndices()) == 0 || (t.isUsable() && t.isComplete))
+}
+
+// newHeader returns the header of the slot's event with the cursor's current sequence number.
+func (m *Machine) newHeader(kind duty.EventKind) duty.Event {
+	slot := m.cursor.slot
+	slotEnd := m.spec.SlotStart(slot + 1)
+	return duty.Event{
+		ID:   duty.EventID{Slot: slot, Incarnation: m.cursor.incarnation, Sequence: m.cursor.sequence},
+		Kind: kind, Slot: slot, Epoch: m.getEpoch(),
+		SlotStart: m.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: m.now.GetDeadline(slotEnd),
+	}
+}

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+type streamPhase uint8
+
+const (
+	streamClosed streamPhase = iota
+	streamConnecting
+	streamOpen
+)
+
+// streamState is the connection to an upstream's event stream.
+type streamState struct {
+	phase     streamPhase
+	reconnect job
+	// silentSince is when a health response showed a head that the stream has not announced. Zero means never.
+	silentSince time.Duration
+}
+
+// maintainStream reconnects a closed stream, and closes one that has stopped announcing new heads.
+func (m *Machine) maintainStream(node *upstreamNode) {
+	stream := &node.stream
+	switch {
+	case stream.phase == streamClosed && m.waitUntil(stream.reconnect.retryAt):
+		stream.phase, stream.silentSince = streamConnecting, 0
+		m.effects.OpenStreams = append(m.effects.OpenStreams, node.index)
+	case stream.phase != streamClosed && stream.silentSince != 0 && m.waitUntil(stream.silentSince+3*m.spec.SlotDuration):
+		stream.silentSince = 0
+		m.effects.CloseStreams = append(m.effects.CloseStreams, node.index)
+	}
+}
+
+func (m *Machine) applyStreamEvent(event upstream.Event) {
+	node := m.upstreams[event.Upstream]
+	switch {
+	case event.Kind == upstream.StreamOpened:
+		node.stream.phase = streamOpen
+		m.recheckRoots(node)
+	case event.Kind == upstream.StreamClosed:
+		m.applyStreamClosed(node, event)
+	case node.needsSpec || !isSameChain(node.spec, m.spec):
+		m.recheckRoots(node)
+	case event.Kind == upstream.Head:
+		node.stream.silentSince, node.stream.reconnect = 0, job{}
+		m.applyHead(node, event)
+	case event.Kind == upstream.ChainReorg:
+		m.applyChainReorg(node, event)
+	}
+}
+
+func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
+	stream := &node.stream
+	wasOpen := stream.phase == streamOpen
+	stream.phase, node.lastError = streamClosed, event.Err
+	m.delayRetry(&stream.reconnect)
+	stream.reconnect.retryAt = max(stream.reconnect.retryAt, m.now.Monotonic+m.addJitter(min(event.RetryAfter, maxRetryAfter)))
+	if !wasOpen {
+		return
+	}
+	node.needsSpec = true // The address may now lead to a different node.
+	m.recheckRoots(node)
+	if !slices.ContainsFunc(m.upstreams, func(other *upstreamNode) bool { return other.stream.phase == streamOpen && m.isVoter(other) }) && m.isEligible(node) {
+		m.endLeases()
+	}
+}

@@ -1,0 +1,137 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// track follows one endpoint's duties of one epoch. The previous, current and next epoch have tracks.
+type track struct {
+	endpoint dutyset.Endpoint
+	epoch    duty.Epoch
+	dependency
+
+	// set is usable while keyRoot is the root in use. An orphaned set stays until it is replaced, since its root can
+	// become canonical again.
+	set     *dutyset.Set
+	keyRoot duty.Root
+	// setID tells the sets of all tracks apart.
+	setID uint64
+	// v1Source is the upstream whose v1 proposer response has yet to be keyed by the v2 dependent root.
+	v1Source *upstreamNode
+	// coveredRegistry is the registry for which isComplete was computed.
+	coveredRegistry *dutyset.Registry
+	isComplete      bool
+
+	// usableSince is on the monotonic clock. It is zero while there is no usable set.
+	usableSince   time.Duration
+	hasBeenUsable bool
+	// fetchRoot is the root in use when fetchJob was last considered.
+	fetchRoot duty.Root
+	fetchJob  job
+}
+
+func (t *track) isUsable() bool { return t != nil && t.usableSince != 0 }
+
+func (m *Machine) findTrack(endpoint dutyset.Endpoint, epoch duty.Epoch) *track {
+	for _, t := range m.tracks {
+		if t.endpoint == endpoint && t.epoch == epoch {
+			return t
+		}
+	}
+	return nil
+}
+
+func (m *Machine) findDutyTrack(dutyType duty.Type, slot duty.Slot) *track {
+	endpoint := dutyTable[dutyType].endpoint
+	return m.findTrack(endpoint, getSetEpoch(m.spec, endpoint, slot))
+}
+
+// updateEpochRange moves the boundaries and tracks to the cursor's epoch.
+func (m *Machine) updateEpochRange() {
+	epoch := m.getEpoch()
+	if m.findBoundary(epoch) != nil {
+		return
+	}
+	firstEpoch := getPreviousEpoch(epoch)
+	m.tracks = slices.DeleteFunc(m.tracks, func(t *track) bool {
+		if t.epoch < epoch {
+			m.resetJob(&t.fetchJob)
+		}
+		return t.epoch < firstEpoch || (t.boundary < firstEpoch && !m.rekeyTrack(t))
+	})
+	for len(m.boundaries) > 0 && m.boundaries[0].epoch < firstEpoch {
+		for index := range m.upstreams {
+			m.resetJob(&m.boundaries[0].reports[index].probeJob)
+		}
+		m.boundaries = slices.Delete(m.boundaries, 0, 1)
+	}
+	for boundaryEpoch := firstEpoch + duty.Epoch(len(m.boundaries)); boundaryEpoch <= epoch; boundaryEpoch++ {
+		b := &boundary{epoch: boundaryEpoch, reports: make([]report, len(m.upstreams))}
+		m.boundaries = append(m.boundaries, b)
+		for _, node := range m.upstreams {
+			if node.lastHead.leaseEnd > m.now.Elapsed {
+				m.reportHeadRoot(node, b)
+			}
+		}
+	}
+	for _, trackEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
+		for endpoint := range dutyset.EndpointCount {
+			if d := getDependency(m.spec, endpoint, trackEpoch); d.exists && d.boundary <= epoch && m.findTrack(endpoint, trackEpoch) == nil {
+				m.tracks = append(m.tracks, &track{endpoint: endpoint, epoch: trackEpoch, dependency: d})
+			}
+		}
+	}
+}
+
+// rekeyTrack keeps a past epoch's set answerable once its boundary is no longer probed. The next boundary's block
+// descends from it, so the set is canonical for as long as that block is. It reports whether both were verified.
+func (m *Machine) rekeyTrack(t *track) bool {
+	own, next := m.findBoundary(t.boundary), m.findBoundary(t.boundary+1)
+	if !t.isUsable() || own.leaseEnd <= m.now.Elapsed || next.leaseEnd <= m.now.Elapsed {
+		return false
+	}
+	t.boundary, t.keyRoot = next.epoch, next.root
+	return true
+}
+
+// updateTracks applies the roots in use and the validator list to each track.
+func (m *Machine) updateTracks() {
+	for _, t := range m.tracks {
+		root := m.findBoundary(t.boundary).root
+		if root != t.fetchRoot && !t.fetchRoot.IsZero() && !t.isRootless {
+			m.resetJob(&t.fetchJob)
+		}
+		t.fetchRoot = root
+		if t.v1Source != nil {
+			m.keyV1Set(t)
+		}
+		if t.set == nil || !(t.isRootless || t.keyRoot == root) {
+			t.usableSince = 0
+			continue
+		}
+		if t.usableSince == 0 {
+			t.usableSince, t.hasBeenUsable, t.v1Source = m.now.Monotonic, true, nil
+		}
+		if registry := m.validators.registry; t.coveredRegistry != registry {
+			t.coveredRegistry, t.isComplete = registry, t.set.CoversRegistry(registry)
+		}
+	}
+}
+
+// keyV1Set keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. The response
+// names R(e) or the head, so it is accepted once its upstream is known to hold that block.
+func (m *Machine) keyV1Set(t *track) {
+	node := t.v1Source
+	isOnBranch := node.lastHead.Block == t.keyRoot
+	if later := m.findBoundary(t.epoch); later != nil {
+		r := &later.reports[node.index]
+		isOnBranch = isOnBranch || (r.root == t.keyRoot && !r.isUnsettled)
+	}
+	if r := &m.findBoundary(t.boundary).reports[node.index]; isOnBranch && !r.isUnsettled && !r.root.IsZero() {
+		t.keyRoot, t.set, t.v1Source = r.root, t.set.ReplaceDependentRoot(r.root), nil
+	}
+}

@@ -1,0 +1,151 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// healthIntervalSlots is the least number of slots between routine health requests to a healthy upstream.
+const healthIntervalSlots = 3
+
+// upstreamNode is what the machine knows about one beacon node.
+type upstreamNode struct {
+	index          int
+	lastError      error
+	throttledUntil map[route]time.Duration
+
+	spec *duty.ChainSpec
+	// needsSpec is true until the chain's identity has been read since the node was last disconnected.
+	needsSpec bool
+	specJob   job
+
+	isSyncing bool
+	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
+	healthSentAt time.Duration
+	nextHealthAt time.Duration
+	healthJob    job
+
+	stream streamState
+	head   headState
+	lease  leaseState
+	// lastHead supplies the roots of boundaries that are reached before the next event.
+	lastHead headEvent
+}
+
+// headState is an upstream's head, from events and health responses.
+type headState struct {
+	slot duty.Slot
+	// block is zero unless an event announced the head.
+	block duty.Root
+	// eventOrder is the order of the last event that moved the head.
+	eventOrder uint64
+	// seenAt is when the head was first seen, on the monotonic clock. hasMoved is false for the initial head.
+	seenAt   time.Duration
+	hasMoved bool
+	// suspectedOrder is when the head was found standing still. The stream may have stalled instead, so only a
+	// health request sent since then can set isFrozen.
+	suspectedOrder uint64
+	// isFrozen stays true until the head moves, even if the upstreams that exposed it become unreachable.
+	isFrozen bool
+}
+
+func (h *headState) moveTo(slot duty.Slot, block duty.Root, now time.Duration) {
+	*h = headState{slot: slot, block: block, eventOrder: h.eventOrder, seenAt: now, hasMoved: h.seenAt != 0}
+}
+
+func (n *upstreamNode) throttleRoute(r route, until time.Duration) {
+	if n.throttledUntil == nil {
+		n.throttledUntil = map[route]time.Duration{}
+	}
+	n.throttledUntil[r] = max(n.throttledUntil[r], until)
+}
+
+func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
+	n.lastError = err
+	if isDisconnected && n.stream.phase != streamOpen {
+		n.needsSpec, n.lease.awaitedUntil = true, 0
+	}
+}
+
+// isEligible reports whether nothing is known that disqualifies the node's view of the chain.
+func (m *Machine) isEligible(node *upstreamNode) bool {
+	return isSameChain(node.spec, m.spec) && !node.isSyncing && !node.head.isFrozen
+}
+
+// canServe reports whether the node can be asked for validators, roots and duties.
+func (m *Machine) canServe(node *upstreamNode) bool { return m.isEligible(node) && !node.needsSpec }
+
+// connectUpstreams verifies each upstream's chain, then follows its stream and its health.
+func (m *Machine) connectUpstreams() {
+	for index, node := range m.upstreams {
+		switch {
+		case node.needsSpec:
+			m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], node.specJob.failureCount == 0)
+		case isSameChain(node.spec, m.spec):
+			m.maintainStream(node)
+			m.checkHealth(node)
+		case m.waitUntil(node.nextHealthAt):
+			m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], false)
+		}
+	}
+}
+
+func (m *Machine) applySpec(node *upstreamNode, spec *duty.ChainSpec) {
+	m.resetJob(&node.specJob)
+	node.spec, node.needsSpec, node.lastError = spec, false, nil
+	node.healthSentAt, node.nextHealthAt = 0, m.now.Monotonic+m.addJitter(maxBackoff)
+	m.adoptForkSchedule()
+}
+
+func (m *Machine) checkHealth(node *upstreamNode) {
+	checkTime, isCheckNeeded := m.clock.GetNextCheckTime()
+	if node.head.suspectedOrder == 0 && m.isStandingStill(node) {
+		node.head.suspectedOrder = m.advanceOrder()
+	}
+	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isFrozen) ||
+		(isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime))
+	if isUrgent || m.waitUntil(node.nextHealthAt) {
+		m.pursueJob(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
+	}
+}
+
+// isStandingStill reports whether the node's head has not been seen to move for two whole slots, while another's has.
+func (m *Machine) isStandingStill(node *upstreamNode) bool {
+	for _, other := range m.upstreams {
+		if node.head.seenAt != 0 && other.head.hasMoved && other.head.seenAt > node.head.seenAt && other.head.slot != node.head.slot && m.isEligible(other) {
+			return m.waitUntil(node.head.seenAt+2*m.spec.SlotDuration) && m.waitFor(m.spec.SlotStart(node.head.slot+3).Sub(m.now.Estimate))
+		}
+	}
+	return false
+}
+
+func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream.Health) {
+	m.completeAttempt(sent)
+	node.isSyncing, node.healthSentAt = health.Syncing, sent.sentAt
+	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && sent.ID > node.head.eventOrder) {
+		node.head.moveTo(health.HeadSlot, duty.Root{}, m.now.Monotonic)
+		if node.head.hasMoved && node.stream.silentSince == 0 {
+			node.stream.silentSince = m.now.Monotonic
+		}
+	} else if node.head.suspectedOrder != 0 && sent.ID > node.head.suspectedOrder {
+		node.head.isFrozen = true
+	}
+	interval := m.spec.SlotDuration * healthIntervalSlots
+	if !m.isEligible(node) {
+		interval = maxBackoff
+	}
+	node.nextHealthAt = m.now.Monotonic + m.addJitter(interval)
+
+	check := clock.SlotCheck{
+		Upstream: node.index, SentAt: sent.sentAt, ReceivedAt: m.now.Monotonic,
+		SlotEnd: m.spec.SlotStart(health.CurrentSlot + 1), SlotDuration: m.spec.SlotDuration,
+	}
+	if health.CurrentSlot > 0 {
+		check.SlotStart = m.spec.SlotStart(health.CurrentSlot)
+	}
+	m.clock.AddSlotCheck(check)
+	m.now = m.clock.Read(m.now.Sample)
+}

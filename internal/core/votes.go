@@ -1,0 +1,127 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// boundary is the vote on R(epoch).
+type boundary struct {
+	epoch duty.Epoch
+	// reports has an element per upstream.
+	reports []report
+	// root is the root in use. Duties that depend on it fire, verified or not.
+	root duty.Root
+	// supportedOrder is when root last won the tally.
+	supportedOrder uint64
+	// contestedOrder is when root came into doubt. Only later reports confirm a root. Zero means no doubt.
+	contestedOrder uint64
+	// leaseEnd is when root stops being verified, on the Elapsed clock.
+	leaseEnd        time.Duration
+	hasBeenVerified bool
+}
+
+// candidate is a root with the votes for it.
+type candidate struct {
+	root                      duty.Root
+	voteCount                 int
+	adoptedOrder, latestOrder uint64
+}
+
+func (m *Machine) findBoundary(epoch duty.Epoch) *boundary {
+	for _, b := range m.boundaries {
+		if b.epoch == epoch {
+			return b
+		}
+	}
+	return nil
+}
+
+// contestRoot puts the root in use in doubt if the node is giving it up.
+func (m *Machine) contestRoot(node *upstreamNode, b *boundary) {
+	if b.contestedOrder == 0 && b.reports[node.index].root == b.root && m.isEligible(node) {
+		b.contestedOrder = m.advanceOrder()
+	}
+}
+
+func (m *Machine) tallyVotes() {
+	hasVoter := slices.ContainsFunc(m.upstreams, m.isVoter)
+	for _, b := range m.boundaries {
+		m.selectRoot(b, hasVoter)
+		m.verifyRoot(b)
+	}
+}
+
+// isInElectorate reports whether the node counts towards the majority of a boundary.
+func (m *Machine) isInElectorate(node *upstreamNode, r *report) bool {
+	if m.isVoter(node) {
+		m.waitFor(node.lease.end - m.now.Elapsed)
+		// A node that keeps failing this boundary's probe must not block the others.
+		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3
+	}
+	return (node.spec == nil || m.isEligible(node)) && !m.waitFor(node.lease.awaitedUntil-m.now.Elapsed)
+}
+
+// isCurrent reports whether a voter's report was still leased when the voter last confirmed anything.
+func (m *Machine) isCurrent(node *upstreamNode, r *report) bool {
+	return m.isVoter(node) && r.leaseEnd > node.lease.end-m.getLeaseDuration()
+}
+
+// selectRoot switches to the root with the most votes, or in a tie to the one that was adopted last.
+// Without any voter, recent reports stand in, so that a node whose probes fail still follows head events.
+func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
+	candidates := append(make([]candidate, 0, 4), candidate{root: b.root})
+	for index, node := range m.upstreams {
+		r := &b.reports[index]
+		isRecent := !r.root.IsZero() && (m.isCurrent(node, r) || m.now.Elapsed < r.reportedAt+m.getLeaseDuration())
+		switch {
+		case hasVoter && !m.isInElectorate(node, r), !hasVoter && !(isRecent && m.isEligible(node)):
+		case isRecent:
+			position := slices.IndexFunc(candidates, func(c candidate) bool { return c.root == r.root })
+			if position < 0 {
+				position, candidates = len(candidates), append(candidates, candidate{root: r.root})
+			}
+			c := &candidates[position]
+			c.voteCount, c.adoptedOrder, c.latestOrder = c.voteCount+1, max(c.adoptedOrder, r.adoptedOrder), max(c.latestOrder, r.order)
+		case !b.root.IsZero():
+			candidates[0].voteCount++ // An upstream that has yet to report is no reason to switch.
+		}
+	}
+	best := candidates[0]
+	for _, c := range candidates[1:] {
+		if c.voteCount > best.voteCount || (c.voteCount == best.voteCount && c.adoptedOrder > best.adoptedOrder) {
+			best = c
+		}
+	}
+	switch {
+	case best.root == b.root || b.root.IsZero() || best.latestOrder > b.supportedOrder:
+		b.root, b.supportedOrder = best.root, m.order
+	case b.contestedOrder <= b.supportedOrder:
+		// The winner changed only because votes lapsed. At the start of an outage the last lease to lapse can be a
+		// minority's, so switching needs a new report.
+		b.contestedOrder = m.advanceOrder()
+	}
+}
+
+// verifyRoot leases the root in use if a strict majority has confirmed it since it was last contested.
+func (m *Machine) verifyRoot(b *boundary) {
+	var electorateSize, confirmationCount int
+	var leaseEnd time.Duration
+	for index, node := range m.upstreams {
+		r := &b.reports[index]
+		if !m.isInElectorate(node, r) {
+			continue
+		}
+		electorateSize++
+		if m.isCurrent(node, r) && r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder {
+			confirmationCount++
+			leaseEnd = max(leaseEnd, r.leaseEnd)
+		}
+	}
+	b.leaseEnd = 0
+	if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
+		b.leaseEnd, b.contestedOrder, b.hasBeenVerified = leaseEnd, 0, true
+	}
+}

@@ -1,0 +1,53 @@
+package record
+
+import "bifrost.internal/dutyd/duty"
+
+// Store is the durable storage that operations run against.
+type Store interface {
+	LoadHistory(HistoryRequest) (History, error)
+	Commit(Commit) error
+	AppendOutcomes([]Record) error
+	Maintain(pruneBefore duty.Slot) error
+}
+
+// OperationKind selects the method of Store that an operation calls.
+type OperationKind uint8
+
+// The kinds of operations.
+const (
+	LoadHistory OperationKind = iota
+	CommitRecords
+	AppendOutcomes
+	MaintainStore
+)
+
+// Operation is one call that the state machine asks of the store. Only the argument for Kind is set.
+type Operation struct {
+	Kind        OperationKind
+	History     HistoryRequest
+	Commit      Commit
+	Outcomes    []Record
+	PruneBefore duty.Slot
+}
+
+// Result completes an Operation.
+type Result struct {
+	History History
+	Err     error
+}
+
+// Execute runs the operation against store.
+func (o *Operation) Execute(store Store) Result {
+	var result Result
+	switch o.Kind {
+	case LoadHistory:
+		result.History, result.Err = store.LoadHistory(o.History)
+	case CommitRecords:
+		result.Err = store.Commit(o.Commit)
+	case AppendOutcomes:
+		result.Err = store.AppendOutcomes(o.Outcomes)
+	case MaintainStore:
+		result.Err = store.Maintain(o.PruneBefore)
+	}
+	return result
+}
