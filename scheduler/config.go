@@ -1,7 +1,11 @@
 package scheduler
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"time"
 
@@ -16,6 +20,8 @@ const (
 	DefaultRetention = 168 * time.Hour
 	DefaultMaxDrift  = 500 * time.Millisecond
 )
+
+const maxBeaconNodeCount = 16
 
 // Config configures a Scheduler. Only BeaconNodes is required; a zero field takes its default.
 type Config struct {
@@ -56,4 +62,36 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open.
 	HTTPClient *http.Client
+}
+
+// applyDefaults returns a copy in which each zero field has its default.
+func (c Config) applyDefaults() Config {
+	c.DataDir = cmp.Or(c.DataDir, DefaultDataDir)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.MaxDrift = cmp.Or(c.MaxDrift, DefaultMaxDrift)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.DutyOffsets = maps.Clone(c.DutyOffsets)
+	return c
+}
+
+func (c Config) validate() error {
+	switch {
+	case len(c.BeaconNodes) == 0:
+		return errors.New("beacon-nodes is required")
+	case len(c.BeaconNodes) > maxBeaconNodeCount:
+		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d", len(c.BeaconNodes), maxBeaconNodeCount)
+	case c.Retention < 0:
+		return fmt.Errorf("retention %s is negative", c.Retention)
+	case c.MaxDrift < 0:
+		return fmt.Errorf("max-drift %s is negative", c.MaxDrift)
+	}
+	for dutyType, offset := range c.DutyOffsets {
+		if dutyType >= duty.TypeCount {
+			return fmt.Errorf("duty-offsets: %s is not a duty type", dutyType)
+		}
+		if offset < 0 {
+			return fmt.Errorf("duty-offsets: offset %s of %s is negative", offset, dutyType)
+		}
+	}
+	return nil
 }

@@ -31,3 +31,9 @@ func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 
 // Close ends the subscription and unblocks Next. It is idempotent and safe for concurrent use.
 func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
+
+// Subscribe opens a subscription, which the caller must close. It can be called before Run.
+func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
+	cursor, err := s.log.Subscribe(options)
+	return (*Subscription)(cursor), err
+}

@@ -49,14 +49,16 @@ func (m *Machine) advanceCursor() bool {
 		m.effects.Publish = append(m.effects.Publish, record.Record{Header: m.newHeader(duty.SlotEvent)})
 		m.resumeRecoveredRecords()
 	}
-	if m.cursor.isOpen {
-		if m.waitFor(m.getDeadlineDelay()) {
-			m.closeSlot()
-			m.effects.WakeAfter = 0
-			return false
-		}
+	switch {
+	case !m.cursor.isOpen:
+	case !m.waitFor(m.getDeadlineDelay()):
 		m.publishWrite()
 		m.startWrite()
+	case m.now.Latest.Sub(m.now.Earliest) <= 2*m.config.MaxDrift || m.waitFor(m.getStartDelay(m.cursor.slot+1)):
+		// A wider interval spans two clocks after a step. It can narrow again, which reopens the window.
+		m.closeSlot()
+		m.effects.WakeAfter = 0
+		return false
 	}
 	m.prepareBatches()
 	return true

@@ -13,7 +13,7 @@ const stalledOperationThreshold = time.Second
 // GetStatus describes the machine as of its last step. The caller adds what the machine does not know: the
 // subscribers, the store's size and the validator counts.
 func (m *Machine) GetStatus() duty.NodeStatus {
-	status := duty.NodeStatus{SnapshotVersion: m.snapshot.Version, Chain: m.spec, Clock: m.clock.GetStatus(), Store: m.getStoreStatus()}
+	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus(), Store: m.getStoreStatus()}
 	for _, node := range m.upstreams {
 		status.Upstreams = append(status.Upstreams, m.getUpstreamStatus(node))
 	}

@@ -1,0 +1,30 @@
+package scheduler
+
+import "bifrost.internal/dutyd/duty"
+
+// GetStatus describes the node. It does not wait for the actor. The result's slices must not be modified.
+func (s *Scheduler) GetStatus() duty.NodeStatus {
+	status := s.getMachineStatus()
+	status.Validators, status.Subscribers = s.snapshot.Load().Registry.CountValidators(status.Epoch), s.log.GetSubscribers()
+	if status.Chain != nil {
+		status.Chain = new(*status.Chain)
+	}
+	select {
+	case <-s.stopped:
+		status.Ready, status.NotReadyReasons = false, []string{"stopped: the scheduler is no longer running"}
+	default:
+	}
+	return status
+}
+
+// getMachineStatus returns the part of the status that takes constant time.
+func (s *Scheduler) getMachineStatus() duty.NodeStatus {
+	status, now := *s.status.Load(), s.readClock()
+	status.FaultInjection, status.SnapshotVersion = s.faults != nil, s.snapshot.Load().Version
+	status.Clock.Wall, status.Clock.Estimate, status.Clock.Earliest, status.Clock.Latest = now.Wall, now.Estimate, now.Earliest, now.Latest
+	if spec := status.Chain; spec != nil {
+		status.Slot = spec.SlotAt(now.Estimate)
+		status.Epoch = spec.EpochOf(status.Slot)
+	}
+	return status
+}

@@ -1,0 +1,102 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// upstreamPool holds a client and a unique name per configured beacon node.
+type upstreamPool struct {
+	clients []*beacon.Client
+	names   []string
+	// ownedClient is nil if the host supplied the HTTP client.
+	ownedClient *http.Client
+}
+
+func newUpstreamPool(config Config) (*upstreamPool, error) {
+	for rawURL := range config.BeaconHeaders {
+		if !slices.Contains(config.BeaconNodes, rawURL) {
+			return nil, errors.New("a key of BeaconHeaders is not an element of BeaconNodes")
+		}
+	}
+	pool, httpClient := &upstreamPool{}, config.HTTPClient
+	if httpClient == nil {
+		httpClient = beacon.NewHTTPClient()
+		pool.ownedClient = httpClient
+	}
+	for index, rawURL := range config.BeaconNodes {
+		isSameURL := func(other string) bool { return strings.TrimRight(other, "/") == strings.TrimRight(rawURL, "/") }
+		if firstIndex := slices.IndexFunc(config.BeaconNodes, isSameURL); firstIndex < index {
+			return nil, fmt.Errorf("beacon-nodes: URL %d repeats URL %d, which would give one node two votes", index+1, firstIndex+1)
+		}
+		client, err := beacon.NewClient(rawURL, config.BeaconHeaders[rawURL], httpClient)
+		if err != nil {
+			return nil, fmt.Errorf("beacon-nodes: URL %d: %w", index+1, err)
+		}
+		name := client.GetName()
+		if slices.Contains(pool.names, name) {
+			name = fmt.Sprintf("%s#%d", name, index+1)
+		}
+		pool.clients, pool.names = append(pool.clients, client), append(pool.names, name)
+	}
+	return pool, nil
+}
+
+func (p *upstreamPool) closeConnections() {
+	if p.ownedClient != nil {
+		p.ownedClient.CloseIdleConnections()
+	}
+}
+
+// applyUpstreamEffects runs each request and each event stream in a goroutine of its own.
+func (a *actor) applyUpstreamEffects(effects *core.Effects) {
+	for _, request := range effects.Requests {
+		ctx, cancel := context.WithCancel(a.ctx)
+		a.cancelRequest[request.ID] = cancel
+		a.workers.Go(func() { a.executeRequest(ctx, request) })
+	}
+	for _, requestID := range effects.CancelRequests {
+		a.endRequest(requestID)
+	}
+	for _, index := range effects.OpenStreams {
+		ctx, cancel := context.WithCancel(a.ctx)
+		a.cancelStream[index] = cancel
+		a.workers.Go(func() {
+			defer cancel()
+			a.upstreams.clients[index].FollowEvents(ctx, func(event upstream.Event) {
+				event.Upstream = index
+				a.sendInput(event)
+			})
+		})
+	}
+	for _, index := range effects.CloseStreams {
+		a.cancelStream[index]()
+	}
+}
+
+func (a *actor) executeRequest(ctx context.Context, request upstream.Request) {
+	startedAt := time.Now()
+	response := a.upstreams.clients[request.Upstream].Execute(ctx, request, func() { a.sendInput(core.ResponseStarted{RequestID: request.ID}) })
+	if ctx.Err() == nil {
+		duration := time.Since(startedAt)
+		a.sendInput(response)
+		a.telemetry.ObserveRequest(a.upstreams.names[request.Upstream], request, response, duration)
+	}
+}
+
+// endRequest cancels a request's context, or releases it after the response.
+func (a *actor) endRequest(requestID uint64) {
+	if cancel := a.cancelRequest[requestID]; cancel != nil {
+		cancel()
+		delete(a.cancelRequest, requestID)
+	}
+}
