@@ -57,6 +57,7 @@ func (s *Scenario) validateTiming() error {
 		checkRange("first_slot", s.FirstSlot, 2, maxSlotCount),
 		checkRange("slot_count", s.SlotCount, 1, maxSlotCount),
 		checkRange("warmup", s.Warmup, time.Second, max(time.Second, s.GetStartTime())),
+		checkCondition(s.Warmup%time.Second == 0, "warmup is %v, expected whole seconds", s.Warmup),
 	)
 }
 

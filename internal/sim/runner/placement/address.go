@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 )
 
 // Address is a host and a port. A shard's address has its base port, from which its other ports count up.
@@ -17,7 +18,7 @@ type Address struct {
 func ParseAddress(text string) (Address, error) {
 	host, portText, splitErr := net.SplitHostPort(text)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || host == "" || port == 0 {
+	if splitErr != nil || portErr != nil || host == "" || strings.Contains(host, "/") || port == 0 {
 		return Address{}, fmt.Errorf("shard address is %q, expected HOST:PORT with a port from 1 to 65535", text)
 	}
 	return Address{Host: host, Port: int(port)}, nil

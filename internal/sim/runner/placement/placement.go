@@ -10,6 +10,9 @@ import (
 	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
+// maxServicesPerShard keeps a scenario that is meant for many machines from exhausting the memory of one.
+const maxServicesPerShard = 4000
+
 // Shards lists the shards of a run by role. One shard can have several roles.
 // Entry i of Operators and of Observers is in site i % site count.
 type Shards struct {
@@ -73,9 +76,6 @@ func New(plan *scenario.Plan, shards Shards) (*Placement, error) {
 // HasShard reports whether shard is in one of the shard lists.
 func (p *Placement) HasShard(shard Address) bool { return p.portCounts[shard] > 0 }
 
-// GetShardCount returns the number of distinct shards.
-func (p *Placement) GetShardCount() int { return len(p.portCounts) }
-
 func selectShard(shards []Address, index int) Address { return shards[index%len(shards)] }
 
 func (p *Placement) assignClockSources(shards Shards, siteCount int) {
@@ -103,6 +103,9 @@ func (p *Placement) allocatePort(shard Address) Service {
 func (p *Placement) validatePorts() error {
 	for shard, portCount := range p.portCounts {
 		lastPort := shard.Port + portCount - 1
+		if portCount-1 > maxServicesPerShard {
+			return fmt.Errorf("shard %s would run %d servers, expected at most %d; use more shards", shard, portCount-1, maxServicesPerShard)
+		}
 		if lastPort > math.MaxUint16 {
 			return fmt.Errorf("shard %s needs %d ports, which exceeds port %d", shard, portCount, math.MaxUint16)
 		}

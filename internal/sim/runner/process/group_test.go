@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -72,12 +73,13 @@ func TestCloseKillsChildren(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	child, err := Start(group.NewCommand("sleep", "120"), filepath.Join(t.TempDir(), "log"))
+	exits := make(chan error)
+	_, err = Start(group.NewCommand("sleep", "120"), filepath.Join(t.TempDir(), "log"), func(_ int, err error) { exits <- err })
 	if err != nil {
 		t.Fatal(err)
 	}
 	group.Close()
-	if state := child.Wait(); state.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
-		t.Fatalf("child state is %v, expected SIGKILL", state)
+	if err := <-exits; err == nil || !strings.Contains(err.Error(), "signal: killed") {
+		t.Fatalf("the exit handler received %v, expected an exit by SIGKILL", err)
 	}
 }

@@ -1,20 +1,30 @@
 package process
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
+
+const maxLogTailSize = 1000
 
 // Process is a started child process.
 type Process struct {
-	command *exec.Cmd
-	exited  chan struct{}
+	command    *exec.Cmd
+	isStopping atomic.Bool
+	exited     chan struct{}
 }
 
+// ExitHandler receives a process's exit code, which is -1 after a fatal signal. If Stop did not cause
+// the exit, unexpectedExit describes it, with the end of the log.
+type ExitHandler func(exitCode int, unexpectedExit error)
+
 // Start runs command in the background and appends its output to the file at logPath.
-func Start(command *exec.Cmd, logPath string) (*Process, error) {
+func Start(command *exec.Cmd, logPath string, handleExit ExitHandler) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -25,11 +35,20 @@ func Start(command *exec.Cmd, logPath string) (*Process, error) {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
 	process := &Process{command: command, exited: make(chan struct{})}
-	go func() {
-		_ = command.Wait() // Process.Wait returns the outcome.
-		close(process.exited)
-	}()
+	go process.waitForExit(logPath, handleExit)
 	return process, nil
+}
+
+func (p *Process) waitForExit(logPath string, handleExit ExitHandler) {
+	defer close(p.exited)
+	_ = p.command.Wait() // ProcessState has the outcome.
+	var unexpectedExit error
+	if !p.isStopping.Load() {
+		log, _ := os.ReadFile(logPath)
+		unexpectedExit = fmt.Errorf("unexpected exit (%v); %s ends with:\n%s",
+			p.command.ProcessState, logPath, bytes.TrimSpace(log[max(0, len(log)-maxLogTailSize):]))
+	}
+	handleExit(p.command.ProcessState.ExitCode(), unexpectedExit)
 }
 
 // GetID returns the process ID.
@@ -38,17 +57,21 @@ func (p *Process) GetID() int { return p.command.Process.Pid }
 // SendSignal sends signal, unless the process has exited.
 func (p *Process) SendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 
-// Done returns a channel that is closed when the process has exited.
-func (p *Process) Done() <-chan struct{} { return p.exited }
-
-// Wait blocks until the process has exited and returns its final state.
-func (p *Process) Wait() *os.ProcessState {
-	<-p.exited
-	return p.command.ProcessState
+// HasExited reports whether the process has exited and its ExitHandler has returned.
+func (p *Process) HasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
 }
 
-// Kill sends SIGKILL and waits for the exit.
-func (p *Process) Kill() {
-	p.SendSignal(syscall.SIGKILL)
+// Stop sends signal, resumes the process if it is paused, and waits for the exit. After timeout it sends SIGKILL.
+func (p *Process) Stop(signal syscall.Signal, timeout time.Duration) {
+	p.isStopping.Store(true)
+	p.SendSignal(signal)
+	p.SendSignal(syscall.SIGCONT)
+	defer time.AfterFunc(timeout, func() { p.SendSignal(syscall.SIGKILL) }).Stop()
 	<-p.exited
 }

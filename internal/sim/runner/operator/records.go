@@ -1,0 +1,88 @@
+package operator
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+// listingMargin is the time before a wipe or restore in which no periodic listing starts, since it would
+// delay the fault, which lists the directory anyway.
+const listingMargin = 15 * time.Second
+
+// ListRecords records the content of the operator's store.
+func (s *Supervisor) ListRecords() error {
+	s.dataMutex.RLock()
+	defer s.dataMutex.RUnlock()
+	return s.listDirectory(s.getStatePath(dataDirectoryName), s.shard.Clock.Now())
+}
+
+// listRecordsPeriodically lists the store twice per retention period, if the run is longer than half of one.
+func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
+	config := s.shard.Plan.Scenario
+	interval := config.Daemon.Retention / 2
+	if interval > config.GetEndTime()-config.GetLaunchTime() {
+		return
+	}
+	for s.shard.Clock.WaitUntil(ctx, s.getNextPeriodicTime(interval)) {
+		if !s.isDataLossImminent() {
+			s.reportError(s.ListRecords())
+		}
+	}
+}
+
+func (s *Supervisor) isDataLossImminent() bool {
+	return slices.ContainsFunc(s.shard.Plan.ListFaults(scenario.TargetOperator, s.index), func(fault scenario.Fault) bool {
+		remaining := fault.Start - s.shard.Clock.Now()
+		return (fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRestore) && !fault.External &&
+			remaining > 0 && remaining < min(listingMargin, s.shard.Plan.Scenario.Daemon.Retention/4)
+	})
+}
+
+// listDirectory records the newest three quarters of the retention period, which pruning cannot reach meanwhile.
+func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error {
+	config := s.shard.Plan.Scenario
+	listing := history.StoreRead{
+		Operator: s.index, ReadAt: readAt, FirstSlot: config.GetSlotAt(max(0, readAt-config.Daemon.Retention/4*3)),
+	}
+	var errorOutput bytes.Buffer
+	command := s.shard.Processes.NewCommand("nice", s.shard.DaemonPath, "records", "--data-dir", directory)
+	command.Env, command.Stderr = s.buildEnvironment(), &errorOutput
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil {
+		return fmt.Errorf("dutyd records --data-dir %s: %w: %s", directory, err, errorOutput.Bytes())
+	}
+	s.shard.Recorder.Append(&listing)
+	return nil
+}
+
+func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {
+	lines := bufio.NewScanner(output)
+	lines.Buffer(nil, shard.MaxEventSize)
+	for lines.Scan() {
+		var event duty.Event
+		if err := event.UnmarshalJSON(lines.Bytes()); err != nil {
+			return err
+		}
+		if event.Slot >= listing.FirstSlot {
+			s.shard.Recorder.Append(history.NewStored(s.index, listing.ReadAt, &event, s.shard.Clock.GetGenesisTime()))
+		}
+	}
+	return lines.Err()
+}

@@ -1,0 +1,40 @@
+// Package shard holds what the components of one dutysim process share.
+package shard
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/runner/placement"
+	"bifrost.internal/dutyd/internal/sim/runner/process"
+	"bifrost.internal/dutyd/internal/sim/runner/truetime"
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+// MaxEventSize is the size in bytes of the largest encoded event that the runner reads.
+const MaxEventSize = 256 << 20
+
+// Recorder receives observations. Append is safe for concurrent use and does not retain the record.
+type Recorder interface {
+	Append(record history.Record)
+}
+
+// Shard is the part of a run that one dutysim process executes. A run on one machine has one shard.
+type Shard struct {
+	Plan      *scenario.Plan
+	Placement *placement.Placement
+	Address   placement.Address
+	Clock     *truetime.Clock
+	Recorder  Recorder
+	Processes *process.Group
+	// StartedAt is the time since genesis at which this process started the shard.
+	StartedAt time.Duration
+	// AbortRun ends the run with an error.
+	AbortRun func(error)
+
+	DaemonPath, SimulatorPath string
+	// StateDirectory survives a restart of the shard. RuntimeDirectory does not, like /run in a reboot.
+	StateDirectory, RuntimeDirectory string
+	// AuthToken is the content of the file at AuthTokenPath. Both are empty if the daemons need no token.
+	AuthToken, AuthTokenPath string
+}

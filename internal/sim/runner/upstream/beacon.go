@@ -1,0 +1,153 @@
+// Package upstream runs the servers that operators depend on: simulated beacon nodes and time servers.
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/runner/placement"
+	"bifrost.internal/dutyd/internal/sim/runner/process"
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+const adminTimeout = 5 * time.Second
+
+type beaconSupervisor struct {
+	shard *shard.Shard
+	index int
+	// node is nil while the plan has the upstream down.
+	node *process.Process
+}
+
+// RunBeaconNode runs the plan's upstream at index in a `dutysim beacon` process until ctx is cancelled.
+func RunBeaconNode(ctx context.Context, localShard *shard.Shard, index int) error {
+	s := &beaconSupervisor{shard: localShard, index: index}
+	if err := s.reconcileNode(shard.Transition{At: localShard.StartedAt}); err != nil {
+		return err
+	}
+	if err := localShard.RunTransitions(ctx, scenario.TargetUpstream, index, s.reconcileNode); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return s.stopNode()
+}
+
+// reconcileNode starts or stops the process. The node applies the fault modes in its configuration by itself.
+func (s *beaconSupervisor) reconcileNode(transition shard.Transition) error {
+	faults := s.shard.ListActiveFaults(scenario.TargetUpstream, s.index, transition.At)
+	if slices.ContainsFunc(faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultUpstreamDown }) {
+		return s.stopNode()
+	}
+	if s.node != nil {
+		return nil
+	}
+	return s.startNode()
+}
+
+func (s *beaconSupervisor) startNode() error {
+	name := s.shard.Plan.Upstreams[s.index].Name
+	pathPrefix := filepath.Join(s.shard.StateDirectory, name)
+	config, err := json.Marshal(s.buildConfig())
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(pathPrefix+".json", config, 0o644); err != nil {
+		return err
+	}
+	command := s.shard.Processes.NewCommand(s.shard.SimulatorPath,
+		"beacon", "--config", pathPrefix+".json", "--listen", s.getLocalAddress("0.0.0.0").String())
+	s.node, err = process.Start(command, pathPrefix+".log", func(_ int, unexpectedExit error) {
+		if unexpectedExit != nil {
+			s.shard.AbortRun(fmt.Errorf("%s: %w", name, unexpectedExit))
+		}
+	})
+	return err
+}
+
+// getLocalAddress replaces a non-loopback host by localHost, because the node's admin endpoints answer only on loopback.
+func (s *beaconSupervisor) getLocalAddress(localHost string) placement.Address {
+	address := s.shard.Placement.Upstreams[s.index].Address
+	if !address.IsLoopback() {
+		address.Host = localHost
+	}
+	return address
+}
+
+func (s *beaconSupervisor) buildConfig() beaconnode.Config {
+	plan, clock := s.shard.Plan, s.shard.Clock
+	nodeClock, genesisTime := plan.Upstreams[s.index].Clock, clock.GetGenesisTime()
+	config := beaconnode.Config{
+		Chain:           plan.NewChainConfig(genesisTime),
+		Seed:            plan.Seed*uint64(len(plan.Upstreams)) + uint64(s.index),
+		HostClockOffset: -clock.GetHostOffset(),
+		ClockOffset:     nodeClock.GetErrorAfter(clock.Now() - plan.Scenario.GetLaunchTime()),
+		ClockRatePPM:    nodeClock.RatePPM,
+		LatencyP50:      plan.Scenario.Upstreams.LatencyP50,
+		LatencyP99:      plan.Scenario.Upstreams.LatencyP99,
+		Capacity:        beaconnode.Capacity{RequestsPerSecond: plan.Scenario.Upstreams.Capacity},
+	}
+	for _, fault := range plan.ListFaults(scenario.TargetUpstream, s.index) {
+		if fault.Kind == scenario.FaultUpstream {
+			config.Faults = append(config.Faults, convertFault(fault, genesisTime))
+		}
+	}
+	return config
+}
+
+func convertFault(fault scenario.Fault, genesisTime time.Time) beaconnode.Fault {
+	converted := beaconnode.Fault{
+		Kind: beaconnode.FaultKind(fault.Mode), Start: genesisTime.Add(fault.Start), End: genesisTime.Add(fault.End),
+	}
+	if statusCode, err := strconv.Atoi(strings.TrimPrefix(fault.Mode, "error_")); err == nil {
+		converted.Kind, converted.StatusCode = beaconnode.FaultError, statusCode
+	}
+	return converted
+}
+
+func (s *beaconSupervisor) stopNode() error {
+	if s.node == nil {
+		return nil
+	}
+	err := s.recordRequestCounts()
+	s.node.Stop(syscall.SIGKILL, 0)
+	s.node = nil
+	if err != nil {
+		return fmt.Errorf("read the request counts of upstream %d: %w", s.index, err)
+	}
+	return nil
+}
+
+func (s *beaconSupervisor) recordRequestCounts() error {
+	ctx, cancel := context.WithTimeout(context.Background(), adminTimeout)
+	defer cancel()
+	body, err := s.shard.ReadURL(ctx, &http.Transport{DisableKeepAlives: true}, s.getLocalAddress("127.0.0.1").GetURL()+"/admin/requests")
+	if err != nil {
+		return err
+	}
+	var counts []beaconnode.RequestCount
+	if err := json.Unmarshal(body, &counts); err != nil {
+		return err
+	}
+	for _, count := range counts {
+		record := history.UpstreamRequests{
+			Upstream: s.index, At: time.Unix(count.UnixSecond, 0).Sub(s.shard.Clock.GetGenesisTime()), RejectedCount: int64(count.RejectedCount),
+		}
+		for _, requestCount := range count.Requests {
+			record.RequestCount += int64(requestCount)
+		}
+		s.shard.Recorder.Append(&record)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package workload
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"time"
+
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
+)
+
+// frame is one server-sent event, not yet decoded.
+type frame struct {
+	id   string
+	data []byte
+	// receivedAt is the time at which the read of the frame's last byte returned.
+	receivedAt time.Duration
+}
+
+// frameReader splits an event stream into frames. An SSE library would timestamp an event only after parsing it.
+type frameReader struct {
+	stream  io.Reader
+	now     func() time.Duration
+	scanner *bufio.Scanner
+	readAt  time.Duration
+	// searchOffset is the length of the buffered prefix that is known to contain no terminator.
+	searchOffset int
+}
+
+func newFrameReader(stream io.Reader, now func() time.Duration) *frameReader {
+	reader := &frameReader{stream: stream, now: now}
+	reader.scanner = bufio.NewScanner(reader)
+	reader.scanner.Buffer(nil, shard.MaxEventSize)
+	reader.scanner.Split(reader.splitFrame)
+	return reader
+}
+
+// Read timestamps each read of the stream.
+func (r *frameReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.stream.Read(buffer)
+	r.readAt = r.now()
+	return byteCount, err
+}
+
+// splitFrame never returns an unterminated frame, which is what a killed server leaves.
+func (r *frameReader) splitFrame(buffered []byte, _ bool) (int, []byte, error) {
+	const terminator = "\n\n"
+	index := bytes.Index(buffered[r.searchOffset:], []byte(terminator))
+	if index < 0 {
+		r.searchOffset = max(0, len(buffered)-1)
+		return 0, nil, nil
+	}
+	length := r.searchOffset + index
+	r.searchOffset = 0
+	return length + len(terminator), buffered[:length], nil
+}
+
+// readFrame returns the next frame that has data. It reports false when the stream ends or fails.
+func (r *frameReader) readFrame() (frame, bool) {
+	for r.scanner.Scan() {
+		next := frame{receivedAt: r.readAt}
+		for line := range bytes.SplitSeq(r.scanner.Bytes(), []byte("\n")) {
+			if id, found := bytes.CutPrefix(line, []byte("id: ")); found {
+				next.id = string(id)
+			} else if data, found := bytes.CutPrefix(line, []byte("data: ")); found {
+				next.data = bytes.Clone(data)
+			}
+		}
+		if len(next.data) > 0 {
+			return next, true
+		}
+	}
+	return frame{}, false
+}
