@@ -142,8 +142,13 @@ func (s *Supervisor) trackHostOffset(ctx context.Context) {
 	}
 }
 
-// getNextPeriodicTime returns the next time of a periodic task. Operators have evenly spread phases.
+// getNextPeriodicTime returns the next time of a periodic task.
 func (s *Supervisor) getNextPeriodicTime(interval time.Duration) time.Duration {
-	phase := interval / time.Duration(len(s.shard.Plan.Operators)) * time.Duration(s.index)
+	phase := s.getPhase(interval)
 	return (s.shard.Clock.Now() + interval - phase).Truncate(interval) + phase
+}
+
+// getPhase spreads the operators evenly over interval.
+func (s *Supervisor) getPhase(interval time.Duration) time.Duration {
+	return interval / time.Duration(len(s.shard.Plan.Operators)) * time.Duration(s.index)
 }
