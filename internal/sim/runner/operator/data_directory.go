@@ -38,7 +38,9 @@ func (s *Supervisor) replaceDataDirectory(faultIndex int) error {
 		return err
 	}
 	readAt := s.shard.Clock.Now()
-	s.tasks.Go(func() { s.reportError(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory))) })
+	s.tasks.Go(func() {
+		s.reportError(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory)))
+	})
 	return ignoreMissingFile(os.Rename(s.getBackupPath(faultIndex), dataDirectory))
 }
 

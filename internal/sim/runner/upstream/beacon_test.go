@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +18,7 @@ func TestScenarioModesEqualTheBeaconNodeFaultKinds(t *testing.T) {
 	if kinds = slices.Compact(kinds); !slices.Equal(kinds, beaconnode.ListFaultKinds()) {
 		t.Errorf("the modes give kinds %v, expected %v", kinds, beaconnode.ListFaultKinds())
 	}
-	if fault := convertFault(scenario.Fault{Mode: "error_429"}, time.Time{}); fault.StatusCode != 429 {
+	if fault := convertFault(scenario.Fault{Mode: "error_429"}, time.Time{}); fault.StatusCode != http.StatusTooManyRequests {
 		t.Errorf("mode error_429 gives status code %d", fault.StatusCode)
 	}
 }
