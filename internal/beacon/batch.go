@@ -24,19 +24,19 @@ type batchSender func(elements []byte, idCount int) error
 
 // sendBatches passes ids to send in as few batches as the server accepts, one after the other. No batch is empty.
 func sendBatches(ids iter.Seq[duty.Validator], send batchSender) error {
-	_, remainingBytes := measureIDs(ids)
+	batchBytes := measureFirstBatch(ids)
 	splitter := batchSplitter{send: send, maxBytes: maxBatchBytes}
 	var elements []byte
 	for id := range ids {
 		if elements == nil {
 			// The transport can still be reading the previous buffer, so it is not reused.
-			elements = make([]byte, 0, min(remainingBytes, maxBatchBytes))
+			elements = make([]byte, 0, batchBytes)
 		}
 		if elements = appendElement(elements, id); len(elements) > maxBatchBytes-maxElementBytes {
 			if err := splitter.sendElements(elements); err != nil {
 				return err
 			}
-			remainingBytes, elements = remainingBytes-len(elements), nil
+			elements = nil
 		}
 	}
 	return splitter.sendElements(elements)
@@ -63,14 +63,14 @@ func (s *batchSplitter) sendElements(elements []byte) error {
 	return nil
 }
 
-// measureIDs returns the number of ids and their total size as array elements.
-func measureIDs(ids iter.Seq[duty.Validator]) (idCount, byteCount int) {
+func measureFirstBatch(ids iter.Seq[duty.Validator]) (byteCount int) {
 	var buffer [maxElementBytes]byte
 	for id := range ids {
-		idCount++
-		byteCount += len(appendElement(buffer[:0], id))
+		if byteCount += len(appendElement(buffer[:0], id)); byteCount >= maxBatchBytes {
+			return maxBatchBytes
+		}
 	}
-	return idCount, byteCount
+	return byteCount
 }
 
 func appendElement(buffer []byte, id duty.Validator) []byte {

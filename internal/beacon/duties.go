@@ -41,7 +41,7 @@ func (c *Client) fetchSet(ctx context.Context, request upstream.Request, version
 	}
 	set, err := builder.BuildSet(reader.dependentRoot)
 	if err != nil {
-		return nil, c.wrapError(ctx, call, http.StatusOK, err)
+		return nil, c.wrapError(ctx, call.path, http.StatusOK, err)
 	}
 	return set, nil
 }

@@ -28,7 +28,7 @@ var (
 
 // requestError describes a failed HTTP request. It contains no credentials.
 type requestError struct {
-	method, path string
+	path string
 	// statusCode is 0 if no response arrived, and 200 if the body was invalid.
 	statusCode int
 	retryAfter time.Duration
@@ -37,16 +37,16 @@ type requestError struct {
 
 func (e *requestError) Error() string {
 	if e.statusCode == 0 {
-		return fmt.Sprintf("%s %s: %v", e.method, e.path, e.cause)
+		return fmt.Sprintf("%s: %v", e.path, e.cause)
 	}
-	return fmt.Sprintf("%s %s: HTTP %d: %v", e.method, e.path, e.statusCode, e.cause)
+	return fmt.Sprintf("%s: HTTP %d: %v", e.path, e.statusCode, e.cause)
 }
 
 func (e *requestError) Unwrap() error { return e.cause }
 
 // wrapError keeps only the redacted text of cause, or the cause of ctx if that ended the request.
-func (c *Client) wrapError(ctx context.Context, call httpCall, statusCode int, cause error) error {
-	wrapped := &requestError{method: call.getMethod(), path: call.path, statusCode: statusCode, cause: context.Cause(ctx)}
+func (c *Client) wrapError(ctx context.Context, path string, statusCode int, cause error) error {
+	wrapped := &requestError{path: path, statusCode: statusCode, cause: context.Cause(ctx)}
 	if wrapped.cause == nil {
 		wrapped.cause = errors.New(c.secrets.redactText(cause.Error()))
 	}
@@ -55,7 +55,7 @@ func (c *Client) wrapError(ctx context.Context, call httpCall, statusCode int, c
 
 // readStatusError describes a response whose status is not 200. Its body is JSON or plain text.
 func (c *Client) readStatusError(call httpCall, response *http.Response) error {
-	failure := &requestError{method: call.getMethod(), path: call.path, statusCode: response.StatusCode, retryAfter: parseRetryAfter(response.Header, time.Now())}
+	failure := &requestError{path: call.path, statusCode: response.StatusCode, retryAfter: parseRetryAfter(response.Header, time.Now())}
 	if response.StatusCode/100 == 3 {
 		failure.cause = errors.New("redirects are not followed: configure the final URL")
 		return failure

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"net/http"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -23,20 +24,22 @@ const (
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
 	ids := request.Registry.GetLookupIDs(request.Recheck)
-	totalIDCount, _ := measureIDs(ids)
-	reader := &lookupReader{rows: make([]dutyset.LookupRow, 0, totalIDCount)}
+	reader := &lookupReader{builder: dutyset.NewLookupBuilder(request.Registry)}
 	err := sendBatches(ids, func(elements []byte, idCount int) error {
 		bodyParts := [][]byte{[]byte(`{"ids":[`), elements, []byte("]}")}
 		return c.fetchJSON(ctx, httpCall{path: lookupPath, bodyParts: bodyParts, maxRowCount: idCount, onHeaders: onHeaders}, reader.readResponse)
 	})
 	if isMissingRoute(err) {
-		reader.rows = reader.rows[:0]
 		err = c.lookUpWithQueries(ctx, ids, reader, onHeaders)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return request.Registry.ApplyLookup(reader.rows), nil
+	registry, err := reader.builder.BuildRegistry(ctx)
+	if err != nil {
+		return nil, c.wrapError(ctx, lookupPath, http.StatusOK, err)
+	}
+	return registry, nil
 }
 
 // lookUpWithQueries uses GET. Its requests are concurrent, because 40,000 validators need 625 within one timeout.
@@ -76,8 +79,8 @@ func encodeQueries(ids iter.Seq[duty.Validator]) iter.Seq[string] {
 
 // lookupReader collects the rows of concurrent lookup responses.
 type lookupReader struct {
-	mutex sync.Mutex
-	rows  []dutyset.LookupRow
+	mutex   sync.Mutex
+	builder *dutyset.LookupBuilder
 }
 
 func (r *lookupReader) readResponse(d *decoder) error {
@@ -89,8 +92,7 @@ func (r *lookupReader) readResponse(d *decoder) error {
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			r.rows = append(r.rows, row)
-			return nil
+			return r.builder.AddRow(row)
 		})
 	})
 }

@@ -26,13 +26,6 @@ type httpCall struct {
 	onHeaders func()
 }
 
-func (call httpCall) getMethod() string {
-	if call.bodyParts == nil {
-		return http.MethodGet
-	}
-	return http.MethodPost
-}
-
 func (call httpCall) openBody() io.ReadCloser {
 	readers := make([]io.Reader, len(call.bodyParts))
 	for index, part := range call.bodyParts {
@@ -44,10 +37,11 @@ func (call httpCall) openBody() io.ReadCloser {
 func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request {
 	target := c.baseURL.JoinPath(call.path)
 	target.RawQuery = strings.Trim(target.RawQuery+"&"+call.query, "&")
-	request := &http.Request{Method: call.getMethod(), URL: target, Host: c.headers.Get("Host"), Header: http.Header{"User-Agent": {"dutyd"}}}
+	request := &http.Request{Method: http.MethodGet, URL: target, Host: c.headers.Get("Host"), Header: http.Header{"User-Agent": {"dutyd"}}}
 	maps.Copy(request.Header, c.headers)
 	request.Header.Set("Accept", cmp.Or(call.accept, "application/json"))
 	if call.bodyParts != nil {
+		request.Method = http.MethodPost
 		request.Header.Set("Content-Type", "application/json")
 		// This header is not sent. It lets the transport resend a POST that met a closed idle connection.
 		request.Header["Idempotency-Key"] = nil
@@ -66,7 +60,7 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	response, err := c.httpClient.Do(c.buildRequest(ctx, call))
 	if err != nil {
 		// Do wraps every cause in a url.Error, which quotes the URL.
-		return c.wrapError(ctx, call, 0, errors.Unwrap(err))
+		return c.wrapError(ctx, call.path, 0, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -76,7 +70,7 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 		call.onHeaders()
 	}
 	if err := readResponse(response); err != nil {
-		return c.wrapError(ctx, call, http.StatusOK, err)
+		return c.wrapError(ctx, call.path, http.StatusOK, err)
 	}
 	return nil
 }

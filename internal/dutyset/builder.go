@@ -62,8 +62,8 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 	if !found {
 		return nil
 	}
-	if definition.PublicKey != set.members.publicKeys[position] {
-		return fmt.Errorf("validator %d: public key is %s, expected %s", definition.ValidatorIndex, definition.PublicKey, set.members.publicKeys[position])
+	if err := set.members.checkPublicKey(position, definition.PublicKey); err != nil {
+		return err
 	}
 	added := row{position: uint32(position)}
 	switch set.endpoint {

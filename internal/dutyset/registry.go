@@ -4,7 +4,9 @@ package dutyset
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
+	"sort"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -53,8 +55,11 @@ func newValidatorName(validator duty.Validator) validatorName {
 	return validatorName{publicKey: validator.PublicKey}
 }
 
-func compareNames(a, b validatorName) int {
-	return cmp.Or(cmp.Compare(a.index, b.index), bytes.Compare(a.publicKey[:], b.publicKey[:]))
+func compareNames(a, b *validatorName) int {
+	if a.index != b.index {
+		return cmp.Compare(a.index, b.index)
+	}
+	return bytes.Compare(a.publicKey[:], b.publicKey[:])
 }
 
 type listEntry struct {
@@ -124,8 +129,13 @@ func (m *members) findPosition(name validatorName) (int, bool) {
 	return int(m.positionsByKey[rank]), true
 }
 
+func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
+	if publicKey != m.publicKeys[position] {
+		return fmt.Errorf("validator %d: public key is %s, expected %s", m.indices[position], publicKey, m.publicKeys[position])
+	}
+	return nil
+}
+
 func (r *Registry) findUnconfirmed(name validatorName) (int, bool) {
-	return slices.BinarySearchFunc(r.unconfirmed, name, func(entry listEntry, name validatorName) int {
-		return compareNames(entry.validatorName, name)
-	})
+	return sort.Find(len(r.unconfirmed), func(position int) int { return compareNames(&name, &r.unconfirmed[position].validatorName) })
 }

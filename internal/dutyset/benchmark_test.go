@@ -1,0 +1,42 @@
+package dutyset_test
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+func BenchmarkRegistry(b *testing.B) {
+	for _, validatorCount := range []int{40_000, 1_000_000} {
+		validators, rows := make([]duty.Validator, validatorCount), make([]dutyset.LookupRow, validatorCount)
+		for position, index := range rand.New(rand.NewPCG(1, 1)).Perm(validatorCount) {
+			rows[position] = newActiveRow(duty.ValidatorIndex(index))
+			validators[position] = duty.Validator{PublicKey: rows[position].PublicKey, Cluster: strconv.Itoa(position / 4)}
+		}
+		unconfirmed := newRegistry(b, validators...)
+		confirmed := unconfirmed.ApplyLookup(rows)
+		suffix := "/" + strconv.Itoa(validatorCount)
+		b.Run("create"+suffix, func(b *testing.B) {
+			for b.Loop() {
+				newRegistry(b, validators...)
+			}
+		})
+		b.Run("lookup"+suffix, func(b *testing.B) {
+			for b.Loop() {
+				if count := len(unconfirmed.ApplyLookup(rows).GetIndices()); count != validatorCount {
+					b.Fatalf("confirmed %d validators, expected %d", count, validatorCount)
+				}
+			}
+		})
+		b.Run("reload"+suffix, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := confirmed.ReplaceValidators(validators[1:]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package dutyset
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// The methods in this file modify a registry, and run only before it is published.
+
+// cancellationInterval is the number of comparisons or swaps between two checks of a context.
+const cancellationInterval = 4096
+
+// copyColumns replaces the shared members with a copy that has capacity for extraCount more validators.
+func (r *Registry) copyColumns(extraCount int) {
+	r.lifetimes = copyColumn(r.lifetimes, extraCount)
+	r.members = &members{indices: copyColumn(r.indices, extraCount), publicKeys: copyColumn(r.publicKeys, extraCount), clusters: copyColumn(r.clusters, extraCount)}
+}
+
+func copyColumn[T any](column []T, extraCount int) []T {
+	return append(make([]T, 0, len(column)+extraCount), column...)
+}
+
+func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey) {
+	r.indices, r.publicKeys, r.clusters = append(r.indices, row.Index), append(r.publicKeys, row.PublicKey), append(r.clusters, cluster)
+	r.lifetimes = append(r.lifetimes, lifetime{row.ActivationEpoch, row.ExitEpoch})
+}
+
+// keepMembers sets the confirmed validators to those of previous with isKept, in clusters. Both slices are parallel
+// to the columns of previous, whose members are shared if nothing changes.
+func (r *Registry) keepMembers(previous *Registry, isKept []bool, clusters []record.ClusterKey) {
+	if !slices.Contains(isKept, false) && slices.Equal(clusters, previous.clusters) {
+		r.members, r.lifetimes = previous.members, previous.lifetimes
+		return
+	}
+	newPositions := make([]uint32, len(isKept))
+	keptCount := 0
+	for position := range isKept {
+		if newPositions[position] = uint32(keptCount); isKept[position] {
+			keptCount++
+		}
+	}
+	r.members = &members{}
+	r.copyColumns(keptCount)
+	for position, lifetime := range previous.lifetimes {
+		if isKept[position] {
+			r.appendRow(LookupRow{previous.indices[position], previous.publicKeys[position], lifetime.activationEpoch, lifetime.exitEpoch}, clusters[position])
+		}
+	}
+	r.positionsByKey = make([]uint32, 0, keptCount)
+	for _, position := range previous.positionsByKey {
+		if isKept[position] {
+			r.positionsByKey = append(r.positionsByKey, newPositions[position])
+		}
+	}
+}
+
+func (r *Registry) countUnscheduled() {
+	for _, lifetime := range r.lifetimes {
+		if lifetime.activationEpoch == duty.FarFutureEpoch {
+			r.unscheduledCount++
+		}
+	}
+}
+
+// sortEntry holds the first 32 bits of a sort key, so that most comparisons do not access the columns.
+type sortEntry struct{ prefix, position uint32 }
+
+// sortColumns sorts the columns by index and builds positionsByKey. Indices and public keys must be unique.
+func (r *Registry) sortColumns(ctx context.Context) error {
+	order := make([]sortEntry, len(r.indices))
+	for position, index := range r.indices {
+		order[position] = sortEntry{uint32(min(index, math.MaxUint32)), uint32(position)}
+	}
+	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return cmp.Compare(r.indices[a], r.indices[b]) }); err != nil {
+		return err
+	}
+	if err := r.permuteColumns(ctx, order); err != nil {
+		return err
+	}
+	for position := range r.publicKeys {
+		order[position] = sortEntry{binary.BigEndian.Uint32(r.publicKeys[position][:]), uint32(position)}
+	}
+	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return bytes.Compare(r.publicKeys[a][:], r.publicKeys[b][:]) }); err != nil {
+		return err
+	}
+	r.positionsByKey = make([]uint32, len(order))
+	for rank, entry := range order {
+		r.positionsByKey[rank] = entry.position
+	}
+	return nil
+}
+
+// sortUnique sorts order by prefix, then by comparePositions. It fails if two validators compare equal.
+func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePositions func(a, b uint32) int) error {
+	var err error
+	comparisonCount := 0
+	slices.SortFunc(order, func(a, b sortEntry) int {
+		if err != nil {
+			// Once all entries compare equal, the sort ends in linear time.
+			return 0
+		}
+		if comparisonCount++; comparisonCount%cancellationInterval == 0 {
+			err = ctx.Err()
+		}
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return comparePositions(a.position, b.position)
+	})
+	for rank := 1; rank < len(order) && err == nil; rank++ {
+		if a, b := order[rank-1], order[rank]; a.prefix == b.prefix && comparePositions(a.position, b.position) == 0 {
+			err = fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s",
+				m.indices[a.position], m.publicKeys[a.position], m.indices[b.position], m.publicKeys[b.position])
+		}
+	}
+	return err
+}
+
+// permuteColumns moves the validator at order[i].position to position i, in place. It overwrites order.
+func (r *Registry) permuteColumns(ctx context.Context, order []sortEntry) error {
+	swapCount := 0
+	for start := range uint32(len(order)) {
+		target := start
+		for source := order[target].position; source != start; source = order[target].position {
+			r.indices[target], r.indices[source] = r.indices[source], r.indices[target]
+			r.publicKeys[target], r.publicKeys[source] = r.publicKeys[source], r.publicKeys[target]
+			r.clusters[target], r.clusters[source] = r.clusters[source], r.clusters[target]
+			r.lifetimes[target], r.lifetimes[source] = r.lifetimes[source], r.lifetimes[target]
+			order[target].position, target = target, source
+			if swapCount++; swapCount%cancellationInterval == 0 && ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		order[target].position = target
+	}
+	return nil
+}

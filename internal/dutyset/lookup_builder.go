@@ -1,0 +1,93 @@
+package dutyset
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// LookupRow is one validator in the response to a lookup.
+type LookupRow struct {
+	Index                      duty.ValidatorIndex
+	PublicKey                  duty.PublicKey
+	ActivationEpoch, ExitEpoch duty.Epoch
+}
+
+// LookupBuilder validates the rows of one lookup as they are decoded, and builds the next registry from them.
+type LookupBuilder struct {
+	previous *Registry
+	// next has the confirmed validators of previous, followed by the newly confirmed ones in response order.
+	next *Registry
+	// isConfirmed is parallel to previous.unconfirmed.
+	isConfirmed []bool
+}
+
+// NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
+func NewLookupBuilder(registry *Registry) *LookupBuilder {
+	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
+	return &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, len(registry.unconfirmed))}
+}
+
+// AddRow validates and adds one row. It ignores a repeated row, and validators that are not managed.
+func (b *LookupBuilder) AddRow(row LookupRow) error {
+	if row.PublicKey.IsZero() {
+		return fmt.Errorf("validator %d: public key is zero", row.Index)
+	}
+	if position, found := slices.BinarySearch(b.previous.indices, row.Index); found {
+		b.next.lifetimes[position] = lifetime{row.ActivationEpoch, row.ExitEpoch}
+		return b.previous.checkPublicKey(position, row.PublicKey)
+	}
+	var cluster record.ClusterKey
+	isManaged := false
+	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
+		if position, found := b.previous.findUnconfirmed(name); found && !b.isConfirmed[position] {
+			b.isConfirmed[position], isManaged = true, true
+			cluster = cmp.Or(cluster, b.previous.unconfirmed[position].cluster)
+		}
+	}
+	if isManaged {
+		if b.next.members == b.previous.members {
+			b.next.copyColumns(len(b.previous.unconfirmed))
+		}
+		b.next.appendRow(row, cluster)
+	}
+	return nil
+}
+
+// BuildRegistry returns the registry after the last row. Sorting a million validators takes longer than a shutdown
+// may, so it stops when ctx is cancelled. The builder must not be used afterwards.
+func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
+	next := b.next
+	for position, isConfirmed := range b.isConfirmed {
+		if !isConfirmed {
+			next.unconfirmed = append(next.unconfirmed, b.previous.unconfirmed[position])
+		}
+	}
+	next.countUnscheduled()
+	if next.members != b.previous.members {
+		if err := next.sortColumns(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+// ApplyLookup returns the registry after a lookup whose rows are known to be consistent, as in a simulation.
+// It panics otherwise.
+func (r *Registry) ApplyLookup(rows []LookupRow) *Registry {
+	builder := NewLookupBuilder(r)
+	for _, row := range rows {
+		if err := builder.AddRow(row); err != nil {
+			panic(err)
+		}
+	}
+	next, err := builder.BuildRegistry(context.Background())
+	if err != nil {
+		panic(err)
+	}
+	return next
+}
