@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"bifrost.internal/dutyd/scheduler"
+)
+
+func newInitCommand() *cobra.Command {
+	var config scheduler.Config
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Declare a first start and create an empty store",
+		Long: `Declare a first start and create an empty store, so that "dutyd run" fires at once.
+
+Use it only if no other process has fired this operator's duties in the current epoch.
+After a lost disk or a move to a new host, skip it: "dutyd run" then waits until firing is safe.`,
+		Args: rejectArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := scheduler.InitStore(config); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "created an empty store in", config.DataDir)
+			return err
+		},
+	}
+	addStoreFlags(command.Flags(), &config)
+	return command
+}
+
+func addStoreFlags(flags *pflag.FlagSet, config *scheduler.Config) {
+	addDataDirFlag(flags, &config.DataDir)
+	flags.StringVar(&config.RuntimeDir, "runtime-dir", "",
+		"`DIR` of the rollback marker; if unset, $RUNTIME_DIRECTORY or a per-user temporary directory")
+}
+
+func addDataDirFlag(flags *pflag.FlagSet, dataDir *string) {
+	flags.StringVar(dataDir, "data-dir", scheduler.DefaultDataDir, "`DIR` of the durable records")
+}

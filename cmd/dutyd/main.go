@@ -1,0 +1,58 @@
+// Command dutyd runs the duty scheduler of one operator node, and inspects a running or stopped one.
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+func main() {
+	if err := newRootCommand().Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, "dutyd:", err)
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use: "dutyd",
+		Long: `dutyd schedules the duties of an operator's Ethereum validators.
+
+A flag such as --data-dir is also the variable DUTYD_DATA_DIR and the key data-dir
+of the YAML file in --config, in that order of precedence.`,
+		Example: `  dutyd init
+  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators validators.txt
+  dutyd watch`,
+		Version:           getVersion(),
+		SilenceErrors:     true,
+		SilenceUsage:      true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command) },
+	}
+	root.PersistentFlags().String(configFlag, "", "YAML `FILE` whose keys are flag names; one file serves all commands")
+	root.SetFlagErrorFunc(describeFlagError)
+	root.AddCommand(newInitCommand(), newRunCommand(), newRecordsCommand(), newVersionCommand(),
+		newStatusCommand(), newQueryCommand(), newWatchCommand(), newReloadCommand())
+	return root
+}
+
+// describeFlagError replaces the error for "-name=value", which quotes the value and so can quote credentials.
+func describeFlagError(command *cobra.Command, err error) error {
+	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown && unknown.GetSpecifiedShortnames() != "" {
+		err = fmt.Errorf("unknown flag -%s: a flag name follows two dashes", unknown.GetSpecifiedName())
+	} else if _, isInvalid := errors.AsType[*pflag.InvalidSyntaxError](err); isInvalid {
+		err = errors.New("invalid flag syntax: a flag name follows two dashes")
+	}
+	return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
+}
+
+// rejectArguments is cobra.NoArgs without quoting the argument, which can be a URL with credentials.
+func rejectArguments(command *cobra.Command, arguments []string) error {
+	if len(arguments) > 0 {
+		return fmt.Errorf("%s takes only flags, but has %d other arguments; separate a list's elements with commas", command.Name(), len(arguments))
+	}
+	return nil
+}

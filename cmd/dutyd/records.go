@@ -1,0 +1,67 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/display"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/internal/validatorfile"
+)
+
+func newRecordsCommand() *cobra.Command {
+	var dataDir string
+	var filter store.Filter
+	var isText bool
+	command := &cobra.Command{
+		Use:   "records",
+		Short: "Print the stored duty events of a running or stopped node as JSON Lines",
+		Example: `  # Why did this cluster miss its block?
+  dutyd records --cluster my-cluster --type proposer --text`,
+		Args: rejectArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+			return errors.Join(printRecords(output, dataDir, filter, !isText), output.Flush())
+		},
+	}
+	flags := command.Flags()
+	addDataDirFlag(flags, &dataDir)
+	flags.Var(settings.NewOptionalValue(&filter.Slot, parseSlot), "slot", "only the events of this `SLOT`")
+	flags.Var(settings.NewOptionalValue(&filter.Type, duty.ParseType), "type", "only duties of this `TYPE`, such as proposer")
+	flags.Var(settings.NewOptionalValue(&filter.Validator, validatorfile.ParseValidator), "validator", "only the duties of this `VALIDATOR`, an index or a public key")
+	addClusterFlag(flags, &filter.Cluster)
+	flags.BoolVar(&isText, "text", false, "print text, with times relative to the slot's start")
+	return command
+}
+
+// printRecords prints every readable record, and returns the errors of the unreadable ones.
+func printRecords(output io.Writer, dataDir string, filter store.Filter, isJSON bool) error {
+	var errs []error
+	for event, err := range store.ReadRecords(dataDir, filter) {
+		if err != nil {
+			errs = append(errs, err)
+		} else if err := printEvent(output, &event, isJSON); err != nil {
+			return err
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func printEvent(output io.Writer, event *duty.Event, isJSON bool) (err error) {
+	if isJSON {
+		_, err = output.Write(append(event.AppendJSON(nil), '\n'))
+	} else {
+		_, err = io.WriteString(output, display.FormatEvent(*event))
+	}
+	return err
+}
+
+func parseSlot(text string) (slot duty.Slot, err error) {
+	err = slot.UnmarshalText([]byte(text))
+	return slot, err
+}

@@ -1,0 +1,16 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"bifrost.internal/dutyd/internal/display"
+)
+
+func newReloadCommand() *cobra.Command {
+	var session clientSession
+	command := &cobra.Command{Use: "reload", Short: "Reread the validator list and print what was added, was removed and is pending", Args: rejectArguments}
+	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
+		changes, err := session.Reload(command.Context())
+		return printResult(&session, display.FormatChanges, changes, err)
+	})
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/daemon"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+func newRunCommand() *cobra.Command {
+	var options daemon.Options
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run the scheduler and its HTTP API",
+		Long: `Run the scheduler and its HTTP API.
+
+SIGHUP rereads --validators, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT stop the daemon.`,
+		Example: "  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators cluster-lock.json",
+		Args:    rejectArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			options.LogOutput, options.Version = command.ErrOrStderr(), command.Root().Version
+			return daemon.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), "beacon-nodes", "comma-separated `URLS` of the upstreams, in order of preference (required)")
+	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
+	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
+	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress, "`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
+	addAuthTokenFlag(flags, &options.AuthTokenFile)
+	addSchedulerFlags(flags, &options.Scheduler)
+	flags.Var(settings.NewValue(&options.LogJSON, "text", isJSONFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
+	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
+	cobra.CheckErr(command.MarkFlagRequired("beacon-nodes"))
+	cobra.CheckErr(command.MarkFlagRequired("validators"))
+	return command
+}
+
+func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
+	config.DutyOffsets = map[duty.Type]time.Duration{}
+	addStoreFlags(flags, config)
+	flags.Var(settings.NewDurationValue(&config.Retention, scheduler.DefaultRetention), "retention", "`DURATION` for which records are kept")
+	flags.BoolVar(&config.TrustStore, "trust-store", false, "after a reboot, treat an intact store as complete; only for a data directory that is never restored")
+	addMaxDriftFlag(flags, &config.MaxDrift)
+	flags.Var(settings.NewStringsValue(&config.TimeSources), "time-sources", "comma-separated `SOURCES` that narrow the clock interval: ntp://HOST[:PORT] or kernel")
+	flags.Var(settings.NewOffsetsValue(config.DutyOffsets), "duty-offsets", "comma-separated `TYPE=DURATION` pairs that override the chain's offsets into the slot")
+	flags.StringVar(&config.FaultFile, "fault-file", "", "JSON `FILE` of clock and disk faults to inject; for tests only")
+}
+
+func addAuthTokenFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "auth-token-file", "", "`FILE` that holds the bearer token of the HTTP API")
+}
+
+func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
+	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
+}
+
+func isJSONFormat(text string) (bool, error) {
+	if text != "text" && text != "json" {
+		return false, fmt.Errorf("unknown log format %.40q, expected text or json", text)
+	}
+	return text == "json", nil
+}
+
+func parseLogLevel(text string) (level slog.Level, err error) {
+	if level.UnmarshalText([]byte(text)) != nil {
+		err = fmt.Errorf("unknown log level %.40q, expected debug, info, warn or error", text)
+	}
+	return level, err
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"cmp"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"bifrost.internal/dutyd/internal/settings"
+)
+
+const (
+	configFlag = "config"
+	listenFlag = "listen"
+	urlFlag    = "url"
+
+	defaultListenAddress = "127.0.0.1:3700"
+)
+
+// applySettings completes command's flags from the environment and the configuration file.
+func applySettings(command *cobra.Command) error {
+	configPath := cmp.Or(command.Flag(configFlag).Value.String(), os.Getenv(settings.GetVariableName(configFlag)))
+	sources, err := settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
+	if err != nil {
+		return err
+	}
+	if err := sources.SetFlags(command.Flags()); err != nil {
+		return err
+	}
+	// A client that shares the daemon's configuration must reach that daemon, not one on the default port.
+	if url, address := command.Flag(urlFlag), sources.GetValue(listenFlag); url != nil && !url.Changed && address != "" {
+		return url.Value.Set(deriveURL(address))
+	}
+	return nil
+}
+
+// listSettingKeys returns the flag names of all commands.
+func listSettingKeys(root *cobra.Command) map[string]bool {
+	keys := map[string]bool{}
+	for _, command := range root.Commands() {
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) { keys[flag.Name] = true })
+	}
+	delete(keys, "help")
+	return keys
+}
+
+// deriveURL returns the URL at which this host reaches a daemon that listens on listenAddress.
+func deriveURL(listenAddress string) string {
+	if host, port, err := net.SplitHostPort(listenAddress); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		return "http://127.0.0.1:" + port
+	}
+	return "http://" + listenAddress
+}

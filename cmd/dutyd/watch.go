@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/settings"
+)
+
+func newWatchCommand() *cobra.Command {
+	var session clientSession
+	options := duty.SubscribeOptions{Name: "dutyd watch"}
+	command := &cobra.Command{
+		Use:     "watch",
+		Short:   "Print slot and duty events as they happen, resuming across restarts of the daemon",
+		Example: "  dutyd watch --types proposer,attester --cluster my-cluster",
+		Args:    rejectArguments,
+	}
+	flags := command.Flags()
+	flags.Var(settings.NewOptionalValue(&options.FromSlot, parseSlot), "from-slot", "first `SLOT`; if unset, the slot in progress")
+	flags.Var(settings.NewOptionalValue(&options.ToSlot, parseSlot), "to-slot", "exit after this `SLOT`")
+	flags.Var(settings.NewListValue(func(name string) error {
+		dutyType, err := duty.ParseType(name)
+		options.Types = append(options.Types, dutyType)
+		return err
+	}), "types", "only duties of these comma-separated `TYPES`")
+	addClusterFlag(flags, &options.Cluster)
+	addMaxDriftFlag(flags, &session.options.MaxDrift)
+	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM)
+		defer stop()
+		context.AfterFunc(ctx, stop) // A second signal ends a process whose stdout is blocked.
+		options.OmitDefinitions = !session.isJSON
+		if err := session.printEvents(ctx, options); !errors.Is(err, io.EOF) && ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+func (s *clientSession) printEvents(ctx context.Context, options duty.SubscribeOptions) error {
+	subscription, err := s.Subscribe(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	for {
+		event, err := subscription.Next(ctx)
+		if err != nil {
+			return err
+		}
+		if err := printEvent(s.output, &event, s.isJSON); err != nil {
+			return err
+		}
+	}
+}

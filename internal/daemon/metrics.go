@@ -1,0 +1,30 @@
+package daemon
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// newRegistry returns a registry with the metrics of the process. The scheduler adds its own.
+func newRegistry(version string, logs *logWriter) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "dutyd_build_info", Help: "Always 1. The label holds the daemon's version.", ConstLabels: prometheus.Labels{"version": version},
+		}, func() float64 { return 1 }),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "dutyd_log_lines_dropped_total", Help: "Log lines dropped because the daemon's stderr was blocked or closed.",
+		}, func() float64 { return float64(logs.droppedCount.Load()) }),
+	)
+	return registry
+}
+
+// newMetricsHandler does not compress, because a gzip writer allocates about 1 MiB.
+func newMetricsHandler(registry *prometheus.Registry) http.Handler {
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+}
