@@ -69,7 +69,7 @@ func findColumn(fields, names []string) int {
 // isTitle reports whether a row is prose, which can be skipped, and not a mistyped validator.
 func isTitle(fields []string) bool {
 	words := strings.Fields(strings.Join(fields, " "))
-	if slices.ContainsFunc(words, func(word string) bool { return countHexDigits(word) == publicKeyDigitCount }) {
+	if slices.ContainsFunc(words, func(word string) bool { return len(word) > publicKeyDigitCount/2 }) {
 		return false
 	}
 	// The first word is free of digits ("Validators"), or has them after a name ("Q3 validators", "Sheet1").

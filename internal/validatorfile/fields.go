@@ -2,6 +2,7 @@ package validatorfile
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"strings"
@@ -10,8 +11,9 @@ import (
 
 // fieldSplitter splits lines into fields, reusing its buffers.
 type fieldSplitter struct {
-	fields []string
-	buffer bufio.Reader
+	delimiter string
+	fields    []string
+	buffer    bufio.Reader
 }
 
 // splitFields returns the trimmed fields of line, without its comment and its trailing empty fields.
@@ -20,7 +22,8 @@ func (s *fieldSplitter) splitFields(line string) ([]string, error) {
 	if strings.IndexByte(line, 0) >= 0 {
 		return nil, errors.New("binary data, expected text; save a spreadsheet as UTF-8 CSV")
 	}
-	line, delimiter := scanSyntax(line)
+	line, s.delimiter = s.scanSyntax(line)
+	delimiter := cmp.Or(s.delimiter, ",")
 	if strings.Contains(line, `"`) {
 		s.buffer.Reset(strings.NewReader(strings.TrimRightFunc(line, isPadding)))
 		reader := csv.NewReader(&s.buffer)
@@ -44,12 +47,12 @@ func (s *fieldSplitter) splitFields(line string) ([]string, error) {
 	return s.fields[:fieldCount], nil
 }
 
-// scanSyntax removes the comment from line and finds its delimiter: the first unquoted comma, semicolon or tab
-// after the indentation.
-func scanSyntax(line string) (content, delimiter string) {
+// scanSyntax removes the comment from line and finds its delimiter. That of the previous line is preferred, and
+// then the first unquoted comma, semicolon or tab after the indentation.
+func (s *fieldSplitter) scanSyntax(line string) (content, delimiter string) {
 	unindented := strings.TrimLeftFunc(line, isPadding)
 	if unquoted := strings.TrimPrefix(unindented, `"`); strings.HasPrefix(unquoted, "#") || strings.HasPrefix(unquoted, "//") {
-		return "", ","
+		return "", s.delimiter
 	}
 	isQuoted := false
 	for index := 0; index < len(unindented); index++ {
@@ -58,15 +61,12 @@ func scanSyntax(line string) (content, delimiter string) {
 			isQuoted = !isQuoted
 		case isQuoted:
 		case character == '#' && isCommentStart(unindented, index):
-			unindented = unindented[:index]
-		case delimiter == "" && (character == ',' || character == ';' || character == '\t'):
+			return line[:len(line)-len(unindented)+index], cmp.Or(delimiter, s.delimiter)
+		case unindented[index:index+1] == s.delimiter || delimiter == "" && (character == ',' || character == ';' || character == '\t'):
 			delimiter = unindented[index : index+1]
 		}
 	}
-	if delimiter == "" {
-		delimiter = ","
-	}
-	return unindented, delimiter
+	return line, cmp.Or(delimiter, s.delimiter)
 }
 
 // isCommentStart reports whether the # at index follows white space and is not a number sign, as in "Cluster #1".

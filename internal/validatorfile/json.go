@@ -15,7 +15,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// jsonParser decodes a stream, because a keyshares file has about 6 KB of other data per validator.
+const addressDigitCount = 40
+
+// jsonParser decodes a stream, because a keyshares file has kilobytes of other data per validator.
 type jsonParser struct {
 	decoder *jx.Decoder
 	input   *lineReader
@@ -108,7 +110,11 @@ func (p *jsonParser) decodeShare() error {
 	var owner string
 	var operatorIDs []uint64
 	decodeOperatorID := func() error {
-		id, err := p.decoder.UInt64()
+		number, err := p.decoder.Num()
+		if err != nil {
+			return wrapSyntaxError(err)
+		}
+		id, err := number.Uint64()
 		operatorIDs = append(operatorIDs, id)
 		return wrapSyntaxError(err)
 	}
@@ -126,6 +132,9 @@ func (p *jsonParser) decodeShare() error {
 	}
 	if entry.line == 0 || owner == "" || len(operatorIDs) == 0 {
 		return errors.New("a share needs payload.publicKey, payload.operatorIds and data.ownerAddress")
+	}
+	if countHexDigits(owner) != addressDigitCount {
+		return fmt.Errorf("data.ownerAddress %.60q is not an address of %d hex digits", owner, addressDigitCount)
 	}
 	cluster := []byte(normalizeHex(owner))
 	slices.Sort(operatorIDs)
@@ -152,7 +161,7 @@ func (p *jsonParser) newKeyDecoder(entry *jsonEntry) func() error {
 			return wrapSyntaxError(err)
 		}
 		entry.line = p.input.line
-		if entry.validator, err = ParseValidator(text); err != nil || entry.validator.PublicKey.IsZero() {
+		if entry.validator, err = ParseValidator(strings.TrimSpace(text)); err != nil || entry.validator.PublicKey.IsZero() {
 			return fmt.Errorf("%.100q is not a non-zero public key of %d hex digits", text, publicKeyDigitCount)
 		}
 		return nil
@@ -160,8 +169,9 @@ func (p *jsonParser) newKeyDecoder(entry *jsonEntry) func() error {
 }
 
 func (p *jsonParser) newStringDecoder(target *string) func() error {
-	return func() (err error) {
-		*target, err = p.decoder.Str()
+	return func() error {
+		text, err := p.decoder.Str()
+		*target = strings.TrimSpace(text)
 		return wrapSyntaxError(err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 )
 
@@ -15,13 +16,12 @@ const maxTitleLines = 5
 
 // textParser reads one validator per line.
 type textParser struct {
-	list     *validatorList
-	splitter fieldSplitter
-	layout   columnLayout
-	line     int
-	// hasRow is true after the first header or validator. Title lines can only precede it.
-	hasRow     bool
-	titleCount int
+	list                    *validatorList
+	splitter                fieldSplitter
+	layout                  columnLayout
+	line                    int
+	hasValidator, hasHeader bool
+	titleCount              int
 	// titleErr says why the first title line is not a validator.
 	titleErr error
 	// cluster is the previous row's cluster ID, which consecutive rows share.
@@ -44,8 +44,10 @@ func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error
 		return list.locateError(parser.line+1, fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength))
 	case err != nil:
 		return list.locateError(parser.line+1, err)
-	case !parser.hasRow:
+	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
+	case !parser.hasValidator:
+		logger.Warn("file lists no validator", "file", list.getCurrentPath())
 	case parser.titleCount > 0:
 		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
 	}
@@ -65,17 +67,25 @@ func splitLines(data []byte, atEOF bool) (int, []byte, error) {
 	return advance, line, err
 }
 
+// hasRow reports whether a header or a validator has been read. Title lines can only precede both.
+func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
+
 func (p *textParser) parseLine(line string) error {
 	fields, err := p.splitter.splitFields(line)
 	if err != nil || len(fields) == 0 {
 		return err
 	}
-	validator, err := ParseValidator(getField(fields, p.layout.validatorColumn))
+	row := fields
+	if !p.hasHeader && p.splitter.delimiter == "\t" && slices.Contains(fields, "") {
+		// Without a header, repeated tabs are indentation or alignment.
+		row = slices.DeleteFunc(slices.Clone(fields), func(field string) bool { return field == "" })
+	}
+	validator, err := ParseValidator(getField(row, p.layout.validatorColumn))
 	if err != nil {
 		return p.parseHeading(fields, err)
 	}
-	p.hasRow = true
-	cluster, err := p.layout.getCluster(fields)
+	p.hasValidator = true
+	cluster, err := p.layout.getCluster(row)
 	if err != nil {
 		return err
 	}
@@ -89,10 +99,13 @@ func (p *textParser) parseLine(line string) error {
 // parseHeading accepts fields as a header or a title, and otherwise returns validatorErr.
 func (p *textParser) parseHeading(fields []string, validatorErr error) error {
 	if layout, isHeader := parseHeader(fields); isHeader {
-		p.layout, p.hasRow = layout, true
+		p.layout, p.hasHeader = layout, true
 		return nil
 	}
-	if p.hasRow || !isTitle(fields) {
+	if fields[0] == "[" || strings.HasPrefix(fields[0], "{") {
+		return errors.New("JSON after other text; remove the lines before it")
+	}
+	if p.hasRow() || !isTitle(fields) {
 		return validatorErr
 	}
 	if p.titleCount++; p.titleCount > maxTitleLines {

@@ -1,0 +1,217 @@
+package validatorfile
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// expandKeys replaces the placeholders $a and $b with public keys, and $A with $a in upper case.
+func expandKeys(text string) string {
+	return strings.NewReplacer("$a", strings.Repeat("a1", 48), "$A", strings.Repeat("A1", 48), "$b", strings.Repeat("b2", 48)).Replace(text)
+}
+
+func formatValidators(validators []duty.Validator) string {
+	var entries []string
+	for _, validator := range validators {
+		entries = append(entries, validator.String()+"="+validator.Cluster)
+	}
+	return strings.Join(entries, "|")
+}
+
+func writeFile(t testing.TB, directory, name, content string) string {
+	t.Helper()
+	path := filepath.Join(directory, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(path, []byte(expandKeys(content)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func assertValidators(t *testing.T, path, expected string) {
+	t.Helper()
+	validators, err := Load(path, slog.New(slog.DiscardHandler))
+	if actual := formatValidators(validators); err != nil || actual != expandKeys(expected) {
+		t.Errorf("Load = %q, %v; expected %q", actual, err, expected)
+	}
+}
+
+func assertError(t *testing.T, path string, expectedParts ...string) {
+	t.Helper()
+	validators, err := Load(path, slog.New(slog.DiscardHandler))
+	for _, expected := range expectedParts {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("Load = %.200q, %v; expected an error with %q", formatValidators(validators), err, expected)
+		}
+	}
+}
+
+func TestLoadText(t *testing.T) {
+	for name, test := range map[string]struct{ content, expected string }{
+		"empty":                 {"", ""},
+		"only comments":         {"# none yet\n\n", ""},
+		"only a header":         {"validator,cluster\n", ""},
+		"indices":               {"0\n7,a\n007,a\n18446744073709551615", "0=|7=a|18446744073709551615="},
+		"key spellings":         {"0x$a\n$A\n0X$A,c\n$b", "0x$a=c|0x$b="},
+		"key of decimal digits": {strings.Repeat("0", 95) + "7", "0x" + strings.Repeat("0", 95) + "7="},
+		"BOM and CRLF":          {"\ufeff1,a\r\n2,b\r\n", "1=a|2=b"},
+		"UTF-16":                {"\xff\xfe1\x00\t\x00\xfc\x00\r\x00\n\x00", "1=ü"},
+		"CR":                    {"1,a\r2,b\r", "1=a|2=b"},
+		"delimiters":            {"1;a,b\n2\tc\n3 , d ,,\n,,\n\t4\n", "1=a,b|2=c|3=d|4="},
+		"padding":               {" \u00a01\u200b ,\ta\u00a0\n", "1=a"},
+		"aligned with tabs":     {"1\t\ta\n1048576\tb\n", "1=a|1048576=b"},
+		"quotes":                {`"1","a,""b"""` + "\n" + `"2"; "c # d" ` + "\n\"\",\"\"\n", `1=a,"b"|2=c # d`},
+		"comments":              {"// x\n  # y\n\"# z, w\",\n1 # it's 5\" wide, first\n2,a #second\n3,Cluster #3\n", "1=|2=a|3=Cluster #3"},
+		"title and header":      {"Q3 validators (2027);;\nSheet1\n\nValidator Index;Cluster ID\n1;a\n", "1=a"},
+		"unknown header":        {"Nummer,Gruppe\n1,a\n", "1=a"},
+		"unknown cluster name":  {"index,group\n1,a\n", "1=a"},
+		"reordered columns":     {"notes,cluster,index\nx,a,1\n,b,2\n", "1=a|2=b"},
+		"empty first TSV field": {"cluster\tindex\tbalance\n\t1\t32\n", "1="},
+		"empty first column":    {",index,cluster\n,1,a\n", "1=a"},
+		"key before row number": {"index,pubkey\n1,0x$a\n", "0x$a="},
+		"concatenated files":    {"index,cluster\n1,a\n\ufeffcluster,index\nb,2\n", "1=a|2=b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assertValidators(t, writeFile(t, t.TempDir(), "list", test.content), test.expected)
+		})
+	}
+}
+
+func TestLoadSamples(t *testing.T) {
+	lockHash, owner := "0x"+strings.Repeat("d4", 32), "0x"+strings.Repeat("ef", 20)
+	assertValidators(t, "testdata/list.txt", "12=alpha|1048576=alpha|0x$a=beta|99=")
+	assertValidators(t, "testdata/spreadsheet.csv", "12=alpha|1048576=Zürich 2|0x$a=beta|4321=beta")
+	assertValidators(t, "testdata/cluster-lock.json", "0x$a="+lockHash+"|0x$b="+lockHash)
+	assertValidators(t, "testdata/keyshares.json", "0x$a="+owner+"-1-2-3-10|0x$b="+owner+"-1-2-3-4")
+	assertValidators(t, "testdata/deposit-data.json", "0x$a=|0x$b=")
+	paddedOwner := `{"shares":[{"data":{"ownerAddress ":" ` + owner + `"},"payload":{"publicKey":"$a","operatorIds":["1",2.0]}}]}`
+	assertValidators(t, writeFile(t, t.TempDir(), "list", paddedOwner), "0x$a="+owner+"-1-2")
+}
+
+func TestErrorNamesFileAndLine(t *testing.T) {
+	for name, test := range map[string]struct{ content, location, cause string }{
+		"word after a row":      {"1\r\n\r\nseven\r\n", "list:3:", `"seven"`},
+		"only prose":            {"\nnot a validator\n", "list:2:", `"not a validator"`},
+		"too many title lines":  {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
+		"mistyped first index":  {"12x\n1\n", "list:1:", `"12x"`},
+		"letter before digits":  {"l23\n1\n", "list:1:", `"l23"`},
+		"negative index":        {"-1\n1\n", "list:1:", `"-1"`},
+		"index overflow":        {"18446744073709551616\n", "list:1:", "18446744073709551616"},
+		"scientific notation":   {"1.05E+06\n", "list:1:", "1.05E+06"},
+		"truncated first key":   {strings.Repeat("abc1", 23) + "\n1\n", "list:1:", "92 hex digits"},
+		"mistyped first key":    {"zz" + strings.Repeat("a1", 47) + "\n1\n", "list:1:", "neither"},
+		"zero key":              {"0x" + strings.Repeat("0", 96), "list:1:", "all zeros"},
+		"swapped columns":       {"alpha,0x$a\n1\n", "list:1:", `"alpha"`},
+		"indices on one line":   {"1,2,3\n", "list:1:", "3 fields"},
+		"index and key":         {"1,0x$a\n", "list:1:", "header row"},
+		"open quote":            {"1\n2,\"a\n", "list:2:", "quote"},
+		"conflicting clusters":  {"1,a\n2\n1,b\n", "list:3:", "list:1)"},
+		"Latin-1 cluster":       {"1,Z\xfcrich\n", "list:1:", "UTF-8"},
+		"control character":     {"1,a\x1b[0m\n", "list:1:", "control character"},
+		"long cluster":          {"1," + strings.Repeat("z", 257), "list:1:", "limit of 256"},
+		"long line":             {"1\n" + strings.Repeat("z", maxLineLength+1), "list:2:", "limit of 16384"},
+		"binary":                {"PK\x03\x04\x00\x00", "list:1:", "CSV"},
+		"truncated JSON":        {"[\n{\"pubkey\":\"$a\"},\n", "list:2:", "invalid JSON"},
+		"concatenated JSON":     {"[]\n[]", "list:2:", "after the end"},
+		"text after JSON":       {"[]\nx", "list:2:", "after the end"},
+		"short key in JSON":     {"[\n{\"pubkey\":\"$a\"},\n{\"pubkey\":\"12\"}\n]", "list:3:", "element 1: pubkey"},
+		"missing key":           {`[{"amount":1}]`, "list:1:", `no "pubkey"`},
+		"tab in a CSV field":    {"1,a\n2\tx,b\n", "list:2:", "neither"},
+		"comment before JSON":   {"// lock\n{\n}", "list:2:", "JSON after other text"},
+		"invalid owner":         {`{"shares":[{"data":{"ownerAddress":"me"},"payload":{"publicKey":"$a","operatorIds":[1]}}]}`, "list:1:", `ownerAddress "me"`},
+		"keystore":              {`{"crypto":{},"pubkey":"$a"}`, "list:1:", "unknown JSON format"},
+		"lock without hash":     {`{"distributed_validators":[]}`, "list:1:", "lock_hash"},
+		"share without payload": {`{"shares":[{"data":{}}]}`, "list:1:", "payload.publicKey"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			assertError(t, writeFile(t, t.TempDir(), "list", test.content), test.location, test.cause)
+		})
+	}
+}
+
+func TestLoadDirectory(t *testing.T) {
+	directory := t.TempDir()
+	assertValidators(t, directory, "")
+	for _, name := range []string{".hidden", "c.txt~", "c.txt.bak", "old/c.txt"} {
+		writeFile(t, directory, name, "666\n")
+	}
+	assertError(t, directory, "no validator file")
+	writeFile(t, directory, "a.json", `[{"pubkey":"$a"}]`)
+	writeFile(t, directory, "b.json", `{"lock_hash":"0x01","distributed_validators":[{"distributed_public_key":"0x$a"}]}`)
+	if err := os.Symlink(writeFile(t, t.TempDir(), "target", "5,x\n"), filepath.Join(directory, "c.txt")); err != nil {
+		t.Fatal(err)
+	}
+	assertValidators(t, directory, "0x$a=0x01|5=x")
+	writeFile(t, directory, "d.txt", "\n5,y\n")
+	assertError(t, directory, "d.txt:2:", "c.txt:1")
+}
+
+func TestLimits(t *testing.T) {
+	path := writeFile(t, t.TempDir(), "list", "")
+	if err := os.Truncate(path, maxFileSize+1); err != nil {
+		t.Fatal(err)
+	}
+	assertError(t, path, "limit of 256 MiB")
+
+	list := newValidatorList()
+	list.count = dutyset.MaxValidatorCount
+	if err := list.addValidator(duty.Validator{}, 1); err == nil || !strings.Contains(err.Error(), "limit of 2000000") {
+		t.Errorf("addValidator to a full list = %v, expected the limit", err)
+	}
+}
+
+// FuzzParseFile checks that the result does not depend on read boundaries, and that the scheduler accepts it.
+func FuzzParseFile(f *testing.F) {
+	paths, _ := filepath.Glob("testdata/*.*")
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(string(content))
+	}
+	f.Add("title\r\"cluster\";index\r\na;1 # comment\r")
+	f.Fuzz(func(t *testing.T, content string) {
+		list, bytewiseList, logger := newValidatorList(), newValidatorList(), slog.New(slog.DiscardHandler)
+		err := parseFile("list", bufio.NewReader(strings.NewReader(content)), list, logger)
+		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512), bytewiseList, logger)
+		if (err == nil) != (bytewiseErr == nil) || !slices.Equal(list.collectValidators(), bytewiseList.collectValidators()) {
+			t.Fatalf("result depends on read boundaries: %v, %v", err, bytewiseErr)
+		}
+		if _, err := dutyset.NewRegistry(list.collectValidators()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func BenchmarkLoad(b *testing.B) {
+	for name, format := range map[string]string{"indices": "%d,cluster-%d\n", "keys": "0xa%095x,cluster-%d\n"} {
+		for _, count := range []int{40_000, 400_000} {
+			b.Run(fmt.Sprint(name, "/", count), func(b *testing.B) {
+				var content strings.Builder
+				for index := range count {
+					fmt.Fprintf(&content, format, index, index/4)
+				}
+				path := writeFile(b, b.TempDir(), "list", content.String())
+				b.ReportAllocs()
+				for b.Loop() {
+					if validators, err := Load(path, slog.New(slog.DiscardHandler)); len(validators) != count {
+						b.Fatal(len(validators), err)
+					}
+				}
+			})
+		}
+	}
+}
