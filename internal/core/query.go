@@ -10,8 +10,7 @@ import (
 // QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
 func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
 	index, isConfirmed := s.Registry.FindIndex(validator)
-	// Until its lookup, a validator that is listed by key can turn out to have any index, and the reverse.
-	if !isConfirmed && s.isLookupCurrent && !s.Registry.IsUnconfirmed(validator) {
+	if !isConfirmed && !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent || !s.Registry.MayBeUnconfirmed(validator)) {
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
 	entry := s.findEntry(elapsed, dutyType, slot)

@@ -109,7 +109,7 @@ func (m *Machine) updateTracks() {
 		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}
-		if t.set == nil || !(t.isRootless || t.keyRoot == root) {
+		if t.set == nil || (!t.isRootless && t.keyRoot != root) {
 			t.usableSince = 0
 			continue
 		}

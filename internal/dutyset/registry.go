@@ -94,6 +94,22 @@ func (r *Registry) IsUnconfirmed(validator duty.Validator) bool {
 	return found
 }
 
+// MayBeUnconfirmed reports whether a lookup can show that the validator is one of the unconfirmed ones. Until then,
+// a validator that is listed by public key can have any index, and the reverse.
+func (r *Registry) MayBeUnconfirmed(validator duty.Validator) bool {
+	last := len(r.unconfirmed) - 1
+	if last < 0 {
+		return false
+	}
+	// The order is index 0, the public keys, the other indices: these positions show each kind of name that occurs.
+	for _, position := range [...]int{0, min(1, last), last} {
+		if r.unconfirmed[position].publicKey.IsZero() != validator.PublicKey.IsZero() {
+			return true
+		}
+	}
+	return r.IsUnconfirmed(validator)
+}
+
 // IsActive reports whether the validator is managed and must attest in epoch.
 func (r *Registry) IsActive(index duty.ValidatorIndex, epoch duty.Epoch) bool {
 	position, found := slices.BinarySearch(r.indices, index)

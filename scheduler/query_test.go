@@ -1,0 +1,125 @@
+package scheduler_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+func TestQueryResults(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.assertQueryReason(startSlot, duty.ReasonStarting)
+		f.sleepUntil(boundarySlot+17, 0)
+		for slot, reason := range map[duty.Slot]duty.Reason{
+			0: duty.ReasonPruned, startSlot: "", boundarySlot: "", boundarySlot + 63: "",
+			boundarySlot + 64: duty.ReasonBeyondLookahead, math.MaxUint64: duty.ReasonBeyondLookahead,
+		} {
+			f.assertQueryReason(slot, reason)
+		}
+
+		s, index := f.scheduler, f.listAssigned(duty.Attester, boundarySlot, time.Now())[0]
+		root := f.getChain().GetCanonicalRoot(duty.Attester, 11, time.Now())
+		committee, _ := f.getChain().GetDuties(duty.Attester, 11, root).GetCommittee(index)
+		result := s.QueryDutyByPublicKey(duty.Aggregator, boundarySlot, chain.GetPublicKey(index))
+		if d := result.Definition; result.Status != duty.Assigned || result.DependentRoot != root || d.ValidatorIndex != index || d.Slot != boundarySlot ||
+			d.CommitteeLength != committee.Length || d.ValidatorCommitteeIndex != committee.MemberIndex {
+			t.Errorf("assigned validator: %+v, expected committee %+v", result, committee)
+		}
+		if result := s.QueryDuty(duty.Attester, boundarySlot+1, index); result.Status != duty.NotAssigned || result.DependentRoot != root {
+			t.Errorf("other slot: %+v, expected not_assigned with root %s", result, root)
+		}
+		if result := s.QueryDuty(duty.Attester, boundarySlot, 9999); result.Reason != duty.ReasonUnknownValidator {
+			t.Errorf("unmanaged validator: %+v, expected unknown_validator", result)
+		}
+		cluster := s.QueryClusterDuties(duty.Attester, boundarySlot, f.config.Validators[index].Cluster).Definitions
+		if cluster.Len() == 0 || cluster.At(0).ValidatorIndex != index || cluster.At(cluster.Len()-1).ValidatorIndex/4 != index/4 {
+			t.Errorf("cluster query returned %d definitions, expected those of validator %d's cluster", cluster.Len(), index)
+		}
+		if count := testing.AllocsPerRun(100, func() { s.QueryDuty(duty.Attester, boundarySlot, index); s.QueryDuties(duty.Attester, boundarySlot) }); count != 0 {
+			t.Errorf("queries made %v allocations, expected 0", count)
+		}
+	})
+}
+
+func TestQueriesDoNotWaitForASlowFetch(t *testing.T) {
+	configure := func(c *beaconnode.Config) { c.Chain.ValidatorCount, c.LatencyP50 = 40_000, 3*time.Second }
+	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot, 0)
+		reasonCounts := map[duty.Reason]int{}
+		repeatFor(20*slotDuration, func() {
+			startedAt := time.Now()
+			f.assertQueryReason(boundarySlot+31, "")
+			reasonCounts[f.queryAttesters(boundarySlot+32)]++
+			if duration := time.Since(startedAt); duration != 0 {
+				t.Fatalf("queries took %s of virtual time, expected 0", duration)
+			}
+		})
+		if len(reasonCounts) != 2 || reasonCounts[duty.ReasonFetching] < 60 || reasonCounts[""] == 0 {
+			t.Errorf("next epoch's reasons %v, expected at least 3 s of fetching and then answers", reasonCounts)
+		}
+		f.assertFired(boundarySlot, boundarySlot+19, defaultTypes...)
+	})
+}
+
+func TestReorgNeverYieldsAStaleAnswer(t *testing.T) {
+	for name, faults := range map[string][]beaconnode.Fault{
+		"healthy":                 nil,
+		"old branch answers":      {{Kind: beaconnode.FaultOldBranch, Delay: 3 * time.Second}},
+		"chain_reorg only":        {{Kind: beaconnode.FaultReorgWithoutHead}},
+		"chain_reorg, old branch": {{Kind: beaconnode.FaultReorgWithoutHead}, {Kind: beaconnode.FaultOldBranch, Delay: 500 * time.Millisecond}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				for _, fault := range faults {
+					requireNoError(t, f.nodes[0].AddFault(fault))
+				}
+				f.startScheduler()
+				f.sleepUntil(boundarySlot+20, 900*time.Millisecond)
+				version := f.scheduler.GetStatus().SnapshotVersion
+				f.injectReorg()
+				if changed, err := f.scheduler.WaitForChange(t.Context(), version); err != nil || changed <= version {
+					t.Fatalf("WaitForChange(%d) returned %d, %v", version, changed, err)
+				}
+				repeatFor(4*slotDuration, func() {
+					for _, slot := range []duty.Slot{startSlot, boundarySlot, boundarySlot + 32} {
+						f.queryAttesters(slot)
+					}
+				})
+				f.assertQueryReason(boundarySlot, "")
+				f.assertQueryReason(boundarySlot+32, "")
+			})
+		})
+	}
+}
+
+func TestReorgThatChangesNoRootCausesNoRefetch(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+4, time.Second)
+		requestCount := f.countRequests(beaconnode.EndpointProposer)
+		requireNoError(t, f.nodes[0].InjectReorg(chain.Reorg{Depth: 2}))
+		repeatFor(3*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
+		if added := f.countRequests(beaconnode.EndpointProposer) - requestCount; added != 0 {
+			t.Errorf("%d proposer requests followed the reorg, expected 0", added)
+		}
+	})
+}
+
+func TestUnannouncedReorgIsStaleForAtMostOneLease(t *testing.T) {
+	for _, kind := range []beaconnode.FaultKind{beaconnode.FaultHang, beaconnode.FaultStreamStalled} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, time.Second)
+			requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind}))
+			f.injectReorg()
+			time.Sleep(slotDuration + 3*time.Second)
+			repeatFor(4*slotDuration, func() { f.queryAttesters(startSlot) })
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+)
+
+func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
+	for _, kind := range beaconnode.ListFaultKinds() {
+		for _, faultSlot := range []duty.Slot{startSlot, startSlot + 3} {
+			t.Run(fmt.Sprintf("%s from slot %d", kind, faultSlot), func(t *testing.T) {
+				runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
+					requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
+					f.startScheduler()
+					// A voter that abandons the root leaves it unverified until the others have answered a probe.
+					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
+					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
+					f.sleepUntil(boundarySlot+34, 0)
+					f.assertFired(startSlot+1, boundarySlot+33, defaultTypes...)
+				})
+			})
+		}
+	}
+}
+
+func TestKnownDutiesFireThroughAnEpochWithoutUpstreams(t *testing.T) {
+	for _, kind := range []beaconnode.FaultKind{beaconnode.FaultCutOff, beaconnode.FaultHang} {
+		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
+			for _, node := range f.nodes {
+				requireNoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
+			}
+			f.startScheduler()
+			f.sleepUntil(boundarySlot, 0)
+			repeatFor(31*slotDuration, func() { f.assertQueryReason(boundarySlot+31, duty.ReasonUnverified) })
+			f.sleepUntil(boundarySlot+40, 0)
+			f.assertFired(startSlot, boundarySlot+31, defaultTypes...)
+			if f.listDutyEvents(duty.Attester, boundarySlot)[0].Verified {
+				t.Error("a duty fired during the outage is marked verified")
+			}
+			f.assertMissed(duty.Attester, boundarySlot+32, duty.ReasonUnresolved, false)
+			f.assertFired(boundarySlot+36, boundarySlot+39, defaultTypes...)
+			f.assertQueryReason(boundarySlot+40, "")
+		})
+	}
+}
+
+func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
+	for endpoint, types := range map[beaconnode.Endpoint][2]duty.Type{
+		beaconnode.EndpointAttester: {duty.Attester, duty.Proposer},
+		beaconnode.EndpointProposer: {duty.Proposer, duty.Attester},
+	} {
+		for _, statusCode := range []int{400, 429, 500, 503} {
+			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
+				f.startScheduler()
+				f.sleepUntil(startSlot+30, 0)
+				f.assertMissed(types[0], boundarySlot, duty.ReasonUnresolved, false)
+				f.assertFired(startSlot+1, startSlot+29, types[1], duty.SyncMessage)
+				if requestCount := f.countRequests(endpoint); requestCount > 120 {
+					t.Errorf("%s with status %d received %d requests in 60 s, expected at most 120", endpoint, statusCode, requestCount)
+				}
+			})
+		}
+	}
+}
+
+func TestFrozenUpstreamLosesItsVote(t *testing.T) {
+	runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultFrozen}))
+		time.Sleep(time.Millisecond)
+		f.injectReorg()
+		f.sleepUntil(startSlot+3, 0)
+		f.assertQueryReason(startSlot, duty.ReasonUnverified)
+		f.sleepUntil(startSlot+6, 0)
+		f.assertQueryReason(startSlot, "")
+		f.assertFired(startSlot+2, startSlot+5, duty.Aggregator)
+		if state := f.scheduler.GetStatus().Upstreams[0].State; state != duty.UpstreamFrozen {
+			t.Errorf("upstream state %q, expected frozen", state)
+		}
+	})
+}
+
+func TestLeaseDoesNotLapseWhileBlocksAreRare(t *testing.T) {
+	configure := func(c *beaconnode.Config) {
+		c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.8, 0.5
+		c.LatencyP50, c.LatencyP99 = 150*time.Millisecond, 3*time.Second
+	}
+	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+3, 0)
+		repeatFor(100*slotDuration, func() { f.assertQueryReason(f.getChain().GetSlot(time.Now()), "") })
+	})
+}

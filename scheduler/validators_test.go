@@ -1,0 +1,72 @@
+package scheduler_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+func TestValidatorsActivateAndExitWithoutARestart(t *testing.T) {
+	configure := func(c *beaconnode.Config) {
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]chain.Lifecycle{
+			0: {ActivationEpoch: 12, ExitEpoch: duty.FarFutureEpoch},
+			1: {DepositEpoch: 11, ActivationEpoch: 16, ExitEpoch: duty.FarFutureEpoch},
+			2: {ExitEpoch: 17},
+			3: {DepositEpoch: duty.FarFutureEpoch, ActivationEpoch: duty.FarFutureEpoch, ExitEpoch: duty.FarFutureEpoch},
+		}
+	}
+	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.config.Validators[1] = duty.Validator{PublicKey: chain.GetPublicKey(1)}
+		f.startScheduler()
+		f.sleepUntil(18*32, 0)
+		f.assertFired(startSlot, 18*32-1, duty.Proposer, duty.Attester)
+		status := f.scheduler.GetStatus()
+		if expected := (duty.ValidatorCounts{Total: 640, Active: 638, Exited: 1, Unknown: 1}); status.Validators != expected || !status.Ready {
+			t.Errorf("counts %+v and reasons %v, expected %+v and none", status.Validators, status.NotReadyReasons, expected)
+		}
+	})
+}
+
+func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:400]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.config.Validators = all[100:]
+		changes, err := f.scheduler.SetValidators(f.config.Validators)
+		if err != nil || len(changes.Added) != 240 || len(changes.Removed) != 100 {
+			t.Fatalf("added %d and removed %d with error %v, expected 240 and 100", len(changes.Added), len(changes.Removed), err)
+		}
+		if added, removed := f.scheduler.QueryDuty(duty.Attester, startSlot, 500), f.scheduler.QueryDuty(duty.Attester, startSlot, 5); added.Status != duty.Unresolved || removed.Reason != duty.ReasonUnknownValidator {
+			t.Errorf("added validator: %+v, removed validator: %+v", added, removed)
+		}
+		f.sleepUntil(startSlot+5, 0)
+		f.stopScheduler()
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+1, 0)
+		for slot, endIndex := range map[duty.Slot]duty.ValidatorIndex{startSlot + 2: 400, boundarySlot - 1: 400, boundarySlot: 640} {
+			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, time.Now()), func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
+			events := f.listDutyEvents(duty.Attester, slot)
+			if fired := events[len(events)-1]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
+				t.Errorf("slot %d: %s %v, expected fired %v", slot, fired.Status, fired.Validators, expected)
+			}
+		}
+	})
+}
+
+func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.config.Validators = []duty.Validator{{PublicKey: duty.PublicKey{1}}, {PublicKey: duty.PublicKey{2}}}
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		if status := f.scheduler.GetStatus(); status.Ready || !strings.Contains(strings.Join(status.NotReadyReasons, "\n"), "key shares") {
+			t.Errorf("ready %t with reasons %v, expected a reason that names key shares", status.Ready, status.NotReadyReasons)
+		}
+	})
+}
