@@ -97,4 +97,6 @@ func (e *fileEngine) readLastPayload() ([]byte, error) {
 	return payload, errors.Join(err, reader.Close())
 }
 
-func (e *fileEngine) Close() error { return errors.Join(syscall.Munmap(e.alignedBuffer), e.file.Close()) }
+func (e *fileEngine) Close() error {
+	return errors.Join(syscall.Munmap(e.alignedBuffer), e.file.Close())
+}
