@@ -1,0 +1,29 @@
+# Votes, probes and leases
+
+The goal is never to answer from an orphaned duty set, with few requests. The starting point was "the root that most
+reachable upstreams hold". Each rule below was added for a counterexample found on paper. Those that the simulation
+found later are in [deterministic-simulation.md](deterministic-simulation.md).
+
+| Counterexample | Rule |
+|-|-|
+| After a start, pause or outage, an upstream on a minority fork answers first and is a majority of one. | The others count towards the majority for 3 s, unless their connection fails sooner. |
+| All upstreams are cut off. The minority's lease lapses last, so its root takes over, cannot be fetched, and firing stops for the whole outage. | A switch needs a report that is newer than the old root's last win. |
+| Two long-dead upstreams still hold an old root and outvote the live one during those 3 s. | A report older than a lease abstains. |
+| Lighthouse announces a head before its duty endpoints switch, so a later probe returns the abandoned root, whose set is still in memory. | Such an answer only unsettles the report, for up to one lease after the event. |
+| The same after a `chain_reorg` without a head event, where the new root is not known. | A probe that repeats the root counts only if it was sent 1 s after the event. |
+| Latency is a constant 3 s and blocks come every 2 s, so every probe is overtaken by an event and an ended lease is never renewed. | An overtaken probe is discarded only if it disagrees. |
+| A head event waits in a socket buffer during a pause and renews the lease afterwards. | After a late wake-up, events renew nothing until a new request is answered. |
+| The attester endpoint fails, so every probe fails, nobody votes and proposals stop too. | Any duty response makes its upstream a voter, and without voters recent head events choose the root. |
+
+## How often to probe
+
+Probing in every slot, whatever the events say, is the simplest design: leases would come from probes alone. It costs
+two requests per slot and upstream, or 6,700 requests/s for 40,000 processes at 12 s slots. Renewing by head events
+costs nothing in a slot with a timely block, at the price of the pause rule above. That was chosen. When one head event
+named both roots, the later block commits to the earlier one, so one probe renews both.
+
+## The previous epoch
+
+Clients ask about the last slots of an epoch just after it ends, and the cursor moves on up to `2 × max-drift` before
+it does. Its dependent root is in no head event any more, and probing it would make real nodes load an old state. The
+set is keyed by the next boundary's root instead, which descends from its own.
