@@ -20,7 +20,12 @@ const (
 type secretList []string
 
 func listSecrets(baseURL *url.URL, headers http.Header) secretList {
-	values := strings.Split(baseURL.Path+"/"+baseURL.EscapedPath(), "/")
+	var values []string
+	for segment := range strings.SplitSeq(baseURL.EscapedPath(), "/") {
+		// EscapedPath always returns a valid encoding.
+		unescaped, _ := url.PathUnescape(segment)
+		values = append(values, segment, unescaped)
+	}
 	if user := baseURL.User; user != nil {
 		password, _ := user.Password()
 		values = append(values, user.Username(), password, base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))

@@ -22,6 +22,7 @@ const (
 	maxSlotsPerEpoch    = 1024
 	maxEpochsPerPeriod  = 1 << 16
 	basisPointsPerSlot  = 10_000
+	maxDueBasisPoints   = 9_900 // inside even the shortest slot after rounding
 )
 
 type genesis struct {
@@ -119,7 +120,7 @@ func (p *specParser) getSlotDuration() time.Duration {
 // setOffsets leaves the offset of proposals at 0.
 func (p *specParser) setOffsets(spec *duty.ChainSpec) {
 	getOffset := func(key string, defaultValue uint64) time.Duration {
-		basisPoints := p.getInteger(key, defaultValue, 1, basisPointsPerSlot-1)
+		basisPoints := p.getInteger(key, defaultValue, 1, maxDueBasisPoints)
 		return (spec.SlotDuration * time.Duration(basisPoints) / basisPointsPerSlot).Round(time.Millisecond)
 	}
 	for _, row := range []struct {

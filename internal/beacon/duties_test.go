@@ -1,0 +1,209 @@
+package beacon_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+func checkDuty(t testing.TB, set *dutyset.Set, expected duty.Definition) {
+	t.Helper()
+	expected.PublicKey = getPublicKey(expected.ValidatorIndex)
+	if actual, _ := set.FindDuty(expected.Slot, expected.ValidatorIndex); !reflect.DeepEqual(actual, expected) {
+		t.Errorf("duty = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestAttesterDutiesDecodeInAnyLayout(t *testing.T) {
+	reordered := fmt.Sprintf(` { "dependent_root" : "%s", "extra": [{"data": null}], "data": [ {"sl\u006ft": "\u0031", "validator_committee_index": 17,
+		"committees_at_slot": "64", "extra": {"slot": "9"}, "committee_length": "400", "committee_index": "3", "validator_index": "1", "pubkey": "%s"} ] }
+		`, testRoot, strings.ToUpper(getPublicKey(1).String()))
+	for _, body := range []string{formatResponse(formatAttester(1)), formatResponse(formatAttester(1) + "," + formatAttester(1)), reordered} {
+		client := newReaderClient(t, func() io.Reader { return iotest.OneByteReader(strings.NewReader(body)) })
+		set := executeRequest(t, client, newDutyRequest(t, dutyset.AttesterEndpoint, 2)).Set
+		checkDuty(t, set, duty.Definition{ValidatorIndex: 1, Slot: 1, CommitteeIndex: 3, CommitteeLength: 400, CommitteesAtSlot: 64, ValidatorCommitteeIndex: 17})
+		if set.DependentRoot != testRoot || set.GetDutyCount() != 1 {
+			t.Errorf("%d duties with root %s, expected 1 with %s", set.GetDutyCount(), set.DependentRoot, testRoot)
+		}
+	}
+}
+
+func formatSyncResponse() string {
+	return `{"data":[` + formatRows(listIndices(2), func(index duty.ValidatorIndex) string {
+		return fmt.Sprintf(`{"pubkey":"%s","validator_index":"%d","validator_sync_committee_indices":["%d","%d"]}`, getPublicKey(index), index, index, index+64)
+	}) + "]}"
+}
+
+func TestSyncDutiesHaveNoDependentRoot(t *testing.T) {
+	set := executeRequest(t, newBodyClient(t, formatSyncResponse()), newDutyRequest(t, dutyset.SyncEndpoint, 3)).Set
+	checkDuty(t, set, duty.Definition{ValidatorIndex: 0, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0, 64}})
+	checkDuty(t, set, duty.Definition{ValidatorIndex: 1, SyncCommitteeIndices: []duty.SyncCommitteeIndex{1, 65}})
+}
+
+func TestEmptyCommitteeDutiesAreValid(t *testing.T) {
+	for endpoint, path := range map[dutyset.Endpoint]string{dutyset.SyncEndpoint: "/eth/v1/validator/duties/sync/0", dutyset.PTCEndpoint: "/eth/v1/validator/duties/ptc/0"} {
+		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+			if ids := decodeRequestBody[[]string](t, r); r.Method != http.MethodPost || r.URL.Path != path || !slices.Equal(ids, []string{"0", "1"}) {
+				t.Errorf("request is %s %s %q, expected POST %s with indices 0 and 1", r.Method, r.URL.Path, ids, path)
+			}
+			fmt.Fprint(w, formatResponse(""))
+		})
+		if count := executeRequest(t, client, newDutyRequest(t, endpoint, 2)).Set.GetDutyCount(); count != 0 {
+			t.Errorf("%s: %d duties, expected 0", endpoint, count)
+		}
+	}
+}
+
+func TestProposerEndpointVersion(t *testing.T) {
+	for _, test := range []struct {
+		epoch    duty.Epoch
+		v2Status int
+		expected string
+	}{{0, 200, "v1"}, {4, 200, "v1"}, {5, 200, "v1"}, {6, 200, "v2"}, {6, 404, "v2v1"}, {6, 400, "v2v1"}, {6, 501, "v2v1"}, {6, 503, "v2"}} {
+		versions := ""
+		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+			versions += strings.TrimSuffix(strings.TrimPrefix(r.Method+r.URL.Path, "GET/eth/"), fmt.Sprintf("/validator/duties/proposer/%d", test.epoch))
+			if versions == "v2" {
+				w.WriteHeader(test.v2Status)
+			}
+			fmt.Fprint(w, formatProposers(test.epoch))
+		})
+		request := newDutyRequest(t, dutyset.ProposerEndpoint, 2)
+		request.Epoch = test.epoch
+		if test.v2Status == http.StatusServiceUnavailable {
+			checkFailure(t, client.Execute(t.Context(), request, nil), test.v2Status, "/eth/v2/")
+		} else {
+			response := executeRequest(t, client, request)
+			checkDuty(t, response.Set, duty.Definition{ValidatorIndex: 1, Slot: testSpec.FirstSlot(test.epoch) + 1})
+			if response.ProposerV1 != strings.HasSuffix(versions, "v1") {
+				t.Errorf("%+v: ProposerV1 = %t", test, response.ProposerV1)
+			}
+		}
+		if versions != test.expected {
+			t.Errorf("%+v: requested %s", test, versions)
+		}
+	}
+}
+
+// Lodestar 1.5.1 answers a request for the next epoch with the slots of the current one.
+func TestProposersOfAnotherEpochAreRejected(t *testing.T) {
+	request := newDutyRequest(t, dutyset.ProposerEndpoint, 0)
+	request.Epoch = 3
+	checkFailure(t, newBodyClient(t, formatProposers(2)).Execute(t.Context(), request, nil), 200, "slot 64 is outside epoch 3")
+}
+
+func TestProbeRequestsOneIndex(t *testing.T) {
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if ids := decodeRequestBody[[]string](t, r); r.URL.Path != "/eth/v1/validator/duties/attester/9" || !slices.Equal(ids, []string{"0"}) {
+			t.Errorf("request is %s %q, expected the attester duties of epoch 9 for index 0", r.URL.Path, ids)
+		}
+		fmt.Fprint(w, formatResponse(""))
+	})
+	request := newDutyRequest(t, dutyset.ProposerEndpoint, 3)
+	request.Kind, request.Epoch = upstream.ProbeRoot, 9
+	if root := executeRequest(t, client, request).Root; root != testRoot {
+		t.Errorf("root = %s, expected %s", root, testRoot)
+	}
+}
+
+func TestEmptyIndexListIsNeverSent(t *testing.T) {
+	client := newHandlerClient(t, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("unexpected request for %s", r.URL) })
+	request := newDutyRequest(t, dutyset.AttesterEndpoint, 0)
+	for _, request.Kind = range []upstream.RequestKind{upstream.FetchDuties, upstream.ProbeRoot} {
+		checkFailure(t, client.Execute(t.Context(), request, nil), 0, "no validator is confirmed")
+	}
+	request.Kind = upstream.LookUpValidators
+	if response := client.Execute(t.Context(), request, nil); response.Err != nil || response.Registry == nil {
+		t.Errorf("lookup without IDs = %+v, expected a registry", response)
+	}
+}
+
+func TestInvalidDutyResponseIsAnError(t *testing.T) {
+	valid := formatResponse(formatRows(listIndices(2), formatAttester))
+	for _, test := range []struct{ body, expected string }{
+		{"", "body is empty"},
+		{"null", "found null, expected {"},
+		{"<html>", "invalid character"},
+		{strings.Replace(valid, `"data"`, `"other"`, 1), `"data" is missing`},
+		{strings.Replace(formatResponse(""), "[]", "null", 1), "data: found null, expected ["},
+		{formatResponse("null"), "data: found null, expected {"},
+		{strings.Replace(valid, "dependent_root", "other", 1), `"dependent_root" is missing`},
+		{strings.Replace(valid, testRoot.String(), duty.Root{}.String(), 1), "dependent_root: root is zero"},
+		{strings.Replace(valid, `,"slot":"1"`, "", 1), `"slot" is missing`},
+		{strings.Replace(valid, `"slot":"1"`, `"slot":null`, 1), `slot "null" is not`},
+		{strings.Replace(valid, `"slot":"1"`, `"slot":"1","slot":"2"`, 1), `"slot" occurs twice`},
+		{strings.Replace(valid, `"400"`, `"-1"`, 1), `committee_length: "-1" is not`},
+		{valid + valid, "continues after its JSON value"},
+		{`{"extra":[` + strings.Repeat("1,", 1<<20), "response body exceeds the limit"},
+	} {
+		request := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
+		for _, request.Kind = range []upstream.RequestKind{upstream.FetchDuties, upstream.ProbeRoot} {
+			checkFailure(t, newBodyClient(t, test.body).Execute(t.Context(), request, nil), 200, test.expected)
+		}
+	}
+}
+
+func TestOversizedTokenIsRejected(t *testing.T) {
+	client := newBodyClient(t, `{"extra":"`+strings.Repeat("x", 2<<20))
+	checkFailure(t, client.Execute(t.Context(), newDutyRequest(t, dutyset.AttesterEndpoint, 2000), nil), 200, "token exceeds the limit of 1048576 bytes")
+}
+
+func TestEveryTruncationIsAnError(t *testing.T) {
+	for body, request := range map[string]upstream.Request{
+		formatResponse(formatRows(listIndices(2), formatAttester)):  newDutyRequest(t, dutyset.AttesterEndpoint, 2),
+		formatResponse(formatRows(listIndices(2), formatValidator)): newLookupRequest(t, 2),
+		formatSyncResponse(): newDutyRequest(t, dutyset.SyncEndpoint, 2),
+		healthBody:           {Kind: upstream.FetchHealth},
+	} {
+		executeRequest(t, newBodyClient(t, body), request)
+		for length := range len(body) {
+			checkFailure(t, newBodyClient(t, body[:length]).Execute(t.Context(), request, nil), 200, "")
+		}
+	}
+}
+
+// serveAttesters refuses request bodies above maxBodyBytes, as a proxy does.
+func serveAttesters(t *testing.T, maxBodyBytes int64, getRoot func() duty.Root) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > maxBodyBytes {
+			w.WriteHeader(http.StatusRequestEntityTooLarge)
+			return
+		}
+		fmt.Fprintf(w, `{"dependent_root":"%s","data":[%s]}`, getRoot(), formatRows(decodeRequestBody[[]duty.ValidatorIndex](t, r), formatAttester))
+	}
+}
+
+func TestRefusedBodyIsSplit(t *testing.T) {
+	request := newDutyRequest(t, dutyset.AttesterEndpoint, 5000)
+	getConstantRoot := func() duty.Root { return testRoot }
+	if count := executeRequest(t, newHandlerClient(t, serveAttesters(t, 10_000, getConstantRoot)), request).Set.GetDutyCount(); count != 5000 {
+		t.Errorf("%d duties, expected 5000", count)
+	}
+	checkFailure(t, newHandlerClient(t, serveAttesters(t, 0, getConstantRoot)).Execute(t.Context(), request, nil), 413, "HTTP 413")
+
+	var root duty.Root
+	client := newHandlerClient(t, serveAttesters(t, 10_000, func() duty.Root { root[0]++; return root }))
+	checkFailure(t, client.Execute(t.Context(), request, nil), 200, "between batches")
+}
+
+func TestDecodingDoesNotAllocatePerRow(t *testing.T) {
+	const rowCount = 5000
+	for body, request := range map[string]upstream.Request{
+		formatResponse(formatRows(listIndices(rowCount), formatAttester)):  newDutyRequest(t, dutyset.AttesterEndpoint, rowCount),
+		formatResponse(formatRows(listIndices(rowCount), formatValidator)): newLookupRequest(t, rowCount),
+	} {
+		client := newBodyClient(t, body)
+		if allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, request) }); allocationCount > rowCount/20 {
+			t.Errorf("%s: %v allocations for %d rows", request.Kind, allocationCount, rowCount)
+		}
+	}
+}

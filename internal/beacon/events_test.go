@@ -1,0 +1,116 @@
+package beacon_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+var (
+	openedEvent = upstream.Event{Kind: upstream.StreamOpened}
+	headEvent   = upstream.Event{Kind: upstream.Head, Slot: 27, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3}}
+	reorgEvent  = upstream.Event{Kind: upstream.ChainReorg, Slot: 26, Block: duty.Root{4}, Depth: 5}
+
+	messagesByTopic = map[string]string{
+		"head": fmt.Sprintf("event: head\n"+`data: {"slot":"27","block":"%s","epoch_transition":false,"previous_duty_dependent_root":"%s","current_duty_dependent_root":"%s"}`+"\n\n",
+			duty.Root{1}, duty.Root{2}, duty.Root{3}),
+		"head_v2": fmt.Sprintf("event:head_v2\r\n"+`data:{"version":"gloas","data":{"slot":"27","block":"%s","payload_status":"empty","current_epoch_dependent_root":"%s","next_epoch_dependent_root":"%s"}}`+"\r\n\r\n",
+			duty.Root{1}, duty.Root{2}, duty.Root{3}),
+		"chain_reorg": fmt.Sprintf("event: chain_reorg\n"+`data: {"slot":"26","depth":"5","old_head_block":"%s","new_head_block":"%s","epoch":"0"}`+"\n\n", duty.Root{1}, duty.Root{4}),
+	}
+)
+
+// followEvents returns the events before the single StreamClosed, and that event.
+func followEvents(ctx context.Context, t *testing.T, client *beacon.Client) ([]upstream.Event, upstream.Event) {
+	t.Helper()
+	var events []upstream.Event
+	client.FollowEvents(ctx, func(event upstream.Event) { events = append(events, event) })
+	index := slices.IndexFunc(events, func(event upstream.Event) bool { return event.Kind == upstream.StreamClosed })
+	if index < 0 || index != len(events)-1 || events[index].Err == nil {
+		t.Fatalf("events = %+v, expected exactly one StreamClosed, at the end and with an error", events)
+	}
+	return events[:index], events[index]
+}
+
+func checkEvents(t *testing.T, client *beacon.Client, message string, expected ...upstream.Event) {
+	t.Helper()
+	if events, closed := followEvents(t.Context(), t, client); !slices.Equal(events, expected) || !strings.Contains(closed.Err.Error(), message) {
+		t.Errorf("events = %+v with error %v, expected %+v with %q", events, closed.Err, expected, message)
+	}
+}
+
+func TestEitherHeadTopicIsFollowed(t *testing.T) {
+	for _, supported := range [][]string{{"head", "chain_reorg"}, {"head_v2", "chain_reorg"}, {"head_v2", "head", "chain_reorg"}} {
+		// Prysm rejects an unknown topic, and Lodestar ignores it.
+		for _, rejectsUnknown := range []bool{true, false} {
+			client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+				stream := ""
+				for _, topic := range r.URL.Query()["topics"] {
+					if slices.Contains(supported, topic) {
+						stream += messagesByTopic[topic]
+					} else if rejectsUnknown {
+						http.Error(w, "invalid topic", http.StatusBadRequest)
+						return
+					}
+				}
+				w.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
+				fmt.Fprint(w, stream)
+			})
+			checkEvents(t, client, "server closed the event stream", openedEvent, headEvent, reorgEvent)
+		}
+	}
+}
+
+func TestCommentsAndOtherTopicsAreIgnored(t *testing.T) {
+	stream := ":\n\n" + messagesByTopic["head_v2"] + ": keep-alive\n\n\n:\n\n" + "event: finalized_checkpoint\ndata: x\n\n" + messagesByTopic["head_v2"]
+	checkEvents(t, newBodyClient(t, stream), "server closed", openedEvent, headEvent, headEvent)
+}
+
+// Prysm sends a zero previous root throughout epoch 1.
+func TestZeroDependentRootIsDelivered(t *testing.T) {
+	expected := headEvent
+	expected.PreviousRoot = duty.Root{}
+	stream := strings.Replace(messagesByTopic["head"], headEvent.PreviousRoot.String(), duty.Root{}.String(), 1)
+	checkEvents(t, newBodyClient(t, stream), "server closed", openedEvent, expected)
+}
+
+func TestUndecodableEventClosesTheStream(t *testing.T) {
+	for topic, valid := range messagesByTopic {
+		for _, data := range []string{"", "{", "{}", "null", `{"slot":"x"}`} {
+			checkEvents(t, newBodyClient(t, "event: "+topic+"\ndata: "+data+"\n\n"+valid), "decode "+topic+" event", openedEvent)
+		}
+	}
+	checkEvents(t, newBodyClient(t, "data: "+strings.Repeat("x", 1<<17)+"\n\n"+messagesByTopic["head"]), "at most 65536 bytes", openedEvent)
+}
+
+func TestOtherContentTypeDoesNotOpenTheStream(t *testing.T) {
+	checkEvents(t, newHandlerClient(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") }), `content type is "text/html`)
+}
+
+// Lodestar withholds the headers until the first event, and sends no keep-alive comments.
+func TestOpenStreamHasNoTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := transportFunc(func(request *http.Request) (*http.Response, error) {
+			reader, writer := io.Pipe()
+			context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Canceled) })
+			time.Sleep(36 * time.Second)
+			time.AfterFunc(time.Hour, func() {
+				fmt.Fprint(writer, messagesByTopic["head"])
+				writer.Close()
+			})
+			return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader}, nil
+		})
+		client := newClient(t, "http://node.test", nil, &http.Client{Transport: transport, Timeout: time.Second})
+		checkEvents(t, client, "server closed", openedEvent, headEvent)
+	})
+}

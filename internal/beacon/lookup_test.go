@@ -1,0 +1,96 @@
+package beacon_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// lookupServer knows validators 0 to validatorCount-1, and answers in reverse order.
+type lookupServer struct {
+	t              *testing.T
+	validatorCount duty.ValidatorIndex
+	isGetOnly      bool
+	requestCount   atomic.Int64
+}
+
+func (s *lookupServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.requestCount.Add(1)
+	ids := r.URL.Query()["id"]
+	if len(ids) > 64 || r.ContentLength > 4<<20 || r.URL.Path != "/eth/v1/beacon/states/head/validators" {
+		s.t.Errorf("request for %s has %d query IDs and %d body bytes", r.URL.Path, len(ids), r.ContentLength)
+	}
+	if r.Method == http.MethodPost {
+		if s.isGetOnly {
+			http.NotFound(w, r)
+			return
+		}
+		ids = decodeRequestBody[map[string][]string](s.t, r)["ids"]
+	}
+	if len(ids) == 0 {
+		s.t.Error("request has no IDs, which selects every validator")
+	}
+	var indices []duty.ValidatorIndex
+	for _, id := range slices.Backward(ids) {
+		var index duty.ValidatorIndex
+		var key duty.PublicKey
+		if key.UnmarshalText([]byte(id)) == nil {
+			index = duty.ValidatorIndex(binary.LittleEndian.Uint64(key[:]))
+		} else if err := index.UnmarshalText([]byte(id)); err != nil {
+			s.t.Error(err)
+		}
+		if index < s.validatorCount {
+			indices = append(indices, index)
+		}
+	}
+	fmt.Fprint(w, formatResponse(formatRows(indices, formatValidator)))
+}
+
+func TestLookupConfirmsKnownValidators(t *testing.T) {
+	for _, test := range []struct {
+		listedCount  int
+		isGetOnly    bool
+		requestCount int64
+	}{{4, false, 1}, {42_000, false, 2}, {128, true, 1 + 2}, {1000, true, 1 + 16}} {
+		knownCount := test.listedCount - 1
+		server := &lookupServer{t: t, validatorCount: duty.ValidatorIndex(knownCount), isGetOnly: test.isGetOnly}
+		registry := executeRequest(t, newHandlerClient(t, server.ServeHTTP), newLookupRequest(t, test.listedCount)).Registry
+		if !slices.Equal(registry.GetIndices(), listIndices(knownCount)) || server.requestCount.Load() != test.requestCount {
+			t.Errorf("%+v: confirmed %d validators in %d requests", test, len(registry.GetIndices()), server.requestCount.Load())
+		}
+		for epoch, expected := range map[duty.Epoch]duty.ValidatorCounts{1: {Pending: knownCount}, 2: {Active: knownCount}, 4: {Exited: knownCount}} {
+			expected.Total, expected.Unknown = test.listedCount, 1
+			if counts := registry.CountValidators(epoch); counts != expected {
+				t.Errorf("%+v: counts in epoch %d = %+v, expected %+v", test, epoch, counts, expected)
+			}
+		}
+	}
+}
+
+func TestRecheckUpdatesOnlyItsValidators(t *testing.T) {
+	request := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
+	request.Kind, request.Recheck = upstream.LookUpValidators, []duty.ValidatorIndex{1}
+	registry := executeRequest(t, newHandlerClient(t, (&lookupServer{t: t, validatorCount: 2}).ServeHTTP), request).Registry
+	if !registry.IsActive(0, 4) || registry.IsActive(1, 4) {
+		t.Errorf("counts in epoch 4 = %+v, expected validator 0 active and validator 1 exited", registry.CountValidators(4))
+	}
+}
+
+func TestOneFailedQueryFailsTheLookup(t *testing.T) {
+	server := &lookupServer{t: t, validatorCount: 2000, isGetOnly: true}
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("id") == getPublicKey(0).String() {
+			http.Error(w, "rate limit", http.StatusTooManyRequests)
+			return
+		}
+		server.ServeHTTP(w, r)
+	})
+	checkFailure(t, client.Execute(t.Context(), newLookupRequest(t, 2000), nil), 429, "rate limit")
+}
