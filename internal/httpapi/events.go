@@ -17,7 +17,7 @@ func (s *server) handleEvents(ctx context.Context, writer http.ResponseWriter, r
 	if err != nil {
 		return err
 	}
-	if err := s.streams.addStream(); err != nil {
+	if err := s.streams.addStream(s.limits.maxSubscribers); err != nil {
 		return err
 	}
 	stream, err := s.openStream(writer, options)
@@ -53,20 +53,20 @@ func (s *server) openStream(writer http.ResponseWriter, options duty.SubscribeOp
 
 // streamGroup limits and joins the event streams, which net/http does not track after a hijack.
 type streamGroup struct {
-	mutex           sync.Mutex
-	count, maxCount int64
-	closed          bool
-	waitGroup       sync.WaitGroup
+	mutex     sync.Mutex
+	count     int64
+	closed    bool
+	waitGroup sync.WaitGroup
 }
 
-func (g *streamGroup) addStream() error {
+func (g *streamGroup) addStream(maxCount int64) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
 	case g.closed:
 		return newError(http.StatusServiceUnavailable, "the server is stopping")
-	case g.count == g.maxCount:
-		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", g.maxCount)
+	case g.count == maxCount:
+		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", maxCount)
 	}
 	g.count++
 	g.waitGroup.Add(1)

@@ -67,7 +67,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &server{Options: options, limits: limits, streams: streamGroup{maxCount: limits.maxSubscribers}}
+	return &server{Options: options, limits: limits}
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// scriptedResponse is the outcome of one connection attempt.
+type scriptedResponse struct {
+	err  error
+	code int
+	// chunks are sent chunkInterval apart. Then the body ends, unless staysOpen is set.
+	chunks    []string
+	staysOpen bool
+}
+
+const chunkInterval = 3 * time.Second
+
+type scriptedTransport struct {
+	responses []scriptedResponse
+	cursors   []string
+}
+
+func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	script := s.responses[len(s.cursors)]
+	s.cursors = append(s.cursors, request.Header.Get("Last-Event-ID"))
+	if script.err != nil {
+		return nil, script.err
+	}
+	if script.code != 0 {
+		return &http.Response{StatusCode: script.code, Body: io.NopCloser(strings.NewReader("<html>"))}, nil
+	}
+	reader, writer := io.Pipe()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
+	go func() {
+		for index, chunk := range script.chunks {
+			time.Sleep(time.Duration(min(index, 1)) * chunkInterval)
+			_, _ = io.WriteString(writer, chunk)
+		}
+		if !script.staysOpen {
+			writer.Close()
+		}
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"text/event-stream"}}, Body: reader}, nil
+}
+
+func (s *scriptedTransport) newClient(t *testing.T) *Client {
+	t.Helper()
+	client, err := New("http://127.0.0.1:3700/", Options{HTTPClient: &http.Client{Transport: s, Timeout: time.Second}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+func (s *scriptedTransport) openSubscription(t *testing.T) *Subscription {
+	t.Helper()
+	subscription, err := s.newClient(t).Subscribe(t.Context(), duty.SubscribeOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(subscription.Close)
+	return subscription
+}
+
+// formatEvent returns an on-time slot event for sequence 0, and otherwise a fired duty. Its slot ends in one hour.
+func formatEvent(slot duty.Slot, sequence uint32) string {
+	event := duty.Event{
+		ID:   duty.EventID{Slot: slot, Incarnation: 1, Sequence: sequence},
+		Kind: duty.SlotEvent, Slot: slot, Status: duty.OnTime, SlotEnd: time.Now().Add(time.Hour),
+	}
+	if sequence > 0 {
+		event.Kind, event.Status, event.Definitions = duty.DutyEvent, duty.Fired, []duty.Definition{{Slot: slot}}
+	}
+	return fmt.Sprintf("id: %s\nevent: %s\ndata: %s\n\n", event.ID, event.Kind, event.AppendJSON(nil))
+}
+
+func expectEvent(t *testing.T, subscription *Subscription, id string, status duty.Status) duty.Event {
+	t.Helper()
+	event, err := subscription.Next(t.Context())
+	if err != nil || event.ID.String() != id || event.Status != status {
+		t.Fatalf("Next() = %s %s, %v; expected %s %s", event.ID, event.Status, err, id, status)
+	}
+	return event
+}
+
+func expectError(ctx context.Context, t *testing.T, subscription *Subscription, expected error) {
+	t.Helper()
+	if event, err := subscription.Next(ctx); !errors.Is(err, expected) {
+		t.Fatalf("Next() = %s, %v; expected error %v", event.ID, err, expected)
+	}
+}
+
+func TestSubscriptionResumesAfterEachKindOfFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{responses: []scriptedResponse{
+			{chunks: []string{formatEvent(1, 0), formatEvent(1, 1)[:60]}},
+			{err: syscall.ECONNREFUSED},
+			{code: http.StatusBadGateway},
+			{chunks: []string{formatEvent(1, 1)}, staysOpen: true},
+			{chunks: []string{"event: unknown\ndata: 1\n\n" + formatEvent(2, 0) + ": end\n"}},
+		}}
+		subscription := transport.openSubscription(t)
+		expectEvent(t, subscription, "1-1-0", duty.OnTime)
+		expectEvent(t, subscription, "1-1-1", duty.Fired)
+		expectEvent(t, subscription, "2-1-0", duty.OnTime)
+		expectError(t.Context(), t, subscription, io.EOF)
+		if expected := []string{"", "1-1-0", "1-1-0", "1-1-0", "1-1-1"}; !slices.Equal(transport.cursors, expected) {
+			t.Errorf("Last-Event-ID headers %q, expected %q", transport.cursors, expected)
+		}
+	})
+}
+
+func TestHeartbeatsAndNextTimeoutsKeepTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chunks := append(slices.Repeat([]string{": heartbeat\n"}, 20), formatEvent(1, 0))
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		expectError(ctx, t, subscription, context.DeadlineExceeded)
+		expectEvent(t, subscription, "1-1-0", duty.OnTime)
+		time.AfterFunc(time.Second, subscription.Close)
+		expectError(t.Context(), t, subscription, ErrSubscriptionClosed)
+	})
+}
+
+func TestDeadlineIsRecheckedWhenNextReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chunks := []string{formatEvent(1, 1) + formatEvent(1, 2), formatEvent(2, 0)}
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		time.Sleep(time.Hour - DefaultMaxDrift - time.Nanosecond)
+		expectEvent(t, subscription, "1-1-1", duty.Fired)
+		time.Sleep(time.Nanosecond)
+		if event := expectEvent(t, subscription, "1-1-2", duty.Expired); event.Definitions != nil {
+			t.Errorf("expired event has definitions %v", event.Definitions)
+		}
+		expectEvent(t, subscription, "2-1-0", duty.Missed)
+	})
+}
+
+func TestPermanentErrorsEndTheSubscription(t *testing.T) {
+	for messagePart, response := range map[string]scriptedResponse{
+		"HTTP 401: Unauthorized":     {code: http.StatusUnauthorized},
+		"expected text/event-stream": {code: http.StatusOK},
+		`field "slot"`:               {chunks: []string{"event: slot\ndata: {\"slot\":\"x\"}\n\n"}},
+		"slot event with an id":      {chunks: []string{"event: slot\ndata: {}\n\n"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			subscription := (&scriptedTransport{responses: []scriptedResponse{{}, response}}).openSubscription(t)
+			if _, err := subscription.Next(t.Context()); err == nil || !strings.Contains(err.Error(), messagePart) {
+				t.Errorf("Next() error = %v, expected %q", err, messagePart)
+			}
+		})
+	}
+}
+
+func TestSubscribeReportsFirstConnectionFailure(t *testing.T) {
+	client := (&scriptedTransport{responses: []scriptedResponse{{err: syscall.ECONNREFUSED}}}).newClient(t)
+	if _, err := client.Subscribe(t.Context(), duty.SubscribeOptions{}); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("Subscribe() error = %v, expected ECONNREFUSED", err)
+	}
+}
+
+func TestNewRejectsInvalidURLs(t *testing.T) {
+	for _, baseURL := range []string{"", "127.0.0.1:3700", "localhost:3700", "ftp://localhost", "http://user:secret@localhost", "http://localhost?token=secret"} {
+		if _, err := New(baseURL, Options{}); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("New(%q) error = %v, expected an error without credentials", baseURL, err)
+		}
+	}
+}
+
+// The parsed events must not depend on how the transport splits the stream.
+func FuzzEventReader(f *testing.F) {
+	f.Add([]byte("retry: 250\n" + formatEvent(1, 0) + ": heartbeat\n" + formatEvent(1, 1) + ": end\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		whole, split := newEventReader(bytes.NewReader(data)), newEventReader(iotest.OneByteReader(bytes.NewReader(data)))
+		for {
+			expected, expectedErr := whole.readEvent()
+			actual, err := split.readEvent()
+			if !bytes.Equal(actual.AppendJSON(nil), expected.AppendJSON(nil)) || (err == nil) != (expectedErr == nil) || (err == nil) == actual.ID.IsZero() {
+				t.Fatalf("readEvent() = %+v, %v; expected %+v, %v", actual, err, expected, expectedErr)
+			}
+			if err != nil {
+				return
+			}
+		}
+	})
+}

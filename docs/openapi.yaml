@@ -1,0 +1,357 @@
+openapi: 3.0.3
+info:
+  title: dutyd
+  version: "1"
+  description: The HTTP API of the dutyd duty scheduler. http-api.md explains its behaviour and limits.
+servers:
+  - url: http://127.0.0.1:3700
+security:
+  - bearerToken: []
+  - {}
+paths:
+  /v1/duties/{type}/{slot}/{validator}:
+    get:
+      operationId: queryDuty
+      summary: Query one validator's duty.
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/slot"
+        - name: validator
+          in: path
+          required: true
+          description: A validator index or public key.
+          example: "7"
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Decimal"
+              - $ref: "#/components/schemas/PublicKey"
+      responses:
+        "200":
+          description: The result. A query never causes a fetch.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Result"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/duties/{type}/{slot}:
+    get:
+      operationId: queryDuties
+      summary: Query all of a slot's duties of one type.
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/slot"
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: The result. Its status is `assigned` if there is at least one duty.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SetResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Receive slot and duty events.
+      parameters:
+        - name: from_slot
+          in: query
+          description: The first slot. The default is the slot in progress.
+          example: "98"
+          schema: {$ref: "#/components/schemas/Decimal"}
+        - name: to_slot
+          in: query
+          description: The last slot, inclusive.
+          example: "99"
+          schema: {$ref: "#/components/schemas/Decimal"}
+        - name: types
+          in: query
+          description: The duty types to deliver. The default is all of them.
+          explode: false
+          example: [attester]
+          schema: {type: array, items: {$ref: "#/components/schemas/DutyType"}}
+        - $ref: "#/components/parameters/cluster"
+        - name: definitions
+          in: query
+          description: Whether `fired` events carry definitions.
+          example: false
+          schema: {type: boolean, default: true}
+        - name: subscriber
+          in: query
+          description: A name for the status and logs. The default is the client's address.
+          example: signer
+          schema: {type: string, maxLength: 128}
+        - name: Last-Event-ID
+          in: header
+          description: Resumes after this event, and overrides `from_slot`.
+          example: 97-1-0
+          schema: {type: string}
+      responses:
+        "200":
+          description: Server-sent events. The data of a `slot` event is a SlotEvent, that of a `duty` event a DutyEvent.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the node.
+      responses:
+        "200":
+          description: The node's state at one instant.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/NodeStatus"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reload:
+    post:
+      operationId: reloadValidators
+      summary: Read the validator list again. An invalid list is refused with 422, and the previous one stays in use.
+      responses:
+        "200":
+          description: The difference from the previous list.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ValidatorChanges"}
+        default: {$ref: "#/components/responses/Error"}
+  /livez:
+    get:
+      operationId: getLiveness
+      summary: Check that the server answers.
+      security: []
+      responses:
+        "200":
+          description: The server is running.
+          content:
+            application/json:
+              schema: {type: object, required: [live], properties: {live: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Check that the node can fire all of its duties. If it cannot, the answer is 503 with `reasons`.
+      security: []
+      responses:
+        "200":
+          description: The node is ready.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read the Prometheus metrics.
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    bearerToken:
+      type: http
+      scheme: bearer
+      description: Required if the daemon runs with `--auth-token-file`.
+  parameters:
+    type: {name: type, in: path, required: true, example: attester, schema: {$ref: "#/components/schemas/DutyType"}}
+    slot: {name: slot, in: path, required: true, example: "100", schema: {$ref: "#/components/schemas/Decimal"}}
+    cluster:
+      name: cluster
+      in: query
+      description: Selects the validators of one cluster.
+      example: cluster-1
+      schema: {type: string, minLength: 1, maxLength: 512}
+  responses:
+    Error:
+      description: An error.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Decimal: {type: string, pattern: "^[0-9]{1,20}$", description: An unsigned 64-bit integer.}
+    Root: {type: string, pattern: "^0x[0-9a-f]{64}$"}
+    PublicKey: {type: string, pattern: "^0x[0-9a-fA-F]{96}$"}
+    Time: {type: string, format: date-time}
+    Nanoseconds: {type: integer, format: int64}
+    DutyType: {type: string, enum: [proposer, attester, aggregator, sync_message, sync_contribution, payload_attester]}
+    QueryStatus: {type: string, enum: [assigned, unresolved, not_assigned]}
+    QueryReason: {type: string, enum: [starting, fetching, reorg, unverified, beyond_lookahead, pruned, unknown_validator]}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {type: integer, description: The HTTP status code.}
+        message: {type: string}
+        reasons: {type: array, items: {type: string}, description: Why the node is not ready.}
+    Definition:
+      description: The Beacon API's duty object. An aggregator's is its attester object.
+      type: object
+      required: [pubkey, validator_index]
+      properties:
+        pubkey: {$ref: "#/components/schemas/PublicKey"}
+        validator_index: {$ref: "#/components/schemas/Decimal"}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        committee_index: {$ref: "#/components/schemas/Decimal"}
+        committee_length: {$ref: "#/components/schemas/Decimal"}
+        committees_at_slot: {$ref: "#/components/schemas/Decimal"}
+        validator_committee_index: {$ref: "#/components/schemas/Decimal"}
+        validator_sync_committee_indices: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+    Result:
+      type: object
+      required: [status]
+      properties:
+        status: {$ref: "#/components/schemas/QueryStatus"}
+        reason: {$ref: "#/components/schemas/QueryReason"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
+        definition: {$ref: "#/components/schemas/Definition"}
+    SetResult:
+      type: object
+      required: [status]
+      properties:
+        status: {$ref: "#/components/schemas/QueryStatus"}
+        reason: {$ref: "#/components/schemas/QueryReason"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
+        definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    SlotEvent:
+      type: object
+      required: [id, slot, epoch, status, slot_start, slot_end, deadline]
+      properties:
+        id: {type: string}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        epoch: {$ref: "#/components/schemas/Decimal"}
+        status: {type: string, enum: [on_time, late, missed]}
+        reason: {type: string}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        slot_end: {$ref: "#/components/schemas/Time"}
+        deadline: {$ref: "#/components/schemas/Time"}
+    DutyEvent:
+      type: object
+      required: [id, slot, epoch, type, status, slot_start, slot_end, deadline, late, verified, validators]
+      properties:
+        id: {type: string}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        epoch: {$ref: "#/components/schemas/Decimal"}
+        type: {$ref: "#/components/schemas/DutyType"}
+        status: {type: string, enum: [fired, expired, missed, unconfirmed], description: Act only on fired events.}
+        reason: {type: string}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        slot_end: {$ref: "#/components/schemas/Time"}
+        deadline: {$ref: "#/components/schemas/Time"}
+        late: {type: boolean}
+        verified: {type: boolean}
+        voided: {type: boolean}
+        due_at: {$ref: "#/components/schemas/Time"}
+        fired_at: {$ref: "#/components/schemas/Time"}
+        sync_duration_ns: {$ref: "#/components/schemas/Nanoseconds"}
+        clock_earliest: {$ref: "#/components/schemas/Time"}
+        clock_latest: {$ref: "#/components/schemas/Time"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
+        validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    ValidatorList:
+      type: array
+      items:
+        type: object
+        properties:
+          index: {$ref: "#/components/schemas/Decimal"}
+          pubkey: {$ref: "#/components/schemas/PublicKey"}
+          cluster: {type: string}
+    ValidatorChanges:
+      type: object
+      required: [added, removed, pending]
+      properties:
+        added: {$ref: "#/components/schemas/ValidatorList"}
+        removed: {$ref: "#/components/schemas/ValidatorList"}
+        pending: {$ref: "#/components/schemas/ValidatorList"}
+    NodeStatus:
+      type: object
+      required: [ready, slot, epoch, clock, validators, upstreams, epochs, subscribers, store]
+      properties:
+        ready: {type: boolean}
+        not_ready_reasons: {type: array, items: {type: string}}
+        snapshot_version: {$ref: "#/components/schemas/Decimal"}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        epoch: {$ref: "#/components/schemas/Decimal"}
+        chain: {$ref: "#/components/schemas/ChainSpec"}
+        disabled_types: {type: array, items: {$ref: "#/components/schemas/DutyType"}}
+        fault_injection: {type: boolean}
+        clock: {$ref: "#/components/schemas/ClockStatus"}
+        validators: {$ref: "#/components/schemas/ValidatorCounts"}
+        upstreams: {type: array, nullable: true, items: {$ref: "#/components/schemas/UpstreamStatus"}}
+        epochs: {type: array, nullable: true, items: {$ref: "#/components/schemas/EpochStatus"}}
+        subscribers: {type: array, nullable: true, items: {$ref: "#/components/schemas/SubscriberStatus"}}
+        store: {$ref: "#/components/schemas/StoreStatus"}
+    ChainSpec:
+      type: object
+      properties:
+        genesis_time: {$ref: "#/components/schemas/Time"}
+        genesis_validators_root: {$ref: "#/components/schemas/Root"}
+        slot_duration_ns: {$ref: "#/components/schemas/Nanoseconds"}
+        slots_per_epoch: {$ref: "#/components/schemas/Decimal"}
+        epochs_per_sync_committee_period: {$ref: "#/components/schemas/Decimal"}
+        altair_fork_epoch: {$ref: "#/components/schemas/Decimal"}
+        fulu_fork_epoch: {$ref: "#/components/schemas/Decimal"}
+        gloas_fork_epoch: {$ref: "#/components/schemas/Decimal"}
+        offsets_ns: {type: array, items: {$ref: "#/components/schemas/Nanoseconds"}, description: In the order of DutyType.}
+        gloas_offsets_ns: {type: array, items: {$ref: "#/components/schemas/Nanoseconds"}}
+    ClockStatus:
+      type: object
+      properties:
+        wall: {$ref: "#/components/schemas/Time"}
+        estimate: {$ref: "#/components/schemas/Time"}
+        earliest: {$ref: "#/components/schemas/Time"}
+        latest: {$ref: "#/components/schemas/Time"}
+        offset_seconds: {type: number}
+        uncertainty_seconds: {type: number}
+        confirmed: {type: boolean}
+        synchronized: {type: boolean}
+        sources: {type: array, items: {$ref: "#/components/schemas/TimeSourceStatus"}}
+        problem: {type: string}
+    TimeSourceStatus:
+      type: object
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [pending, selected, rejected, unavailable]}
+        offset_seconds: {type: number}
+        uncertainty_seconds: {type: number}
+        age_seconds: {type: number}
+        error: {type: string}
+    ValidatorCounts:
+      type: object
+      properties:
+        total: {type: integer}
+        active: {type: integer}
+        pending: {type: integer}
+        exited: {type: integer}
+        unknown: {type: integer}
+    UpstreamStatus:
+      type: object
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [voting, connecting, unreachable, syncing, other_chain, frozen]}
+        stream_open: {type: boolean}
+        head_slot: {$ref: "#/components/schemas/Decimal"}
+        last_error: {type: string}
+    EpochStatus:
+      type: object
+      properties:
+        epoch: {$ref: "#/components/schemas/Decimal"}
+        type: {$ref: "#/components/schemas/DutyType"}
+        resolved: {type: boolean}
+        reason: {$ref: "#/components/schemas/QueryReason"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
+        duty_count: {type: integer}
+    SubscriberStatus:
+      type: object
+      properties:
+        name: {type: string}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        lag_slots: {type: integer, format: int64}
+    StoreStatus:
+      type: object
+      properties:
+        size_bytes: {type: integer, format: int64}
+        error: {type: string}
+        fenced_until: {$ref: "#/components/schemas/Time"}

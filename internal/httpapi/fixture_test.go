@@ -1,0 +1,169 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+// testTimeout turns a deadlock into a failure. It is not a latency target.
+const testTimeout = time.Minute
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// fakeScheduler has a real event log, and answers each query with its own arguments.
+type fakeScheduler struct {
+	*eventlogtest.Node
+	notReadyReasons []string
+}
+
+type definitionSlice []duty.Definition
+
+func (s definitionSlice) Len() int                     { return len(s) }
+func (s definitionSlice) At(index int) duty.Definition { return s[index] }
+
+func (*fakeScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
+	definition := duty.Definition{Slot: slot, ValidatorIndex: index, CommitteeLength: 500, CommitteesAtSlot: 64}
+	return duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{byte(dutyType)}, Definition: definition}
+}
+
+func (f *fakeScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
+	result := f.QueryDuty(dutyType, slot, 0)
+	result.Definition.PublicKey = publicKey
+	return result
+}
+
+func (f *fakeScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
+	return f.QueryClusterDuties(dutyType, slot, "every cluster")
+}
+
+func (*fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
+	root := duty.Root{byte(dutyType)}
+	copy(root[1:], cluster)
+	definitions := definitionSlice(eventlogtest.NewRows(slot, 2, 1).Definitions)
+	return duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.NewDefinitionList(definitions)}
+}
+
+func (f *fakeScheduler) GetStatus() duty.NodeStatus {
+	return duty.NodeStatus{Ready: f.notReadyReasons == nil, NotReadyReasons: f.notReadyReasons, Chain: &f.Spec, Subscribers: f.Log.GetSubscribers()}
+}
+
+func (f *fakeScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
+	cursor, err := f.Log.Subscribe(options)
+	return (*scheduler.Subscription)(cursor), err
+}
+
+// fixture is a server whose node is in slot 100.
+type fixture struct {
+	*server
+	t          *testing.T
+	node       *fakeScheduler
+	address    string
+	httpClient *http.Client
+	stopServer func()
+}
+
+func newFixture(t *testing.T) *fixture {
+	node := &fakeScheduler{Node: eventlogtest.NewNode(1, &eventlogtest.Archive{})}
+	node.Spec.GenesisTime = time.Now().UTC() // Slot 100 stays open on the client's clock for 20 minutes.
+	node.PublishSlot(100)
+	options := Options{
+		Scheduler: node,
+		Metrics:   http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Reload: func() (duty.ValidatorChanges, error) {
+			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil
+		},
+	}
+	return &fixture{
+		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80}), t: t, node: node,
+		httpClient: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
+	}
+}
+
+func (f *fixture) startServer() *fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.requireNoError(err)
+	f.address = listener.Addr().String()
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- f.serveListener(ctx, listener) }()
+	f.stopServer = sync.OnceFunc(func() {
+		cancel()
+		f.waitUntil("the server returns", func() bool { return len(result) == 1 })
+		f.httpClient.CloseIdleConnections()
+		f.requireNoError(<-result)
+	})
+	f.t.Cleanup(f.stopServer)
+	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) waitUntil(description string, condition func() bool) {
+	f.t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.t.Fatalf("timeout after %s waiting until %s", testTimeout, description)
+		}
+	}
+}
+
+func (f *fixture) newClient() *client.Client {
+	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.AuthToken, HTTPClient: f.httpClient})
+	f.requireNoError(err)
+	return apiClient
+}
+
+type testResponse struct {
+	code   int
+	header http.Header
+	body   io.Reader
+}
+
+// sendRequest takes headers as alternating names and values. The body stays open until the test ends.
+func (f *fixture) sendRequest(method, target string, headers ...string) testResponse {
+	f.t.Helper()
+	request, err := http.NewRequest(method, "http://"+f.address+target, nil)
+	f.requireNoError(err)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := f.httpClient.Do(request)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { response.Body.Close() })
+	return testResponse{response.StatusCode, response.Header, response.Body}
+}
+
+func (f *fixture) readText(reader io.Reader) string {
+	f.t.Helper()
+	body, err := io.ReadAll(reader)
+	f.requireNoError(err)
+	return string(body)
+}
+
+func (f *fixture) openConnection(request string) net.Conn {
+	connection, err := net.Dial("tcp", f.address)
+	f.requireNoError(err)
+	f.t.Cleanup(func() { connection.Close() })
+	f.requireNoError(connection.SetDeadline(time.Now().Add(testTimeout)))
+	_, err = io.WriteString(connection, request)
+	f.requireNoError(err)
+	return connection
+}

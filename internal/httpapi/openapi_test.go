@@ -1,0 +1,142 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/tmaxmax/go-sse"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+)
+
+// loadDocument forbids undocumented properties. The file allows them, so that clients accept later additions.
+func (f *fixture) loadDocument() *openapi3.T {
+	document, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
+	f.requireNoError(err)
+	f.requireNoError(document.Validate(f.t.Context()))
+	for _, schema := range document.Components.Schemas {
+		schema.Value.WithoutAdditionalProperties()
+	}
+	return document
+}
+
+func (f *fixture) expectSchema(schema *openapi3.SchemaRef, text string) {
+	f.t.Helper()
+	var value any
+	f.requireNoError(json.Unmarshal([]byte(text), &value))
+	if err := schema.Value.VisitJSON(value); err != nil {
+		f.t.Errorf("%s does not match its schema: %v", text, err)
+	}
+}
+
+func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Operation, headers ...string) testResponse {
+	query := url.Values{}
+	for _, parameter := range operation.Parameters {
+		name, example := parameter.Value.Name, strings.Trim(fmt.Sprint(parameter.Value.Example), "[]")
+		switch parameter.Value.In {
+		case openapi3.ParameterInPath:
+			path = strings.Replace(path, "{"+name+"}", example, 1)
+		case openapi3.ParameterInQuery:
+			query.Set(name, example)
+		default:
+			headers = append(headers, name, example)
+		}
+	}
+	return f.sendRequest(method, path+"?"+query.Encode(), headers...)
+}
+
+func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, response testResponse, expectedCode int) {
+	documented := cmp.Or(operation.Responses.Status(response.code), operation.Responses.Default())
+	contentType := response.header.Get("Content-Type")
+	content, body := documented.Value.Content.Get(contentType), f.readText(response.body)
+	if response.code != expectedCode || content == nil {
+		f.t.Errorf("%s returned %d %s %s, expected %d with a documented type", operation.OperationID, response.code, contentType, body, expectedCode)
+	} else if contentType == "application/json" {
+		f.expectSchema(content.Schema, body)
+	}
+}
+
+func TestOpenAPIDescribesEveryRoute(t *testing.T) {
+	f := newFixture(t)
+	f.AuthToken = "secret"
+	paths := f.startServer().loadDocument().Paths.Map()
+	for _, route := range f.listRoutes(t.Context()) {
+		if item := paths[route.pattern]; item == nil || item.GetOperation(route.methods[0]) == nil {
+			t.Errorf("%s %s is not documented", route.methods[0], route.pattern)
+		}
+	}
+	for path, item := range paths {
+		for method, operation := range item.Operations() {
+			codeWithoutToken := http.StatusUnauthorized
+			if operation.Security != nil {
+				codeWithoutToken = http.StatusOK
+			}
+			f.expectDocumentedResponse(operation, f.sendExampleRequest(method, path, operation), codeWithoutToken)
+			f.expectDocumentedResponse(operation, f.sendExampleRequest(method, path, operation, "Authorization", "Bearer secret"), http.StatusOK)
+		}
+	}
+}
+
+// The stream is parsed by go-sse, which implements the WHATWG specification independently of the client package.
+func TestOpenAPIDescribesEvents(t *testing.T) {
+	f := newFixture(t).startServer()
+	schemas := f.loadDocument().Components.Schemas
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 2, 1))
+	f.node.PublishSlot(101)
+	f.node.PublishDuty(duty.Proposer, nil)
+	lastID := f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(101, 2, 1))
+	var ids []string
+	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100").body, nil) {
+		f.requireNoError(err)
+		f.expectSchema(schemas[map[string]string{"slot": "SlotEvent", "duty": "DutyEvent"}[event.Type]], event.Data)
+		if ids = append(ids, event.LastEventID); event.LastEventID == lastID.String() {
+			break
+		}
+	}
+	if expected := []string{"100-1-0", "100-1-1", "101-1-0", "101-1-1", "101-1-2"}; !slices.Equal(ids, expected) {
+		t.Errorf("event IDs %v, expected %v", ids, expected)
+	}
+}
+
+func TestOpenAPIDescribesEveryField(t *testing.T) {
+	schemas := newFixture(t).loadDocument().Components.Schemas
+	compareFields(t, reflect.TypeFor[duty.NodeStatus](), schemas["NodeStatus"].Value)
+	compareFields(t, reflect.TypeFor[duty.Result](), schemas["Result"].Value)
+	delete(schemas["DutyEvent"].Value.Properties, "id") // Event.ID has no struct tag.
+	compareFields(t, reflect.TypeFor[duty.Event](), schemas["DutyEvent"].Value)
+}
+
+func compareFields(t *testing.T, goType reflect.Type, schema *openapi3.Schema) {
+	switch kind := goType.Kind(); {
+	case goType.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+	case kind == reflect.Pointer:
+		compareFields(t, goType.Elem(), schema)
+	case kind == reflect.Slice:
+		compareFields(t, goType.Elem(), schema.Items.Value)
+	case kind == reflect.Struct:
+		properties := maps.Clone(schema.Properties)
+		for field := range goType.Fields() {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			if property := properties[name]; property != nil {
+				compareFields(t, field.Type, property.Value)
+			} else if name != "-" {
+				t.Errorf("docs/openapi.yaml lacks property %q of %s", name, goType)
+			}
+			delete(properties, name)
+		}
+		for name := range properties {
+			t.Errorf("docs/openapi.yaml has property %q, which %s lacks", name, goType)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package httpapi
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+)
+
+// largeRowCount is one slot's share of 1,000,000 validators.
+const largeRowCount = 31_250
+
+func (f *fixture) openSubscription(options duty.SubscribeOptions) *client.Subscription {
+	f.t.Helper()
+	subscription, err := f.newClient().Subscribe(f.t.Context(), options)
+	f.requireNoError(err)
+	watchdog := time.AfterFunc(testTimeout, subscription.Close)
+	f.t.Cleanup(func() { watchdog.Stop() })
+	return subscription
+}
+
+func (f *fixture) expectEvent(subscription *client.Subscription, slot duty.Slot, status duty.Status) duty.Event {
+	f.t.Helper()
+	event, err := subscription.Next(f.t.Context())
+	if err != nil || event.Slot != slot || event.Status != status {
+		f.t.Fatalf("Next() = slot %d %s, %v; expected slot %d %s", event.Slot, event.Status, err, slot, status)
+	}
+	return event
+}
+
+func TestStreamAppliesEveryOption(t *testing.T) {
+	f := newFixture(t).startServer()
+	f.node.PublishDuty(duty.Proposer, eventlogtest.NewRows(100, 4, 2))
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 4, 2))
+	subscription := f.openSubscription(duty.SubscribeOptions{
+		Name: "signer", FromSlot: new(duty.Slot(0)), ToSlot: new(duty.Slot(100)),
+		Types: []duty.Type{duty.Aggregator, duty.Attester}, Cluster: "cluster-1", OmitDefinitions: true,
+	})
+	for slot := range duty.Slot(100) {
+		f.expectEvent(subscription, slot, duty.Missed)
+	}
+	f.expectEvent(subscription, 100, duty.OnTime)
+	event := f.expectEvent(subscription, 100, duty.Fired)
+	if event.Type != duty.Attester || !slices.Equal(event.Validators, []duty.ValidatorIndex{1, 3}) || event.Definitions != nil {
+		t.Errorf("event %+v, expected attesters 1 and 3 without definitions", event)
+	}
+	if name := f.node.Log.GetSubscribers()[0].Name; name != "signer" {
+		t.Errorf("subscriber name = %q, expected signer", name)
+	}
+	f.node.PublishSlot(101)
+	if _, err := subscription.Next(t.Context()); !errors.Is(err, io.EOF) {
+		t.Errorf("Next() error = %v after ToSlot, expected io.EOF", err)
+	}
+	f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: event.ID, FromSlot: new(duty.Slot(0))}), 101, duty.OnTime)
+}
+
+func TestBlockedSubscribersDelayNeitherOthersNorShutdown(t *testing.T) {
+	f := newFixture(t).startServer()
+	for range 3 {
+		f.openConnection("GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	}
+	f.waitUntil("three subscribers are connected", func() bool { return len(f.node.Log.GetSubscribers()) == 3 })
+	subscription, rows := f.openSubscription(duty.SubscribeOptions{}), eventlogtest.NewRows(100, largeRowCount, 1)
+	f.expectEvent(subscription, 100, duty.OnTime)
+	for range 3 { // 24 MB exceeds the socket buffers.
+		f.node.PublishDuty(duty.Attester, rows)
+		if event := f.expectEvent(subscription, 100, duty.Fired); !reflect.DeepEqual(event.Definitions, rows.Definitions) {
+			t.Fatalf("the %d received definitions differ from the published ones", len(event.Definitions))
+		}
+	}
+	f.stopServer()
+	if subscribers := f.node.Log.GetSubscribers(); len(subscribers) > 0 {
+		t.Errorf("subscribers %v remain after the server returned", subscribers)
+	}
+}
+
+func TestHTTP10StreamHasNoChunkFraming(t *testing.T) {
+	f := newFixture(t).startServer()
+	headers, body, _ := strings.Cut(f.readText(f.openConnection("GET /v1/events?from_slot=0&to_slot=0 HTTP/1.0\r\n\r\n")), "\r\n\r\n")
+	if strings.Contains(headers, "chunked") || !strings.HasPrefix(body, "retry: 250\nid: 0-1-0\nevent: slot\ndata: {") || !strings.HasSuffix(body, "}\n\n: end\n") {
+		t.Errorf("headers %q and body %q, expected one slot event without chunk framing", headers, body)
+	}
+}
+
+func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{FromSlot: new(duty.Slot(101)), ToSlot: new(duty.Slot(1100))})
+		f.requireNoError(err)
+		serverConnection, clientConnection := net.Pipe()
+		result := make(chan error, 1)
+		go func() {
+			result <- (&stream{connection: serverConnection, cursor: cursor, isChunked: true}).serveSubscriber(t.Context())
+		}()
+		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
+		f.requireNoError(err)
+		defer response.Body.Close()
+
+		start, expected := time.Now(), retryField+heartbeatComment+heartbeatComment
+		if actual := f.readText(io.LimitReader(response.Body, int64(len(expected)))); actual != expected || time.Since(start) != 2*heartbeatInterval {
+			t.Errorf("received %q after %s, expected %q after %s", actual, time.Since(start), expected, 2*heartbeatInterval)
+		}
+		time.Sleep(time.Hour) // The next heartbeat's write is blocked for this long.
+		for slot := duty.Slot(101); slot <= 1101; slot++ {
+			f.node.PublishSlot(slot)
+		}
+		if count := strings.Count(f.readText(response.Body), "event: slot\n"); count != 1000 {
+			t.Errorf("received %d slot events, expected 1000", count)
+		}
+		f.requireNoError(<-result)
+	})
+}
