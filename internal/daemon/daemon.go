@@ -104,9 +104,7 @@ func (d *daemon) newScheduler(config scheduler.Config) (*scheduler.Scheduler, er
 	if config.Validators, err = validatorfile.Load(d.options.ValidatorsPath, d.logger); err != nil {
 		return nil, fmt.Errorf("--validators: %w", err)
 	}
-	if len(config.Validators) == 0 {
-		d.logger.Warn("the validator list is empty", "path", d.options.ValidatorsPath)
-	}
+	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
 	return scheduler.New(config)
 }
 

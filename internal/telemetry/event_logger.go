@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -15,23 +17,28 @@ import (
 type eventLogger struct {
 	logger  *slog.Logger
 	summary *epochSummary
+	// summaryLimiter merges the summaries of a node that catches up on many epochs.
+	summaryLimiter *rate.Limiter
 }
 
-// epochSummary accumulates the events of firstEpoch to lastEpoch, which differ only after a run of missed slots.
+// epochSummary accumulates the events of firstEpoch to lastEpoch.
 type epochSummary struct {
-	firstEpoch, lastEpoch                        duty.Epoch
-	slotsByStatus, firedByType, missedByReason   map[string]int
-	lateCount, unverifiedCount, unconfirmedCount int
-	maxLag, maxSyncDuration                      time.Duration
+	firstEpoch, lastEpoch                                   duty.Epoch
+	firedByType, missedByReason                             map[string]int
+	slotCount, lateCount, unverifiedCount, unconfirmedCount int
+	maxLag, maxSyncDuration                                 time.Duration
+}
+
+func newEventLogger(logger *slog.Logger) eventLogger {
+	return eventLogger{logger: logger, summaryLimiter: rate.NewLimiter(rate.Every(time.Second), 1)}
 }
 
 func (l *eventLogger) observeSlot(event *duty.Event) {
-	// A missed slot does not end the summary, so that catching up on many epochs logs one line.
-	if l.summary != nil && event.Epoch > l.summary.firstEpoch && event.Status != duty.Missed {
+	if l.summary != nil && event.Epoch > l.summary.firstEpoch && l.summaryLimiter.Allow() {
 		l.logSummary()
 		l.summary = nil
 	}
-	l.extendSummary(event.Epoch).slotsByStatus[string(event.Status)]++
+	l.extendSummary(event.Epoch).slotCount++
 }
 
 func (l *eventLogger) observeDuty(event *record.Record) {
@@ -47,7 +54,7 @@ func (l *eventLogger) observeDuty(event *record.Record) {
 
 func (l *eventLogger) extendSummary(epoch duty.Epoch) *epochSummary {
 	if l.summary == nil {
-		l.summary = &epochSummary{firstEpoch: epoch, slotsByStatus: map[string]int{}, firedByType: map[string]int{}, missedByReason: map[string]int{}}
+		l.summary = &epochSummary{firstEpoch: epoch, firedByType: map[string]int{}, missedByReason: map[string]int{}}
 	}
 	l.summary.lastEpoch = max(l.summary.lastEpoch, epoch)
 	return l.summary
@@ -74,11 +81,11 @@ func (s *epochSummary) addDuties(event *duty.Event, count int) {
 
 func (l *eventLogger) logSummary() {
 	s, level := l.summary, slog.LevelInfo
-	if len(s.missedByReason) > 0 || s.unconfirmedCount > 0 || s.slotsByStatus[string(duty.Missed)] > 0 {
+	if len(s.missedByReason) > 0 || s.unconfirmedCount > 0 {
 		level = slog.LevelWarn
 	}
 	l.logger.Log(context.Background(), level, "epoch summary", "epoch", uint64(s.lastEpoch), "epoch_count", uint64(s.lastEpoch-s.firstEpoch)+1,
-		groupCounts("slots", s.slotsByStatus), groupCounts("fired", s.firedByType), groupCounts("missed", s.missedByReason),
+		"slot_count", s.slotCount, groupCounts("fired", s.firedByType), groupCounts("missed", s.missedByReason),
 		"late", s.lateCount, "unverified", s.unverifiedCount, "unconfirmed", s.unconfirmedCount,
 		"max_lag", s.maxLag, "max_sync_duration", s.maxSyncDuration)
 }

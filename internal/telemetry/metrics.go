@@ -25,7 +25,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 	requestBuckets := []float64{0.01, 0.05, 0.1, 0.25, 0.5, 1, 3, 6, 12, 30}
 
 	m := &metrics{collectors: []prometheus.Collector{newStatusCollector(getStatus)}}
-	m.slots = m.addCounter("dutyd_slots_total", "Slot events, by status at publication.", "status")
+	m.slots = m.addCounter("dutyd_slots_total", "Published slot events.")
 	m.fired = m.addCounter("dutyd_duties_fired_total", "Duties that fired.", "type")
 	m.late = m.addCounter("dutyd_duties_late_total", "Fired duties that resolved after their due time or fired over 100 ms after it.", "type")
 	m.unverified = m.addCounter("dutyd_duties_unverified_total", "Fired duties whose dependent root the upstreams did not confirm.", "type")
@@ -42,9 +42,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 
 // initializeSeries creates the series at zero, because increase() cannot see the first sample of a new series.
 func (m *metrics) initializeSeries() {
-	for _, status := range []duty.Status{duty.OnTime, duty.Late, duty.Missed} {
-		m.slots.WithLabelValues(string(status))
-	}
+	m.slots.WithLabelValues()
 	missedReasons := []duty.Reason{
 		duty.ReasonDeadline, duty.ReasonUnresolved, duty.ReasonAlreadyFired, duty.ReasonStoreError,
 		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled,

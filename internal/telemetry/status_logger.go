@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,21 +15,27 @@ import (
 )
 
 // Each condition logs at most transitionBurst changes at once, and then one per transitionInterval.
+// The end of a logged problem is always logged.
 const (
-	transitionBurst    = 6
+	transitionBurst    = 4
 	transitionInterval = time.Minute
 )
 
+// notReadyLogDelay keeps a normal start or refetch out of the log.
+const notReadyLogDelay = 2 * time.Second
+
 // statusLogger logs the differences between successive statuses.
 type statusLogger struct {
-	logger     *slog.Logger
-	conditions map[string]*condition
-	roots      map[setKey]duty.Root
+	logger        *slog.Logger
+	conditions    map[string]*condition
+	roots         map[setKey]duty.Root
+	notReadySince time.Time
 }
 
 // condition is one aspect of the status. Its empty value is the initial one, which is not logged.
 type condition struct {
 	value, loggedValue string
+	loggedLevel        slog.Level
 	changeCount        int // since the last line
 	limiter            *rate.Limiter
 }
@@ -39,7 +46,7 @@ type setKey struct {
 }
 
 func newStatusLogger(logger *slog.Logger) statusLogger {
-	return statusLogger{logger, map[string]*condition{}, map[setKey]duty.Root{}}
+	return statusLogger{logger: logger, conditions: map[string]*condition{}, roots: map[setKey]duty.Root{}}
 }
 
 func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
@@ -51,17 +58,30 @@ func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
 		fencedUntil = status.Store.FencedUntil.UTC().Format(time.RFC3339)
 	}
 	if len(status.DisabledTypes) > 0 {
-		disabledTypes = fmt.Sprint(status.DisabledTypes)
+		disabledTypes = fmt.Sprintf("%v", status.DisabledTypes)
 	}
 	l.logProblem("firing_resumes_at", fencedUntil, slog.LevelWarn, "history unknown: duties that another process could have fired are fenced", "fence ended, all duties fire")
 	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing, no duty fires", "store recovered")
 	l.logProblem("problem", status.Clock.Problem, slog.LevelError, "clock problem", "clock problem ended")
 	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: no window at this clock uncertainty", "all duty types enabled")
-	if status.Ready {
-		l.logChange("readiness", "ready", slog.LevelInfo, "ready", "slot", uint64(status.Slot), "active_validators", status.Validators.Active)
-	} else {
-		reasons := strings.Join(status.NotReadyReasons, "; ")
-		l.logChange("readiness", reasons, slog.LevelWarn, "not ready", "reasons", reasons)
+	l.logReadiness(status)
+}
+
+func (l *statusLogger) logReadiness(status *duty.NodeStatus) {
+	switch {
+	case status.Ready:
+		l.notReadySince = time.Time{}
+		l.logChange("readiness", "ready", slog.LevelInfo, "ready", "slot", uint64(status.Slot))
+	case l.notReadySince.IsZero():
+		l.notReadySince = time.Now()
+	case time.Since(l.notReadySince) >= notReadyLogDelay:
+		// A reason is "category: detail". A new detail, such as the next epoch's number, is not a change.
+		var categories []string
+		for _, reason := range status.NotReadyReasons {
+			category, _, _ := strings.Cut(reason, ":")
+			categories = append(categories, category)
+		}
+		l.logChange("readiness", fmt.Sprint(slices.Compact(categories)), slog.LevelWarn, "not ready", "reasons", strings.Join(status.NotReadyReasons, "; "))
 	}
 }
 
@@ -98,13 +118,14 @@ func (l *statusLogger) logChange(name, value string, level slog.Level, message s
 		c.value = value
 		c.changeCount++
 	}
-	if value == c.loggedValue || !c.limiter.Allow() {
+	isRecovery := level == slog.LevelInfo && c.loggedLevel > level
+	if value == c.loggedValue || !isRecovery && !c.limiter.Allow() {
 		return
 	}
 	if c.changeCount > 1 {
 		attributes = append(attributes, "suppressed_changes", c.changeCount-1)
 	}
-	c.loggedValue, c.changeCount = value, 0
+	c.loggedValue, c.loggedLevel, c.changeCount = value, level, 0
 	l.logger.Log(context.Background(), level, message, attributes...)
 }
 

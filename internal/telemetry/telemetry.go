@@ -32,13 +32,13 @@ func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func()
 			return nil, fmt.Errorf("register metrics: %w", err)
 		}
 	}
-	return &Telemetry{logger: logger, metrics: metrics, eventLog: eventLogger{logger: logger}, statusLog: newStatusLogger(logger)}, nil
+	return &Telemetry{logger: logger, metrics: metrics, eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger)}, nil
 }
 
 // ObserveEvent counts and logs a published slot or duty event.
 func (t *Telemetry) ObserveEvent(event record.Record) {
 	if event.Header.Kind == duty.SlotEvent {
-		t.metrics.slots.WithLabelValues(string(event.Header.Status)).Inc()
+		t.metrics.slots.WithLabelValues().Inc()
 		t.eventLog.observeSlot(&event.Header)
 		return
 	}

@@ -22,7 +22,7 @@ func (l columnLayout) getCluster(fields []string) (string, error) {
 		return "", fmt.Errorf("%d fields, expected at most %d; list one validator per line, or add a header row that names every column", len(fields), l.columnCount)
 	}
 	cluster := getField(fields, l.clusterColumn)
-	if countHexDigits(cluster) == publicKeyDigitCount {
+	if len(cluster) >= publicKeyDigitCount && countHexDigits(cluster) == publicKeyDigitCount {
 		return "", errors.New(`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`)
 	}
 	return cluster, nil

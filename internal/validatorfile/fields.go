@@ -62,7 +62,8 @@ func (s *fieldSplitter) scanSyntax(line string) (content, delimiter string) {
 		case isQuoted:
 		case character == '#' && isCommentStart(unindented, index):
 			return line[:len(line)-len(unindented)+index], cmp.Or(delimiter, s.delimiter)
-		case unindented[index:index+1] == s.delimiter || delimiter == "" && (character == ',' || character == ';' || character == '\t'):
+		case character != ',' && character != ';' && character != '\t':
+		case delimiter == "" || unindented[index:index+1] == s.delimiter:
 			delimiter = unindented[index : index+1]
 		}
 	}
