@@ -9,7 +9,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "dutysim", Short: "Simulate beacon nodes and operator clusters", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newBeaconCommand())
+	root.AddCommand(newRunCommand(), newBeaconCommand(), newCheckCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

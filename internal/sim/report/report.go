@@ -1,0 +1,234 @@
+// Package report holds the result of a checked run and renders it as JSON, HTML and text.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Report is the content of report.json. docs/checker.md defines each field.
+// A field whose key ends in _s is in seconds since the start of the first checked slot.
+type Report struct {
+	Scenario       string  `json:"scenario"`
+	Description    string  `json:"description"`
+	Seed           uint64  `json:"seed"`
+	FirstSlot      uint64  `json:"first_slot"`
+	SlotCount      uint64  `json:"slot_count"`
+	SlotsPerEpoch  uint64  `json:"slots_per_epoch"`
+	SlotDurationMS float64 `json:"slot_duration_ms"`
+	OperatorCount  int     `json:"operator_count"`
+	ValidatorCount int     `json:"validator_count"`
+	ClusterCount   int     `json:"cluster_count"`
+
+	ViolationCount int `json:"violation_count"`
+	// ViolationCounts is keyed by promise and then by rule. Violations holds the first few of each rule.
+	ViolationCounts map[Promise]map[string]int `json:"violation_counts"`
+	Violations      []Violation                `json:"violations"`
+
+	DutyCount                          int            `json:"duty_count"`
+	DutiesWithoutQuorum                int            `json:"duties_without_quorum"`
+	DutiesWithoutQuorumIncludingExempt int            `json:"duties_without_quorum_including_exempt"`
+	ExemptDuties                       map[string]int `json:"exempt_duties"`
+	FiringCount                        int            `json:"firing_count"`
+	MissedFiringCount                  int            `json:"missed_firing_count"`
+	ExemptFirings                      map[string]int `json:"exempt_firings"`
+	SlotEvents                         map[string]int `json:"slot_events"`
+	DutyEvents                         map[string]int `json:"duty_events"`
+
+	ExcessLagMS            ByType `json:"excess_lag_ms"`
+	UndisturbedExcessLagMS ByType `json:"undisturbed_excess_lag_ms"`
+	QuorumLagMS            ByType `json:"quorum_lag_ms"`
+	AbsoluteQuorumLagMS    ByType `json:"absolute_quorum_lag_ms"`
+	OperatorSpreadMS       ByType `json:"operator_spread_ms"`
+
+	QueryAnswers           map[string]int `json:"query_answers"`
+	QueryLatencyMS         Distribution   `json:"query_latency_ms"`
+	OpenLoopQueryLatencyMS Distribution   `json:"open_loop_query_latency_ms"`
+	ExitTimeMS             Distribution   `json:"exit_time_ms"`
+
+	Resources        Resources        `json:"resources"`
+	UpstreamRequests UpstreamRequests `json:"upstream_requests"`
+	FleetResolves    []FleetResolve   `json:"fleet_resolves"`
+	Faults           []Fault          `json:"faults"`
+	Harness          Harness          `json:"harness"`
+
+	// Slots and FiringRows are plotted in report.html only.
+	Slots      []SlotSummary `json:"-"`
+	FiringRows []FiringRow   `json:"-"`
+}
+
+// Promise names a group of rules.
+type Promise string
+
+// The promises. RunValidity covers crashes and runs whose record cannot support a verdict.
+const (
+	P1          Promise = "P1"
+	P2          Promise = "P2"
+	P3          Promise = "P3"
+	P4          Promise = "P4"
+	P5          Promise = "P5"
+	RunValidity Promise = "run"
+)
+
+// Violation is one observation that breaks a rule.
+type Violation struct {
+	Promise  Promise `json:"promise"`
+	Rule     string  `json:"rule"`
+	Operator string  `json:"operator,omitempty"`
+	Slot     uint64  `json:"slot"`
+	Message  string  `json:"message"`
+}
+
+// Distribution summarizes samples. Min and Max are exact; a quantile is within 0.1% of a sample.
+type Distribution struct {
+	Count int     `json:"count"`
+	Min   float64 `json:"min"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
+	Max   float64 `json:"max"`
+	// Curve is the cumulative distribution: Y is the percentage of samples at or below X.
+	Curve []Point `json:"-"`
+}
+
+// ByType holds a distribution for each duty type that has samples.
+type ByType map[duty.Type]Distribution
+
+// Point is one point of a plotted series.
+type Point struct{ X, Y float64 }
+
+// Resources describes what the operators consumed.
+type Resources struct {
+	OperatorCPUSecondsPerEpoch       Distribution `json:"operator_cpu_seconds_per_epoch"`
+	OperatorPeakRSSMiB               Distribution `json:"operator_peak_rss_mib"`
+	ValidatorCPUMicrosecondsPerEpoch float64      `json:"validator_cpu_us_per_epoch"`
+	ValidatorPeakRSSKiB              float64      `json:"validator_peak_rss_kib"`
+	Trends                           []Trend      `json:"trends"`
+	// Operators samples the operators from the largest to the smallest.
+	Operators []OperatorResources `json:"operators"`
+}
+
+// OperatorResources describes what one operator consumed.
+type OperatorResources struct {
+	Name               string  `json:"name"`
+	ValidatorCount     int     `json:"validator_count"`
+	CPUSecondsPerEpoch float64 `json:"cpu_seconds_per_epoch"`
+	PeakRSSMiB         float64 `json:"peak_rss_mib"`
+	PeakDiskMiB        float64 `json:"peak_disk_mib"`
+}
+
+// Trend is the mean of one resource over the operators, as a function of time.
+type Trend struct {
+	Name         string     `json:"name"`
+	QuarterMeans [4]float64 `json:"quarter_means"`
+	// GrowthPercent is the change from the third quarter of the run to the fourth.
+	GrowthPercent float64 `json:"growth_percent"`
+	Series        []Point `json:"-"`
+}
+
+// UpstreamRequests describes the load on all upstreams together.
+type UpstreamRequests struct {
+	RequestRate
+	RejectedCount int64           `json:"rejected_count"`
+	Epochs        []EpochRequests `json:"epochs"`
+	Series        []Point         `json:"-"`
+}
+
+// RequestRate describes the requests of a period.
+type RequestRate struct {
+	MeanPerSecond      float64 `json:"mean_per_second"`
+	BusiestSecond      int64   `json:"busiest_second"`
+	BusiestToMeanRatio float64 `json:"busiest_to_mean_ratio"`
+}
+
+// EpochRequests describes the requests in the checked slots of one epoch.
+type EpochRequests struct {
+	Epoch     uint64 `json:"epoch"`
+	SlotCount int    `json:"slot_count"`
+	HasReorg  bool   `json:"has_reorg"`
+	RequestRate
+}
+
+// FleetResolve describes how the operators fetched their duties after the launch or a reorg.
+type FleetResolve struct {
+	Cause  string  `json:"cause"`
+	StartS float64 `json:"start_s"`
+	// LastUnresolvedMS is the time until the last unresolved answer among QueryCount queries.
+	LastUnresolvedMS float64 `json:"last_unresolved_ms"`
+	QueryCount       int     `json:"query_count"`
+	// RequestCount is the number of upstream requests in the seconds up to that answer.
+	RequestCount int64 `json:"request_count"`
+	// CapacityFloorMS is the time that the upstreams need for one request per operator and changed duty set.
+	CapacityFloorMS float64 `json:"capacity_floor_ms"`
+}
+
+// Fault is one fault, as applied.
+type Fault struct {
+	Kind        string  `json:"kind"`
+	Description string  `json:"description"`
+	StartS      float64 `json:"start_s"`
+	EndS        float64 `json:"end_s"`
+	// MissedFiringCount and FullFiringMS apply to faults of operators. FullFiringMS runs from the fault's end to the
+	// first firing after the last one that the fault cost, on the slowest target. It is nil if the run ended first.
+	MissedFiringCount int      `json:"missed_firing_count"`
+	FullFiringMS      *float64 `json:"full_firing_ms,omitempty"`
+}
+
+// Harness describes the quality of the observations.
+type Harness struct {
+	FileCount          int          `json:"file_count"`
+	TruncatedFileCount int          `json:"truncated_file_count"`
+	LatenessMS         Distribution `json:"lateness_ms"`
+	MaxClockOffsetMS   float64      `json:"max_clock_offset_ms"`
+	ClockUncertaintyMS float64      `json:"clock_uncertainty_ms"`
+}
+
+// SlotSummary counts the duties of one slot.
+type SlotSummary struct {
+	QuorumCount, ExemptCount, NoQuorumCount int
+	MaxExcessLagMS                          float64
+}
+
+// FiringBinCount is the number of equal parts into which a FiringRow divides the slot.
+const FiringBinCount = 400
+
+// FiringRow counts the firings of operators with adjacent clock errors by their true time inside the slot.
+type FiringRow struct {
+	FirstOperator                    string
+	OperatorCount                    int
+	MinClockErrorMS, MaxClockErrorMS float64
+	Bins                             [duty.TypeCount][FiringBinCount]int
+}
+
+// ToMilliseconds converts a duration to the unit of the report's _ms fields.
+func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1e3 }
+
+// The names of the files that WriteFiles creates.
+const (
+	JSONFileName = "report.json"
+	HTMLFileName = "report.html"
+)
+
+// WriteFiles writes both report files into outputDirectory, which it creates if necessary.
+func (r *Report) WriteFiles(outputDirectory string) error {
+	document, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", JSONFileName, err)
+	}
+	page, err := r.renderHTML()
+	if err != nil {
+		return fmt.Errorf("render %s: %w", HTMLFileName, err)
+	}
+	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(outputDirectory, JSONFileName), append(document, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(outputDirectory, HTMLFileName), page, 0o644)
+}
