@@ -79,7 +79,7 @@ func (f *runFlags) runScenario(command *cobra.Command, source string) (err error
 		fmt.Fprintf(options.Progress, "Wrote %s. Pass the directories of all shards to `dutysim check`.\n", options.GetHistoryDirectory())
 		return nil
 	}
-	return nil
+	return checkHistories(options.Progress, []string{options.GetHistoryDirectory()}, options.OutputDirectory)
 }
 
 func (f *runFlags) loadPlan(source string) (*scenario.Plan, error) {
