@@ -8,22 +8,22 @@ import (
 
 // validateDutyRequest returns the error that a beacon node gives for a duty request that it cannot answer.
 func (q *query) validateDutyRequest(maxEpoch duty.Epoch) error {
-	if q.hasFault(FaultSyncing) {
-		return newAPIError(http.StatusServiceUnavailable, "node is syncing: head slot %d, current slot %d", q.head.Slot, q.currentSlot)
+	if q.HasFault(FaultSyncing) {
+		return newAPIError(http.StatusServiceUnavailable, "node is syncing: head slot %d, current slot %d", q.Head.Slot, q.currentSlot)
 	}
 	if q.epoch > maxEpoch {
 		return newAPIError(http.StatusBadRequest, "epoch %d is above the highest available epoch %d", q.epoch, maxEpoch)
 	}
 	currentEpoch := q.getCurrentEpoch()
 	for _, index := range q.indices {
-		if !q.chain.IsKnown(index, currentEpoch) {
+		if !q.Chain.IsKnown(index, currentEpoch) {
 			return newAPIError(http.StatusBadRequest, "unknown validator index %d", index)
 		}
 	}
 	return nil
 }
 
-func (q *query) getCurrentEpoch() duty.Epoch { return q.chain.GetEpoch(q.currentSlot) }
+func (q *query) getCurrentEpoch() duty.Epoch { return q.Chain.GetEpoch(q.currentSlot) }
 
 func beginDuties(e *encoder, dependentRoot duty.Root) {
 	e.appendRoot(`{"dependent_root":`, dependentRoot)
@@ -37,8 +37,8 @@ func beginDutyRow(e *encoder, index duty.ValidatorIndex) {
 }
 
 func endDutyRow(e *encoder, q *query, slot duty.Slot) {
-	if q.hasFault(FaultInconsistentBody) {
-		slot += q.chain.GetFirstSlot(1)
+	if q.HasFault(FaultInconsistentBody) {
+		slot += q.Chain.GetFirstSlot(1)
 	}
 	e.appendUint(`,"slot":`, uint64(slot))
 	e.appendText(`}`)
@@ -49,7 +49,7 @@ func encodeAttesterDuties(e *encoder, q *query) error {
 }
 
 func encodePayloadDuties(e *encoder, q *query) error {
-	if epoch := min(q.epoch, q.getCurrentEpoch()); !q.chain.IsEnabled(duty.PayloadAttester, epoch) {
+	if epoch := min(q.epoch, q.getCurrentEpoch()); !q.Chain.IsEnabled(duty.PayloadAttester, epoch) {
 		return newAPIError(http.StatusBadRequest, "epoch %d is before the Gloas fork", epoch)
 	}
 	return encodeCommitteeDuties(e, q, duty.PayloadAttester)
@@ -59,8 +59,8 @@ func encodeCommitteeDuties(e *encoder, q *query, dutyType duty.Type) error {
 	if err := q.validateDutyRequest(q.getCurrentEpoch() + 1); err != nil {
 		return err
 	}
-	root := q.chain.GetDependentRoot(dutyType, q.epoch, q.head)
-	duties := q.chain.GetDuties(dutyType, q.epoch, root)
+	root := q.Chain.GetDependentRoot(dutyType, q.epoch, q.Head)
+	duties := q.Chain.GetDuties(dutyType, q.epoch, root)
 	beginDuties(e, root)
 	for _, index := range q.indices {
 		committee, ok := duties.GetCommittee(index)
@@ -86,16 +86,16 @@ func encodeProposerDutiesV1(e *encoder, q *query) error {
 }
 
 func encodeProposerDutiesV2(e *encoder, q *query) error {
-	return encodeProposerDuties(e, q, q.chain.GetDependentEpoch(duty.Proposer, q.epoch))
+	return encodeProposerDuties(e, q, q.Chain.GetDependentEpoch(duty.Proposer, q.epoch))
 }
 
 func encodeProposerDuties(e *encoder, q *query, reportedRootEpoch duty.Epoch) error {
 	if err := q.validateDutyRequest(q.getCurrentEpoch() + 1); err != nil {
 		return err
 	}
-	duties := q.chain.GetDuties(duty.Proposer, q.epoch, q.chain.GetDependentRoot(duty.Proposer, q.epoch, q.head))
-	beginDuties(e, q.chain.GetBoundaryRoot(q.head, reportedRootEpoch))
-	for slot := q.chain.GetFirstSlot(q.epoch); slot < q.chain.GetFirstSlot(q.epoch+1); slot++ {
+	duties := q.Chain.GetDuties(duty.Proposer, q.epoch, q.Chain.GetDependentRoot(duty.Proposer, q.epoch, q.Head))
+	beginDuties(e, q.Chain.GetBoundaryRoot(q.Head, reportedRootEpoch))
+	for slot := q.Chain.GetFirstSlot(q.epoch); slot < q.Chain.GetFirstSlot(q.epoch+1); slot++ {
 		if index, ok := duties.GetProposer(slot); ok {
 			beginDutyRow(e, index)
 			endDutyRow(e, q, slot)
@@ -106,21 +106,21 @@ func encodeProposerDuties(e *encoder, q *query, reportedRootEpoch duty.Epoch) er
 }
 
 func encodeSyncDuties(e *encoder, q *query) error {
-	config := q.chain.GetConfig()
+	config := q.Chain.GetConfig()
 	periodLength := duty.Epoch(config.EpochsPerSyncPeriod)
 	if err := q.validateDutyRequest((q.getCurrentEpoch()/periodLength+2)*periodLength - 1); err != nil {
 		return err
 	}
-	if !q.chain.IsEnabled(duty.SyncMessage, q.epoch) {
+	if !q.Chain.IsEnabled(duty.SyncMessage, q.epoch) {
 		return newAPIError(http.StatusBadRequest, "epoch %d is before the Altair fork", q.epoch)
 	}
 	e.appendText(`{"execution_optimistic":false,"data":[`)
 	for _, index := range q.indices {
-		if committeeIndex, ok := q.chain.GetSyncCommitteeIndex(q.epoch, index); ok {
+		if committeeIndex, ok := q.Chain.GetSyncCommitteeIndex(q.epoch, index); ok {
 			encodeSyncRow(e, index, committeeIndex)
 		}
 	}
-	if q.hasFault(FaultInconsistentBody) {
+	if q.HasFault(FaultInconsistentBody) {
 		encodeSyncRow(e, duty.ValidatorIndex(config.ValidatorCount), 0)
 	}
 	e.appendText(`]}`)

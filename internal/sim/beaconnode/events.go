@@ -19,14 +19,14 @@ const (
 // reader delays only itself.
 type eventStream struct {
 	encoder
-	view
+	View
 	topics    []string
 	generator *rand.Rand
 }
 
 func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) (err error) {
 	stream := eventStream{encoder: encoder{writer: w}, topics: getQueryList(r, "topics"), generator: n.newGenerator()}
-	if stream.view, err = n.waitForView(r.Context(), EndpointEvents); err != nil {
+	if stream.View, err = n.waitForView(r.Context(), EndpointEvents); err != nil {
 		return err
 	}
 	if err := n.validateTopics(stream.topics); err != nil {
@@ -42,7 +42,7 @@ func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) (err error) {
 		if err := controller.Flush(); err != nil || !isOpen {
 			return err
 		}
-		if instant, err = schedule.waitForChange(r.Context(), &stream.view, instant); err != nil {
+		if instant, err = schedule.waitForChange(r.Context(), &stream.View, instant); err != nil {
 			return err
 		}
 	}
@@ -61,20 +61,20 @@ func (n *Node) validateTopics(topics []string) error {
 }
 
 // advanceView appends the events that lead from the stream's view to next, and reports whether the stream stays open.
-func (s *eventStream) advanceView(next view) bool {
-	if next.hasFault(FaultCutOff, FaultStreamDropped) || next.hasFault(FaultOtherChain) != s.hasFault(FaultOtherChain) {
+func (s *eventStream) advanceView(next View) bool {
+	if next.HasFault(FaultCutOff, FaultStreamDropped) || next.HasFault(FaultOtherChain) != s.HasFault(FaultOtherChain) {
 		return false
 	}
-	oldHead := s.head
-	s.view = next
-	if s.head.Root == oldHead.Root || s.hasFault(FaultStreamStalled, FaultHang) {
+	oldHead := s.Head
+	s.View = next
+	if s.Head.Root == oldHead.Root || s.HasFault(FaultStreamStalled, FaultHang) {
 		return true
 	}
-	depth := oldHead.Slot - s.chain.GetCommonAncestor(oldHead, s.head).Slot
+	depth := oldHead.Slot - s.Chain.GetCommonAncestor(oldHead, s.Head).Slot
 	if depth > 0 && s.beginEvent(topicChainReorg) {
 		s.encodeReorg(oldHead, depth)
 	}
-	if depth > 0 && s.hasFault(FaultReorgWithoutHead) {
+	if depth > 0 && s.HasFault(FaultReorgWithoutHead) {
 		return true
 	}
 	if s.beginEvent(topicHead) {
@@ -92,7 +92,7 @@ func (s *eventStream) advanceView(next view) bool {
 
 // beginEvent appends the start of an event and reports true, unless the topic is not subscribed or the event is lost.
 func (s *eventStream) beginEvent(topic string) bool {
-	fault := s.findFault(FaultStreamLossy)
+	fault := s.FindFault(FaultStreamLossy)
 	if !slices.Contains(s.topics, topic) || fault != nil && s.generator.Float64() < fault.Probability {
 		return false
 	}
@@ -102,29 +102,29 @@ func (s *eventStream) beginEvent(topic string) bool {
 
 // encodeHead appends an unterminated object with the fields that both head topics have.
 func (s *eventStream) encodeHead(previousRootPrefix, currentRootPrefix string) {
-	epoch := s.chain.GetEpoch(s.head.Slot)
-	s.appendUint(`{"slot":`, uint64(s.head.Slot))
-	s.appendRoot(`,"block":`, s.head.Root)
-	s.appendRoot(`,"state":`, s.head.Root)
-	s.appendBool(`,"epoch_transition":`, s.head.Slot == s.chain.GetFirstSlot(epoch))
-	s.appendRoot(previousRootPrefix, s.chain.GetBoundaryRoot(s.head, max(epoch, 1)-1))
-	s.appendRoot(currentRootPrefix, s.chain.GetBoundaryRoot(s.head, epoch))
+	epoch := s.Chain.GetEpoch(s.Head.Slot)
+	s.appendUint(`{"slot":`, uint64(s.Head.Slot))
+	s.appendRoot(`,"block":`, s.Head.Root)
+	s.appendRoot(`,"state":`, s.Head.Root)
+	s.appendBool(`,"epoch_transition":`, s.Head.Slot == s.Chain.GetFirstSlot(epoch))
+	s.appendRoot(previousRootPrefix, s.Chain.GetBoundaryRoot(s.Head, max(epoch, 1)-1))
+	s.appendRoot(currentRootPrefix, s.Chain.GetBoundaryRoot(s.Head, epoch))
 	s.appendText(`,"execution_optimistic":false`)
 }
 
 func (s *eventStream) encodeReorg(oldHead chain.Block, depth duty.Slot) {
-	s.appendUint(`{"slot":`, uint64(s.head.Slot))
+	s.appendUint(`{"slot":`, uint64(s.Head.Slot))
 	s.appendUint(`,"depth":`, uint64(depth))
 	s.appendRoot(`,"old_head_block":`, oldHead.Root)
-	s.appendRoot(`,"new_head_block":`, s.head.Root)
+	s.appendRoot(`,"new_head_block":`, s.Head.Root)
 	s.appendRoot(`,"old_head_state":`, oldHead.Root)
-	s.appendRoot(`,"new_head_state":`, s.head.Root)
-	s.appendUint(`,"epoch":`, uint64(s.chain.GetEpoch(s.head.Slot)))
+	s.appendRoot(`,"new_head_state":`, s.Head.Root)
+	s.appendUint(`,"epoch":`, uint64(s.Chain.GetEpoch(s.Head.Slot)))
 	s.appendText(`,"execution_optimistic":false}` + "\n\n")
 }
 
 func (s *eventStream) getForkName() string {
-	switch config, epoch := s.chain.GetConfig(), s.chain.GetEpoch(s.head.Slot); {
+	switch config, epoch := s.Chain.GetConfig(), s.Chain.GetEpoch(s.Head.Slot); {
 	case epoch >= config.GloasEpoch:
 		return "gloas"
 	case epoch >= config.FuluEpoch:

@@ -10,8 +10,8 @@ import (
 const signatureBytes = 96
 
 func encodeGenesis(e *encoder, q *query) error {
-	e.appendUint(`{"data":{"genesis_time":`, uint64(q.chain.GetConfig().GenesisTime.Unix()))
-	e.appendRoot(`,"genesis_validators_root":`, q.chain.GetGenesisValidatorsRoot())
+	e.appendUint(`{"data":{"genesis_time":`, uint64(q.Chain.GetConfig().GenesisTime.Unix()))
+	e.appendRoot(`,"genesis_validators_root":`, q.Chain.GetGenesisValidatorsRoot())
 	e.appendText(`,"genesis_fork_version":"0x10000000"}}`)
 	return nil
 }
@@ -22,7 +22,7 @@ func encodeVersion(e *encoder, _ *query) error {
 }
 
 func encodeSpec(e *encoder, q *query) error {
-	config := q.chain.GetConfig()
+	config := q.Chain.GetConfig()
 	e.appendUint(`{"data":{"CONFIG_NAME":"dutysim","BLOB_SCHEDULE":[],"SLOT_DURATION_MS":`, uint64(config.SlotDuration.Milliseconds()))
 	if config.SlotDuration%time.Second == 0 {
 		e.appendUint(`,"SECONDS_PER_SLOT":`, uint64(config.SlotDuration/time.Second))
@@ -49,23 +49,23 @@ func encodeOffsets(e *encoder, keyPrefix string, dutyType duty.Type) {
 }
 
 func encodeSyncStatus(e *encoder, q *query) error {
-	e.appendUint(`{"data":{"head_slot":`, uint64(q.head.Slot))
-	e.appendUint(`,"sync_distance":`, uint64(q.currentSlot-q.head.Slot))
-	e.appendBool(`,"is_syncing":`, q.hasFault(FaultSyncing))
+	e.appendUint(`{"data":{"head_slot":`, uint64(q.Head.Slot))
+	e.appendUint(`,"sync_distance":`, uint64(q.currentSlot-q.Head.Slot))
+	e.appendBool(`,"is_syncing":`, q.HasFault(FaultSyncing))
 	e.appendText(`,"is_optimistic":false,"el_offline":false}}`)
 	return nil
 }
 
 // encodeHeader repeats the block root as state root and body root: the simulated chain has neither.
 func encodeHeader(e *encoder, q *query) error {
-	epoch := q.chain.GetEpoch(q.head.Slot)
-	proposer, _ := q.chain.GetDuties(duty.Proposer, epoch, q.chain.GetDependentRoot(duty.Proposer, epoch, q.head)).GetProposer(q.head.Slot)
-	e.appendRoot(`{"execution_optimistic":false,"finalized":false,"data":{"root":`, q.head.Root)
-	e.appendUint(`,"canonical":true,"header":{"message":{"slot":`, uint64(q.head.Slot))
+	epoch := q.Chain.GetEpoch(q.Head.Slot)
+	proposer, _ := q.Chain.GetDuties(duty.Proposer, epoch, q.Chain.GetDependentRoot(duty.Proposer, epoch, q.Head)).GetProposer(q.Head.Slot)
+	e.appendRoot(`{"execution_optimistic":false,"finalized":false,"data":{"root":`, q.Head.Root)
+	e.appendUint(`,"canonical":true,"header":{"message":{"slot":`, uint64(q.Head.Slot))
 	e.appendUint(`,"proposer_index":`, uint64(proposer))
-	e.appendRoot(`,"parent_root":`, q.chain.GetParent(q.head).Root)
-	e.appendRoot(`,"state_root":`, q.head.Root)
-	e.appendRoot(`,"body_root":`, q.head.Root)
+	e.appendRoot(`,"parent_root":`, q.Chain.GetParent(q.Head).Root)
+	e.appendRoot(`,"state_root":`, q.Head.Root)
+	e.appendRoot(`,"body_root":`, q.Head.Root)
 	e.appendHex(`},"signature":`, make([]byte, signatureBytes))
 	e.appendText(`}}}`)
 	return nil

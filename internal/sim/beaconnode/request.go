@@ -23,7 +23,7 @@ type parameters struct {
 // query is a request with the node's state at the instant it is evaluated.
 type query struct {
 	parameters
-	view
+	View
 	// currentSlot is the slot on the node's own clock, and at least the head's.
 	currentSlot duty.Slot
 }
@@ -63,10 +63,10 @@ func (n *Node) evaluateQuery(ctx context.Context, endpoint Endpoint, q *query) (
 	if err := n.waitForCapacity(ctx, n.countRows(endpoint, &q.parameters)); err != nil {
 		return err
 	}
-	if q.view, err = n.waitForView(ctx, endpoint); err != nil {
+	if q.View, err = n.waitForView(ctx, endpoint); err != nil {
 		return err
 	}
-	q.currentSlot = max(q.chain.GetSlot(n.getLocalTime(n.clock.getTime())), q.head.Slot)
+	q.currentSlot = max(q.Chain.GetSlot(n.getLocalTime(n.clock.getTime())), q.Head.Slot)
 	return nil
 }
 
@@ -96,21 +96,21 @@ func (n *Node) waitForCapacity(ctx context.Context, rowCount uint64) error {
 }
 
 // waitForView returns the endpoint's view once it does not hang, or the error of a fault that fails the request.
-func (n *Node) waitForView(ctx context.Context, endpoint Endpoint) (view, error) {
+func (n *Node) waitForView(ctx context.Context, endpoint Endpoint) (View, error) {
 	for {
 		schedule, now := n.timeline.Load(), n.clock.getTime()
 		current := schedule.getView(endpoint, now)
-		if current.hasFault(FaultCutOff) {
-			return view{}, http.ErrAbortHandler
+		if current.HasFault(FaultCutOff) {
+			return View{}, http.ErrAbortHandler
 		}
-		if fault := current.findFault(FaultError); fault != nil {
-			return view{}, newAPIError(fault.StatusCode, "injected fault on endpoint %s", endpoint)
+		if fault := current.FindFault(FaultError); fault != nil {
+			return View{}, newAPIError(fault.StatusCode, "injected fault on endpoint %s", endpoint)
 		}
-		if !current.hasFault(FaultHang) {
+		if !current.HasFault(FaultHang) {
 			return current, nil
 		}
 		if _, err := schedule.waitForChange(ctx, &current, now); err != nil {
-			return view{}, err
+			return View{}, err
 		}
 	}
 }

@@ -48,7 +48,7 @@ func writeJSON(w http.ResponseWriter, statusCode int, value any) {
 func writeResponse(w http.ResponseWriter, q *query, encode encodeFunc) error {
 	w.Header().Set("Content-Type", "application/json")
 	e := &encoder{writer: w}
-	if q.hasFault(FaultOversizedBody) {
+	if q.HasFault(FaultOversizedBody) {
 		padding := bytes.Repeat([]byte{' '}, chunkBytes)
 		for size := 0; size < oversizedBodyBytes && e.err == nil; size += len(padding) {
 			_, e.err = w.Write(padding)
@@ -57,7 +57,7 @@ func writeResponse(w http.ResponseWriter, q *query, encode encodeFunc) error {
 	if err := encode(e, q); err != nil {
 		return err
 	}
-	if q.hasFault(FaultTruncatedBody) {
+	if q.HasFault(FaultTruncatedBody) {
 		e.buffer = e.buffer[:len(e.buffer)/2]
 	}
 	e.flushBuffer()

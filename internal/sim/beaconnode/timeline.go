@@ -33,29 +33,39 @@ func (t *timeline) resolveChains(otherChain *chain.Chain) (err error) {
 	return nil
 }
 
-// view is what one endpoint shows at one instant.
-type view struct {
-	chain  *chain.Chain
-	head   chain.Block
+// View is what one endpoint shows at one instant.
+type View struct {
+	Chain  *chain.Chain
+	Head   chain.Block
 	faults []*Fault
 }
 
-func (t *timeline) getView(endpoint Endpoint, instant time.Time) view {
-	result := view{chain: t.chain}
+// GetView returns what endpoint shows at the true time instant. It reads no clock.
+func (n *Node) GetView(endpoint Endpoint, instant time.Time) View {
+	return n.timeline.Load().getView(endpoint, instant)
+}
+
+// GetNextChangeTime returns the first true time after instant at which current, the view at instant, may change.
+func (n *Node) GetNextChangeTime(current *View, instant time.Time) time.Time {
+	return n.timeline.Load().getNextChangeTime(current, instant)
+}
+
+func (t *timeline) getView(endpoint Endpoint, instant time.Time) View {
+	result := View{Chain: t.chain}
 	for index := range t.faults {
 		if t.faults[index].isActive(endpoint, instant) {
 			result.faults = append(result.faults, &t.faults[index])
 		}
 	}
-	if fault := result.findFault(FaultOtherChain, FaultMinorityFork); fault != nil {
-		result.chain = fault.chain
+	if fault := result.FindFault(FaultOtherChain, FaultMinorityFork); fault != nil {
+		result.Chain = fault.chain
 	}
-	if fault := result.findFault(FaultFrozen, FaultSyncing); fault != nil {
+	if fault := result.FindFault(FaultFrozen, FaultSyncing); fault != nil {
 		instant = fault.Start
-	} else if fault := result.findFault(FaultOldBranch); fault != nil && endpoint != EndpointEvents {
-		instant = rewindRecentReorg(result.chain, fault, instant)
+	} else if fault := result.FindFault(FaultOldBranch); fault != nil && endpoint != EndpointEvents {
+		instant = rewindRecentReorg(result.Chain, fault, instant)
 	}
-	result.head = result.chain.GetHead(instant)
+	result.Head = result.Chain.GetHead(instant)
 	return result
 }
 
@@ -69,8 +79,8 @@ func rewindRecentReorg(c *chain.Chain, fault *Fault, instant time.Time) time.Tim
 	return instant
 }
 
-// findFault returns an active fault of the first of kinds that has one, or nil.
-func (v *view) findFault(kinds ...FaultKind) *Fault {
+// FindFault returns an active fault of the first of kinds that has one, or nil.
+func (v *View) FindFault(kinds ...FaultKind) *Fault {
 	for _, kind := range kinds {
 		for _, fault := range v.faults {
 			if fault.Kind == kind {
@@ -81,12 +91,11 @@ func (v *view) findFault(kinds ...FaultKind) *Fault {
 	return nil
 }
 
-func (v *view) hasFault(kinds ...FaultKind) bool { return v.findFault(kinds...) != nil }
+// HasFault reports whether a fault of one of kinds is active.
+func (v *View) HasFault(kinds ...FaultKind) bool { return v.FindFault(kinds...) != nil }
 
-// waitForChange blocks until current, the view at instant, may have changed, and returns the time of that change.
-// After a late wake-up that time is in the past, so a caller that loops visits every change.
-func (t *timeline) waitForChange(ctx context.Context, current *view, instant time.Time) (time.Time, error) {
-	changeTime := current.chain.GetNextHeadTime(instant)
+func (t *timeline) getNextChangeTime(current *View, instant time.Time) time.Time {
+	changeTime := current.Chain.GetNextHeadTime(instant)
 	for index := range t.faults {
 		for _, boundary := range [...]time.Time{t.faults[index].Start, t.faults[index].End} {
 			if boundary.After(instant) && boundary.Before(changeTime) {
@@ -94,6 +103,13 @@ func (t *timeline) waitForChange(ctx context.Context, current *view, instant tim
 			}
 		}
 	}
+	return changeTime
+}
+
+// waitForChange blocks until current, the view at instant, may have changed, and returns the time of that change.
+// After a late wake-up that time is in the past, so a caller that loops visits every change.
+func (t *timeline) waitForChange(ctx context.Context, current *View, instant time.Time) (time.Time, error) {
+	changeTime := t.getNextChangeTime(current, instant)
 	timer := time.NewTimer(changeTime.Sub(t.clock.getTime()))
 	defer timer.Stop()
 	select {

@@ -13,7 +13,7 @@ const withdrawabilityDelayEpochs = 256
 func encodeValidators(e *encoder, q *query) error {
 	e.appendText(`{"execution_optimistic":false,"finalized":false,"data":[`)
 	if q.selectsAll {
-		for index := range duty.ValidatorIndex(q.chain.GetConfig().ValidatorCount) {
+		for index := range duty.ValidatorIndex(q.Chain.GetConfig().ValidatorCount) {
 			encodeValidator(e, q, index)
 		}
 	}
@@ -27,7 +27,7 @@ func encodeValidators(e *encoder, q *query) error {
 
 // encodeValidator appends the row of the validator at index, if the head state has it and its status is selected.
 func encodeValidator(e *encoder, q *query, index duty.ValidatorIndex) {
-	lifecycle, epoch := q.chain.GetLifecycle(index), q.chain.GetEpoch(q.head.Slot)
+	lifecycle, epoch := q.Chain.GetLifecycle(index), q.Chain.GetEpoch(q.Head.Slot)
 	status := getValidatorStatus(lifecycle, epoch)
 	if epoch < lifecycle.DepositEpoch || !isStatusSelected(status, q.statuses) {
 		return
