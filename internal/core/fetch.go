@@ -84,7 +84,11 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 		*t = received
 		m.recheckValidators(set.ListOmitted(m.validators.registry))
 	}
-	// The job ends in fetchDuties if the set is usable and complete. Otherwise this backoff applies.
+	// The job ends in fetchDuties if the set is usable and complete. Otherwise one of these delays applies.
+	if !isCanonical && m.isPremature(sent) {
+		m.retrySoon(&t.fetchJob)
+		return
+	}
 	m.delayRetry(&t.fetchJob)
 	if !isCanonical && !root.IsZero() {
 		m.recheckRoots(node)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
 )
@@ -155,7 +156,7 @@ func (m *Machine) applyResponse(response upstream.Response) {
 func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstream.Response) {
 	isOverloaded := response.StatusCode == statusTooManyRequests || response.StatusCode == statusServiceUnavailable
 	if response.StatusCode != 0 && !isOverloaded && m.isPremature(sent) {
-		sent.job.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff)
+		m.retrySoon(sent.job)
 		return
 	}
 	m.delayRetry(sent.job)
@@ -166,15 +167,22 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstr
 	}
 }
 
-// isPremature reports whether an upstream with a slower clock may have rejected the request's epoch as too high.
+// isPremature reports whether an upstream with a slower clock may have answered before the request's boundary.
 func (m *Machine) isPremature(sent *request) bool {
 	if sent.Kind != upstream.FetchDuties && sent.Kind != upstream.ProbeRoot {
 		return false
 	}
 	boundary := getDependency(m.spec, getRoute(&sent.Request).endpoint, sent.Epoch).boundary
-	upstreamTime := m.now.Earliest.Add(sent.sentAt - m.now.Monotonic - m.config.MaxDrift)
-	return boundary > 0 && upstreamTime.Before(m.spec.SlotStart(m.spec.FirstSlot(boundary)))
+	return boundary > 0 && m.getUpstreamEpochDelay(boundary) > sent.sentAt-m.now.Monotonic
 }
+
+// getUpstreamEpochDelay returns the time until epoch has certainly started on every upstream's clock.
+func (m *Machine) getUpstreamEpochDelay(epoch duty.Epoch) time.Duration {
+	return m.getStartDelay(m.spec.FirstSlot(epoch)) + m.config.MaxDrift
+}
+
+// retrySoon repeats a premature request without backoff.
+func (m *Machine) retrySoon(j *job) { j.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff) }
 
 // delayRetry counts a failure and applies exponential backoff.
 func (m *Machine) delayRetry(j *job) {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,11 +27,19 @@ func (m *Machine) sendProbes() {
 			for len(j.inFlight) > 0 && (j.inFlight[0].ID < node.lease.minOrder || m.now.Elapsed > j.inFlight[0].sentElapsed+2*m.getLeaseDuration()) {
 				m.cancelRequests(j, 0, 1)
 			}
-			if m.needsProbe(node, b) {
+			if m.isProbeAllowed(node, b) && m.needsProbe(node, b) {
 				m.pursueJob(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], true)
 			}
 		}
 	}
+}
+
+// isProbeAllowed holds back the probe of a new boundary while the upstream's clock may still reject it, unless duties
+// of the boundary's own epoch depend on it.
+func (m *Machine) isProbeAllowed(node *upstreamNode, b *boundary) bool {
+	return m.spec.EpochOf(node.head.slot) >= b.epoch ||
+		slices.ContainsFunc(m.tracks, func(t *track) bool { return t.epoch == b.epoch && t.boundary == b.epoch }) ||
+		m.waitFor(m.getUpstreamEpochDelay(b.epoch))
 }
 
 func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
@@ -38,7 +47,7 @@ func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 	if r.isUnsettled || r.order < b.contestedOrder {
 		return true
 	}
-	if next := m.findBoundary(b.epoch + 1); next != nil && isImpliedBy(r, &next.reports[node.index]) && next.reports[node.index].probeJob.retryAt == 0 {
+	if next := m.findBoundary(b.epoch + 1); next != nil && isImpliedBy(r, &next.reports[node.index]) && next.reports[node.index].probeJob.retryAt == 0 && m.isProbeAllowed(node, next) {
 		return false
 	}
 	lead := min(max(probeLead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
@@ -64,7 +73,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		return
 	case root != r.root && sent.ID < r.order:
 		return // The upstream has since delivered an event or answered a later probe.
-	case root != r.root && m.mayBeOldBranch(r, sent, root):
+	case root != r.root && m.mayBeOldBranch(node, r, sent, root):
 		m.unsettleReport(node, b, 0)
 		m.delayRetry(sent.job)
 		return
@@ -88,9 +97,14 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	}
 }
 
-// mayBeOldBranch reports whether a probe that contradicts a recent head event may have been answered from the
-// branch that the event left.
-func (m *Machine) mayBeOldBranch(r *report, sent *request, root duty.Root) bool {
+// mayBeOldBranch reports whether a probe that contradicts a recent event may have been answered from a branch that
+// the upstream has left. After several reorgs in a row that can be any earlier branch, also one that was never seen.
+func (m *Machine) mayBeOldBranch(node *upstreamNode, r *report, sent *request, root duty.Root) bool {
 	eventAge := sent.sentElapsed - r.eventAt
-	return r.eventOrder != 0 && root == r.previousRoot && eventAge < m.getLeaseDuration()
+	if r.hasAbandoned(root) {
+		return (r.eventAt != 0 && eventAge < m.getLeaseDuration()) || sent.sentElapsed < r.settleAfter
+	}
+	// An open stream would have announced a new branch.
+	isStreamIntact := node.stream.phase == streamOpen && node.stream.openedOrder < r.eventOrder
+	return r.eventOrder != 0 && (eventAge < branchSwitchDelay || (isStreamIntact && eventAge < m.spec.SlotDuration))
 }

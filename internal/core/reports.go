@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -12,7 +13,9 @@ const branchSwitchDelay = time.Second
 
 // report is one upstream's root of one boundary. Its times are on the Elapsed clock.
 type report struct {
-	root, previousRoot duty.Root
+	root duty.Root
+	// abandonedRoots holds the upstream's last roots before root, newest first.
+	abandonedRoots [4]duty.Root
 	// order and reportedAt date the latest information. A probe that was sent earlier is discarded.
 	order      uint64
 	reportedAt time.Duration
@@ -21,6 +24,7 @@ type report struct {
 	leaseEnd     time.Duration
 
 	// eventOrder and eventAt date the last head event that named root. They are zero if only probes did.
+	// eventOrder is also zero after a chain_reorg.
 	eventOrder uint64
 	eventAt    time.Duration
 
@@ -31,6 +35,8 @@ type report struct {
 	recheckOrder uint64
 	probeJob     job
 }
+
+func (r *report) hasAbandoned(root duty.Root) bool { return slices.Contains(r.abandonedRoots[:], root) }
 
 // headEvent is a head event with the dates that it gives to the roots it names.
 type headEvent struct {
@@ -80,7 +86,7 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 	// A stream can lag behind the probes. If a probe has shown the upstream leaving root, and the event can be older
 	// than that answer, only another probe can tell whether the upstream has returned.
 	earliestEventTime := m.now.Elapsed - m.now.Latest.Sub(m.spec.SlotStart(event.Slot)) - m.config.MaxDrift
-	if root == r.previousRoot && r.eventOrder == 0 && earliestEventTime < r.reportedAt {
+	if root != r.root && r.hasAbandoned(root) && r.eventAt == 0 && earliestEventTime < r.reportedAt {
 		m.unsettleReport(node, b, branchSwitchDelay)
 		return
 	}
@@ -115,7 +121,8 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 	if root != r.root && !r.root.IsZero() {
 		m.contestRoot(node, b)
 		order = m.advanceOrder()
-		r.previousRoot, r.adoptedOrder, r.eventOrder = r.root, order, 0
+		copy(r.abandonedRoots[1:], r.abandonedRoots[:])
+		r.abandonedRoots[0], r.adoptedOrder, r.eventOrder, r.eventAt = r.root, order, 0, 0
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled = root, max(r.order, order), m.now.Elapsed, false
 }
@@ -125,7 +132,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 func (m *Machine) unsettleReport(node *upstreamNode, b *boundary, delay time.Duration) {
 	m.contestRoot(node, b)
 	r := &b.reports[node.index]
-	r.isUnsettled, r.settleAfter = true, m.now.Elapsed+delay
+	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, m.now.Elapsed+delay)
 }
 
 // recheckRoots has the node's roots probed, without withdrawing them meanwhile.

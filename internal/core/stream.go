@@ -17,8 +17,10 @@ const (
 
 // streamState is the connection to an upstream's event stream.
 type streamState struct {
-	phase     streamPhase
-	reconnect job
+	phase streamPhase
+	// openedOrder is when the stream last opened.
+	openedOrder uint64
+	reconnect   job
 	// silentSince is when a health response showed a head that the stream has not announced. Zero means never.
 	silentSince time.Duration
 }
@@ -40,7 +42,7 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 	node := m.upstreams[event.Upstream]
 	switch {
 	case event.Kind == upstream.StreamOpened:
-		node.stream.phase = streamOpen
+		node.stream.phase, node.stream.openedOrder = streamOpen, m.advanceOrder()
 		m.recheckRoots(node)
 	case event.Kind == upstream.StreamClosed:
 		m.applyStreamClosed(node, event)

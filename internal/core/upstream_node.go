@@ -8,8 +8,13 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
-// healthIntervalSlots is the least number of slots between routine health requests to a healthy upstream.
-const healthIntervalSlots = 3
+const (
+	// healthIntervalSlots is the least number of slots between routine health requests to a healthy upstream.
+	healthIntervalSlots = 3
+	// majorityFreezeSlots is how long a head that most upstreams share must stand still before they lose their votes.
+	// Until then the slots may be empty, and the moving head may be on a minority fork.
+	majorityFreezeSlots = 8
+)
 
 // upstreamNode is what the machine knows about one beacon node.
 type upstreamNode struct {
@@ -46,8 +51,10 @@ type headState struct {
 	seenAt   time.Duration
 	hasMoved bool
 	// suspectedOrder is when the head was found standing still. The stream may have stalled instead, so only a
-	// health request sent since then can set isFrozen.
+	// health request sent since then can set isStalled.
 	suspectedOrder uint64
+	// isStalled is true if the head stands still while another has moved. See majorityFreezeSlots.
+	isStalled bool
 	// isFrozen stays true until the head moves, even if the upstreams that exposed it become unreachable.
 	isFrozen bool
 }
@@ -105,7 +112,7 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 	if node.head.suspectedOrder == 0 && m.isStandingStill(node) {
 		node.head.suspectedOrder = m.advanceOrder()
 	}
-	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isFrozen) ||
+	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) ||
 		(isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime))
 	if isUrgent || m.waitUntil(node.nextHealthAt) {
 		m.pursueJob(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
@@ -122,6 +129,17 @@ func (m *Machine) isStandingStill(node *upstreamNode) bool {
 	return false
 }
 
+// hasMajorityHead reports whether a strict majority of the upstreams has the same head slot as node.
+func (m *Machine) hasMajorityHead(node *upstreamNode) bool {
+	count := 0
+	for _, other := range m.upstreams {
+		if other.head.seenAt != 0 && other.head.slot == node.head.slot {
+			count++
+		}
+	}
+	return 2*count > len(m.upstreams)
+}
+
 func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream.Health) {
 	m.completeAttempt(sent)
 	node.isSyncing, node.healthSentAt = health.Syncing, sent.sentAt
@@ -131,10 +149,11 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 			node.stream.silentSince = m.now.Monotonic
 		}
 	} else if node.head.suspectedOrder != 0 && sent.ID > node.head.suspectedOrder {
-		node.head.isFrozen = true
+		node.head.isStalled = true
+		node.head.isFrozen = node.head.isFrozen || !m.hasMajorityHead(node) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
 	}
 	interval := m.spec.SlotDuration * healthIntervalSlots
-	if !m.isEligible(node) {
+	if !m.isEligible(node) || node.head.isStalled {
 		interval = maxBackoff
 	}
 	node.nextHealthAt = m.now.Monotonic + m.addJitter(interval)

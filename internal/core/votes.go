@@ -115,7 +115,7 @@ func (m *Machine) verifyRoot(b *boundary) {
 			continue
 		}
 		electorateSize++
-		if m.isCurrent(node, r) && r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder {
+		if m.isCurrent(node, r) && r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder && (!node.head.isStalled || !m.hasMovingDissenter(b)) {
 			confirmationCount++
 			leaseEnd = max(leaseEnd, r.leaseEnd)
 		}
@@ -124,4 +124,12 @@ func (m *Machine) verifyRoot(b *boundary) {
 	if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
 		b.leaseEnd, b.contestedOrder, b.hasBeenVerified = leaseEnd, 0, true
 	}
+}
+
+// hasMovingDissenter reports whether a voter whose head moves holds another root than the one in use.
+func (m *Machine) hasMovingDissenter(b *boundary) bool {
+	return slices.ContainsFunc(m.upstreams, func(node *upstreamNode) bool {
+		r := &b.reports[node.index]
+		return !node.head.isStalled && m.isCurrent(node, r) && r.root != b.root
+	})
 }
