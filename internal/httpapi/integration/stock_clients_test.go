@@ -1,0 +1,91 @@
+package integration
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const eventSourceScript = `
+const source = new EventSource(process.argv[1]);
+for (const kind of ["slot", "duty"]) source.addEventListener(kind, (event) => console.log(event.data));
+setInterval(() => {}, 1000); // EventSource's reconnection timer does not keep the process alive.
+`
+
+func TestCurlReadsSlotRange(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("curl is not installed")
+	}
+	t.Parallel()
+	node := newDaemon(t, 64)
+	slot := node.getSlot() + 2
+	url := fmt.Sprintf("http://%s/v1/events?from_slot=%d&to_slot=%d", node.address, slot-50, slot)
+	output := runCommand(t, "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1", "--max-time", fmt.Sprint(testTimeout.Seconds()), url)
+	if strings.Count(output, "event: slot\n") != 51 || !strings.Contains(output, `"status":"fired"`) {
+		t.Errorf("output %s, expected 51 slot events and a fired duty", output)
+	}
+}
+
+func TestEventSourceResumesAcrossRestart(t *testing.T) {
+	if exec.Command("node", "--experimental-eventsource", "--eval", "EventSource").Run() != nil {
+		t.Skip("Node.js with EventSource is not installed")
+	}
+	t.Parallel()
+	node := newDaemon(t, 64)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "node", "--experimental-eventsource", "--eval", eventSourceScript, "http://"+node.address+"/v1/events")
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	startProcess(t, command)
+	decoder := json.NewDecoder(output)
+	checkResumption(t, node, func() (event duty.Event, err error) {
+		err = decoder.Decode(&event)
+		return event, err
+	})
+}
+
+func TestClientResumesAcrossRestart(t *testing.T) {
+	t.Parallel()
+	node := newDaemon(t, 64)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	subscription, err := node.newClient(&http.Transport{}).Subscribe(ctx, duty.SubscribeOptions{})
+	requireNoError(t, err)
+	defer subscription.Close()
+	checkResumption(t, node, func() (duty.Event, error) { return subscription.Next(ctx) })
+}
+
+// checkResumption kills the daemon after a fired duty, and checks the stream's order until the next process fires one.
+func checkResumption(t *testing.T, node *daemon, readEvent func() (duty.Event, error)) {
+	var killedAt duty.EventID
+	previous, err := readEvent()
+	requireNoError(t, err)
+	for {
+		event, err := readEvent()
+		requireNoError(t, err)
+		expectedSlot := previous.Slot
+		if event.Kind == duty.SlotEvent {
+			expectedSlot++
+		}
+		if event.Slot != expectedSlot || event.ID.Compare(previous.ID) <= 0 {
+			t.Fatalf("event %s follows %s, expected a later event of slot %d", event.ID, previous.ID, expectedSlot)
+		}
+		switch previous = event; {
+		case event.Status != duty.Fired:
+		case killedAt.IsZero():
+			killedAt = event.ID
+			killProcess(node.process)
+			waitUntil(t, "a whole slot has passed", func() bool { return node.getSlot() > killedAt.Slot+1 })
+			node.startProcess()
+		case event.ID.Incarnation != killedAt.Incarnation:
+			return
+		}
+	}
+}
