@@ -96,7 +96,7 @@ func (l *Log) PrepareRows(rows *record.Rows) {
 	}
 }
 
-// GetSubscribers describes the open cursors, oldest first.
+// GetSubscribers describes the open cursors.
 func (l *Log) GetSubscribers() []duty.SubscriberStatus {
 	var headSlot duty.Slot
 	if current := l.snapshot.Load(); current != nil {

@@ -23,21 +23,23 @@ type notifier struct {
 	// priorityQueue holds the unfiltered cursors and those whose cluster has a new duty. It is drained first, so
 	// that a proposal does not wait for the broadcast of its slot event.
 	priorityQueue []*Cursor
-	// cursors[broadcastIndex:] have not been woken for the last event that concerns every cursor.
-	broadcastIndex int
+	// cursors[:broadcastCount] have not been woken for the last event that concerns every cursor.
+	broadcastCount int
 	// runnableCount counts the cursors that were woken and have not resumed.
 	runnableCount int
 }
 
-// waitState is a cursor's part of the notifier. The notifier's mutex guards the flags.
+// waitState is a cursor's part of the notifier. The notifier's mutex guards it.
 type waitState struct {
 	wakeup         chan struct{}
 	parked, queued bool
+	index          int // in notifier.cursors
 }
 
 func (n *notifier) addCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	cursor.wait.index = len(n.cursors)
 	n.cursors = append(n.cursors, cursor)
 	n.byCluster[cursor.filter.cluster] = append(n.byCluster[cursor.filter.cluster], cursor)
 }
@@ -46,11 +48,12 @@ func (n *notifier) addCursor(cursor *Cursor) {
 func (n *notifier) removeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	index := slices.Index(n.cursors, cursor)
-	n.cursors = slices.Delete(n.cursors, index, index+1)
-	if index < n.broadcastIndex {
-		n.broadcastIndex--
-	}
+	// The last cursor moves to a lower index, so a broadcast that has not reached it still does.
+	index, lastIndex := cursor.wait.index, len(n.cursors)-1
+	n.cursors[index] = n.cursors[lastIndex]
+	n.cursors[index].wait.index = index
+	n.cursors = slices.Delete(n.cursors, lastIndex, lastIndex+1)
+	n.broadcastCount = min(n.broadcastCount, len(n.cursors))
 	key := cursor.filter.cluster
 	n.byCluster[key] = slices.DeleteFunc(n.byCluster[key], func(other *Cursor) bool { return other == cursor })
 	if len(n.byCluster[key]) == 0 {
@@ -80,14 +83,14 @@ func (n *notifier) notifyRecords(records []record.Record) {
 func (n *notifier) notifyAll() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.broadcastIndex = 0
+	n.broadcastCount = len(n.cursors)
 	n.wakeBatch()
 }
 
 // enqueueRows restarts the broadcast for an event without rows, because every cluster filter keeps it.
 func (n *notifier) enqueueRows(rows *record.Rows) {
 	if countRows(rows) == 0 {
-		n.broadcastIndex = 0
+		n.broadcastCount = len(n.cursors)
 		return
 	}
 	for _, key := range rows.Clusters {
@@ -117,8 +120,9 @@ func (n *notifier) wakeBatch() {
 		cursor.wait.queued = false
 		n.wakeCursor(cursor)
 	}
-	for ; n.runnableCount < wakeBatchSize && n.broadcastIndex < len(n.cursors); n.broadcastIndex++ {
-		n.wakeCursor(n.cursors[n.broadcastIndex])
+	for n.runnableCount < wakeBatchSize && n.broadcastCount > 0 {
+		n.broadcastCount--
+		n.wakeCursor(n.cursors[n.broadcastCount])
 	}
 }
 

@@ -12,7 +12,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// eventSourceScript uses npm's eventsource. The experimental one of Node.js 20 stops after one refused connection.
 const eventSourceScript = `
+const { EventSource } = require("eventsource");
 const source = new EventSource(process.argv[1]);
 for (const kind of ["slot", "duty"]) source.addEventListener(kind, (event) => console.log(event.data));
 setInterval(() => {}, 1000); // EventSource's reconnection timer does not keep the process alive.
@@ -33,14 +35,14 @@ func TestCurlReadsSlotRange(t *testing.T) {
 }
 
 func TestEventSourceResumesAcrossRestart(t *testing.T) {
-	if exec.Command("node", "--experimental-eventsource", "--eval", "EventSource").Run() != nil {
-		t.Skip("Node.js with EventSource is not installed")
+	if exec.Command("node", "--eval", `require("eventsource")`).Run() != nil {
+		t.Skip("the npm package eventsource is not on NODE_PATH: run make test-eventsource")
 	}
 	t.Parallel()
 	node := newDaemon(t, 64)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, "node", "--experimental-eventsource", "--eval", eventSourceScript, "http://"+node.address+"/v1/events")
+	command := exec.CommandContext(ctx, "node", "--eval", eventSourceScript, "http://"+node.address+"/v1/events")
 	output, err := command.StdoutPipe()
 	requireNoError(t, err)
 	startProcess(t, command)
