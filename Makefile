@@ -17,3 +17,23 @@ lint:
 test-eventsource:
 	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0
 	NODE_PATH="$(CURDIR)/bin/eventsource/node_modules" go test -count=1 -v -run EventSource ./internal/httpapi/integration
+.PHONY: dist test-install test-deploy
+
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+
+dist:
+	rm -rf dist
+	set -e; for platform in $(PLATFORMS); do \
+		name=dutyd-$$platform; \
+		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -buildvcs=auto -ldflags="-s -w" -o dist/$$name/ ./cmd/...; \
+		cp -R docs deploy dist/$$name/; \
+		tar -C dist -czf dist/$$name.tar.gz $$name; \
+		rm -r dist/$$name; \
+	done
+	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
+
+test-install:
+	go test -tags install -count 1 -timeout 30m ./test/install
+
+test-deploy:
+	go test -tags deploy -count 1 ./test/deploy

@@ -1,0 +1,23 @@
+name: dutyd
+services:
+  dutyd:
+    image: dutyd
+    pull_policy: build
+    build:
+      context: ../..
+      dockerfile: deploy/docker/Dockerfile
+    restart: unless-stopped
+    # The API stays on the host's loopback address, beside the signer and the beacon node.
+    network_mode: host
+    read_only: true
+    cap_drop: [ALL]
+    security_opt: ["no-new-privileges:true"]
+    ulimits:
+      nofile: 65536
+    volumes:
+      - /etc/dutyd:/etc/dutyd:ro
+      - /var/lib/dutyd:/var/lib/dutyd
+      # The rollback marker must outlive the container, or each upgrade costs the rest of an epoch's attestations.
+      - /run/dutyd:/run/dutyd
+    healthcheck:
+      test: [CMD, dutyd, status]

@@ -1,0 +1,6 @@
+# /etc/dutyd/dutyd.yaml, for the systemd unit and the container. Each key is a flag: see docs/configuration.md.
+beacon-nodes:
+  - http://127.0.0.1:5052
+validators: /etc/dutyd/validators
+data-dir: /var/lib/dutyd
+runtime-dir: /run/dutyd

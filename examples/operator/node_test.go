@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
+)
+
+// The checked slots span three epochs.
+const firstSlot, lastSlot duty.Slot = 102, 113
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// peerNetwork delivers requests in memory. A request to an operator that is not in it times out.
+type peerNetwork map[string]*operatorNode
+
+func (n peerNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
+	node := n[request.URL.Host]
+	if node == nil {
+		<-request.Context().Done()
+		return nil, request.Context().Err()
+	}
+	recorder := httptest.NewRecorder()
+	node.collector.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+// runCluster returns, per running operator, how often it reported each duty's quorum inside the duty's slot.
+func runCluster(t *testing.T, beacon *beaconnode.Node, runningCount int) []map[dutyID]int {
+	addresses, network, quorums := []string{"a", "b", "c", "d"}, peerNetwork{}, make([]map[dutyID]int, runningCount)
+	for index := range runningCount {
+		config := scheduler.Config{
+			BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+			Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
+		}
+		harness.CheckError(t, scheduler.InitStore(config))
+		quorums[index] = map[dutyID]int{}
+		node, err := newOperatorNode(config, index, addresses, func(id dutyID) {
+			if id.slot >= firstSlot && id.slot == beacon.GetChain().GetSlot(time.Now()) {
+				quorums[index][id]++
+			}
+		})
+		harness.CheckError(t, err)
+		node.peerClient, network[addresses[index]] = &http.Client{Transport: network}, node
+	}
+	ctx, cancel := context.WithDeadline(t.Context(), beacon.GetChain().GetSlotStart(lastSlot+1))
+	defer cancel()
+	var nodes sync.WaitGroup
+	for _, node := range network {
+		nodes.Go(func() {
+			if err := node.performDuties(ctx); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	nodes.Wait()
+	return quorums
+}
+
+func listAssignedDuties(truth *chain.Chain) map[dutyID]int {
+	assigned := map[dutyID]int{}
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		for dutyType := range duty.TypeCount {
+			if epoch := truth.GetEpoch(slot); truth.IsEnabled(dutyType, epoch) {
+				root := truth.GetCanonicalRoot(dutyType, epoch, time.Now())
+				for validator := range truth.GetDuties(dutyType, epoch, root).GetValidators(slot) {
+					assigned[dutyID{dutyType, slot, root, validator}] = 1
+				}
+			}
+		}
+	}
+	return assigned
+}
+
+func TestEachDutyHasAQuorumWithThreeOfFourOperators(t *testing.T) {
+	for _, runningCount := range []int{4, 3, 2} {
+		t.Run(fmt.Sprint(runningCount, " running"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				beacon := harness.NewBeaconNode(t)
+				quorums := runCluster(t, beacon, runningCount)
+				expected := listAssignedDuties(beacon.GetChain())
+				if len(expected) == 0 {
+					t.Fatal("the chain assigned no duty")
+				}
+				if runningCount < quorumSize {
+					clear(expected)
+				}
+				for index, actual := range quorums {
+					if !maps.Equal(actual, expected) {
+						t.Errorf("operator %d reported %d duties, expected each of %d once", index, len(actual), len(expected))
+					}
+				}
+			})
+		})
+	}
+}
