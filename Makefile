@@ -17,6 +17,7 @@ lint:
 test-eventsource:
 	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0
 	NODE_PATH="$(CURDIR)/bin/eventsource/node_modules" go test -count=1 -v -run EventSource ./internal/httpapi/integration
+
 .PHONY: dist test-install test-deploy
 
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64

@@ -11,26 +11,25 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// chunkLength is the number of entries per allocation. Growing one slice would allocate five times the list's size.
-const chunkLength = 512
-
 // validatorList accumulates the validators of several files and merges repeated ones.
 type validatorList struct {
-	paths  []string
-	chunks []*[chunkLength]listEntry
-	count  int
-	// positions maps the hash of a validator's name to its entry.
-	positions map[uint64]int32
+	paths      []string
+	validators []duty.Validator
+	// locations is parallel to validators.
+	locations []location
+	// positions maps the hash of a validator's name to its position. A colliding name takes the next unused hash.
+	positions map[uint32]int32
 	seed      maphash.Seed
 }
 
-type listEntry struct {
-	duty.Validator
-	pathIndex, line int32
-}
+type location struct{ pathIndex, line int32 }
 
-func newValidatorList() *validatorList {
-	return &validatorList{positions: map[uint64]int32{}, seed: maphash.MakeSeed()}
+// newValidatorList allocates for capacity validators, because growing allocates five times the final size.
+func newValidatorList(capacity int) *validatorList {
+	return &validatorList{
+		validators: make([]duty.Validator, 0, capacity), locations: make([]location, 0, capacity),
+		positions: make(map[uint32]int32, capacity), seed: maphash.MakeSeed(),
+	}
 }
 
 func (l *validatorList) startFile(path string) { l.paths = append(l.paths, path) }
@@ -42,50 +41,35 @@ func (l *validatorList) locateError(line int, err error) error {
 	return fmt.Errorf("%s:%d: %w", l.getCurrentPath(), line, err)
 }
 
-func (l *validatorList) getEntry(position int) *listEntry {
-	return &l.chunks[position/chunkLength][position%chunkLength]
-}
-
 // addValidator adds the validator on a line of the current file.
 func (l *validatorList) addValidator(validator duty.Validator, line int) error {
 	if err := validateCluster(validator.Cluster); err != nil {
 		return err
 	}
-	hash := maphash.Comparable(l.seed, duty.Validator{Index: validator.Index, PublicKey: validator.PublicKey})
-	if position, found := l.positions[hash]; found {
-		if entry := l.getEntry(int(position)); entry.Index == validator.Index && entry.PublicKey == validator.PublicKey {
-			return l.mergeCluster(entry, validator.Cluster)
+	hash := uint32(maphash.Bytes(l.seed, validator.PublicKey[:]) ^ maphash.Comparable(l.seed, validator.Index))
+	for position, found := l.positions[hash]; found; position, found = l.positions[hash] {
+		if listed := &l.validators[position]; listed.Index == validator.Index && listed.PublicKey == validator.PublicKey {
+			return l.mergeCluster(position, validator.Cluster)
 		}
+		hash++
 	}
-	if l.count == dutyset.MaxValidatorCount {
+	if len(l.locations) == dutyset.MaxValidatorCount {
 		return fmt.Errorf("the list exceeds the limit of %d validators", dutyset.MaxValidatorCount)
 	}
-	if l.count%chunkLength == 0 {
-		l.chunks = append(l.chunks, new([chunkLength]listEntry))
-	}
-	*l.getEntry(l.count) = listEntry{validator, int32(len(l.paths) - 1), int32(line)}
-	l.positions[hash] = int32(l.count)
-	l.count++
+	l.positions[hash] = int32(len(l.validators))
+	l.validators, l.locations = append(l.validators, validator), append(l.locations, location{int32(len(l.paths) - 1), int32(line)})
 	return nil
 }
 
 // mergeCluster lets deposit data, which has no cluster, share a directory with the cluster's lock file.
-func (l *validatorList) mergeCluster(entry *listEntry, cluster string) error {
-	if entry.Cluster == "" {
-		entry.Cluster = cluster
-	} else if cluster != "" && cluster != entry.Cluster {
+func (l *validatorList) mergeCluster(position int32, cluster string) error {
+	if listed, first := &l.validators[position], l.locations[position]; listed.Cluster == "" {
+		listed.Cluster = cluster
+	} else if cluster != "" && cluster != listed.Cluster {
 		return fmt.Errorf("validator %s is in cluster %q here, but already in cluster %q (first listed at %s:%d)",
-			entry.Validator, cluster, entry.Cluster, l.paths[entry.pathIndex], entry.line)
+			listed, cluster, listed.Cluster, l.paths[first.pathIndex], first.line)
 	}
 	return nil
-}
-
-func (l *validatorList) collectValidators() []duty.Validator {
-	validators := make([]duty.Validator, l.count)
-	for position := range validators {
-		validators[position] = l.getEntry(position).Validator
-	}
-	return validators
 }
 
 func validateCluster(cluster string) error {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -28,7 +29,7 @@ func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, reader := newValidatorList(), bufio.NewReaderSize(nil, maxLineLength)
+	list, reader := newValidatorList(estimateValidatorCount(paths)), bufio.NewReaderSize(nil, maxLineLength)
 	for _, path := range paths {
 		file, err := textfile.Open(path, maxFileSize)
 		if err != nil {
@@ -41,7 +42,7 @@ func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
 			return nil, err
 		}
 	}
-	return list.collectValidators(), nil
+	return list.validators, nil
 }
 
 func listFiles(path string, logger *slog.Logger) ([]string, error) {
@@ -83,10 +84,34 @@ func isBackupName(name string) bool {
 	})
 }
 
+// estimateValidatorCount returns the line count of a list that is one text file, and otherwise 0.
+// The parser reports any read error.
+func estimateValidatorCount(paths []string) (count int) {
+	if len(paths) != 1 {
+		return 0
+	}
+	file, err := textfile.Open(paths[0], maxFileSize)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	if reader := bufio.NewReader(file); !isJSON(reader) {
+		for ; err == nil && count < dutyset.MaxValidatorCount; count++ {
+			_, err = reader.ReadSlice('\n')
+		}
+	}
+	return count
+}
+
+func isJSON(reader *bufio.Reader) bool {
+	prefix, _ := reader.Peek(512) // The next read reports an error again.
+	prefix = bytes.TrimSpace(prefix)
+	return len(prefix) > 0 && (prefix[0] == '{' || prefix[0] == '[')
+}
+
 func parseFile(path string, reader *bufio.Reader, list *validatorList, logger *slog.Logger) error {
 	list.startFile(path)
-	prefix, _ := reader.Peek(512) // The parser's first read reports an error again.
-	if prefix = bytes.TrimSpace(prefix); len(prefix) > 0 && (prefix[0] == '{' || prefix[0] == '[') {
+	if isJSON(reader) {
 		return parseJSON(reader, list)
 	}
 	return parseText(reader, list, logger)

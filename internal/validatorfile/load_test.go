@@ -165,10 +165,24 @@ func TestLimits(t *testing.T) {
 	}
 	assertError(t, path, "limit of 256 MiB")
 
-	list := newValidatorList()
-	list.count = dutyset.MaxValidatorCount
+	list := newValidatorList(0)
+	list.locations = make([]location, dutyset.MaxValidatorCount)
 	if err := list.addValidator(duty.Validator{}, 1); err == nil || !strings.Contains(err.Error(), "limit of 2000000") {
 		t.Errorf("addValidator to a full list = %v, expected the limit", err)
+	}
+}
+
+// About ten pairs of 300,000 names have equal 32-bit hashes.
+func TestCollidingNamesAreMergedExactly(t *testing.T) {
+	const count = 300_000
+	list := newValidatorList(count)
+	for index := range duty.ValidatorIndex(2 * count) {
+		if err := list.addValidator(duty.Validator{Index: index % count}, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(list.validators) != count {
+		t.Errorf("%d validators, expected %d", len(list.validators), count)
 	}
 }
 
@@ -184,13 +198,13 @@ func FuzzParseFile(f *testing.F) {
 	}
 	f.Add("title\r\"cluster\";index\r\na;1 # comment\r")
 	f.Fuzz(func(t *testing.T, content string) {
-		list, bytewiseList, logger := newValidatorList(), newValidatorList(), slog.New(slog.DiscardHandler)
+		list, bytewiseList, logger := newValidatorList(0), newValidatorList(0), slog.New(slog.DiscardHandler)
 		err := parseFile("list", bufio.NewReader(strings.NewReader(content)), list, logger)
 		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512), bytewiseList, logger)
-		if (err == nil) != (bytewiseErr == nil) || !slices.Equal(list.collectValidators(), bytewiseList.collectValidators()) {
+		if (err == nil) != (bytewiseErr == nil) || !slices.Equal(list.validators, bytewiseList.validators) {
 			t.Fatalf("result depends on read boundaries: %v, %v", err, bytewiseErr)
 		}
-		if _, err := dutyset.NewRegistry(list.collectValidators()); err != nil {
+		if _, err := dutyset.NewRegistry(list.validators); err != nil {
 			t.Fatal(err)
 		}
 	})
