@@ -70,13 +70,17 @@ func (m *Machine) listSources(b *boundary) []*upstreamNode {
 func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstream.Response) {
 	m.renewLeaseByResponse(node, sent)
 	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
+	if t.isRootless && !m.canServe(node) {
+		// No root ties these duties to the chain, and the address may have led to another chain's node.
+		m.delayRetry(&t.fetchJob)
+		return
+	}
 	root := m.findBoundary(t.boundary).root
-	needsV2Key := response.ProposerV1 && t.boundary < t.epoch
 	received := *t
 	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
-	received.v1Source, received.coveredRegistry = nil, nil
-	if needsV2Key && received.keyRoot != root {
-		received.v1Source = node
+	received.source, received.needsV2Key, received.coveredRegistry = node, false, nil
+	if response.ProposerV1 && t.boundary < t.epoch && received.keyRoot != root {
+		received.needsV2Key = true
 		m.keyV1Set(&received)
 	}
 	isCanonical := t.isRootless || received.keyRoot == root

@@ -73,7 +73,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		return
 	case root != r.root && sent.ID < r.order:
 		return // The upstream has since delivered an event or answered a later probe.
-	case root != r.root && m.mayBeOldBranch(node, r, sent, root):
+	case root != r.root && root != node.lastHead.getRoot(m.spec, b.epoch) && m.mayBeOldBranch(node, r, sent, root):
 		m.unsettleReport(node, b, 0)
 		m.delayRetry(sent.job)
 		return

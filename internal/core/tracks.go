@@ -20,8 +20,10 @@ type track struct {
 	keyRoot duty.Root
 	// setID tells the sets of all tracks apart.
 	setID uint64
-	// v1Source is the upstream whose v1 proposer response has yet to be keyed by the v2 dependent root.
-	v1Source *upstreamNode
+	// source is the upstream that set came from.
+	source *upstreamNode
+	// needsV2Key is true while a v1 proposer response has yet to be keyed by the v2 dependent root.
+	needsV2Key bool
 	// coveredRegistry is the registry for which isComplete was computed.
 	coveredRegistry *dutyset.Registry
 	isComplete      bool
@@ -106,7 +108,10 @@ func (m *Machine) updateTracks() {
 			m.resetJob(&t.fetchJob)
 		}
 		t.fetchRoot = root
-		if t.v1Source != nil {
+		if t.set != nil && t.isRootless && !isSameChain(t.source.spec, m.spec) && t.setID > t.source.lastHead.order {
+			t.set = nil // Nothing shows that the upstream was still on this chain when it answered.
+		}
+		if t.needsV2Key {
 			m.keyV1Set(t)
 		}
 		if t.set == nil || (!t.isRootless && t.keyRoot != root) {
@@ -114,7 +119,7 @@ func (m *Machine) updateTracks() {
 			continue
 		}
 		if t.usableSince == 0 {
-			t.usableSince, t.hasBeenUsable, t.v1Source = m.now.Monotonic, true, nil
+			t.usableSince, t.hasBeenUsable, t.needsV2Key = m.now.Monotonic, true, false
 		}
 		if registry := m.validators.registry; t.coveredRegistry != registry {
 			t.coveredRegistry, t.isComplete = registry, t.set.CoversRegistry(registry)
@@ -125,13 +130,13 @@ func (m *Machine) updateTracks() {
 // keyV1Set keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. The response
 // names R(e) or the head, so it is accepted once its upstream is known to hold that block.
 func (m *Machine) keyV1Set(t *track) {
-	node := t.v1Source
+	node := t.source
 	isOnBranch := node.lastHead.Block == t.keyRoot
 	if later := m.findBoundary(t.epoch); later != nil {
 		r := &later.reports[node.index]
 		isOnBranch = isOnBranch || (r.root == t.keyRoot && !r.isUnsettled)
 	}
 	if r := &m.findBoundary(t.boundary).reports[node.index]; isOnBranch && !r.isUnsettled && !r.root.IsZero() {
-		t.keyRoot, t.set, t.v1Source = r.root, t.set.ReplaceDependentRoot(r.root), nil
+		t.keyRoot, t.set, t.needsV2Key = r.root, t.set.ReplaceDependentRoot(r.root), false
 	}
 }
