@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [deploy, install]
+  build-tags: [deploy, install, lodestar]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -38,3 +38,10 @@ test-install:
 
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy
+
+# The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
+LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
+.PHONY: test-lodestar
+test-lodestar: build
+	test/lodestar/install.sh "$(LODESTAR_DIR)"
+	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"

@@ -1,0 +1,57 @@
+// Package dutyfixture sets up a simulated beacon node and attester duty requests for the decode and fetch experiments.
+package dutyfixture
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// NewNode returns a node with config, on a chain of validatorCount validators whose genesis is now.
+func NewNode(t testing.TB, validatorCount int, config beaconnode.Config) *beaconnode.Node {
+	t.Helper()
+	config.Chain = chain.NewConfig(1, time.Now().Truncate(time.Second), uint64(validatorCount))
+	node, err := beaconnode.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return node
+}
+
+// NewClient returns the production client.
+func NewClient(t testing.TB, url string, httpClient *http.Client) *beacon.Client {
+	t.Helper()
+	client, err := beacon.NewClient(url, nil, httpClient)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
+}
+
+// NewRequests divides the validators 0 to validatorCount-1 into batchCount requests for the attesters of epoch 0.
+func NewRequests(t testing.TB, validatorCount, batchCount int) []upstream.Request {
+	t.Helper()
+	requests := make([]upstream.Request, batchCount)
+	for batch := range requests {
+		var validators []duty.Validator
+		var rows []dutyset.LookupRow
+		for number := batch * validatorCount / batchCount; number < (batch+1)*validatorCount/batchCount; number++ {
+			index := duty.ValidatorIndex(number)
+			validators = append(validators, duty.Validator{Index: index})
+			rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: chain.GetPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
+		}
+		registry, err := dutyset.NewRegistry(validators)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requests[batch] = upstream.Request{Kind: upstream.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: registry.ApplyLookup(rows), Endpoint: dutyset.AttesterEndpoint}
+	}
+	return requests
+}
