@@ -3,7 +3,9 @@ package dutyset
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -24,12 +26,40 @@ type LookupBuilder struct {
 	next *Registry
 	// isConfirmed is parallel to previous.unconfirmed.
 	isConfirmed []bool
+	// bucketStarts[n] is the first position in previous.unconfirmed whose bucket is at least n.
+	bucketStarts []uint32
+	bucketBits   int
 }
 
 // NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
 func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
-	return &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, len(registry.unconfirmed))}
+	count := len(registry.unconfirmed)
+	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
+	builder.bucketStarts = make([]uint32, 1<<builder.bucketBits+2)
+	for position := range registry.unconfirmed {
+		builder.bucketStarts[builder.getBucket(&registry.unconfirmed[position].validatorName)+1]++
+	}
+	for bucket := range len(builder.bucketStarts) - 1 {
+		builder.bucketStarts[bucket+1] += builder.bucketStarts[bucket]
+	}
+	return builder
+}
+
+// getBucket preserves the order of compareNames. Public keys are nearly uniform, so a bucket holds only a few, which
+// saves most cache misses of a binary search. Indices share the last bucket.
+func (b *LookupBuilder) getBucket(name *validatorName) uint32 {
+	if name.index != 0 {
+		return 1 << b.bucketBits
+	}
+	return binary.BigEndian.Uint32(name.publicKey[:]) >> (32 - b.bucketBits)
+}
+
+func (b *LookupBuilder) findUnconfirmed(name validatorName) (int, bool) {
+	bucket := b.getBucket(&name)
+	start, end := b.bucketStarts[bucket], b.bucketStarts[bucket+1]
+	offset, found := findEntry(b.previous.unconfirmed[start:end], name)
+	return int(start) + offset, found
 }
 
 // AddRow validates and adds one row. It ignores a repeated row, and validators that are not managed.
@@ -44,7 +74,7 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 	var cluster record.ClusterKey
 	isManaged := false
 	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
-		if position, found := b.previous.findUnconfirmed(name); found && !b.isConfirmed[position] {
+		if position, found := b.findUnconfirmed(name); found && !b.isConfirmed[position] {
 			b.isConfirmed[position], isManaged = true, true
 			cluster = cmp.Or(cluster, b.previous.unconfirmed[position].cluster)
 		}

@@ -90,7 +90,7 @@ func (r *Registry) FindIndex(validator duty.Validator) (duty.ValidatorIndex, boo
 
 // IsUnconfirmed reports whether the validator is managed, but no lookup has found it.
 func (r *Registry) IsUnconfirmed(validator duty.Validator) bool {
-	_, found := r.findUnconfirmed(newValidatorName(validator))
+	_, found := findEntry(r.unconfirmed, newValidatorName(validator))
 	return found
 }
 
@@ -152,6 +152,7 @@ func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
 	return nil
 }
 
-func (r *Registry) findUnconfirmed(name validatorName) (int, bool) {
-	return sort.Find(len(r.unconfirmed), func(position int) int { return compareNames(&name, &r.unconfirmed[position].validatorName) })
+// findEntry searches entries that are sorted by compareNames.
+func findEntry(entries []listEntry, name validatorName) (int, bool) {
+	return sort.Find(len(entries), func(position int) int { return compareNames(&name, &entries[position].validatorName) })
 }

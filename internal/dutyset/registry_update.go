@@ -29,12 +29,17 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	next := &Registry{clusterNames: map[record.ClusterKey]string{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	isKept, keptClusters := make([]bool, len(r.indices)), make([]record.ClusterKey, len(r.indices))
-	for _, validator := range validators {
+	var entry listEntry
+	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
 			return nil, fmt.Errorf("validator %s: cluster ID of %d bytes exceeds the limit of %d", validator, len(validator.Cluster), MaxClusterIDLength)
 		}
-		entry := listEntry{newValidatorName(validator), record.NewClusterKey(validator.Cluster)}
-		next.clusterNames[entry.cluster] = validator.Cluster
+		entry.validatorName = newValidatorName(validator)
+		// A cluster's validators are usually adjacent, so its ID is hashed once.
+		if listIndex == 0 || validator.Cluster != validators[listIndex-1].Cluster {
+			entry.cluster = record.NewClusterKey(validator.Cluster)
+			next.clusterNames[entry.cluster] = validator.Cluster
+		}
 		switch position, isConfirmed := r.findPosition(entry.validatorName); {
 		case !isConfirmed:
 			next.unconfirmed = append(next.unconfirmed, entry)
@@ -102,7 +107,7 @@ func (r *Registry) subtract(other *Registry) []duty.Validator {
 		}
 	}
 	for _, entry := range r.unconfirmed {
-		if _, found := other.findUnconfirmed(entry.validatorName); !found {
+		if _, found := findEntry(other.unconfirmed, entry.validatorName); !found {
 			difference = append(difference, r.describeEntry(entry))
 		}
 	}
