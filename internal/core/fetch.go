@@ -78,9 +78,9 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	root := m.findBoundary(t.boundary).root
 	received := *t
 	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
-	received.source, received.needsV2Key, received.coveredRegistry = node, false, nil
+	received.v1Source, received.coveredRegistry = nil, nil
 	if response.ProposerV1 && t.boundary < t.epoch && received.keyRoot != root {
-		received.needsV2Key = true
+		received.v1Source = node
 		m.keyV1Set(&received)
 	}
 	isCanonical := t.isRootless || received.keyRoot == root

@@ -19,6 +19,8 @@ type report struct {
 	// order and reportedAt date the latest information. A probe that was sent earlier is discarded.
 	order      uint64
 	reportedAt time.Duration
+	// knownOrder is when root was first received.
+	knownOrder uint64
 	// adoptedOrder is when the upstream switched to root from another root. It breaks ties.
 	adoptedOrder uint64
 	leaseEnd     time.Duration
@@ -123,6 +125,9 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		order = m.advanceOrder()
 		copy(r.abandonedRoots[1:], r.abandonedRoots[:])
 		r.abandonedRoots[0], r.adoptedOrder, r.eventOrder, r.eventAt = r.root, order, 0, 0
+	}
+	if root != r.root {
+		r.knownOrder = m.order
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled = root, max(r.order, order), m.now.Elapsed, false
 }

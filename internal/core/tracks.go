@@ -20,10 +20,8 @@ type track struct {
 	keyRoot duty.Root
 	// setID tells the sets of all tracks apart.
 	setID uint64
-	// source is the upstream that set came from.
-	source *upstreamNode
-	// needsV2Key is true while a v1 proposer response has yet to be keyed by the v2 dependent root.
-	needsV2Key bool
+	// v1Source is the upstream whose v1 proposer response has yet to be keyed by the v2 dependent root.
+	v1Source *upstreamNode
 	// coveredRegistry is the registry for which isComplete was computed.
 	coveredRegistry *dutyset.Registry
 	isComplete      bool
@@ -108,10 +106,7 @@ func (m *Machine) updateTracks() {
 			m.resetJob(&t.fetchJob)
 		}
 		t.fetchRoot = root
-		if t.set != nil && t.isRootless && !isSameChain(t.source.spec, m.spec) && t.setID > t.source.lastHead.order {
-			t.set = nil // Nothing shows that the upstream was still on this chain when it answered.
-		}
-		if t.needsV2Key {
+		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}
 		if t.set == nil || (!t.isRootless && t.keyRoot != root) {
@@ -119,7 +114,7 @@ func (m *Machine) updateTracks() {
 			continue
 		}
 		if t.usableSince == 0 {
-			t.usableSince, t.hasBeenUsable, t.needsV2Key = m.now.Monotonic, true, false
+			t.usableSince, t.hasBeenUsable, t.v1Source = m.now.Monotonic, true, nil
 		}
 		if registry := m.validators.registry; t.coveredRegistry != registry {
 			t.coveredRegistry, t.isComplete = registry, t.set.CoversRegistry(registry)
@@ -128,15 +123,32 @@ func (m *Machine) updateTracks() {
 }
 
 // keyV1Set keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. The response
-// names R(e) or the head, so it is accepted once its upstream is known to hold that block.
+// names R(e) or the head, so it is accepted once the R(e-1) on that block's branch is known.
 func (m *Machine) keyV1Set(t *track) {
-	node := t.source
-	isOnBranch := node.lastHead.Block == t.keyRoot
-	if later := m.findBoundary(t.epoch); later != nil {
-		r := &later.reports[node.index]
-		isOnBranch = isOnBranch || (r.root == t.keyRoot && !r.isUnsettled)
+	var root duty.Root
+	if head := &t.v1Source.lastHead; head.Block == t.keyRoot || head.getRoot(m.spec, t.epoch) == t.keyRoot {
+		root = head.getRoot(m.spec, t.boundary)
 	}
-	if r := &m.findBoundary(t.boundary).reports[node.index]; isOnBranch && !r.isUnsettled && !r.root.IsZero() {
-		t.keyRoot, t.set, t.needsV2Key = r.root, t.set.ReplaceDependentRoot(r.root), false
+	if root.IsZero() {
+		root = m.findProbedAncestor(t.v1Source, t.epoch, t.keyRoot)
 	}
+	if !root.IsZero() {
+		t.keyRoot, t.set, t.v1Source = root, t.set.ReplaceDependentRoot(root), nil
+	}
+}
+
+// findProbedAncestor returns the node's R(epoch-1) if the node has held it together with root as R(epoch), or else
+// zero. Two probes can be answered from different branches, so both must be repeated once both roots are known.
+func (m *Machine) findProbedAncestor(node *upstreamNode, epoch duty.Epoch, root duty.Root) duty.Root {
+	b := m.findBoundary(epoch)
+	if b == nil || b.reports[node.index].root != root || m.findBoundary(epoch-1) == nil {
+		return duty.Root{}
+	}
+	earlier, later := &m.findBoundary(epoch - 1).reports[node.index], &b.reports[node.index]
+	bothKnownOrder := max(earlier.knownOrder, later.knownOrder)
+	if min(earlier.order, later.order) > bothKnownOrder && !earlier.isUnsettled && !later.isUnsettled {
+		return earlier.root
+	}
+	earlier.recheckOrder, later.recheckOrder = max(earlier.recheckOrder, bothKnownOrder+1), max(later.recheckOrder, bothKnownOrder+1)
+	return duty.Root{}
 }

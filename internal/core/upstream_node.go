@@ -30,6 +30,8 @@ type upstreamNode struct {
 	isSyncing bool
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
 	healthSentAt time.Duration
+	// healthOrder is the order of that request.
+	healthOrder  uint64
 	nextHealthAt time.Duration
 	healthJob    job
 
@@ -103,7 +105,7 @@ func (m *Machine) connectUpstreams() {
 func (m *Machine) applySpec(node *upstreamNode, spec *duty.ChainSpec) {
 	m.resetJob(&node.specJob)
 	node.spec, node.needsSpec, node.lastError = spec, false, nil
-	node.healthSentAt, node.nextHealthAt = 0, m.now.Monotonic+m.addJitter(maxBackoff)
+	node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(maxBackoff)
 	m.adoptForkSchedule()
 }
 
@@ -145,13 +147,15 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	node.isSyncing, node.healthSentAt = health.Syncing, sent.sentAt
 	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && sent.ID > node.head.eventOrder) {
 		node.head.moveTo(health.HeadSlot, duty.Root{}, m.now.Monotonic)
-		if node.head.hasMoved && node.stream.silentSince == 0 {
+		// A head that is older than the connection is not announced.
+		if node.head.hasMoved && node.stream.silentSince == 0 && node.healthOrder > node.stream.openedOrder {
 			node.stream.silentSince = m.now.Monotonic
 		}
 	} else if node.head.suspectedOrder != 0 && sent.ID > node.head.suspectedOrder {
 		node.head.isStalled = true
 		node.head.isFrozen = node.head.isFrozen || !m.hasMajorityHead(node) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
 	}
+	node.healthOrder = sent.ID
 	interval := m.spec.SlotDuration * healthIntervalSlots
 	if !m.isEligible(node) || node.head.isStalled {
 		interval = maxBackoff
