@@ -16,26 +16,34 @@ const (
 // logWriter decouples logging from its output, so that a blocked stderr delays neither duties nor shutdown.
 // Lines are dropped and counted while the queue is full.
 type logWriter struct {
-	// lines holds a nil element after the last line.
-	lines        chan []byte
-	done         chan struct{}
-	droppedCount atomic.Uint64
+	lines         chan []byte
+	stop, stopped chan struct{}
+	droppedCount  atomic.Uint64
 }
 
 func startLogWriter(output io.Writer) *logWriter {
-	w := &logWriter{lines: make(chan []byte, logQueueLength), done: make(chan struct{})}
-	go func() {
-		defer close(w.done)
-		for line := <-w.lines; line != nil; line = <-w.lines {
-			if _, err := output.Write(line); err != nil {
-				w.droppedCount.Add(1)
-			}
-		}
-	}()
+	w := &logWriter{lines: make(chan []byte, logQueueLength), stop: make(chan struct{}), stopped: make(chan struct{})}
+	go w.copyLines(output)
 	return w
 }
 
-// Write queues one non-empty line. It never blocks.
+func (w *logWriter) copyLines(output io.Writer) {
+	defer close(w.stopped)
+	for {
+		select {
+		case line := <-w.lines:
+			if _, err := output.Write(line); err != nil {
+				w.droppedCount.Add(1)
+			}
+		case <-w.stop:
+			if len(w.lines) == 0 {
+				return
+			}
+		}
+	}
+}
+
+// Write queues one line. It never blocks.
 func (w *logWriter) Write(line []byte) (int, error) {
 	select {
 	case w.lines <- bytes.Clone(line):
@@ -47,14 +55,9 @@ func (w *logWriter) Write(line []byte) (int, error) {
 
 // flushAndStop waits at most logFlushTimeout for the queued lines to be written.
 func (w *logWriter) flushAndStop() {
-	timeout := time.After(logFlushTimeout)
+	close(w.stop)
 	select {
-	case w.lines <- nil:
-	case <-timeout:
-		return
-	}
-	select {
-	case <-w.done:
-	case <-timeout:
+	case <-w.stopped:
+	case <-time.After(logFlushTimeout):
 	}
 }

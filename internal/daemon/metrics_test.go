@@ -1,0 +1,53 @@
+package daemon
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/telemetry"
+	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/test/harness"
+)
+
+func TestMetricReference(t *testing.T) {
+	registry := newRegistry("version", &logWriter{})
+	observer, err := telemetry.New(slog.New(slog.DiscardHandler), registry, func() duty.NodeStatus {
+		return duty.NodeStatus{
+			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{}},
+			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
+		}
+	})
+	harness.CheckError(t, err)
+	observer.ObserveRequest("upstream", upstream.Request{}, upstream.Response{}, 0)
+	families, err := registry.Gather()
+	harness.CheckError(t, err)
+
+	table := "| Metric | Type | Labels | Meaning |\n|-|-|-|-|\n"
+	for _, family := range families {
+		var labels []string
+		for _, label := range family.GetMetric()[0].GetLabel() {
+			labels = append(labels, "`"+label.GetName()+"`")
+		}
+		if strings.HasPrefix(family.GetName(), "dutyd_") {
+			table += fmt.Sprintf("| `%s` | %s | %s | %s |\n", family.GetName(), strings.ToLower(family.GetType().String()), strings.Join(labels, ", "), family.GetHelp())
+		}
+	}
+	harness.CheckGeneratedSection(t, "../../docs/metrics.md", table)
+
+	// Gather omits a metric that has no series.
+	descriptors := make(chan *prometheus.Desc)
+	go func() {
+		defer close(descriptors)
+		registry.Describe(descriptors)
+	}()
+	for descriptor := range descriptors {
+		if name := strings.Split(descriptor.String(), `"`)[1]; strings.HasPrefix(name, "dutyd_") {
+			harness.AssertContains(t, table, "`"+name+"`")
+		}
+	}
+}
