@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"bytes"
+	"context"
 	"encoding/hex"
 	"iter"
 	"net/http"
@@ -23,11 +24,15 @@ const (
 type batchSender func(elements []byte, idCount int) error
 
 // sendBatches passes ids to send in as few batches as the server accepts, one after the other. No batch is empty.
-func sendBatches(ids iter.Seq[duty.Validator], send batchSender) error {
-	batchBytes := measureFirstBatch(ids)
+func sendBatches(ctx context.Context, ids iter.Seq[duty.Validator], send batchSender) error {
+	batchBytes := measureFirstBatch(ctx, ids)
 	splitter := batchSplitter{send: send, maxBytes: maxBatchBytes}
 	var elements []byte
 	for id := range ids {
+		// Encoding a full batch takes tens of milliseconds.
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		if elements == nil {
 			// The transport can still be reading the previous buffer, so it is not reused.
 			elements = make([]byte, 0, batchBytes)
@@ -63,10 +68,10 @@ func (s *batchSplitter) sendElements(elements []byte) error {
 	return nil
 }
 
-func measureFirstBatch(ids iter.Seq[duty.Validator]) (byteCount int) {
+func measureFirstBatch(ctx context.Context, ids iter.Seq[duty.Validator]) (byteCount int) {
 	var buffer [maxElementBytes]byte
 	for id := range ids {
-		if byteCount += len(appendElement(buffer[:0], id)); byteCount >= maxBatchBytes {
+		if byteCount += len(appendElement(buffer[:0], id)); byteCount >= maxBatchBytes || ctx.Err() != nil {
 			return maxBatchBytes
 		}
 	}

@@ -27,7 +27,7 @@ func listRequests(t testing.TB) []upstream.Request {
 func TestNameHasOnlySchemeHostAndPort(t *testing.T) {
 	for rawURL, expected := range map[string]string{
 		"http://node.test:5052/": "http://node.test:5052",
-		" HTTP://[::1] ":         "http://[::1]:80",
+		"HTTP://[::1]\n":         "http://[::1]:80",
 		"https://user:hunter2@node.test/hunter2?key=hunter2": "https://node.test:443",
 	} {
 		if name := newClient(t, rawURL, nil, &http.Client{}).GetName(); name != expected {

@@ -39,6 +39,10 @@ func (c *Client) fetchSet(ctx context.Context, request upstream.Request, version
 	if err != nil {
 		return nil, err
 	}
+	// Such a response answers another request, so its missing rows would become wrong "not assigned" results.
+	if ignoredCount := builder.GetIgnoredCount(); ignoredCount > 0 && request.Endpoint != dutyset.ProposerEndpoint {
+		return nil, c.wrapError(ctx, call.path, http.StatusOK, fmt.Errorf("%d rows are for validators that were not requested", ignoredCount))
+	}
 	set, err := builder.BuildSet(reader.dependentRoot)
 	if err != nil {
 		return nil, c.wrapError(ctx, call.path, http.StatusOK, err)
@@ -65,7 +69,7 @@ func (c *Client) postIndices(ctx context.Context, call httpCall, indices []duty.
 			}
 		}
 	}
-	return sendBatches(ids, func(elements []byte, idCount int) error {
+	return sendBatches(ctx, ids, func(elements []byte, idCount int) error {
 		call.bodyParts, call.maxRowCount = [][]byte{[]byte("["), elements, []byte("]")}, idCount
 		return c.fetchJSON(ctx, call, reader.readResponse)
 	})

@@ -152,6 +152,11 @@ func TestInvalidDutyResponseIsAnError(t *testing.T) {
 	}
 }
 
+func TestResponseToAnotherRequestIsRejected(t *testing.T) {
+	checkFailure(t, newBodyClient(t, formatSyncResponse()).Execute(t.Context(), newDutyRequest(t, dutyset.SyncEndpoint, 1), nil), 200, "not requested")
+	checkFailure(t, newBodyClient(t, formatResponse(formatValidator(1))).Execute(t.Context(), newLookupRequest(t, 1), nil), 200, "not requested")
+}
+
 func TestOversizedTokenIsRejected(t *testing.T) {
 	client := newBodyClient(t, `{"extra":"`+strings.Repeat("x", 2<<20))
 	checkFailure(t, client.Execute(t.Context(), newDutyRequest(t, dutyset.AttesterEndpoint, 2000), nil), 200, "token exceeds the limit of 1048576 bytes")

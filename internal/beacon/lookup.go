@@ -25,7 +25,7 @@ const (
 func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
 	ids := request.Registry.GetLookupIDs(request.Recheck)
 	reader := &lookupReader{builder: dutyset.NewLookupBuilder(request.Registry)}
-	err := sendBatches(ids, func(elements []byte, idCount int) error {
+	err := sendBatches(ctx, ids, func(elements []byte, idCount int) error {
 		bodyParts := [][]byte{[]byte(`{"ids":[`), elements, []byte("]}")}
 		return c.fetchJSON(ctx, httpCall{path: lookupPath, bodyParts: bodyParts, maxRowCount: idCount, onHeaders: onHeaders}, reader.readResponse)
 	})

@@ -17,7 +17,8 @@ type Builder struct {
 	// nextPosition predicts the next row's validator, since most servers answer in request order.
 	nextPosition int
 	// hasProposer has an element per slot. A proposer response must fill each, managed validator or not.
-	hasProposer []bool
+	hasProposer  []bool
+	ignoredCount int
 }
 
 // NewBuilder starts the set of a request for the confirmed validators of registry.
@@ -60,6 +61,7 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 	}
 	position, found := b.findPosition(definition.ValidatorIndex)
 	if !found {
+		b.ignoredCount++
 		return nil
 	}
 	if err := set.members.checkPublicKey(position, definition.PublicKey); err != nil {
@@ -80,6 +82,9 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 	set.slots[slotOffset].rows = append(set.slots[slotOffset].rows, added)
 	return nil
 }
+
+// GetIgnoredCount returns the number of rows whose validator was not requested.
+func (b *Builder) GetIgnoredCount() int { return b.ignoredCount }
 
 func (b *Builder) findPosition(index duty.ValidatorIndex) (int, bool) {
 	indices := b.set.members.indices

@@ -62,7 +62,7 @@ func (b *LookupBuilder) findUnconfirmed(name validatorName) (int, bool) {
 	return int(start) + offset, found
 }
 
-// AddRow validates and adds one row. It ignores a repeated row, and validators that are not managed.
+// AddRow validates and adds one row. It ignores a repeated row.
 func (b *LookupBuilder) AddRow(row LookupRow) error {
 	if row.PublicKey.IsZero() {
 		return fmt.Errorf("validator %d: public key is zero", row.Index)
@@ -72,14 +72,18 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 		return b.previous.checkPublicKey(position, row.PublicKey)
 	}
 	var cluster record.ClusterKey
-	isManaged := false
+	isManaged, isNew := false, false
 	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
-		if position, found := b.findUnconfirmed(name); found && !b.isConfirmed[position] {
-			b.isConfirmed[position], isManaged = true, true
+		position, found := b.findUnconfirmed(name)
+		if isManaged = isManaged || found; found && !b.isConfirmed[position] {
+			b.isConfirmed[position], isNew = true, true
 			cluster = cmp.Or(cluster, b.previous.unconfirmed[position].cluster)
 		}
 	}
-	if isManaged {
+	if !isManaged {
+		return fmt.Errorf("validator %d was not requested", row.Index)
+	}
+	if isNew {
 		if b.next.members == b.previous.members {
 			b.next.copyColumns(len(b.previous.unconfirmed))
 		}

@@ -49,9 +49,8 @@ func (m *registryModel) drawLookup(t *rapid.T) []dutyset.LookupRow {
 	activationEpochs, exitEpochs := epochs.Draw(t, "activationEpochs"), epochs.Draw(t, "exitEpochs")
 	for _, index := range drawIndices(t) {
 		row := dutyset.LookupRow{Index: index, PublicKey: getPublicKey(index), ActivationEpoch: activationEpochs[index], ExitEpoch: exitEpochs[index]}
-		rows = append(rows, row)
 		if _, isListed := m.listed[index]; isListed {
-			m.confirmed[index] = row
+			rows, m.confirmed[index] = append(rows, row), row
 		}
 	}
 	return rows
@@ -170,13 +169,13 @@ func TestInconsistentLookupIsRejected(t *testing.T) {
 	registry := newRegistry(t, duty.Validator{Index: 1}, duty.Validator{PublicKey: getPublicKey(2)}, duty.Validator{PublicKey: getPublicKey(3)}, duty.Validator{Index: 4})
 	registry = registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1)})
 	for expected, rows := range map[string][]dutyset.LookupRow{
+		"validator 5 was not requested":   {newActiveRow(5)},
 		"validator 4: public key is zero": {{Index: 4}},
 		"validator 1: public key is 0x":   {{Index: 1, PublicKey: getPublicKey(2)}},
 		"conflicts with validator 2":      {newActiveRow(2), {Index: 2, PublicKey: getPublicKey(3)}},
 		"conflicts with validator 4":      {{Index: 4, PublicKey: getPublicKey(1)}},
 	} {
-		_, err := buildRegistry(t.Context(), registry, rows)
-		checkError(t, err, expected)
+		checkError(t, validateLookup(t.Context(), registry, rows), expected)
 	}
 }
 
@@ -188,19 +187,20 @@ func TestBuildRegistryStopsOnCancellation(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := buildRegistry(ctx, newRegistry(t, validators...), rows); !errors.Is(err, context.Canceled) {
+	if err := validateLookup(ctx, newRegistry(t, validators...), rows); !errors.Is(err, context.Canceled) {
 		t.Errorf("error = %v, expected context.Canceled", err)
 	}
 }
 
-func buildRegistry(ctx context.Context, registry *dutyset.Registry, rows []dutyset.LookupRow) (*dutyset.Registry, error) {
+func validateLookup(ctx context.Context, registry *dutyset.Registry, rows []dutyset.LookupRow) error {
 	builder := dutyset.NewLookupBuilder(registry)
 	for _, row := range rows {
 		if err := builder.AddRow(row); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return builder.BuildRegistry(ctx)
+	_, err := builder.BuildRegistry(ctx)
+	return err
 }
 
 func checkError(t *testing.T, err error, expected string) {

@@ -12,8 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-func buildSet(registry *dutyset.Registry, endpoint dutyset.Endpoint, epoch duty.Epoch, definitions ...duty.Definition) (*dutyset.Set, error) {
-	builder := dutyset.NewBuilder(testSpec, registry, endpoint, epoch)
+// buildSet builds a set of epoch 1.
+func buildSet(registry *dutyset.Registry, endpoint dutyset.Endpoint, definitions ...duty.Definition) (*dutyset.Set, error) {
+	builder := dutyset.NewBuilder(testSpec, registry, endpoint, 1)
 	for _, definition := range definitions {
 		if err := builder.AddDuty(&definition); err != nil {
 			return nil, err
@@ -41,7 +42,7 @@ func TestSetReturnsItsRowsInAnyOrderAndAfterListChanges(t *testing.T) {
 		for index := range duty.ValidatorIndex(modelValidatorCount) {
 			definitions = append(definitions, newAttestation(index, duty.Slot(rapid.IntRange(4, 7).Draw(t, "slot"))))
 		}
-		set, err := buildSet(registry, dutyset.AttesterEndpoint, 1, rapid.Permutation(slices.Concat(definitions, definitions[:5])).Draw(t, "rows")...)
+		set, err := buildSet(registry, dutyset.AttesterEndpoint, rapid.Permutation(slices.Concat(definitions, definitions[:5])).Draw(t, "rows")...)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -88,12 +89,12 @@ func TestInconsistentDutiesAreRejected(t *testing.T) {
 		"position 2048 of 2048":      modifyAttestation(func(d *duty.Definition) { d.ValidatorCommitteeIndex = 2048 }),
 		"of 65536":                   modifyAttestation(func(d *duty.Definition) { d.CommitteeLength = 65536 }),
 	} {
-		_, err := buildSet(registry, dutyset.AttesterEndpoint, 1, definitions...)
+		_, err := buildSet(registry, dutyset.AttesterEndpoint, definitions...)
 		checkError(t, err, expected)
 	}
-	_, err := buildSet(registry, dutyset.ProposerEndpoint, 1, newDefinition(8, 4), newDefinition(9, 4))
+	_, err := buildSet(registry, dutyset.ProposerEndpoint, newDefinition(8, 4), newDefinition(9, 4))
 	checkError(t, err, "slot 4 has more than one proposer")
-	_, err = buildSet(registry, dutyset.ProposerEndpoint, 1, newDefinition(1, 5), newDefinition(1, 6), newDefinition(1, 7))
+	_, err = buildSet(registry, dutyset.ProposerEndpoint, newDefinition(1, 5), newDefinition(1, 6), newDefinition(1, 7))
 	checkError(t, err, "slot 4 has no proposer")
 	_, err = dutyset.NewBuilder(testSpec, registry, dutyset.PTCEndpoint, 1).BuildSet(duty.Root{})
 	checkError(t, err, "dependent_root")
@@ -101,7 +102,7 @@ func TestInconsistentDutiesAreRejected(t *testing.T) {
 
 func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
-	set, err := buildSet(registry, dutyset.AttesterEndpoint, 1, newAttestation(1, 4))
+	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -116,7 +117,7 @@ func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 
 func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
-	set, err := buildSet(registry, dutyset.PTCEndpoint, 1, newDefinition(2, 4), newDefinition(1, 4))
+	set, err := buildSet(registry, dutyset.PTCEndpoint, newDefinition(2, 4), newDefinition(1, 4))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -134,7 +135,7 @@ func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 
 func TestQueriesDoNotAllocate(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1)
-	set, err := buildSet(registry, dutyset.AttesterEndpoint, 1, newAttestation(1, 4))
+	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,7 +22,7 @@ const (
 	FetchHealth
 	// ProbeRoot requests the attester duties of Epoch for Registry's first index, and returns only Response.Root.
 	ProbeRoot
-	// LookUpValidators looks up Registry.GetLookupIDs(Recheck), and returns Registry.ApplyLookup of the rows.
+	// LookUpValidators looks up Registry.GetLookupIDs(Recheck), and returns the result in Response.Registry.
 	LookUpValidators
 	// FetchDuties fetches Endpoint's duties of Epoch for Registry.GetIndices() into Response.Set.
 	FetchDuties
