@@ -1,7 +1,7 @@
 // Package fetch compares batch sizes and hedge schedules, with the production client against the simulated beacon
 // node. See journal/batches-and-hedges.md.
 //
-//	go test ./fetch -v -fetches 20000 -bench .
+//	go test ./fetch -v -fetches 20000 -bench . -timeout 30m
 package fetch
 
 import (
