@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // cause is a reason for which an operator is exempt from P5.
@@ -26,6 +25,14 @@ const (
 	causeWrongMajority    cause = "wrong_upstream_majority"
 	causeNoWindow         cause = "no_window"
 )
+
+// getRank orders the causes that certainly prevent a firing before those that are allowances.
+func (c cause) getRank() int {
+	if c == causeDown || c == causePaused || c == causeHistoryUnknown || c == causeDisk {
+		return 0
+	}
+	return 1
+}
 
 // obligation says whether an operator must fire the duties of one type and slot.
 type obligation struct {
@@ -60,7 +67,7 @@ func hasFiringGap(outages []outage, window interval) bool {
 	return mergeIntervals(periods).findGapEnd(window.start, firingAllowance) <= window.end
 }
 
-// listOutages returns the outages that overlap window, by their start inside it. Ties keep the order of the causes here.
+// listOutages returns the outages that overlap window, by their start inside it, their rank and their recency.
 func (m *model) listOutages(operator int, dutyType duty.Type, slot duty.Slot, window interval) []outage {
 	if window.getLength() <= 0 {
 		return []outage{{window, causeNoWindow, noFault}}
@@ -84,9 +91,10 @@ func (m *model) listOutages(operator int, dutyType duty.Type, slot duty.Slot, wi
 			add(outage{interval{candidate.start, infinity}, candidate.cause, candidate.faultIndex})
 		}
 	}
-	for _, candidate := range t.diskFaults {
-		if candidate.overlaps(window) {
-			add(m.getDiskOutage(candidate, window))
+	for _, candidate := range t.slowDisks {
+		// A batch waits for the sync in progress and for its own.
+		if start := max(candidate.start, window.start); candidate.overlaps(window) {
+			add(outage{interval{start, start + 2*m.plan.Faults[candidate.faultIndex].Latency}, candidate.cause, candidate.faultIndex})
 		}
 	}
 	root := m.truth.getRootPeriod(key, idealTime)
@@ -95,18 +103,10 @@ func (m *model) listOutages(operator int, dutyType duty.Type, slot duty.Slot, wi
 	if period, ok := m.findWrongMajority(operator, window.end); ok && !root.root.IsZero() {
 		add(outage{period, causeWrongMajority, noFault})
 	}
-	slices.SortStableFunc(outages, func(a, b outage) int { return cmp.Compare(a.start, b.start) })
+	slices.SortStableFunc(outages, func(a, b outage) int {
+		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.cause.getRank(), b.cause.getRank()), cmp.Compare(b.faultIndex, a.faultIndex))
+	})
 	return outages
-}
-
-// getDiskOutage returns the part of window that a disk fault takes. A failed or stalled write is not retried.
-// A slow disk delays a batch by the sync in progress and by its own.
-func (m *model) getDiskOutage(diskFault outage, window interval) outage {
-	diskFault.start, diskFault.end = max(diskFault.start, window.start), infinity
-	if fault := &m.plan.Faults[diskFault.faultIndex]; fault.Kind == scenario.FaultSlowDisk {
-		diskFault.end = diskFault.start + 2*fault.Latency
-	}
-	return diskFault
 }
 
 // getFetchOutage returns the period until the process that runs at instant must hold the duty set of root.
@@ -122,7 +122,7 @@ func (m *model) getFetchOutage(operator int, key setKey, root rootPeriod, instan
 		if end := t.fetchBlocked.findGapEnd(fetch.start, fetch.getLength()); end > latest.end {
 			latest = outage{interval{-infinity, end}, fetch.cause, fetch.faultIndex}
 			if instant > fetch.end {
-				latest.cause = causeFetchBlocked
+				latest.cause, latest.faultIndex = causeFetchBlocked, noFault
 			}
 		}
 	}

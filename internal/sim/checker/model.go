@@ -77,8 +77,11 @@ func (m *model) getQueueTime(requestCount float64) time.Duration {
 	return time.Duration(computeRatio(requestCount*float64(len(m.plan.Operators)), upstreams.Capacity*float64(upstreams.Count)) * float64(time.Second))
 }
 
-// getStartAllowance covers the two dependent rounds of requests at start: the validator lookup, then the duties.
-func (m *model) getStartAllowance() time.Duration { return 2 * m.fetchAllowance }
+// getStartAllowance covers the process start, the requests for the spec, the health and the validators at median
+// latency, and then one fetch.
+func (m *model) getStartAllowance() time.Duration {
+	return processAllowance + 3*m.scenario.Upstreams.LatencyP50 + m.getQueueTime(queueMargin*fetchRequestCount) + m.fetchAllowance
+}
 
 func (m *model) getSlotInterval(slot duty.Slot) interval {
 	return interval{m.scenario.GetSlotStart(slot), m.scenario.GetSlotStart(slot + 1)}

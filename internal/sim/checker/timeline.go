@@ -30,8 +30,8 @@ type fence struct {
 type timeline struct {
 	*upstreamView
 	hasFault bool
-	// outages delay a firing until their end. diskFaults can also fail it for good.
-	outages, diskFaults []outage
+	// outages delay a firing until their end, and slowDisks by their latency.
+	outages, slowDisks []outage
 	// starts holds the time of each process start, with the fault that preceded it.
 	starts     []outage
 	fences     []fence
@@ -100,8 +100,11 @@ func (m *model) addFault(operator, faultIndex int) {
 		t.offline = append(t.offline, interval{period.start, period.end + m.lease})
 	case kind == scenario.FaultClockStep:
 		m.addClockStep(operator, faultIndex)
+	case kind == scenario.FaultSlowDisk:
+		t.slowDisks = append(t.slowDisks, outage{interval{period.start, period.end + signalAllowance + fault.Latency}, causeDisk, faultIndex})
 	default:
-		t.diskFaults = append(t.diskFaults, outage{interval{period.start, period.end + signalAllowance + fault.Latency}, causeDisk, faultIndex})
+		// The write in progress must end, or be retried, before the next one starts.
+		t.outages = append(t.outages, outage{interval{period.start, period.end + signalAllowance + firingAllowance}, causeDisk, faultIndex})
 	}
 }
 
@@ -128,9 +131,9 @@ func (m *model) addClockStep(operator, faultIndex int) {
 		return
 	}
 	// The upstreams' current slot confirms a clock around a slot boundary, so recovery can need two of them.
-	period := interval{fault.Start, m.timelines[operator].noMajority.findGapEnd(fault.End, 2*m.scenario.Chain.SlotDuration+m.fetchAllowance)}
-	t.outages = append(t.outages, outage{period, causeClock, faultIndex})
-	t.fetchBlocked = append(t.fetchBlocked, interval{period.start, period.end - m.fetchAllowance})
+	period := interval{fault.Start, t.noneHealthy.findGapEnd(fault.End, 2*m.scenario.Chain.SlotDuration)}
+	t.outages = append(t.outages, outage{interval{period.start, period.end + m.fetchAllowance}, causeClock, faultIndex})
+	t.fetchBlocked = append(t.fetchBlocked, period)
 }
 
 func (m *model) finishTimeline(t *timeline) {
