@@ -86,7 +86,9 @@ func (c *checker) checkMissingRecord(operator int, event *observation, validator
 	slot := c.getSlotInterval(event.Slot)
 	switch {
 	case c.timelines[operator].unlistedLosses.overlaps(interval{slot.start, infinity}):
-	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool { return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end) }):
+	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
+		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
+	}):
 		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
 	default:
 		c.addViolation(ruleIncompleteHistory, operator, event.Slot, "no listing of the store covers the slot")

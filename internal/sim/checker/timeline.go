@@ -126,7 +126,7 @@ func (m *model) addClockStep(operator, faultIndex int) {
 	if !fault.External && m.isWithinDrift(m.getDriftError(operator, fault.Start)+fault.Step) {
 		// A step moves the window by its size, so it can skip that much of the window.
 		for _, instant := range []time.Duration{fault.Start, fault.End} {
-			t.outages = append(t.outages, outage{interval{instant - fault.Step.Abs(), instant + signalAllowance + fault.Step.Abs()}, causeClock, faultIndex})
+			t.outages = append(t.outages, outage{interval{instant, instant + signalAllowance + fault.Step.Abs()}, causeClock, faultIndex})
 		}
 		return
 	}

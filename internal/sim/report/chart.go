@@ -115,7 +115,7 @@ func newChart(title, xTitle string, width, plotHeight float64, x, y scale) *char
 
 // newRowChart returns a full-width chart with one labelled row per name. Row i covers the y values from i to i+1.
 func newRowChart(title, xTitle string, x scale, rowNames []string) *chart {
-	c := newChart(title, xTitle, fullWidth, float64(rowHeight*len(rowNames)), x, scale{high: float64(len(rowNames))})
+	c := newChart(title, xTitle, fullWidth, float64(rowHeight*len(rowNames)), x, scale{high: float64(max(len(rowNames), 1))})
 	c.y.start, c.y.end = c.y.end, c.y.start
 	for index, name := range rowNames {
 		row := float64(index)

@@ -1,0 +1,87 @@
+package report
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const markup = `<script>alert("x")</script>`
+
+func newSampleReport() *Report {
+	lags := ByType{duty.Attester: {Count: 3, Min: -4, P50: 1.5, P99: 1234.5, Max: 1234.5, Curve: []Point{{-4, 0}, {1.5, 50}, {1234.5, 100}}}}
+	row := FiringRow{FirstOperator: markup, OperatorCount: 1}
+	row.Bins[duty.Attester][FiringBinCount/2] = 1
+	return &Report{
+		Scenario: markup, Description: markup, SlotCount: 2, SlotsPerEpoch: 32, SlotDurationMS: 2000, ValidatorCount: 40000,
+		ViolationCount: 7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
+		Violations:  []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
+		ExcessLagMS: lags, QuorumLagMS: lags, ExemptDuties: map[string]int{markup: 2},
+		Faults: []Fault{{Kind: "kill", Description: markup, FullFiringMS: new(12.0)}},
+		Slots:  []SlotSummary{{QuorumCount: 1, NoQuorumCount: 1}, {}}, FiringRows: []FiringRow{row},
+	}
+}
+
+func readWrittenFile(t *testing.T, r *Report, name string) string {
+	t.Helper()
+	outputDirectory := filepath.Join(t.TempDir(), "new")
+	if err := r.WriteFiles(outputDirectory); err != nil {
+		t.Fatal(err)
+	}
+	content, err := os.ReadFile(filepath.Join(outputDirectory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func TestPageIsSelfContainedAndEscaped(t *testing.T) {
+	emptyReport := &Report{SlotCount: 1, SlotsPerEpoch: 32, SlotDurationMS: 2000, Slots: []SlotSummary{{}}}
+	for _, r := range []*Report{newSampleReport(), emptyReport} {
+		page := readWrittenFile(t, r, HTMLFileName)
+		for _, forbidden := range []string{"<script", "src=", "href=", "url(", "NaN", "Inf", "ZgotmplZ"} {
+			if strings.Contains(page, forbidden) {
+				t.Errorf("page of scenario %q contains %q", r.Scenario, forbidden)
+			}
+		}
+	}
+}
+
+func TestFiringIsPlottedAtItsTime(t *testing.T) {
+	c := newSampleReport().plotFirings()
+	if shape, expected := c.Rectangles[len(c.Rectangles)-1], (c.x.start+c.x.end)/2; shape.Class != "attester" || shape.X != expected {
+		t.Errorf("last rectangle is %+v, expected an attester firing at x = %g", shape, expected)
+	}
+}
+
+func TestJSONHasNumbersByDutyType(t *testing.T) {
+	var document struct {
+		ValidatorCount int                           `json:"validator_count"`
+		ExcessLagMS    map[string]map[string]float64 `json:"excess_lag_ms"`
+	}
+	err := json.Unmarshal([]byte(readWrittenFile(t, newSampleReport(), JSONFileName)), &document)
+	if err != nil || document.ValidatorCount != 40000 || document.ExcessLagMS["attester"]["p99"] != 1234.5 {
+		t.Errorf("decoded %+v, %v; expected 40000 validators and an attester p99 of 1234.5", document, err)
+	}
+}
+
+func TestSummaryNamesTheViolatedPromise(t *testing.T) {
+	summary := newSampleReport().FormatSummary()
+	for _, expected := range []string{"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3"} {
+		if !strings.Contains(summary, expected) {
+			t.Errorf("summary lacks %q:\n%s", expected, summary)
+		}
+	}
+}
+
+func TestFormatNumber(t *testing.T) {
+	for value, expected := range map[float64]string{0: "0", 0.256: "0.26", -12.34: "-12.3", 999.9: "1,000", -123456: "-123,456", 1234567: "1,234,567"} {
+		if actual := formatNumber(value); actual != expected {
+			t.Errorf("formatNumber(%g) is %q, expected %q", value, actual, expected)
+		}
+	}
+}
