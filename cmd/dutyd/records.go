@@ -22,7 +22,7 @@ func newRecordsCommand() *cobra.Command {
 		Use:   "records",
 		Short: "Print the stored duty events of a running or stopped node as JSON Lines",
 		Example: `  # Why did this cluster miss its block?
-  dutyd records --cluster my-cluster --type proposer --text`,
+  dutyd records --cluster my-cluster --type proposer --slot 16100000 --text`,
 		Args: rejectArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
