@@ -56,7 +56,7 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 		Operator: s.index, ReadAt: readAt, FirstSlot: config.GetSlotAt(max(0, readAt-config.Daemon.Retention/4*3)),
 	}
 	var errorOutput bytes.Buffer
-	command := s.shard.Processes.NewCommand("nice", s.shard.DaemonPath, "records", "--data-dir", directory)
+	command := s.shard.Processes.NewLowPriorityCommand(s.shard.DaemonPath, "records", "--data-dir", directory)
 	command.Env, command.Stderr = s.buildEnvironment(), &errorOutput
 	output, err := command.StdoutPipe()
 	if err != nil {

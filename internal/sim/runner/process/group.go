@@ -39,6 +39,11 @@ func (g *Group) NewCommand(path string, arguments ...string) *exec.Cmd {
 	return command
 }
 
+// NewLowPriorityCommand is NewCommand for a process that yields the CPU to the daemons under test.
+func (g *Group) NewLowPriorityCommand(path string, arguments ...string) *exec.Cmd {
+	return g.NewCommand("nice", append([]string{path}, arguments...)...)
+}
+
 // Close kills every process of the group.
 func (g *Group) Close() {
 	_ = g.pipe.Close()

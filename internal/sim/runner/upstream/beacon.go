@@ -66,7 +66,7 @@ func (s *beaconSupervisor) startNode() error {
 	if err := os.WriteFile(pathPrefix+".json", config, 0o644); err != nil {
 		return err
 	}
-	command := s.shard.Processes.NewCommand(s.shard.SimulatorPath,
+	command := s.shard.Processes.NewLowPriorityCommand(s.shard.SimulatorPath,
 		"beacon", "--config", pathPrefix+".json", "--listen", s.getLocalAddress("0.0.0.0").String())
 	s.node, err = process.Start(command, pathPrefix+".log", func(_ int, unexpectedExit error) {
 		if unexpectedExit != nil {

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// endToEndScenario has no queries, because their latency limit is a speed target.
+const endToEndScenario = `
+first_slot: 126
+slot_count: 5
+warmup: 4s
+queries: {rate: 0}
+subscribers:
+  groups: [{behavior: reconnecting, count: 1, period: 1s, delay: 3s}]
+faults:
+  - {kind: kill, targets: [2], slot: 127, trigger: firing, duration: 100ms}
+  - {kind: reorg, slot: 129, offset: 1900ms, depth: 36}
+`
+
+func TestRun(t *testing.T) {
+	directory := t.TempDir()
+	if output, err := exec.Command("go", "build", "-o", directory, "../...").CombinedOutput(); err != nil {
+		t.Fatalf("build the commands: %v\n%s", err, output)
+	}
+	scenarioPath := filepath.Join(directory, "scenario.yaml")
+	if err := os.WriteFile(scenarioPath, []byte(endToEndScenario), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	newCommand := func(t *testing.T, arguments ...string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), filepath.Join(directory, "dutysim"),
+			append([]string{"run", scenarioPath, "--output-dir", "."}, arguments...)...)
+		command.Dir, command.Env = t.TempDir(), append(os.Environ(), "TMPDIR="+t.TempDir())
+		return command
+	}
+	t.Run("writes a report without violations", func(t *testing.T) { verifyCleanRun(t, newCommand(t)) })
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		t.Run("leaves no daemon after "+signal.String(), func(t *testing.T) { verifySignalStopsDaemons(t, newCommand(t), signal) })
+	}
+	t.Run("rejects invalid arguments", func(t *testing.T) {
+		startTime := fmt.Sprint(" --start-time ", time.Now().Unix()+600)
+		for arguments, expected := range map[string]string{
+			"--set topology.operator_count=3": "topology.operator_count is 3",
+			"--set daemon.max_drift=5s":       "unexpected exit",
+			"--dutyd ./missing":               "missing",
+			"--observer-shards 127.0.0.1:1":   "require --shard",
+
+			"--shard 127.0.0.1 --operator-shards 127.0.0.1:1" + startTime:      "expected HOST:PORT",
+			"--shard 127.0.0.1:99 --operator-shards 127.0.0.1:1" + startTime:   "none of the shard lists",
+			"--shard 127.0.0.1:1 --operator-shards 127.0.0.1:1 --start-time 1": "the run has ended",
+		} {
+			output, err := newCommand(t, strings.Fields(arguments)...).CombinedOutput()
+			if err == nil || !strings.Contains(string(output), expected) {
+				t.Errorf("%s: error %v and output %q, expected a failure with %q", arguments, err, output, expected)
+			}
+		}
+	})
+}
+
+func verifyCleanRun(t *testing.T, command *exec.Cmd) {
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	content, err := os.ReadFile(filepath.Join(command.Dir, "report.json"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var report struct {
+		OperatorCount       int   `json:"operator_count"`
+		DutyCount           int   `json:"duty_count"`
+		DutiesWithoutQuorum int   `json:"duties_without_quorum"`
+		Violations          []any `json:"violations"`
+	}
+	if err := json.Unmarshal(content, &report); err != nil {
+		t.Fatal(err)
+	}
+	if report.OperatorCount != 4 || report.DutyCount < 100 || report.DutiesWithoutQuorum != 0 || len(report.Violations) != 0 {
+		t.Errorf("unexpected report %+v", report)
+	}
+}
+
+func verifySignalStopsDaemons(t *testing.T, command *exec.Cmd, signal syscall.Signal) {
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var address string
+	waitUntil(t, "operator 0 logs its address", func() bool {
+		log, _ := os.ReadFile(filepath.Join(command.Dir, "state/shard-local/operator-0/dutyd.log"))
+		address = strings.TrimPrefix(regexp.MustCompile(`url=http://127\.0\.0\.1:\d+`).FindString(string(log)), "url=http://")
+		return address != ""
+	})
+	if err := command.Process.Signal(signal); err != nil {
+		t.Fatal(err)
+	}
+	if command.Wait() == nil {
+		t.Error("an interrupted run exited with code 0")
+	}
+	waitUntil(t, "the port of operator 0 is free", func() bool {
+		listener, err := net.Listen("tcp", address)
+		return err == nil && listener.Close() == nil
+	})
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
