@@ -97,6 +97,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if hadStarted {
 		return errors.New("scheduler has already been run; create another with New")
 	}
+	defer s.telemetry.Close()
 	defer close(s.stopped)
 	defer s.log.Close()
 	s.log.StopOn(ctx.Done())

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"bifrost.internal/dutyd/duty"
 )
 
 func TestRestartInsideASlotFiresOnlyTheRemainingDuties(t *testing.T) {
 	runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
+		f.config.Registerer = prometheus.NewRegistry() // The host's registerer outlives each scheduler.
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 668*time.Millisecond)
 		f.stopScheduler()

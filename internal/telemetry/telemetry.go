@@ -18,10 +18,11 @@ import (
 // Telemetry holds one scheduler's metrics and log state.
 // ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest is safe for concurrent use.
 type Telemetry struct {
-	logger    *slog.Logger
-	metrics   *metrics
-	eventLog  eventLogger
-	statusLog statusLogger
+	logger     *slog.Logger
+	metrics    *metrics
+	registerer prometheus.Registerer
+	eventLog   eventLogger
+	statusLog  statusLogger
 }
 
 // New registers the metrics with registerer, which may be nil. Each scrape calls getStatus once.
@@ -32,7 +33,14 @@ func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func()
 			return nil, fmt.Errorf("register metrics: %w", err)
 		}
 	}
-	return &Telemetry{logger: logger, metrics: metrics, eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger)}, nil
+	return &Telemetry{logger: logger, metrics: metrics, registerer: registerer, eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger)}, nil
+}
+
+// Close unregisters the metrics, so that another scheduler can use the registerer.
+func (t *Telemetry) Close() {
+	if t.registerer != nil {
+		t.registerer.Unregister(t.metrics)
+	}
 }
 
 // ObserveEvent counts and logs a published slot or duty event.

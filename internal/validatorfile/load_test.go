@@ -60,7 +60,6 @@ func assertError(t *testing.T, path string, expectedParts ...string) {
 
 func TestLoadText(t *testing.T) {
 	for name, test := range map[string]struct{ content, expected string }{
-		"empty":                 {"", ""},
 		"only comments":         {"# none yet\n\n", ""},
 		"only a header":         {"validator,cluster\n", ""},
 		"indices":               {"0\n7,a\n007,a\n18446744073709551615", "0=|7=a|18446744073709551615="},
@@ -102,6 +101,7 @@ func TestLoadSamples(t *testing.T) {
 
 func TestErrorNamesFileAndLine(t *testing.T) {
 	for name, test := range map[string]struct{ content, location, cause string }{
+		"empty":                 {"", "list:1:", "file is empty"},
 		"word after a row":      {"1\r\n\r\nseven\r\n", "list:3:", `"seven"`},
 		"only prose":            {"\nnot a validator\n", "list:2:", `"not a validator"`},
 		"too many title lines":  {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
@@ -156,6 +156,17 @@ func TestLoadDirectory(t *testing.T) {
 	assertValidators(t, directory, "0x$a=0x01|5=x")
 	writeFile(t, directory, "d.txt", "\n5,y\n")
 	assertError(t, directory, "d.txt:2:", "c.txt:1")
+}
+
+func TestPipeIsReadOnce(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reader.Close()
+	fmt.Fprint(writer, "1,a\n2\n")
+	writer.Close()
+	assertValidators(t, fmt.Sprintf("/dev/fd/%d", reader.Fd()), "1=a|2=")
 }
 
 func TestLimits(t *testing.T) {

@@ -44,6 +44,9 @@ func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error
 		return list.locateError(parser.line+1, fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength))
 	case err != nil:
 		return list.locateError(parser.line+1, err)
+	case parser.line == 0:
+		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
+		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
