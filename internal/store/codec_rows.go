@@ -14,7 +14,7 @@ const (
 	typicalValidatorSize, typicalDefinitionSize = 10, 57
 )
 
-// PrepareRows encodes rows ahead of time, so that Commit only copies bytes. It is safe for concurrent use.
+// PrepareRows encodes rows ahead of time, so that Commit only writes them. It is safe for concurrent use.
 func PrepareRows(rows *record.Rows) {
 	if rows != nil {
 		getRowBlocks(rows)

@@ -107,7 +107,7 @@ func (f *markerFile) writeMarker(durable position) error {
 	block = appendChecksum(block, 0)
 	err := f.writeContent(block)
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = f.makeDirectory(); err == nil {
+		if err = f.fileSystem.MakeDirectory(filepath.Dir(f.path)); err == nil {
 			err = f.writeContent(block)
 		}
 	}
@@ -117,8 +117,6 @@ func (f *markerFile) writeMarker(durable position) error {
 	return nil
 }
 
-func (f *markerFile) makeDirectory() error { return f.fileSystem.MakeDirectory(filepath.Dir(f.path)) }
-
 func (f *markerFile) writeContent(block []byte) error {
 	if err := f.checkDirectory(); err != nil {
 		return err
@@ -127,6 +125,5 @@ func (f *markerFile) writeContent(block []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = writer.WriteAt(block, 0)
-	return errors.Join(err, writer.Close())
+	return errors.Join(writer.WriteBuffers(0, block), writer.Close())
 }

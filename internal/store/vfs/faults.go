@@ -67,11 +67,11 @@ type faultyWriter struct {
 	path       string
 }
 
-func (w *faultyWriter) WriteAt(content []byte, offset int64) (int, error) {
+func (w *faultyWriter) WriteBuffers(offset int64, buffers ...[]byte) error {
 	if w.fileSystem.injector.GetSettings().DiskFull {
-		return 0, &fs.PathError{Op: "write", Path: w.path, Err: syscall.ENOSPC}
+		return &fs.PathError{Op: "write", Path: w.path, Err: syscall.ENOSPC}
 	}
-	return w.Writer.WriteAt(content, offset)
+	return w.Writer.WriteBuffers(offset, buffers...)
 }
 
 func (w *faultyWriter) Sync() error {

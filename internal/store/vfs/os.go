@@ -101,7 +101,7 @@ func (OS) OpenReader(path string) (Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file, nil
+	return osFile{file}, nil
 }
 
 // OpenWriter implements FileSystem.
@@ -110,10 +110,8 @@ func (OS) OpenWriter(path string) (Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osWriter{file}, nil
+	return osFile{file}, nil
 }
-
-type osWriter struct{ *os.File }
 
 // RemoveFile implements FileSystem.
 func (OS) RemoveFile(path string) error { return os.Remove(path) }

@@ -14,9 +14,9 @@ func (OS) GetBootID() (string, error) {
 }
 
 // Sync calls fdatasync, which needs no journal commit if the file's size and block allocation are unchanged.
-func (w osWriter) Sync() error {
+func (f osFile) Sync() error {
 	for {
-		if err := syscall.Fdatasync(int(w.Fd())); !errors.Is(err, syscall.EINTR) {
+		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {
 			return os.NewSyscallError("fdatasync", err)
 		}
 	}

@@ -47,12 +47,15 @@ type FileInfo struct {
 type Reader interface {
 	io.ReaderAt
 	io.Closer
+	// GetSize returns the file's size in bytes.
+	GetSize() (int64, error)
 }
 
 // Writer is a file that is open for writing.
 type Writer interface {
-	io.WriterAt
 	io.Closer
+	// WriteBuffers writes the concatenation of buffers at offset. After an error, a prefix may have been written.
+	WriteBuffers(offset int64, buffers ...[]byte) error
 	// Sync makes the file's content and size durable. After an error, earlier writes may never become durable.
 	Sync() error
 	// Truncate shortens the file to size bytes.

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// The causes that GetHistoryLoss returns.
+const (
+	lossWiped    = "the data directory has no store: it was wiped or never initialized"
+	lossCorrupt  = "the store is corrupt"
+	lossReplaced = "the rollback marker names another store: the data directory was replaced or restored"
+	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
+	lossUnfenced = "an earlier process found a history loss and stopped before its fence was durable"
+	lossNoMarker = "the rollback marker is missing or torn: the host rebooted or the data directory was moved"
+	lossRebooted = "the host rebooted, which cannot be told from a restored host"
+)
+
+// recovery is what the newest checkpoint and the frames after it say about a data directory.
+type recovery struct {
+	catalog *catalog
+	state   storeState
+	// checkpointSegment is the newest segment whose log starts with a valid frame, or nil.
+	checkpointSegment *segment
+	// hasInvalidBytes is true if the logs from checkpointSegment on hold a torn or corrupt frame.
+	hasInvalidBytes bool
+}
+
+// recoverCatalog fills the empty catalog c from its directory. It writes nothing.
+func recoverCatalog(c *catalog) (*recovery, error) {
+	if err := c.listFiles(); err != nil {
+		return nil, err
+	}
+	r := &recovery{catalog: c}
+	commits := map[*segment][]frameMetadata{}
+	isSummarized := map[*segment]bool{}
+	for _, s := range slices.Backward(slices.Clone(c.segments)) {
+		if isSummarized[s] {
+			continue
+		}
+		frames, err := r.summarizeSegment(s)
+		if err == nil && r.checkpointSegment == nil {
+			commits[s], err = r.readCommits(s, frames)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if s == r.checkpointSegment {
+			for _, summary := range commits[s][0].checkpoint.earlierSegments {
+				earlier := c.ensureSegment(summary.number)
+				earlier.segmentSummary, isSummarized[earlier] = summary, true
+			}
+		}
+	}
+	for _, s := range c.segments {
+		for _, commit := range commits[s] {
+			r.state.applyCommit(s.number, &commit)
+		}
+	}
+	return r, nil
+}
+
+// summarizeSegment sets the ID and slots of a segment that no checkpoint lists, and returns the frames of its log.
+func (r *recovery) summarizeSegment(s *segment) ([]frameHeader, error) {
+	_, index, err := r.catalog.loadIndex(s)
+	for _, header := range slices.Concat(index[:]...) {
+		s.slots.includeRange(header.slots)
+	}
+	if len(index[logFile]) > 0 {
+		s.id = index[logFile][0].segmentID
+	}
+	return index[logFile], err
+}
+
+// readCommits returns the valid metadata in the log of s, and sets durableLength to the log's intact prefix.
+func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []frameMetadata, err error) {
+	reader, err := openFrameReader(r.catalog.fileSystem, r.catalog.getPath(fileID{s.number, logFile}))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	for _, header := range frames {
+		metadata, err := reader.readMetadata(&header)
+		if err != nil || header.segmentID != s.id {
+			continue
+		}
+		commits = append(commits, metadata)
+		if header.offset == s.durableLength {
+			s.durableLength = header.getEndOffset()
+		}
+		if header.offset == 0 && metadata.checkpoint != nil {
+			r.checkpointSegment = s
+		}
+	}
+	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(s.durableLength)
+	return commits, nil
+}
+
+// findHistoryLoss returns why the store may lack a published record, or "". lastMarker can be nil.
+func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
+	hasCurrentMarker := lastMarker != nil && lastMarker.isFromThisBoot
+	isBehindMarker := lastMarker != nil && !r.reachesMarker(lastMarker)
+	switch {
+	// Only a marker from this boot can prove that invalid bytes are a torn commit, which was never published.
+	case r.hasInvalidBytes && (isBehindMarker || !hasCurrentMarker):
+		return lossCorrupt
+	case r.checkpointSegment == nil:
+		return lossWiped
+	case lastMarker != nil && lastMarker.storeID != r.state.storeID:
+		return lossReplaced
+	case isBehindMarker:
+		return lossRestored
+	case r.state.needsFence:
+		return lossUnfenced
+	case hasCurrentMarker || trustStore:
+		return ""
+	case lastMarker == nil:
+		return lossNoMarker
+	default:
+		return lossRebooted
+	}
+}
+
+func (r *recovery) reachesMarker(lastMarker *marker) bool {
+	index, isFound := r.catalog.searchSegments(lastMarker.segmentNumber)
+	if !isFound {
+		// A power loss can leave an old version of the marker, whose segment has been pruned since.
+		return !lastMarker.isFromThisBoot && r.checkpointSegment != nil && lastMarker.segmentNumber < r.checkpointSegment.number
+	}
+	s := r.catalog.segments[index]
+	return s.id == lastMarker.segmentID && s.durableLength >= lastMarker.offset
+}
+
+// limitDurableLengths exempts the frames after published from the requirement to stay readable. A killed process may
+// not have synced them, so a later power loss can still remove them.
+func (r *recovery) limitDurableLengths(published position) {
+	for _, s := range r.catalog.segments {
+		if s.number == published.segmentNumber {
+			s.durableLength = published.offset
+		} else if s.number > published.segmentNumber {
+			s.durableLength = 0
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxBufferCount is IOV_MAX on Linux and macOS.
+const maxBufferCount = 1024
+
+type osFile struct{ *os.File }
+
+func (f osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
+
+func (f osFile) WriteBuffers(offset int64, buffers ...[]byte) error {
+	for len(buffers) > 0 {
+		length, err := unix.Pwritev(int(f.Fd()), buffers[:min(len(buffers), maxBufferCount)], offset)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
+			return &fs.PathError{Op: "write", Path: f.Name(), Err: err}
+		}
+		offset, buffers = offset+int64(length), skipBytes(buffers, length)
+	}
+	return nil
+}
+
+// skipBytes returns buffers without their first length bytes. It does not modify its argument.
+func skipBytes(buffers [][]byte, length int) [][]byte {
+	for index, buffer := range buffers {
+		if length < len(buffer) {
+			return slices.Concat([][]byte{buffer[length:]}, buffers[index+1:])
+		}
+		length -= len(buffer)
+	}
+	return nil
+}
