@@ -26,6 +26,7 @@ type candidate struct {
 func listCandidates() []candidate {
 	return []candidate{
 		newByteCandidate("zero-fill+fdatasync (floor)", newFileOpener(zeroFill, 0)),
+		{"dutyd store", openShippedStore},
 		newByteCandidate("bbolt", openBolt),
 		newByteCandidate("tidwall/wal", openWAL),
 		newByteCandidate("append+fdatasync", newFileOpener(noPreallocation, 0)),

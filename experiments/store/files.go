@@ -19,7 +19,7 @@ const (
 	noPreallocation preallocation = iota
 	fallocate
 	zeroFill
-	// zeroFillUncached also evicts the zeros from the page cache, whose large folios slow a small write.
+	// zeroFillUncached also evicts the zeros from the page cache, which separates the two gains of a zero-fill.
 	zeroFillUncached
 )
 

@@ -8,6 +8,7 @@ import (
 )
 
 // Filter selects duty events and their rows. The zero value selects everything.
+// An event whose validators are unknown passes Cluster and Validator only if Slot is set.
 type Filter struct {
 	Slot    *duty.Slot
 	Type    *duty.Type

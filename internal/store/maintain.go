@@ -43,6 +43,9 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 
 // pruneSegments writes nothing, so that it can free a full disk.
 func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
+	if s.lock == nil {
+		return nil
+	}
 	expiredSegments := s.catalog.selectSegments(func(candidate *segment) bool {
 		return candidate.number < s.firstRequiredSegment && (candidate.slots.isEmpty() || candidate.slots.last < pruneBefore)
 	})
@@ -58,8 +61,10 @@ func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
 }
 
 func (s *Store) removeSegment(removed *segment) error {
-	if err := errors.Join(s.removeFile(fileID{removed.number, logFile}), s.removeFile(fileID{removed.number, outcomeFile})); err != nil {
-		return err
+	for kind := range fileKindCount {
+		if err := s.removeFile(s.catalog.getPath(fileID{removed.number, kind})); err != nil {
+			return err
+		}
 	}
 	s.catalog.runLocked(func() {
 		s.catalog.segments = slices.DeleteFunc(s.catalog.segments, func(candidate *segment) bool { return candidate == removed })
@@ -68,13 +73,14 @@ func (s *Store) removeSegment(removed *segment) error {
 }
 
 // abandonDeletedLog stops commits to a log that was deleted while this process had it open.
+// It takes the lock again, because the directory may have been replaced too.
 func (s *Store) abandonDeletedLog() error {
 	if s.active == nil || !s.active.hasCheckpoint() {
 		return nil
 	}
 	reader, err := s.catalog.fileSystem.OpenReader(s.catalog.getPath(fileID{s.active.segment.number, logFile}))
 	if errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(s.abandonLog(s.active), s.abandonLog(s.ensureNextSegment()))
+		return errors.Join(s.abandonLog(s.active), s.abandonLog(s.ensureNextSegment()), s.unlockDirectory(), s.lockDirectory())
 	}
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (r *recordReader) selectEvent(located *locatedEvent, filter *Filter) (event
 		return event, false, nil
 	}
 	if !located.hasRows() {
-		return event, filter.matchesAllRows(), nil
+		return event, filter.matchesAllRows() || filter.Slot != nil, nil
 	}
 	var rowIndexes []int
 	rows, err := r.readRows(located, func(rows *record.Rows) bool {

@@ -25,6 +25,8 @@ type recovery struct {
 	checkpointSegment *segment
 	// hasInvalidBytes is true if the logs from checkpointSegment on hold a torn or corrupt frame.
 	hasInvalidBytes bool
+	// intactLengths holds the length of the valid prefix of each of those logs.
+	intactLengths map[*segment]int64
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
@@ -32,7 +34,7 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	if err := c.listFiles(); err != nil {
 		return nil, err
 	}
-	r := &recovery{catalog: c}
+	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
 	commits := map[*segment][]frameMetadata{}
 	isSummarized := map[*segment]bool{}
 	for _, s := range slices.Backward(slices.Clone(c.segments)) {
@@ -73,7 +75,7 @@ func (r *recovery) summarizeSegment(s *segment) ([]frameHeader, error) {
 	return index[logFile], err
 }
 
-// readCommits returns the valid metadata in the log of s, and sets durableLength to the log's intact prefix.
+// readCommits returns the valid metadata in the log of s, and sets its intact and durable lengths.
 func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []frameMetadata, err error) {
 	reader, err := openFrameReader(r.catalog.fileSystem, r.catalog.getPath(fileID{s.number, logFile}))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -83,20 +85,23 @@ func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []fram
 		return nil, err
 	}
 	defer reader.Close()
+	var intactLength int64
 	for _, header := range frames {
+		s.durableLength = header.offset // A frame is written only after the previous one is synced.
 		metadata, err := reader.readMetadata(&header)
 		if err != nil || header.segmentID != s.id {
 			continue
 		}
 		commits = append(commits, metadata)
-		if header.offset == s.durableLength {
-			s.durableLength = header.getEndOffset()
+		if header.offset == intactLength {
+			intactLength = header.getEndOffset()
 		}
 		if header.offset == 0 && metadata.checkpoint != nil {
 			r.checkpointSegment = s
 		}
 	}
-	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(s.durableLength)
+	r.intactLengths[s], s.durableLength = intactLength, max(s.durableLength, intactLength)
+	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(intactLength)
 	return commits, nil
 }
 
@@ -132,7 +137,11 @@ func (r *recovery) reachesMarker(lastMarker *marker) bool {
 		return !lastMarker.isFromThisBoot && r.checkpointSegment != nil && lastMarker.segmentNumber < r.checkpointSegment.number
 	}
 	s := r.catalog.segments[index]
-	return s.id == lastMarker.segmentID && s.durableLength >= lastMarker.offset
+	length, isScanned := r.intactLengths[s]
+	if !isScanned {
+		length = s.durableLength // LoadHistory compares the length from a checkpoint with the file.
+	}
+	return s.id == lastMarker.segmentID && length >= lastMarker.offset
 }
 
 // limitDurableLengths exempts the frames after published from the requirement to stay readable. A killed process may

@@ -76,19 +76,20 @@ func (s *Store) ensureFile(w *segmentWriter, kind fileKind) (*frameWriter, error
 
 // createFile creates a new inode, in place of any file that a failed attempt left.
 func (s *Store) createFile(w *segmentWriter, kind fileKind) error {
-	file := fileID{w.segment.number, kind}
-	if err := s.removeFile(file); err != nil {
+	path := s.catalog.getPath(fileID{w.segment.number, kind})
+	if err := s.removeFile(path); err != nil {
 		return err
 	}
-	writer, err := s.catalog.fileSystem.OpenWriter(s.catalog.getPath(file))
+	writer, err := s.catalog.fileSystem.OpenWriter(path)
 	if err == nil {
 		w.files[kind] = &frameWriter{Writer: writer, segmentID: s.catalog.fileSystem.GenerateID()}
 	}
 	return err
 }
 
-func (s *Store) removeFile(file fileID) error {
-	if err := s.catalog.fileSystem.RemoveFile(s.catalog.getPath(file)); !errors.Is(err, fs.ErrNotExist) {
+// removeFile succeeds if path is missing.
+func (s *Store) removeFile(path string) error {
+	if err := s.catalog.fileSystem.RemoveFile(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

@@ -78,7 +78,7 @@ func (s *Store) createEmptyStore() error {
 	}
 	err := s.Commit(record.Commit{})
 	if err != nil && s.active != nil {
-		return errors.Join(err, s.removeSegment(s.active.segment))
+		return errors.Join(err, s.removeSegment(s.active.segment), s.removeFile(s.marker.path))
 	}
 	return err
 }

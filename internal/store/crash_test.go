@@ -1,0 +1,137 @@
+package store
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+var crashSeedCount = flag.Uint64("crash-seeds", 100, "number of seeds of TestRandomCrashes")
+
+// simulatedCrash is the panic value that ends a process inside a file system operation.
+type simulatedCrash struct{}
+
+// crashModel drives a store as the scheduler does, and knows which commits were acknowledged.
+type crashModel struct {
+	*testNode
+	random *rand.Rand
+	slot   duty.Slot
+	// acknowledgedSlots holds the slots committed since the last acknowledged global fence, which was at fenceSlot.
+	acknowledgedSlots []duty.Slot
+	fenceSlot         duty.Slot
+	needsFence        bool
+	// isLossPossible is true from a power loss, a restore or a torn marker until the next acknowledged commit.
+	isLossPossible bool
+	backups        []memfs.Snapshot
+	counts         map[string]int
+}
+
+// TestRandomCrashes checks that a start without a reported loss has every acknowledged commit and fence, and that
+// process crashes and failed syncs alone never cause a reported loss.
+func TestRandomCrashes(t *testing.T) {
+	counts := map[string]int{}
+	for seed := range *crashSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			m := &crashModel{testNode: newMemoryNode(t, seed), random: rand.New(rand.NewPCG(seed, 1)), counts: counts}
+			m.options.TrustStore = seed%2 == 0
+			m.disk.SetHook(m.injectFault)
+			for m.slot = 1; m.slot <= 300; m.slot++ {
+				if isCrashed := m.runSlot(); isCrashed || m.random.IntN(50) == 0 {
+					m.restartProcess()
+				}
+			}
+		})
+	}
+	t.Log(counts)
+}
+
+func (m *crashModel) getFromSlot() duty.Slot {
+	return (max(m.slot/testSlotsPerEpoch, 1) - 1) * testSlotsPerEpoch
+}
+
+func (m *crashModel) injectFault(operation memfs.Operation, path string) error {
+	switch m.random.IntN(100) {
+	case 0:
+		panic(simulatedCrash{})
+	case 1, 2:
+		m.isLossPossible = m.isLossPossible || (operation == memfs.Write && path == m.marker.path)
+		return syscall.EIO
+	}
+	return nil
+}
+
+func (m *crashModel) runSlot() (isCrashed bool) {
+	defer func() {
+		value := recover()
+		if _, isCrashed = value.(simulatedCrash); value != nil && !isCrashed {
+			panic(value)
+		}
+	}()
+	commit := newCommit(newRecord(m.slot, duty.Attester, newRows(m.slot, 3)))
+	if m.needsFence {
+		commit.Fences = newFenceCommit(m.slot).Fences
+	}
+	for m.Commit(commit) != nil {
+		m.counts["failed commits"]++
+	}
+	if m.needsFence {
+		m.acknowledgedSlots, m.fenceSlot = nil, m.slot
+	}
+	m.acknowledgedSlots, m.needsFence, m.isLossPossible = append(m.acknowledgedSlots, m.slot), false, false
+	if m.AppendOutcomes([]record.Record{newFiredOutcome(commit.Records[0])}) != nil || m.Maintain(m.getFromSlot()) != nil {
+		m.counts["other failures"]++
+	}
+	return false
+}
+
+func (m *crashModel) restartProcess() {
+	m.disk.KillProcess()
+	switch choice := m.random.IntN(8); {
+	case choice < 3:
+		m.disk.LosePower()
+		m.isLossPossible = true
+	case choice == 3:
+		m.backups = append(m.backups, m.disk.TakeSnapshot(testDataDir))
+	case choice == 4 && len(m.backups) > 0 && !m.options.TrustStore:
+		m.disk.RestoreSnapshot(testDataDir, m.backups[m.random.IntN(len(m.backups))])
+		m.isLossPossible = true
+	}
+	m.openStore()
+	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot(), FromEpoch: duty.Epoch(m.getFromSlot() / testSlotsPerEpoch)})
+	if m.options.TrustStore {
+		requireNoError(m.t, err)
+	}
+	m.needsFence = err != nil || m.GetHistoryLoss() != ""
+	m.counts[fmt.Sprintf("starts with loss %.24q", m.GetHistoryLoss())]++
+	if m.needsFence && !m.isLossPossible {
+		m.t.Fatalf("slot %d: a process crash caused history loss %q, error %v", m.slot, m.GetHistoryLoss(), err)
+	}
+	// No backup is restored with TrustStore, so acknowledged commits must survive whatever the start reports.
+	if !m.needsFence || m.options.TrustStore {
+		m.requireAcknowledgedCommits(history)
+	}
+}
+
+func (m *crashModel) requireAcknowledgedCommits(history record.History) {
+	for _, slot := range m.acknowledgedSlots {
+		if slot < m.getFromSlot() {
+			continue
+		}
+		index := slices.IndexFunc(history.Records, func(stored record.Record) bool { return stored.Header.Slot == slot })
+		if index < 0 {
+			m.t.Fatalf("slot %d: the acknowledged commit of slot %d is missing", m.slot, slot)
+		}
+		requireEqual(m.t, "definitions", history.Records[index].Rows.Definitions, newRows(slot, 3).Definitions)
+	}
+	hasFence := slices.ContainsFunc(history.Fences, func(fence record.Fence) bool { return fence.DueBefore.Equal(getSlotStart(m.fenceSlot)) })
+	if m.fenceSlot > 0 && m.fenceSlot+testSlotsPerEpoch >= m.getFromSlot() && !hasFence {
+		m.t.Fatalf("slot %d: the acknowledged fence of slot %d is missing", m.slot, m.fenceSlot)
+	}
+}

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+// attachFaultFile gives n a fault file for its next Open, and returns a function that replaces the file's content.
+func attachFaultFile(n *testNode) (setFaults func(content string)) {
+	path := filepath.Join(n.t.TempDir(), "faults.json")
+	requireNoError(n.t, os.WriteFile(path, []byte("{}"), 0o600))
+	injector, err := fault.Load(path)
+	requireNoError(n.t, err)
+	n.options.Faults = injector
+	return func(content string) {
+		requireNoError(n.t, errors.Join(os.WriteFile(path, []byte(content), 0o600), injector.Reload()))
+	}
+}
+
+func TestStalledSyncBlocksOnlyCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newMemoryNode(t, 1)
+		expected := n.fireSlots(1, 1)
+		setFaults := attachFaultFile(n)
+		setFaults(`{"sync_stalled":true}`)
+		n.reopenStore()
+		n.requireCompleteHistory(expected)
+		result := make(chan error, 1)
+		go func() { result <- n.Commit(newCommit(newRecord(2, duty.Attester, newRows(2, 1)))) }()
+		time.Sleep(time.Hour)
+		requireEqual(t, "number of finished commits", len(result), 0)
+		for slot, expectedCount := range []int{0, 1, 0} {
+			records, err := n.ReadSlot(duty.Slot(slot))
+			requireNoError(t, err)
+			requireEqual(t, "number of records", len(records), expectedCount)
+		}
+		setFaults(`{"sync_latency_ms":250}`)
+		requireNoError(t, <-result)
+		start := time.Now()
+		n.fireSlots(3, 3)
+		requireEqual(t, "commit duration", time.Since(start), 250*time.Millisecond)
+	})
+}
+
+func TestCancellationEndsAnInjectedDelay(t *testing.T) {
+	for _, faults := range []string{`{"sync_stalled":true}`, `{"sync_latency_ms":5000}`} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newMemoryNode(t, 1)
+			requireNoError(t, n.Close())
+			attachFaultFile(n)(faults)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			opened, err := Open(ctx, n.options)
+			requireNoError(t, err)
+			defer opened.Close()
+			if err := opened.Commit(newCommit()); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("Commit with %s = %v, expected the context's error", faults, err)
+			}
+		})
+	}
+}
+
+func TestStoreOpensOnAFullDiskAndResumes(t *testing.T) {
+	n := newDiskNode(t)
+	expected := n.fireSlots(1, 1)
+	setFaults := attachFaultFile(n)
+	setFaults(`{"disk_full":true}`)
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+	retried := newRecord(2, duty.Attester, newRows(2, 2))
+	for range 20 {
+		for _, err := range []error{n.Commit(newCommit(retried)), n.AppendOutcomes([]record.Record{retried}), n.Maintain(0)} {
+			if !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("error = %v, expected ENOSPC", err)
+			}
+		}
+	}
+	setFaults(`{}`)
+	expected = append(expected, n.fireRecord(retried))
+	requireEqual(t, "segment number of the third process", n.active.segment.number, 3)
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+}
+
+func TestPruningFreesAFullDisk(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 50)
+	n.reopenStore()
+	n.fireSlots(51, 51)
+	n.failOperation(memfs.OpenWriter, syscall.ENOSPC)
+	n.reopenStore()
+	size := n.GetSize()
+	if err := n.Maintain(51); !errors.Is(err, syscall.ENOSPC) || n.GetSize() > size/10 {
+		t.Fatalf("Maintain = %v and changed the size from %d to %d", err, size, n.GetSize())
+	}
+}
+
+func TestOpenDefersCreatingTheDirectoryOnAFullDisk(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.options.DataDir = "/other"
+	n.failOperation(memfs.MakeDirectory, syscall.ENOSPC)
+	n.reopenStore()
+	requireEqual(t, "history loss", n.GetHistoryLoss(), lossWiped)
+	requireErrorText(t, n.Commit(newFenceCommit(1)), "no space left")
+	n.disk.SetHook(nil)
+	requireNoError(t, n.Commit(newFenceCommit(1)))
+	requireErrorText(t, Init(n.options), "locked")
+}
+
+func TestCommitsAfterAFailedSyncSurvivePowerLoss(t *testing.T) {
+	for seed := range uint64(50) {
+		n := newMemoryNode(t, seed)
+		n.fireSlots(1, 1)
+		n.failOperation(memfs.Sync, syscall.EIO)
+		for range 3 {
+			requireErrorText(t, n.Commit(newCommit(newRecord(2, duty.Attester, newRows(2, 2)))), "input/output error")
+		}
+		n.disk.SetHook(nil)
+		n.fireSlots(2, 3)
+		n.disk.LosePower()
+		n.options.TrustStore = true
+		n.reopenStore()
+		if events, err := n.loadEvents(0); err != nil || len(events) != 3 || n.GetHistoryLoss() != "" {
+			t.Fatalf("seed %d: %d events, error %v, history loss %q; expected 3 events", seed, len(events), err, n.GetHistoryLoss())
+		}
+	}
+}
+
+func TestDirectoryDeletedWhileRunningIsCreatedAgain(t *testing.T) {
+	n := newDiskNode(t)
+	n.fireSlots(1, 2)
+	requireNoError(t, errors.Join(os.RemoveAll(n.options.DataDir), n.Maintain(0)))
+	expected := n.fireSlots(3, 3)
+	requireErrorText(t, Init(n.options), "locked")
+	n.reopenStore()
+	events, err := n.loadEvents(0)
+	requireErrorText(t, err, errCorrupt.Error())
+	requireEqual(t, "history", events, expected)
+}
+
+func TestCorruptionAtEveryPositionIsDetected(t *testing.T) {
+	for name, corrupt := range map[string]func(content []byte, offset int) []byte{
+		"bit flip":  func(content []byte, offset int) []byte { content[offset] ^= 1 << (offset % 8); return content },
+		"truncated": func(content []byte, offset int) []byte { return content[:offset] },
+		"zeroed":    func(content []byte, offset int) []byte { clear(content[offset:]); return content },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newMemoryNode(t, 1)
+			expected := n.fireSlots(1, 3)
+			n.reopenStore()
+			expected = append(expected, n.fireSlots(4, 6)...)
+			snapshot := n.disk.TakeSnapshot(testDataDir)
+			for fileName, content := range snapshot {
+				for offset := range content {
+					snapshot[fileName] = corrupt(slices.Clone(content), offset)
+					n.disk.RestoreSnapshot(testDataDir, snapshot)
+					n.reopenStore()
+					events, err := n.loadEvents(0)
+					if len(events) < len(expected) && err == nil && n.GetHistoryLoss() == "" {
+						t.Fatalf("%s at %d: %d of %d events count as complete", fileName, offset, len(events), len(expected))
+					}
+					if name == "bit flip" && len(events) < len(expected)-1 {
+						t.Fatalf("%s at %d: one bit lost %d events", fileName, offset, len(expected)-len(events))
+					}
+					requireOriginalContent(t, events, expected)
+				}
+				snapshot[fileName] = content
+			}
+		})
+	}
+}
+
+// requireOriginalContent checks that each event equals its element of fired, or that element before its outcome.
+func requireOriginalContent(t *testing.T, events, fired []duty.Event) {
+	t.Helper()
+	for _, event := range events {
+		expected := fired[event.Slot-fired[0].Slot]
+		if event.Status == duty.Unconfirmed {
+			expected = convertToEvent(newRecord(event.Slot, duty.Attester, nil).Header, newRows(event.Slot, len(expected.Validators)))
+		}
+		requireEqual(t, "event", event, expected)
+	}
+}
+
+func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	expected := n.fireSlots(1, 1)
+	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.durableLength)
+	requireNoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
+	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.number, logFile}.getName()
+	n.options.TrustStore = true
+	for length := len(snapshot[logName]) - 1; length > start; length-- {
+		snapshot[logName] = snapshot[logName][:length]
+		n.disk.RestoreSnapshot(testDataDir, snapshot)
+		n.disk.RestoreSnapshot(testRuntimeDir, markerFiles)
+		n.reopenStore()
+		n.requireCompleteHistory(expected)
+		n.disk.RestoreSnapshot(testRuntimeDir, nil)
+		n.reopenStore()
+		requireEqual(t, "history loss without a marker", n.GetHistoryLoss(), lossCorrupt)
+	}
+}

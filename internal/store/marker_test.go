@@ -1,0 +1,212 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+// markerCase modifies a node that has fired slots 1 and 2.
+type markerCase struct {
+	modify                            func(n *testNode)
+	expectedLoss, expectedTrustedLoss string
+}
+
+func restoreOlderBackup(n *testNode) {
+	backup := n.disk.TakeSnapshot(testDataDir)
+	n.fireSlots(3, 3)
+	n.disk.RestoreSnapshot(testDataDir, backup)
+}
+
+func restoreDivergedBackup(n *testNode) {
+	olderBackup := n.disk.TakeSnapshot(testDataDir)
+	n.reopenStore()
+	n.fireSlots(3, 20)
+	longerBackup := n.disk.TakeSnapshot(testDataDir)
+	n.disk.RestoreSnapshot(testDataDir, olderBackup)
+	n.reopenStore()
+	requireNoError(n.t, n.Commit(newFenceCommit(21)))
+	n.fireSlots(21, 21)
+	n.disk.RestoreSnapshot(testDataDir, longerBackup)
+}
+
+func revertMarkerToPrunedSegment(n *testNode) {
+	oldMarker := n.disk.TakeSnapshot(testRuntimeDir)
+	for range 2 {
+		n.reopenStore()
+		requireNoError(n.t, n.Maintain(10))
+	}
+	n.disk.RestoreSnapshot(testRuntimeDir, oldMarker)
+	n.disk.SetBootID("second boot")
+}
+
+func tearMarker(n *testNode) {
+	snapshot := n.disk.TakeSnapshot(testRuntimeDir)
+	clear(snapshot[filepath.Base(n.marker.path)][40:])
+	n.disk.RestoreSnapshot(testRuntimeDir, snapshot)
+}
+
+func listMarkerCases() map[string]markerCase {
+	return map[string]markerCase{
+		"killed":              {func(n *testNode) { n.disk.KillProcess() }, "", ""},
+		"current backup":      {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, n.disk.TakeSnapshot(testDataDir)) }, "", ""},
+		"wiped":               {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, nil) }, lossWiped, lossWiped},
+		"never initialized":   {func(n *testNode) { n.options.DataDir = "/other" }, lossWiped, lossWiped},
+		"older backup":        {restoreOlderBackup, lossRestored, lossRestored},
+		"diverged backup":     {restoreDivergedBackup, lossRestored, lossRestored},
+		"backup and reboot":   {func(n *testNode) { restoreOlderBackup(n); n.disk.SetBootID("second boot") }, lossRestored, lossRestored},
+		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted, ""},
+		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted, ""},
+		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker, ""},
+		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); n.fireSlots(3, 3) }, "", ""},
+		"marker torn":         {tearMarker, lossNoMarker, ""},
+		"another store": {func(n *testNode) {
+			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
+		}, lossReplaced, lossReplaced},
+		"moved": {func(n *testNode) {
+			n.options.DataDir = "/other"
+			n.disk.RestoreSnapshot("/other", n.disk.TakeSnapshot(testDataDir))
+		}, lossNoMarker, ""},
+	}
+}
+
+func TestHistoryLossPersistsUntilAGlobalFenceIsDurable(t *testing.T) {
+	for name, test := range listMarkerCases() {
+		t.Run(name, func(t *testing.T) { checkMarkerCase(t, test.modify, false, test.expectedLoss) })
+		t.Run(name+" with TrustStore", func(t *testing.T) { checkMarkerCase(t, test.modify, true, test.expectedTrustedLoss) })
+	}
+}
+
+func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expectedLoss string) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 2)
+	modify(n)
+	n.options.TrustStore = trustStore
+	n.reopenStore()
+	requireEqual(t, "history loss", n.GetHistoryLoss(), expectedLoss)
+	if expectedLoss == "" {
+		return
+	}
+	markerFiles := n.disk.TakeSnapshot(testRuntimeDir)
+	requireNoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7))))
+	requireEqual(t, "error of a record before the fence", n.Commit(newCommit(newRecord(30, duty.Proposer, nil))), errUnfenced)
+	requireEqual(t, "marker before the global fence", n.disk.TakeSnapshot(testRuntimeDir), markerFiles)
+
+	n.disk.LosePower()
+	n.disk.RestoreSnapshot(testRuntimeDir, nil)
+	n.options.TrustStore = true
+	n.reopenStore()
+	requireEqual(t, "history loss after a reboot", n.GetHistoryLoss(), lossUnfenced)
+
+	requireNoError(t, n.Commit(newFenceCommit(31)))
+	n.options.TrustStore = false
+	n.reopenStore()
+	requireEqual(t, "history loss after the global fence", n.GetHistoryLoss(), "")
+	history, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
+	requireNoError(t, err)
+	requireEqual(t, "last fence", history.Fences[len(history.Fences)-1:], newFenceCommit(31).Fences)
+}
+
+func TestBackupCopiedOverNewerFilesIsDetected(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 2)
+	backup := n.disk.TakeSnapshot(testDataDir)
+	n.fireSlots(3, 3)
+	n.reopenStore()
+	n.fireSlots(4, 4)
+	mixed := n.disk.TakeSnapshot(testDataDir)
+	maps.Copy(mixed, backup)
+	n.disk.RestoreSnapshot(testDataDir, mixed)
+	n.reopenStore()
+	if events, err := n.loadEvents(0); !errors.Is(err, errCorrupt) || len(events) != 3 {
+		t.Fatalf("history has %d events and error %v, expected 3 and errCorrupt", len(events), err)
+	}
+	requireNoError(t, n.Commit(newFenceCommit(5)))
+	n.reopenStore()
+	_, err := n.loadEvents(0)
+	requireNoError(t, err)
+}
+
+func TestCommitFailsIfTheMarkerCannotBeWritten(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 1)
+	n.failOperation(memfs.OpenWriter, syscall.EMFILE)
+	if err := n.Commit(newCommit()); !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("Commit = %v, expected EMFILE", err)
+	}
+}
+
+func requireErrorText(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error = %v, expected it to contain %q", err, expected)
+	}
+}
+
+func TestInitRefusesAStoreOrAMarker(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	requireNoError(t, n.Close())
+	requireErrorText(t, Init(n.options), "already has a store")
+	n.disk.RestoreSnapshot(testDataDir, nil)
+	requireErrorText(t, Init(n.options), "already has the rollback marker")
+	tearMarker(n)
+	requireErrorText(t, Init(n.options), "already has the rollback marker")
+}
+
+func TestFailedInitCanBeRepeated(t *testing.T) {
+	for _, failingSuffix := range []string{".log", ".marker"} {
+		disk := memfs.New(1)
+		options := Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk}
+		disk.SetHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.Write && strings.HasSuffix(path, failingSuffix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		requireErrorText(t, Init(options), "no space left")
+		disk.SetHook(nil)
+		requireNoError(t, Init(options))
+	}
+}
+
+func TestRuntimeDirectoryInsideTheDataDirectoryIsRefused(t *testing.T) {
+	for _, runtimeDir := range []string{testDataDir, testDataDir + "/run"} {
+		requireErrorText(t, Init(Options{DataDir: testDataDir, RuntimeDir: runtimeDir, FileSystem: memfs.New(1)}), "inside the data directory")
+	}
+}
+
+func TestEveryPathToADataDirectoryHasTheSameMarker(t *testing.T) {
+	n := newDiskNode(t)
+	expected := n.fireSlots(1, 1)
+	t.Chdir(t.TempDir())
+	requireNoError(t, os.Symlink(n.options.DataDir, "link"))
+	n.options.DataDir = "./link/"
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+}
+
+func TestDefaultRuntimeDirectory(t *testing.T) {
+	serviceDirectory, temporaryDirectory := t.TempDir(), t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	t.Setenv("RUNTIME_DIRECTORY", serviceDirectory+":/unused")
+	requireNoError(t, Init(Options{DataDir: t.TempDir()}))
+	markers, _ := filepath.Glob(filepath.Join(serviceDirectory, "*.marker"))
+	requireEqual(t, "number of markers in RUNTIME_DIRECTORY", len(markers), 1)
+
+	t.Setenv("RUNTIME_DIRECTORY", "")
+	options := Options{DataDir: t.TempDir()}
+	requireNoError(t, Init(options))
+	markers, _ = filepath.Glob(filepath.Join(temporaryDirectory, "dutyd-*", "*.marker"))
+	requireEqual(t, "number of markers in TMPDIR", len(markers), 1)
+	requireNoError(t, os.Chmod(filepath.Dir(markers[0]), 0o777))
+	_, err := Open(t.Context(), options)
+	requireErrorText(t, err, "expected a directory with mode 0700")
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+func TestDirectoryIsLockedUntilClose(t *testing.T) {
+	n := newDiskNode(t)
+	if _, err := Open(t.Context(), n.options); !errors.Is(err, vfs.ErrLocked) {
+		t.Fatalf("second Open = %v, expected ErrLocked", err)
+	}
+	closed := n.Store
+	n.reopenStore()
+	if err := closed.Commit(newCommit()); !errors.Is(err, fs.ErrClosed) {
+		t.Fatalf("Commit after Close = %v, expected ErrClosed", err)
+	}
+}
+
+func TestStoreIsBoundToOneChain(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	requireNoError(t, n.Maintain(0))
+	requireEqual(t, "chain of a new store", n.GetChain(), record.ChainID{})
+	requireNoError(t, n.Commit(newCommit()))
+	requireNoError(t, n.Commit(record.Commit{}))
+	n.reopenStore()
+	requireEqual(t, "chain", n.GetChain(), newTestChain())
+	if err := n.Commit(record.Commit{Chain: record.ChainID{GenesisUnixSeconds: 5}}); !errors.Is(err, ErrOtherChain) {
+		t.Fatalf("Commit = %v, expected ErrOtherChain", err)
+	}
+}
+
+func TestCommitIsOneWriteAndOneSyncIntoPreallocatedSpace(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireRecord(newRecord(0, duty.Attester, newRows(0, 1250)))
+	var calls []string
+	n.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if name, isTraced := map[memfs.Operation]string{memfs.Write: "write", memfs.Sync: "sync"}[operation]; isTraced {
+			calls = append(calls, name+filepath.Ext(path))
+		}
+		return nil
+	})
+	for slot := duty.Slot(1); slot < 60; slot++ {
+		calls = nil
+		requireNoError(t, n.Maintain(0))
+		if syncs := slices.DeleteFunc(calls, func(call string) bool { return call[0] == 'w' }); len(syncs) > 1 {
+			t.Fatalf("Maintain issued %v, expected at most one sync", syncs)
+		}
+		calls = nil
+		size, committed := n.GetSize(), newRecord(slot, duty.Attester, newRows(slot, 1250))
+		requireNoError(t, n.Commit(newCommit(committed)))
+		requireEqual(t, "size after Commit", n.GetSize(), size)
+		requireNoError(t, n.AppendOutcomes([]record.Record{newFiredOutcome(committed)}))
+		requireEqual(t, "calls", calls, []string{"write.log", "sync.log", "write.marker", "write.outcomes"})
+	}
+}
+
+func TestSharedRowsAreStoredOnce(t *testing.T) {
+	n, rows := newMemoryNode(t, 1), newRows(5, 1000)
+	attester := n.fireRecord(newRecord(5, duty.Attester, rows))
+	size := n.GetSize()
+	aggregator := n.fireRecord(newRecord(5, duty.Aggregator, rows))
+	if growth := n.GetSize() - size; growth > 512 {
+		t.Fatalf("the aggregator event added %d bytes, expected at most 512", growth)
+	}
+	n.reopenStore()
+	n.requireCompleteHistory([]duty.Event{attester, aggregator})
+}
+
+func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	attester, aggregator := newRecord(5, duty.Attester, newRows(5, 3)), newRecord(5, duty.Aggregator, newRows(5, 2))
+	requireNoError(t, n.Commit(newCommit(aggregator, attester)))
+	n.reopenStore()
+	requireNoError(t, n.Commit(newCommit(attester)))
+	n.reopenStore()
+	missed, fired := newMissedRecord(5, duty.Proposer, nil), newFiredOutcome(attester)
+	for range 2 {
+		requireNoError(t, n.AppendOutcomes([]record.Record{fired, missed}))
+	}
+	expected := []record.Record{missed,
+		{Header: fired.Header, Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters}},
+		{Header: aggregator.Header, Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters}}}
+	for range 2 {
+		records, err := n.ReadSlot(5)
+		requireNoError(t, err)
+		requireEqual(t, "ReadSlot", records, expected)
+		history, err := n.LoadHistory(record.HistoryRequest{DefinitionsFromSlot: 6})
+		requireNoError(t, err)
+		requireEqual(t, "history without definitions", history.Records, expected)
+		n.reopenStore()
+	}
+}
+
+func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
+	n, commit := newMemoryNode(t, 1), newFenceCommit(40, 3, 9)
+	commit.Fences[0].PublicKeys = []duty.PublicKey{{1}, {2}}
+	requireNoError(t, n.Commit(commit))
+	for epoch := duty.Epoch(1); epoch <= 4; epoch++ {
+		request := record.HistoryRequest{FromSlot: duty.Slot(epoch-1) * testSlotsPerEpoch, FromEpoch: epoch - 1}
+		n.fireSlots(request.FromSlot+63, request.FromSlot+63)
+		n.reopenStore()
+		requireNoError(t, errors.Join(n.Maintain(request.FromSlot), n.Maintain(request.FromSlot)))
+		history, err := n.LoadHistory(request)
+		requireNoError(t, err)
+		if epoch < 4 {
+			requireEqual(t, "fences", history.Fences, commit.Fences)
+		}
+	}
+	requireEqual(t, "number of fences that checkpoints still carry", len(n.state.fences), 0)
+}
+
+func TestRetentionBoundsDiskUse(t *testing.T) {
+	for _, test := range []struct {
+		retentionSlots, slotCount duty.Slot
+		rowCount                  int
+		maxSize                   int64
+	}{{64, 2000, 1, 160 << 10}, {64, 300, 1250, 8 << 20}, {10000, 25000, 1, 5 << 20}} {
+		n := newMemoryNode(t, 1)
+		for slot := range test.slotCount {
+			n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, test.rowCount)))
+			pruneBefore := slot - min(slot, test.retentionSlots)
+			requireNoError(t, n.Maintain(pruneBefore))
+			if size := n.GetSize(); size > test.maxSize {
+				t.Fatalf("%+v: size at slot %d = %d", test, slot, size)
+			}
+			if records, err := n.ReadSlot(pruneBefore); err != nil || len(records) != 1 {
+				t.Fatalf("%+v: oldest retained slot %d has records %v, error %v", test, pruneBefore, records, err)
+			}
+		}
+		var size int64
+		for _, content := range n.disk.TakeSnapshot(testDataDir) {
+			size += int64(len(content))
+		}
+		requireEqual(t, "GetSize", n.GetSize(), size)
+		events, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{}))
+		requireNoError(t, err)
+		if count := duty.Slot(len(events)); count < test.retentionSlots || count > test.retentionSlots*5/4 {
+			t.Fatalf("%+v: the store holds %d slots", test, count)
+		}
+	}
+}
+
+func TestIdleStoreIsPrunedAndReportsPrunedHistory(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 3)
+	for range 4 {
+		requireNoError(t, n.Maintain(100))
+	}
+	for range 3 {
+		n.reopenStore()
+		requireEqual(t, "history loss", n.GetHistoryLoss(), "")
+		if events, err := n.loadEvents(3); err == nil || len(events) > 0 {
+			t.Fatalf("history from a pruned slot = %v, %v; expected only an error", events, err)
+		}
+		_, err := n.loadEvents(100)
+		requireNoError(t, errors.Join(err, n.Maintain(100)))
+	}
+}
+
+func TestReplayKeepsABoundedNumberOfIndexes(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	var expected []duty.Event
+	for slot := range duty.Slot(3 * maxCachedIndexCount) {
+		expected = append(expected, n.fireSlots(slot, slot)...)
+		n.reopenStore()
+	}
+	n.requireCompleteHistory(expected)
+	indexed := n.catalog.selectSegments(func(s *segment) bool { return s.index != nil })
+	requireEqual(t, "number of indexes", len(indexed), maxCachedIndexCount)
+}
+
+func TestReadersSeeEveryCommitWhileTheWriterRotates(t *testing.T) {
+	const slotCount = 60
+	n := newDiskNode(t)
+	firedSlots := make(chan duty.Slot)
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(firedSlots)
+	for range 3 {
+		group.Go(func() {
+			for slot := range firedSlots {
+				if records, err := n.ReadSlot(slot); err != nil || len(records) != 1 || records[0].Header.Status != duty.Fired {
+					t.Errorf("ReadSlot(%d) = %v, %v; expected one fired record", slot, records, err)
+				}
+				events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
+				if err != nil || len(events) <= int(slot) || events[slot].Slot != slot || events[slot].Status != duty.Fired {
+					t.Errorf("ReadRecords after slot %d returned %d events, error %v", slot, len(events), err)
+				}
+			}
+		})
+	}
+	for slot := range duty.Slot(slotCount) {
+		n.fireSlots(slot, slot)
+		firedSlots <- slot
+		requireNoError(t, n.Maintain(0))
+	}
+}
