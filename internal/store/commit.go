@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -53,7 +54,7 @@ func (s *Store) writeCommit(commit *record.Commit) (frameHeader, error) {
 	if !s.active.hasCheckpoint() || commit.Chain != s.state.chain {
 		metadata.checkpoint = s.newCheckpoint(commit.Chain)
 	}
-	header, err := log.writeFrame(&metadata, commit.Records)
+	header, err := log.writeFrame(&metadata, slices.Concat(s.carriedRecords, commit.Records))
 	if err != nil {
 		return header, errors.Join(err, s.abandonLog(s.active))
 	}
@@ -63,6 +64,7 @@ func (s *Store) writeCommit(commit *record.Commit) (frameHeader, error) {
 		return header, err
 	}
 	s.indexFrame(logFile, header)
+	s.carriedRecords = nil
 	s.state.applyCommit(active.number, &metadata)
 	if len(commit.Records) > 0 {
 		s.intervalVolume += header.getEndOffset() - header.offset

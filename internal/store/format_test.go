@@ -19,7 +19,7 @@ var rewriteGolden = flag.Bool("rewrite", false, "write "+goldenDirectory+", whic
 
 // writeSampleStore stores every kind of content in several segments, and returns the events in ID order.
 func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) {
-	fences = append(newFenceCommit(1).Fences, newFenceCommit(2, 4, 70000).Fences...)
+	fences = slices.Concat(newFenceCommit(1).Fences, newFenceCommit(2, 4, 70000).Fences)
 	fences[1].PublicKeys = []duty.PublicKey{{0xaa}}
 	requireNoError(n.t, n.Commit(record.Commit{Fences: fences}))
 	sharedRows, syncRows := newRows(3, 4), newRows(3, 1)

@@ -86,7 +86,7 @@ func (w *frameWriter) locateRows(events []storedEvent, records []record.Record, 
 // a commit into them allocates no block and no page, and its sync writes no file system metadata.
 func (w *frameWriter) preallocateSpace(freeSize int64) error {
 	for w.size < w.length+freeSize {
-		zeros := zeroChunk[w.size%chunkSize:]
+		zeros := zeroChunk[:min(chunkSize-w.size%chunkSize, w.length+freeSize-w.size)]
 		if err := w.WriteBuffers(w.size, zeros); err != nil {
 			return err
 		}

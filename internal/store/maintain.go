@@ -23,8 +23,8 @@ const (
 	// The log is extended when its free space is less than reserveIntervals times the peak volume between two
 	// Maintain calls, by extensionIntervals times that volume.
 	reserveIntervals, extensionIntervals = 3, 8
-	minReserveSize                       = 16 << 10
-	maxExtensionSize                     = 4 << 20
+	minReserveSize                       = 4 << 10
+	minExtensionSize, maxExtensionSize   = 16 << 10, 4 << 20
 )
 
 // Maintain deletes the segments whose slots all precede pruneBefore, and prepares space for the next commits.
@@ -35,7 +35,11 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 		return fs.ErrClosed
 	}
 	s.peakVolume, s.intervalVolume = max(s.intervalVolume, s.peakVolume-s.peakVolume/extensionIntervals), 0
-	if err := errors.Join(s.pruneSegments(pruneBefore), s.abandonDeletedLog(), s.prepareLog(pruneBefore)); err != nil {
+	err := s.abandonDeletedLog()
+	if s.lock != nil {
+		err = errors.Join(err, s.pruneSegments(pruneBefore), s.marker.refreshMarker())
+	}
+	if err := errors.Join(err, s.prepareLog(pruneBefore)); err != nil {
 		return fmt.Errorf("maintain store: %w", err)
 	}
 	return nil
@@ -43,9 +47,6 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 
 // pruneSegments writes nothing, so that it can free a full disk.
 func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
-	if s.lock == nil {
-		return nil
-	}
 	expiredSegments := s.catalog.selectSegments(func(candidate *segment) bool {
 		return candidate.number < s.firstRequiredSegment && (candidate.slots.isEmpty() || candidate.slots.last < pruneBefore)
 	})
@@ -134,7 +135,7 @@ func (s *Store) extendLog() error {
 	if s.active.hasCheckpoint() && log.size-log.length >= reserveSize {
 		return nil
 	}
-	err = log.preallocateSpace(reserveSize + min(extensionIntervals*s.peakVolume, maxExtensionSize))
+	err = log.preallocateSpace(reserveSize + min(max(minExtensionSize, extensionIntervals*s.peakVolume), maxExtensionSize))
 	s.catalog.runLocked(func() { s.active.segment.fileSizes[logFile] = log.size })
 	switch {
 	case err != nil:

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -35,6 +36,9 @@ type markerFile struct {
 	path            string
 	hasSharedParent bool
 	bootDigest      [sha256.Size]byte
+	// writer and content are nil until the first writeMarker.
+	writer  vfs.Writer
+	content []byte
 }
 
 // newMarkerFile locates the marker of dataDirectory, which is a resolved path.
@@ -56,7 +60,7 @@ func newMarkerFile(fileSystem vfs.FileSystem, dataDirectory string, options *Opt
 	}
 	pathDigest := sha256.Sum256([]byte(dataDirectory))
 	path := filepath.Join(directory, fmt.Sprintf("%x.marker", pathDigest[:16]))
-	return &markerFile{fileSystem, path, hasSharedParent, sha256.Sum256([]byte(bootID))}, nil
+	return &markerFile{fileSystem: fileSystem, path: path, hasSharedParent: hasSharedParent, bootDigest: sha256.Sum256([]byte(bootID))}, nil
 }
 
 // checkDirectory refuses a default directory that another user created or can write to.
@@ -97,19 +101,30 @@ func (f *markerFile) readContent() ([]byte, error) {
 	return block[:length], err
 }
 
-// writeMarker overwrites the marker with one unsynced write. It opens the file each time, so that a marker that was
-// deleted from the temporary directory is created again.
+// writeMarker overwrites the marker with one unsynced write.
 func (f *markerFile) writeMarker(durable position) error {
-	block := append(make([]byte, 0, markerSize), f.bootDigest[:]...)
+	f.content = append(f.content[:0], f.bootDigest[:]...)
 	for _, value := range []uint64{durable.storeID, durable.segmentNumber, durable.segmentID, uint64(durable.offset)} {
-		block = binary.LittleEndian.AppendUint64(block, value)
+		f.content = binary.LittleEndian.AppendUint64(f.content, value)
 	}
-	block = appendChecksum(block, 0)
-	err := f.writeContent(block)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = f.fileSystem.MakeDirectory(filepath.Dir(f.path)); err == nil {
-			err = f.writeContent(block)
-		}
+	f.content = appendChecksum(f.content, 0)
+	return f.writeContent()
+}
+
+// refreshMarker writes the last marker of this process again, in case it was deleted from the temporary directory.
+func (f *markerFile) refreshMarker() error {
+	if f.content == nil {
+		return nil
+	}
+	return errors.Join(f.closeFile(), f.writeContent())
+}
+
+func (f *markerFile) writeContent() (err error) {
+	if f.writer == nil {
+		f.writer, err = f.openWriter()
+	}
+	if err == nil {
+		err = f.writer.WriteBuffers(0, f.content)
 	}
 	if err != nil {
 		return fmt.Errorf("write rollback marker: %w", err)
@@ -117,13 +132,16 @@ func (f *markerFile) writeMarker(durable position) error {
 	return nil
 }
 
-func (f *markerFile) writeContent(block []byte) error {
-	if err := f.checkDirectory(); err != nil {
-		return err
+func (f *markerFile) openWriter() (vfs.Writer, error) {
+	if err := cmp.Or(f.fileSystem.MakeDirectory(filepath.Dir(f.path)), f.checkDirectory()); err != nil {
+		return nil, err
 	}
-	writer, err := f.fileSystem.OpenWriter(f.path)
-	if err != nil {
-		return err
+	return f.fileSystem.OpenWriter(f.path)
+}
+
+func (f *markerFile) closeFile() (err error) {
+	if f.writer != nil {
+		err, f.writer = f.writer.Close(), nil
 	}
-	return errors.Join(writer.WriteBuffers(0, block), writer.Close())
+	return err
 }

@@ -66,7 +66,7 @@ func listMarkerCases() map[string]markerCase {
 		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted, ""},
 		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted, ""},
 		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker, ""},
-		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); n.fireSlots(3, 3) }, "", ""},
+		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); requireNoError(n.t, n.Maintain(0)) }, "", ""},
 		"marker torn":         {tearMarker, lossNoMarker, ""},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
@@ -137,10 +137,9 @@ func TestBackupCopiedOverNewerFilesIsDetected(t *testing.T) {
 
 func TestCommitFailsIfTheMarkerCannotBeWritten(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	n.fireSlots(1, 1)
-	n.failOperation(memfs.OpenWriter, syscall.EMFILE)
-	if err := n.Commit(newCommit()); !errors.Is(err, syscall.EMFILE) {
-		t.Fatalf("Commit = %v, expected EMFILE", err)
+	n.failOperation(memfs.MakeDirectory, syscall.EROFS)
+	if err := n.Commit(newCommit()); !errors.Is(err, syscall.EROFS) {
+		t.Fatalf("Commit = %v, expected EROFS", err)
 	}
 }
 
@@ -209,4 +208,22 @@ func TestDefaultRuntimeDirectory(t *testing.T) {
 	requireNoError(t, os.Chmod(filepath.Dir(markers[0]), 0o777))
 	_, err := Open(t.Context(), options)
 	requireErrorText(t, err, "expected a directory with mode 0700")
+}
+
+func TestTrustedStartMakesAnUnsyncedLastCommitDurable(t *testing.T) {
+	for seed := range uint64(20) {
+		n := newMemoryNode(t, seed)
+		requireNoError(t, n.Commit(newCommit()))
+		unsynced := newRecord(2, duty.Attester, newRows(2, 2))
+		n.failOperation(memfs.Sync, syscall.EIO)
+		requireErrorText(t, n.Commit(newCommit(unsynced)), "input/output error")
+		n.disk.SetHook(nil)
+		n.disk.RestoreSnapshot(testRuntimeDir, nil)
+		n.options.TrustStore = true
+		n.reopenStore()
+		requireNoError(t, n.Commit(newCommit()))
+		n.disk.LosePower()
+		n.reopenStore()
+		n.requireCompleteHistory([]duty.Event{convertToEvent(unsynced.Header, unsynced.Rows)})
+	}
 }

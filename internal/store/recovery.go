@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // The causes that GetHistoryLoss returns.
@@ -27,6 +29,8 @@ type recovery struct {
 	hasInvalidBytes bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
 	intactLengths map[*segment]int64
+	// lastFrameSlots covers the last frame of each of those logs, which a killed process may not have synced.
+	lastFrameSlots slotRange
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
@@ -34,7 +38,7 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	if err := c.listFiles(); err != nil {
 		return nil, err
 	}
-	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
+	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}, lastFrameSlots: newEmptySlotRange()}
 	commits := map[*segment][]frameMetadata{}
 	isSummarized := map[*segment]bool{}
 	for _, s := range slices.Backward(slices.Clone(c.segments)) {
@@ -87,7 +91,6 @@ func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []fram
 	defer reader.Close()
 	var intactLength int64
 	for _, header := range frames {
-		s.durableLength = header.offset // A frame is written only after the previous one is synced.
 		metadata, err := reader.readMetadata(&header)
 		if err != nil || header.segmentID != s.id {
 			continue
@@ -100,7 +103,12 @@ func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []fram
 			r.checkpointSegment = s
 		}
 	}
-	r.intactLengths[s], s.durableLength = intactLength, max(s.durableLength, intactLength)
+	if len(frames) > 0 {
+		lastFrame := frames[len(frames)-1]
+		s.durableLength = lastFrame.offset // A frame is written only after the previous one is synced.
+		r.lastFrameSlots.includeRange(lastFrame.slots)
+	}
+	r.intactLengths[s] = intactLength
 	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(intactLength)
 	return commits, nil
 }
@@ -144,14 +152,14 @@ func (r *recovery) reachesMarker(lastMarker *marker) bool {
 	return s.id == lastMarker.segmentID && length >= lastMarker.offset
 }
 
-// limitDurableLengths exempts the frames after published from the requirement to stay readable. A killed process may
-// not have synced them, so a later power loss can still remove them.
-func (r *recovery) limitDurableLengths(published position) {
-	for _, s := range r.catalog.segments {
-		if s.number == published.segmentNumber {
-			s.durableLength = published.offset
-		} else if s.number > published.segmentNumber {
-			s.durableLength = 0
-		}
-	}
+// markDurable requires the log of published to stay readable up to that position. Later frames were never published.
+func (r *recovery) markDurable(published position) {
+	s := r.catalog.ensureSegment(published.segmentNumber)
+	s.durableLength = max(s.durableLength, published.offset)
+}
+
+// readLastRecords returns the records in the slots of each scanned log's last frame.
+func (r *recovery) readLastRecords() ([]record.Record, error) {
+	reader := recordReader{catalog: r.catalog}
+	return reader.readRecords(r.lastFrameSlots, r.lastFrameSlots)
 }

@@ -29,6 +29,9 @@ type Store struct {
 
 	state       storeState
 	historyLoss string
+	// carriedRecords joins the first commit. Without a marker, recovery cannot tell whether these records were
+	// published, so that they must not be lost, or were never synced, so that they still can be.
+	carriedRecords []record.Record
 
 	// active receives frames, and next replaces it at the following Maintain. Both can be nil.
 	active, next *segmentWriter
@@ -116,11 +119,15 @@ func (s *Store) recoverState(trustStore bool) error {
 	if recovered.checkpointSegment != nil {
 		s.state, s.firstRequiredSegment = recovered.state, recovered.checkpointSegment.number
 	}
-	if s.historyLoss == "" && lastMarker != nil && lastMarker.isFromThisBoot {
-		recovered.limitDurableLengths(lastMarker.position)
+	switch {
+	case s.historyLoss != "":
+	case lastMarker != nil && lastMarker.isFromThisBoot:
+		recovered.markDurable(lastMarker.position)
 		s.firstRequiredSegment = lastMarker.segmentNumber
+	default:
+		s.carriedRecords, err = recovered.readLastRecords()
 	}
-	return nil
+	return err
 }
 
 // lockDirectory locks the data directory, and creates it if it is missing.
@@ -170,7 +177,7 @@ func (s *Store) GetSize() int64 { return s.catalog.getSize() }
 
 // Close releases the files and the lock without a sync.
 func (s *Store) Close() error {
-	err := errors.Join(s.active.closeFiles(), s.next.closeFiles(), s.unlockDirectory())
+	err := errors.Join(s.active.closeFiles(), s.next.closeFiles(), s.marker.closeFile(), s.unlockDirectory())
 	s.active, s.next, s.isClosed = nil, nil, true
 	return err
 }
