@@ -23,7 +23,6 @@ func getHeapSize() float64 {
 
 func BenchmarkRead(b *testing.B) {
 	n, slotCount, template := newDiskNode(b), duty.Slot(*benchmarkSlotCount), newRows(0, *benchmarkRowCount)
-	initialHeapSize := getHeapSize()
 	for slot := range slotCount {
 		rows := &record.Rows{Validators: template.Validators, Clusters: template.Clusters, Definitions: template.Definitions}
 		n.fireRecord(newRecord(slot, duty.Attester, rows))
@@ -45,7 +44,7 @@ func BenchmarkRead(b *testing.B) {
 				b.Fatalf("ReadSlot returned %d records, error %v", len(records), err)
 			}
 		}
-		b.ReportMetric((getHeapSize()-initialHeapSize)/1024, "heap-KiB")
+		b.ReportMetric(getHeapSize()/1024, "heap-KiB")
 	}
 	b.Run("ReadEmptySlot", func(b *testing.B) { readSlots(b, slotCount, 0) })
 	b.Run("ReadSlot", func(b *testing.B) { readSlots(b, 0, 2) })

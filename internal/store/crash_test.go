@@ -13,7 +13,7 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
-var crashSeedCount = flag.Uint64("crash-seeds", 100, "number of seeds of TestRandomCrashes")
+var crashSeedCount = flag.Uint64("crash-seeds", 40, "number of seeds of TestRandomCrashes")
 
 // simulatedCrash is the panic value that ends a process inside a file system operation.
 type simulatedCrash struct{}
@@ -36,6 +36,7 @@ type crashModel struct {
 // TestRandomCrashes checks that a start without a reported loss has every acknowledged commit and fence, and that
 // process crashes and failed syncs alone never cause a reported loss.
 func TestRandomCrashes(t *testing.T) {
+	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *crashSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

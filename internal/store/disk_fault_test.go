@@ -151,6 +151,7 @@ func TestDirectoryDeletedWhileRunningIsCreatedAgain(t *testing.T) {
 }
 
 func TestCorruptionAtEveryPositionIsDetected(t *testing.T) {
+	t.Parallel()
 	for name, corrupt := range map[string]func(content []byte, offset int) []byte{
 		"bit flip":  func(content []byte, offset int) []byte { content[offset] ^= 1 << (offset % 8); return content },
 		"truncated": func(content []byte, offset int) []byte { return content[:offset] },

@@ -120,6 +120,7 @@ func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
 }
 
 func TestRetentionBoundsDiskUse(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		retentionSlots, slotCount duty.Slot
 		rowCount                  int
