@@ -139,18 +139,6 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 	return ctx.Err()
 }
 
-func (c *Cursor) replayArchive(ctx context.Context, consume func(*Delivery) bool) error {
-	select {
-	case c.log.replaySemaphore <- struct{}{}:
-		defer func() { <-c.log.replaySemaphore }()
-		return c.readAvailable(c.log.snapshot.Load(), consume)
-	case <-c.log.closed:
-		return ErrStopped
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // readAvailable returns nil if it has called consume. The error that ended such a batch recurs in the next call.
 func (c *Cursor) readAvailable(current *snapshot, consume func(*Delivery) bool) error {
 	defer func() { c.delivery = Delivery{} }() // An idle cursor must not keep definitions in memory.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -39,8 +40,10 @@ type Log struct {
 	notifier notifier
 	// encodedCursorCount counts the cursors that use Rows.JSONEncoding.
 	encodedCursorCount atomic.Int64
-	// replaySemaphore admits one archive reader, so that any number of replays occupies one core.
+	// replaySemaphore admits one archive reader, and guards replayBusyTime.
 	replaySemaphore chan struct{}
+	// replayBusyTime is the time that replays have used since their last pause.
+	replayBusyTime time.Duration
 
 	done      atomic.Pointer[<-chan struct{}]
 	closed    chan struct{}

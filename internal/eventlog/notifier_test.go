@@ -3,6 +3,7 @@ package eventlog_test
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -108,5 +109,21 @@ func TestBlockedArchiveReadDelaysOnlyReplays(t *testing.T) {
 		node.Log.Close()
 		close(release)
 		synctest.Wait()
+	})
+}
+
+func TestReplayUsesAThirdOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+			time.Sleep(time.Millisecond)
+			return nil
+		}})
+		node.PublishSlot(200)
+		start := time.Now()
+		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), ToSlot: new(duty.Slot(100))})
+		readUntilError(t, cursor, time.Hour, new(atomic.Int64), io.EOF)
+		if elapsed := time.Since(start); elapsed != 300*time.Millisecond {
+			t.Errorf("100 reads of 1ms took %s, expected 300ms", elapsed)
+		}
 	})
 }

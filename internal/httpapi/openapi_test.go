@@ -71,7 +71,7 @@ func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 	f := newFixture(t)
 	f.AuthToken = "secret"
 	paths := f.startServer().loadDocument().Paths.Map()
-	for _, route := range f.listRoutes(t.Context()) {
+	for _, route := range f.listRoutes() {
 		if item := paths[route.pattern]; item == nil || item.GetOperation(route.methods[0]) == nil {
 			t.Errorf("%s %s is not documented", route.methods[0], route.pattern)
 		}

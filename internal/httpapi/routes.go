@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,16 +17,13 @@ type route struct {
 	isPublic bool
 }
 
-// listRoutes returns the enabled routes. Event streams end when ctx is cancelled.
-func (s *server) listRoutes(ctx context.Context) []route {
+// listRoutes returns the enabled routes.
+func (s *server) listRoutes() []route {
 	readMethods := []string{http.MethodGet, http.MethodHead}
-	handleEvents := func(writer http.ResponseWriter, request *http.Request) error {
-		return s.handleEvents(ctx, writer, request)
-	}
 	routes := []route{
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}/{validator}", handle: s.handleDuty},
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties},
-		{methods: []string{http.MethodGet}, pattern: "/v1/events", handle: handleEvents},
+		{methods: []string{http.MethodGet}, pattern: "/v1/events", handle: s.handleEvents},
 		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
@@ -41,9 +37,9 @@ func (s *server) listRoutes(ctx context.Context) []route {
 	return routes
 }
 
-func (s *server) newHandler(ctx context.Context) http.Handler {
+func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range append(s.listRoutes(ctx), route{pattern: "/", handle: handleUnknownPath}) {
+	for _, route := range append(s.listRoutes(), route{pattern: "/", handle: handleUnknownPath}) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&route, writer, request); err != nil {
 				writeError(writer, err)

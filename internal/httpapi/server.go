@@ -67,13 +67,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &server{Options: options, limits: limits}
+	return &server{Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}}}
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
-		Handler:        s.newHandler(ctx),
+		Handler:        s.newHandler(),
 		ConnState:      s.trackConnection,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,

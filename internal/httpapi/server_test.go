@@ -106,7 +106,7 @@ func TestFailuresReportTheirCause(t *testing.T) {
 func TestTokenProtectsEveryRouteExceptHealthChecks(t *testing.T) {
 	f := newFixture(t)
 	f.AuthToken = "secret"
-	for _, route := range f.startServer().listRoutes(t.Context()) {
+	for _, route := range f.startServer().listRoutes() {
 		if route.pattern == "/livez" || route.pattern == "/readyz" {
 			f.expectSuccess(route.pattern)
 			continue

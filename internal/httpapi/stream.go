@@ -33,15 +33,12 @@ type stream struct {
 	cursor     *eventlog.Cursor
 	isChunked  bool
 
-	writeMutex  sync.Mutex
-	lastWriteAt time.Time
-	hasEnded    bool
+	writeMutex sync.Mutex
+	hasEnded   bool
 }
 
 // serveSubscriber closes the connection and the cursor, and returns why the stream ended.
-func (s *stream) serveSubscriber(ctx context.Context) error {
-	s.cursor.EnableEncoding()
-	defer context.AfterFunc(ctx, s.closeStream)()
+func (s *stream) serveSubscriber() error {
 	var monitor sync.WaitGroup
 	defer monitor.Wait()
 	defer s.closeStream()
@@ -98,27 +95,21 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection); err != nil {
 		return fmt.Errorf("write events: %w", err)
 	}
-	s.lastWriteAt, s.hasEnded = time.Now(), chunk.isLast
-	return nil
+	s.hasEnded = chunk.isLast
+	return s.connection.SetReadDeadline(time.Now().Add(heartbeatInterval))
 }
 
-// monitorConnection sends heartbeats, and ends the stream when the client disconnects.
+// monitorConnection ends the stream when the client disconnects. The read deadline is the heartbeat timer.
 func (s *stream) monitorConnection() {
 	defer s.closeStream()
 	discarded := make([]byte, 64)
-	for s.connection.SetReadDeadline(s.getHeartbeatTime()) == nil {
-		if _, err := s.connection.Read(discarded); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-			return
+	for {
+		_, err := s.connection.Read(discarded)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			err = s.writeChunk(newTextChunk(heartbeatComment))
 		}
-		if time.Until(s.getHeartbeatTime()) <= 0 && s.writeChunk(newTextChunk(heartbeatComment)) != nil {
+		if err != nil {
 			return
 		}
 	}
-}
-
-// getHeartbeatTime blocks during a write, so a stalled subscriber uses no CPU.
-func (s *stream) getHeartbeatTime() time.Time {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return s.lastWriteAt.Add(heartbeatInterval)
 }

@@ -101,7 +101,7 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		serverConnection, clientConnection := net.Pipe()
 		result := make(chan error, 1)
 		go func() {
-			result <- (&stream{connection: serverConnection, cursor: cursor, isChunked: true}).serveSubscriber(t.Context())
+			result <- (&stream{connection: serverConnection, cursor: cursor, isChunked: true}).serveSubscriber()
 		}()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
 		f.requireNoError(err)
