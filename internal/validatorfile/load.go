@@ -90,9 +90,6 @@ func estimateValidatorCount(paths []string) (count int) {
 	if len(paths) != 1 {
 		return 0
 	}
-	if info, err := os.Stat(paths[0]); err != nil || !info.Mode().IsRegular() {
-		return 0 // A pipe can be read only once.
-	}
 	file, err := textfile.Open(paths[0], maxFileSize)
 	if err != nil {
 		return 0

@@ -158,7 +158,7 @@ func TestLoadDirectory(t *testing.T) {
 	assertError(t, directory, "d.txt:2:", "c.txt:1")
 }
 
-func TestPipeIsReadOnce(t *testing.T) {
+func TestPipeIsRefused(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -166,7 +166,7 @@ func TestPipeIsReadOnce(t *testing.T) {
 	defer reader.Close()
 	fmt.Fprint(writer, "1,a\n2\n")
 	writer.Close()
-	assertValidators(t, fmt.Sprintf("/dev/fd/%d", reader.Fd()), "1=a|2=")
+	assertError(t, fmt.Sprintf("/dev/fd/%d", reader.Fd()), "not a regular file")
 }
 
 func TestLimits(t *testing.T) {
