@@ -15,14 +15,21 @@ const storeSource = -1
 // observation is a duty event as one subscriber received it, or as one listing of the store showed it.
 type observation struct {
 	history.Outcome
+	operator int
 	// source is a subscriber or storeSource, and at the time of the receipt or of the listing.
 	source int
 	at     time.Duration
 	file   *historyFile
 }
 
-// observationsByOperator holds the observations of one duty type and epoch.
-type observationsByOperator map[int][]*observation
+// groupObservations returns the groups of equal keys. Each group keeps the order of observations.
+func groupObservations[K comparable](observations []*observation, getKey func(*observation) K) map[K][]*observation {
+	groups := map[K][]*observation{}
+	for _, event := range observations {
+		groups[getKey(event)] = append(groups[getKey(event)], event)
+	}
+	return groups
+}
 
 func estimateSize(outcome *history.Outcome) int {
 	const observationBytes, validatorBytes = 200, 8
@@ -55,52 +62,52 @@ func (c *checker) checkEpochs(batchBytes int) error {
 	return nil
 }
 
-func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey]observationsByOperator, error) {
-	observations := map[setKey]observationsByOperator{}
-	add := func(operator int, loaded observation) {
-		key := c.truth.getSetKey(loaded.Type, loaded.Slot)
-		if key.epoch < firstEpoch || key.epoch > lastEpoch {
-			return
+func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey][]*observation, error) {
+	observations := map[setKey][]*observation{}
+	add := func(loaded observation) {
+		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); key.epoch >= firstEpoch && key.epoch <= lastEpoch {
+			loaded.Validators = slices.Clone(loaded.Validators)
+			observations[key] = append(observations[key], new(loaded))
 		}
-		if observations[key] == nil {
-			observations[key] = observationsByOperator{}
-		}
-		loaded.Validators = slices.Clone(loaded.Validators)
-		observations[key][operator] = append(observations[key][operator], &loaded)
 	}
 	return observations, c.readFiles(func(file *historyFile, record history.Record) {
 		switch record := record.(type) {
 		case *history.Event:
 			if record.Kind != duty.SlotEvent {
-				add(c.plan.Subscribers[record.Subscriber].Operator, observation{record.Outcome, record.Subscriber, record.ReceivedAt, file})
+				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, file})
 			}
 		case *history.Stored:
-			add(record.Operator, observation{record.Outcome, storeSource, record.ReadAt, file})
+			add(observation{record.Outcome, record.Operator, storeSource, record.ReadAt, file})
 		}
 	})
 }
 
-func (c *checker) checkDutySet(key setKey, observations observationsByOperator) {
-	for _, operator := range slices.Sorted(maps.Keys(observations)) {
-		observations[operator] = removeRepeatedReads(observations[operator])
-		for _, event := range observations[operator] {
-			c.checkFiring(operator, event)
+func (c *checker) checkDutySet(key setKey, observations []*observation) {
+	observations = removeRepeatedReads(observations)
+	bySlot := groupObservations(observations, func(event *observation) duty.Slot { return event.Slot })
+	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
+		digests := digestCache{}
+		for _, event := range bySlot[slot] {
+			c.checkFiring(event, digests)
 		}
-		c.checkIdentities(operator, observations[operator])
 	}
-	c.checkQuorums(key, observations)
+	byOperator := groupObservations(observations, func(event *observation) int { return event.operator })
+	for _, operator := range slices.Sorted(maps.Keys(byOperator)) {
+		c.checkIdentities(operator, byOperator[operator])
+	}
+	c.checkQuorums(key, bySlot)
 }
 
 // removeRepeatedReads keeps one observation of an event that the runner read twice: in two listings of the store, or
 // in the streams of a runner and of its restarted successor.
 func removeRepeatedReads(observations []*observation) []*observation {
 	type readKey struct {
-		source int
-		slot   duty.Slot
+		operator, source int
+		slot             duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
-		key := readKey{event.source, event.Slot}
+		key := readKey{event.operator, event.source, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.file != event.file || event.source == storeSource && earlier.at != event.at
 			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {

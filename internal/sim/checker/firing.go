@@ -13,10 +13,15 @@ func (o *observation) isFired() bool { return o.Status == duty.Fired || o.Status
 // isDurable reports whether the node states that it holds a record that was not voided.
 func (o *observation) isDurable() bool { return o.isFired() || o.Status == duty.Unconfirmed }
 
+// digestCache holds the digests of one type and slot that are already computed. The store and the subscribers of four
+// operators repeat each definition.
+type digestCache map[duty.Root]map[duty.ValidatorIndex]history.Digest
+
 // checkFiring judges the content and the time of one duty event.
-func (c *checker) checkFiring(operator int, event *observation) {
+func (c *checker) checkFiring(event *observation, digests digestCache) {
+	operator := event.operator
 	if event.isDurable() || event.Voided {
-		c.checkDefinitions(operator, event)
+		c.checkDefinitions(event, digests)
 	}
 	if !event.isFired() {
 		return
@@ -25,15 +30,15 @@ func (c *checker) checkFiring(operator int, event *observation) {
 	if event.source != storeSource {
 		firedAt = interval{min(firedAt.start, event.at), min(firedAt.end, event.at)}
 	}
-	c.checkFiringTime(operator, event, firedAt)
+	c.checkFiringTime(event, firedAt)
 	use := rootUse{operator, c.truth.getSetKey(event.Type, event.Slot), event.DependentRoot, firedAt, event.file}
 	if problem := c.describeStaleRoot(use, c.getFiringDeadline); problem != "" {
 		c.addViolation(ruleOrphanedDefinition, operator, event.Slot, "%s: %s", c.describeEvent(event), problem)
 	}
 }
 
-func (c *checker) checkFiringTime(operator int, event *observation, firedAt interval) {
-	slot := c.getSlotInterval(event.Slot)
+func (c *checker) checkFiringTime(event *observation, firedAt interval) {
+	operator, slot := event.operator, c.getSlotInterval(event.Slot)
 	add := func(violated rule, limit string) {
 		c.addViolation(violated, operator, event.Slot, "%s: fired at %s, %s", c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start), limit)
 	}
@@ -53,11 +58,20 @@ func (c *checker) checkFiringTime(operator int, event *observation, firedAt inte
 }
 
 // checkDefinitions compares an event with the duties that follow from the dependent root that it names.
-func (c *checker) checkDefinitions(operator int, event *observation) {
+func (c *checker) checkDefinitions(event *observation, cache digestCache) {
+	if cache[event.DependentRoot] == nil {
+		cache[event.DependentRoot] = make(map[duty.ValidatorIndex]history.Digest, len(event.Validators))
+	}
+	operator, digests := event.operator, cache[event.DependentRoot]
 	duties := c.truth.GetDuties(event.Type, c.truth.GetEpoch(event.Slot), event.DependentRoot)
 	var expected history.Digest
 	for _, validator := range event.Validators {
-		digest, isAssigned := c.truth.computeDigest(duties, event.Type, event.Slot, validator)
+		digest, isAssigned := digests[validator]
+		if !isAssigned {
+			if digest, isAssigned = c.truth.computeDigest(duties, event.Type, event.Slot, validator); isAssigned {
+				digests[validator] = digest
+			}
+		}
 		if !isAssigned || c.findSeat(operator, validator) < 0 || event.source != storeSource && !c.isSubscribed(event.source, validator) {
 			c.addViolation(ruleWrongDefinition, operator, event.Slot, "%s: validator %d has no such duty, or belongs to another operator or cluster",
 				c.describeEvent(event), validator)

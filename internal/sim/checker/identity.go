@@ -7,22 +7,19 @@ import (
 	"bifrost.internal/dutyd/internal/sim/history"
 )
 
-// dutyKey identifies a duty among those of one type and epoch.
-type dutyKey struct {
-	slot      duty.Slot
-	validator duty.ValidatorIndex
-}
+// identity is what must not fire twice among the duties of one type and epoch: the low 32 bits of a slot, then a validator.
+type identity uint64
 
-// getIdentity returns what must not fire twice. An attestation's identity has no slot, because a reorg can move it.
-func getIdentity(event *observation, validator duty.ValidatorIndex) dutyKey {
+// getIdentity omits an attestation's slot, because a reorg can move it.
+func getIdentity(event *observation, validator duty.ValidatorIndex) identity {
 	if event.Type == duty.Attester {
-		return dutyKey{validator: validator}
+		return identity(validator)
 	}
-	return dutyKey{event.Slot, validator}
+	return identity(event.Slot)<<32 ^ identity(validator)
 }
 
 // identityIndex maps each identity to the event in which one source has it.
-type identityIndex map[dutyKey]*observation
+type identityIndex map[identity]*observation
 
 // findMissing returns the first validator of event that passes filter and that the index lacks.
 func (i identityIndex) findMissing(event *observation, filter func(duty.ValidatorIndex) bool) (duty.ValidatorIndex, bool) {
@@ -37,12 +34,8 @@ func (i identityIndex) findMissing(event *observation, filter func(duty.Validato
 // checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
-	bySource := map[int][]*observation{}
-	for _, event := range observations {
-		if event.isDurable() {
-			bySource[event.source] = append(bySource[event.source], event)
-		}
-	}
+	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() })
+	bySource := groupObservations(observations, func(event *observation) int { return event.source })
 	stored := c.indexIdentities(operator, bySource[storeSource])
 	for _, subscriber := range c.operators[operator].subscribers {
 		delivered := c.indexIdentities(operator, bySource[subscriber])
@@ -70,12 +63,12 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 	for _, event := range events {
 		isReported := false
 		for _, validator := range event.Validators {
-			identity := getIdentity(event, validator)
-			if earlier := index[identity]; earlier != nil && !isReported {
+			key := getIdentity(event, validator)
+			if earlier := index[key]; earlier != nil && !isReported {
 				isReported = true
 				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
-			index[identity] = event
+			index[key] = event
 		}
 	}
 	return index

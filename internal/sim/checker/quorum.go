@@ -20,18 +20,18 @@ type seatTimes [scenario.SeatCount]time.Duration
 
 // attestation is the state of one validator's attestation in an epoch, which a reorg can assign to several slots.
 type attestation struct {
-	// recordSlots holds for each seat one more than the first slot in which it wrote a record, or zero.
-	recordSlots [scenario.SeatCount]duty.Slot
-	isCounted   bool
-	hasQuorum   bool
+	// hasRecord is true for the seats that wrote a record in an earlier slot.
+	hasRecord [scenario.SeatCount]bool
+	isCounted bool
+	hasQuorum bool
 }
 
 // quorumCheck judges the duties of one type and epoch against P5.
 type quorumCheck struct {
 	*checker
-	key          setKey
-	observations observationsByOperator
-	receipts     map[dutyKey]seatTimes
+	key setKey
+	// receipts holds the slot being checked.
+	receipts map[duty.ValidatorIndex]seatTimes
 	// attestations is indexed by validator. It is nil for the other duty types.
 	attestations []attestation
 }
@@ -40,57 +40,63 @@ type quorumCheck struct {
 type slotCheck struct {
 	*quorumCheck
 	slot          duty.Slot
+	observations  []*observation
 	obligations   map[int]*obligation
 	missedCounts  map[int]int
 	noQuorumCount int
 }
 
-func (c *checker) checkQuorums(key setKey, observations observationsByOperator) {
-	q := &quorumCheck{checker: c, key: key, observations: observations, receipts: map[dutyKey]seatTimes{}}
+func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) {
+	q := &quorumCheck{checker: c, key: key, receipts: map[duty.ValidatorIndex]seatTimes{}}
 	if key.dutyType == duty.Attester {
 		q.attestations = make([]attestation, len(c.clusterIndices))
 	}
-	for operator, events := range observations {
-		for _, event := range events {
-			q.addEvent(operator, event)
-		}
-	}
 	first, end := c.getCheckedSlots(key.epoch)
-	for slot := first; slot < end; slot++ {
-		q.checkSlot(slot)
+	for slot := c.truth.GetFirstSlot(key.epoch); slot < end; slot++ {
+		if slot >= first {
+			q.collectReceipts(slot, bySlot[slot])
+			q.checkSlot(slot, bySlot[slot])
+		}
+		if q.attestations != nil {
+			q.markRecords(bySlot[slot])
+		}
 	}
 	if q.attestations != nil {
 		q.countSkippedAttestations(first, end)
 	}
 }
 
-func (q *quorumCheck) addEvent(operator int, event *observation) {
-	slot := q.getSlotInterval(event.Slot)
-	// The primary subscriber of an operator has the operator's index.
-	isReceipt := event.source == operator && event.Status == duty.Fired && event.at >= slot.start-q.tolerance && event.at < slot.end+q.tolerance
-	isAttestationRecord := q.attestations != nil && (event.isDurable() || event.Voided)
-	if isReceipt {
-		q.addFiringTime(operator, event)
-	} else if !isAttestationRecord {
-		return
-	}
-	for _, validator := range event.Validators {
-		seat := q.findSeat(operator, validator)
-		if seat >= 0 && isReceipt {
-			times := q.receipts[dutyKey{event.Slot, validator}]
-			times[seat] = cmp.Or(times[seat], event.at)
-			q.receipts[dutyKey{event.Slot, validator}] = times
+// collectReceipts finds the firings that primary subscribers, which have their operators' indices, received inside slot.
+func (q *quorumCheck) collectReceipts(slot duty.Slot, observations []*observation) {
+	clear(q.receipts)
+	period := q.getSlotInterval(slot)
+	for _, event := range observations {
+		if event.source != event.operator || event.Status != duty.Fired || event.at < period.start-q.tolerance || event.at >= period.end+q.tolerance {
+			continue
 		}
-		if seat >= 0 && isAttestationRecord {
-			recordSlot := &q.attestations[validator].recordSlots[seat]
-			*recordSlot = min(cmp.Or(*recordSlot, event.Slot+1), event.Slot+1)
+		q.addFiringTime(event.operator, event)
+		for _, validator := range event.Validators {
+			if seat, times := q.findSeat(event.operator, validator), q.receipts[validator]; seat >= 0 && times[seat] == 0 {
+				times[seat] = event.at
+				q.receipts[validator] = times
+			}
+		}
+	}
+}
+
+func (q *quorumCheck) markRecords(observations []*observation) {
+	for _, event := range observations {
+		for _, validator := range event.Validators {
+			if seat := q.findSeat(event.operator, validator); seat >= 0 && (event.isDurable() || event.Voided) {
+				q.attestations[validator].hasRecord[seat] = true
+			}
 		}
 	}
 }
 
 // checkSlot judges the duties that are canonical at their ideal time in slot.
-func (q *quorumCheck) checkSlot(slot duty.Slot) {
-	s := &slotCheck{quorumCheck: q, slot: slot, obligations: map[int]*obligation{}, missedCounts: map[int]int{}}
+func (q *quorumCheck) checkSlot(slot duty.Slot, observations []*observation) {
+	s := &slotCheck{quorumCheck: q, slot: slot, observations: observations, obligations: map[int]*obligation{}, missedCounts: map[int]int{}}
 	root := q.truth.getRootPeriod(q.key, q.getIdealTime(q.key.dutyType, slot)).root
 	for validator := range q.truth.GetDuties(q.key.dutyType, q.key.epoch, root).GetValidators(slot) {
 		s.checkDuty(validator)
@@ -107,7 +113,7 @@ func (q *quorumCheck) checkSlot(slot duty.Slot) {
 func (s *slotCheck) checkDuty(validator duty.ValidatorIndex) {
 	var seats [scenario.SeatCount]seatResult
 	firedCount, exemptCount, exemptCause := 0, 0, cause("")
-	for seat, receivedAt := range s.receipts[dutyKey{s.slot, validator}] {
+	for seat, receivedAt := range s.receipts[validator] {
 		seats[seat] = s.checkSeat(validator, seat, receivedAt)
 		if receivedAt != 0 {
 			firedCount++
@@ -155,7 +161,7 @@ func (s *slotCheck) checkSeat(validator duty.ValidatorIndex, seat int, receivedA
 	case receivedAt != 0:
 		s.report.FiringCount++
 		return result
-	case s.isMovedAttestation(validator, seat):
+	case s.attestations != nil && s.attestations[validator].hasRecord[seat]:
 		result.exemptCause = causeMovedAttestation
 	case result.exemption.cause != "":
 		result.exemptCause = result.exemption.cause
@@ -167,11 +173,6 @@ func (s *slotCheck) checkSeat(validator duty.ValidatorIndex, seat int, receivedA
 	}
 	s.report.ExemptFirings[string(result.exemptCause)]++
 	return result
-}
-
-// isMovedAttestation reports whether the seat has a record of the attestation in an earlier slot, so that P2 forbids it.
-func (s *slotCheck) isMovedAttestation(validator duty.ValidatorIndex, seat int) bool {
-	return s.attestations != nil && s.attestations[validator].recordSlots[seat] != 0 && s.attestations[validator].recordSlots[seat] <= s.slot
 }
 
 func (c *checker) getSlotSummary(slot duty.Slot) *report.SlotSummary {
@@ -195,7 +196,7 @@ func (q *quorumCheck) countSkippedAttestations(first, end duty.Slot) {
 	root := q.truth.getRootPeriod(q.key, q.getIdealTime(duty.Attester, end-1)).root
 	for slot := first; slot < end; slot++ {
 		for validator := range q.truth.GetDuties(duty.Attester, q.key.epoch, root).GetValidators(slot) {
-			if state := &q.attestations[validator]; !state.isCounted && slices.Max(state.recordSlots[:]) == 0 {
+			if state := &q.attestations[validator]; !state.isCounted && !slices.Contains(state.hasRecord[:], true) {
 				q.countDutyWithoutQuorum(slot, causeReorg)
 			}
 		}
@@ -205,8 +206,8 @@ func (q *quorumCheck) countSkippedAttestations(first, end duty.Slot) {
 // describeEvidence lists what the operator's primary subscriber received instead of the missing firings.
 func (s *slotCheck) describeEvidence(operator int) string {
 	var descriptions []string
-	for _, event := range s.observations[operator] {
-		if event.source == operator && event.Slot == s.slot {
+	for _, event := range s.observations {
+		if event.source == operator {
 			descriptions = append(descriptions, s.describeEvent(event))
 		}
 	}
