@@ -28,6 +28,8 @@ type checkSchedule struct {
 	roundCount  int
 	// acceptedCount is the number of accepted candidates at the last restart.
 	acceptedCount int
+	// sweepEnd is the time until which checks are sent at the maximum rate, without targets.
+	sweepEnd time.Duration
 }
 
 // restart requests a check at checkAt and consecutive rounds after it.
@@ -62,13 +64,21 @@ func (s *checkSchedule) scheduleNextTarget(notBefore time.Duration, check SlotCh
 func (e *Estimator) scheduleCheck(check SlotCheck) {
 	now := check.ReceivedAt
 	acceptedCount := e.set.countAccepted()
-	if acceptedCount != e.schedule.acceptedCount {
+	if previousCount := e.schedule.acceptedCount; acceptedCount != previousCount {
 		e.schedule.restart(check.SentAt, acceptedCount)
+		if previousCount == 0 {
+			// One agreeing check leaves the true slot boundary anywhere in the next slot.
+			e.schedule.sweepEnd = check.SentAt + check.SlotDuration
+		}
 	}
 	if check.SentAt < e.schedule.nextCheckAt {
 		return
 	}
 	notBefore := max(now, check.SentAt+check.SlotDuration/maxChecksPerSlot)
+	if notBefore < e.schedule.sweepEnd {
+		e.schedule.nextCheckAt = notBefore
+		return
+	}
 	if len(e.schedule.targets) == 0 {
 		settled := acceptedCount == 1 && !e.votes.isDisputed(&e.set, now, (*upstreamClock).getTightestBounds)
 		notBefore += time.Duration(e.schedule.startRound(settled)) * check.SlotDuration
@@ -78,23 +88,29 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 }
 
 // computeTargets returns the targets of one round: the nearest upstream offsets that would contradict each accepted
-// candidate and, while the clock is not settled, a bisection of each upstream's bounds.
+// candidate. A clock that is not settled adds targets that bisect and corroborate each upstream's bounds.
+// A lower bound is dated at the response, so the check for it is sent one latency earlier.
 func (e *Estimator) computeTargets(now time.Duration, settled bool) (targets []time.Duration) {
 	var latencies []time.Duration
 	for index := range e.votes.upstreams {
 		if upstream := &e.votes.upstreams[index]; upstream.hasVote(now) {
-			latencies = append(latencies, upstream.lastCheck.ReceivedAt-upstream.lastCheck.SentAt)
+			latency := upstream.lastCheck.ReceivedAt - upstream.lastCheck.SentAt
+			latencies = append(latencies, latency)
 			if !settled {
-				targets = append(targets, upstream.bounds.getMidpoint())
+				targets = append(targets, upstream.bounds.getMidpoint()+latency/2, upstream.bounds.upper)
 			}
 		}
 	}
 	for _, c := range e.set.candidates {
-		if c.accepted || c == e.set.getReference() {
-			// A lower bound is dated at the response, so its check is sent one latency earlier.
+		if c.accepted {
 			compatible := e.set.getBounds(c).widen(e.votes.upstreamDrift + checkMargin)
 			targets = append(targets, compatible.lower, compatible.upper+computeMedian(latencies))
 		}
+	}
+	if e.set.countAccepted() == 0 {
+		// These contradict outdated bounds once the wall clock or an upstream has been corrected gradually.
+		compatible := e.set.getBounds(*e.set.getWall()).widen(e.votes.upstreamDrift - checkMargin)
+		targets = append(targets, compatible.lower+computeMedian(latencies), compatible.upper)
 	}
 	return targets
 }

@@ -68,17 +68,27 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.set.resetWall(current)
 		e.schedule.restart(sample.Monotonic, 0)
 	}
-	if step := sample.GetForwardStep(e.reading.Sample); step > 0 {
-		for index := range e.sources {
-			e.sources[index].suspendMargin = addSaturating(e.sources[index].suspendMargin, step)
-		}
-	}
+	forwardStep := sample.GetForwardStep(e.reading.Sample)
 	e.reading = e.reading.Advance(sample)
-	if e.set.updateWall(current) {
-		// A check with the same monotonic send time may have been sent before a suspend.
-		e.votes.invalidate(sample.Monotonic + 1)
-		e.schedule.restart(e.votes.validFrom, e.set.countAccepted())
+	if forwardStep > 0 {
+		forwardStep = addSaturating(forwardStep, scaleDuration(forwardStep, maxRateError)) // The wall clock drifts during a suspend.
+		for index := range e.sources {
+			e.sources[index].suspendMargin = addSaturating(e.sources[index].suspendMargin, forwardStep)
+		}
+		e.votes.allowSuspend(forwardStep)
+		e.discardChecksInFlight()
 	}
+	if e.set.updateWall(current) {
+		e.votes.discardBounds()
+		e.schedule.restart(sample.Monotonic, e.set.countAccepted())
+		e.discardChecksInFlight()
+	}
+}
+
+func (e *Estimator) discardChecksInFlight() {
+	// A check with the current monotonic time as its send time may have been sent before a suspend.
+	e.votes.validFrom = e.reading.Monotonic + 1
+	e.schedule.nextCheckAt = max(e.schedule.nextCheckAt, e.votes.validFrom)
 }
 
 // computeBounds returns the bounds on the true offset at now and its estimate.
@@ -97,7 +107,10 @@ func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate 
 	agreed := e.intersectSources(now, (*source).getBounds).intersect(bounds)
 	e.synchronized = agreed.overlaps(e.set.getBounds(reference))
 	if e.synchronized {
-		bounds = e.set.spanAcceptedWithin(agreed)
+		bounds = agreed
+		if reference.accepted {
+			bounds = e.set.spanAcceptedWithin(agreed)
+		}
 		if nominal := e.intersectSources(now, (*source).getNominalBounds); !nominal.isEmpty() {
 			estimate = nominal.getMidpoint()
 		}

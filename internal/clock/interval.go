@@ -51,24 +51,34 @@ func (i interval) span(other interval) interval {
 	return interval{min(i.lower, other.lower), max(i.upper, other.upper)}
 }
 
-// intersectMajority returns the span of all offsets that lie in more than voterCount/2 of the intervals (Marzullo).
-// It contains the true offset if such a majority does, which the range with the most votes need not.
+// intersectMajority returns an interval that contains the true offset unless half of voterCount voters are wrong
+// (Marzullo). A voter whose interval is empty or absent may be a correct one, so it counts for every offset.
+// The result is empty unless a majority agrees on some offset without such voters.
 func intersectMajority(intervals []interval, voterCount int) interval {
-	result := newEmptyInterval()
-	for _, candidate := range intervals {
-		for _, endpoint := range [...]time.Duration{candidate.lower, candidate.upper} {
-			point, voteCount := newInterval(endpoint, 0), 0
-			for _, voter := range intervals {
-				if voter.overlaps(point) {
-					voteCount++
-				}
-			}
-			if isMajority(voteCount, voterCount) {
+	absentCount := voterCount - countOverlaps(newInterval(0, unboundedOffset), intervals)
+	result, agreed := newEmptyInterval(), false
+	for _, vote := range intervals {
+		for _, point := range [...]interval{newInterval(vote.lower, 0), newInterval(vote.upper, 0)} {
+			voteCount := countOverlaps(point, intervals)
+			agreed = agreed || isMajority(voteCount, voterCount)
+			if isMajority(voteCount+absentCount, voterCount) {
 				result = result.span(point)
 			}
 		}
 	}
+	if !agreed {
+		return newEmptyInterval()
+	}
 	return result
+}
+
+func countOverlaps(bounds interval, intervals []interval) (overlapCount int) {
+	for _, other := range intervals {
+		if other.overlaps(bounds) {
+			overlapCount++
+		}
+	}
+	return overlapCount
 }
 
 func isMajority(voteCount, voterCount int) bool { return 2*voteCount > voterCount }

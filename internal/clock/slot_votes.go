@@ -9,7 +9,7 @@ const voteTimeout = 5 * time.Second
 type slotVotes struct {
 	upstreamDrift time.Duration
 	upstreams     []upstreamClock
-	// validFrom is the earliest send time of a check that no unexplained step has invalidated.
+	// validFrom is the earliest send time of a check that no step has invalidated.
 	validFrom time.Duration
 	// slotDuration is that of the last check.
 	slotDuration time.Duration
@@ -22,11 +22,20 @@ func (v *slotVotes) addCheck(check SlotCheck) {
 	v.upstreams[check.Upstream].addCheck(check, v.upstreamDrift)
 }
 
-// invalidate discards all checks that were sent before validFrom.
-func (v *slotVotes) invalidate(validFrom time.Duration) {
-	v.validFrom = validFrom
+// discardBounds discards the checks received so far.
+func (v *slotVotes) discardBounds() {
 	for index := range v.upstreams {
 		v.upstreams[index].hasBounds = false
+	}
+}
+
+// allowSuspend raises the upper bounds, because the monotonic clock may have stopped for duration.
+func (v *slotVotes) allowSuspend(duration time.Duration) {
+	for index := range v.upstreams {
+		upstream := &v.upstreams[index]
+		for _, upper := range [...]*time.Duration{&upstream.bounds.upper, &upstream.secondUpper, &upstream.lastUpper} {
+			*upper = addSaturating(*upper, duration)
+		}
 	}
 }
 
@@ -78,7 +87,7 @@ func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration, getBounds f
 // acceptSupported accepts each candidate that at least half of votes agree with.
 func acceptSupported(set *candidateSet, votes []interval) {
 	for index, c := range set.candidates {
-		supporterCount := countSupporters(set.getBounds(c), votes)
+		supporterCount := countOverlaps(set.getBounds(c), votes)
 		set.candidates[index].accepted = supporterCount > 0 && 2*supporterCount >= len(votes)
 	}
 }
@@ -93,19 +102,10 @@ func (v *slotVotes) rejectOutvoted(set *candidateSet, now time.Duration) {
 		}
 		votes := v.collectVotes(now, getBounds)
 		voterCount := len(votes) - countDissenters(set, votes)
-		if isMajority(voterCount-countSupporters(set.getBounds(*c), votes), voterCount+v.countPending(now)) {
+		if isMajority(voterCount-countOverlaps(set.getBounds(*c), votes), voterCount+v.countPending(now)) {
 			c.accepted = false
 		}
 	}
-}
-
-func countSupporters(bounds interval, votes []interval) (supporterCount int) {
-	for _, vote := range votes {
-		if vote.overlaps(bounds) {
-			supporterCount++
-		}
-	}
-	return supporterCount
 }
 
 // countDissenters returns the number of votes that agree with no accepted candidate.

@@ -9,7 +9,7 @@ const (
 	// maxRateWander bounds the change of the monotonic clock's rate within a source's history (PHI in RFC 5905).
 	maxRateWander = 15e-6
 	// maxHistoryLength is the number of measurements that are kept for each source.
-	maxHistoryLength = 8
+	maxHistoryLength = 16
 	// maxMeasurementAge is the age at which a measurement is no longer used.
 	maxMeasurementAge = time.Hour
 )
@@ -28,6 +28,14 @@ type Measurement struct {
 	Filtered bool
 	// Err is the reason why the poll failed. If it is set, only Source is used.
 	Err error
+}
+
+// ComputePollInterval returns the time until the next poll of a source that has been polled for historyDuration.
+// The uncertainty of the measured rate is the round trip divided by historyDuration, so a poll interval of a sixth
+// of it adds at most a sixth of the round trip. Shorter histories double their interval up to the minimum of
+// RFC 5905.
+func ComputePollInterval(historyDuration time.Duration) time.Duration {
+	return max(min(historyDuration, 16*time.Second), historyDuration/6)
 }
 
 // timedBounds bounds the true offset at one monotonic time.

@@ -33,7 +33,7 @@ func newStepWatcher() (stepWatcher, error) {
 func (w stepWatcher) watchSteps(ctx context.Context, notify func()) {
 	defer w.file.Close()
 	// Virtual time (testing/synctest) has no monotonic reading, and so no steps. A blocked read would stop it.
-	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck,revive // Equal ignores the monotonic reading.
+	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // Equal ignores the monotonic reading.
 		return
 	}
 	defer context.AfterFunc(ctx, func() { _ = w.file.SetReadDeadline(time.Now()) })()

@@ -56,8 +56,7 @@ func (s Source) runPolls(ctx context.Context, hostClock *host.Clock, deliver fun
 		case errors.Is(measurement.Err, errRateExceeded):
 			minInterval = min(2*max(minInterval, s.pollInterval), maxPollInterval)
 		}
-		// Extrapolating the measured rate no further than the history is long keeps the uncertainty constant.
-		interval := max(min(pollStart.Monotonic-historyStart.Monotonic, s.pollInterval), minInterval)
+		interval := max(min(clock.ComputePollInterval(pollStart.Monotonic-historyStart.Monotonic), s.pollInterval), minInterval)
 		if waitForNextPoll(ctx, hostClock, timer, pollStart, minInterval, interval+rand.N(interval/16)) {
 			historyStart = hostClock.Now()
 		}
