@@ -18,18 +18,24 @@ type Timer struct {
 	injector   *fault.Injector
 	wakeups    chan struct{}
 	expiry     *time.Timer
+	alarm      pollerAlarm
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 }
 
 // NewTimer returns a timer that is not armed. The caller must call Close.
 func (c *Clock) NewTimer() (*Timer, error) {
-	steps, err := newStepWatcher()
+	alarm, err := newPollerAlarm()
 	if err != nil {
 		return nil, err
 	}
+	steps, err := newStepWatcher()
+	if err != nil {
+		alarm.close()
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Timer{injector: c.injector, wakeups: make(chan struct{}, 1), cancel: cancel}
+	t := &Timer{injector: c.injector, wakeups: make(chan struct{}, 1), alarm: alarm, cancel: cancel}
 	t.expiry = time.AfterFunc(maxDelay, t.sendWakeup)
 	t.expiry.Stop()
 	reloaded := c.injector.Changed()
@@ -49,6 +55,7 @@ func (t *Timer) Reset(delay time.Duration) {
 		delay -= settings.EarlyWakeup
 	}
 	t.expiry.Reset(delay)
+	t.alarm.setDelay(delay)
 }
 
 // Wakeups receives a value after an expiry, a wall clock step or a reload of the fault file.
@@ -58,6 +65,7 @@ func (t *Timer) Wakeups() <-chan struct{} { return t.wakeups }
 // Close stops the timer and joins its goroutines.
 func (t *Timer) Close() {
 	t.expiry.Stop()
+	t.alarm.close()
 	t.cancel()
 	t.goroutines.Wait()
 }

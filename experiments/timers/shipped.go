@@ -1,0 +1,19 @@
+//go:build linux
+
+package main
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock/host"
+)
+
+// newShippedWait uses the production timer.
+func newShippedWait() waitFunc {
+	timer, err := host.New(nil).NewTimer()
+	exitOnError(err)
+	return func(deadline time.Time) {
+		timer.Reset(time.Until(deadline))
+		<-timer.Wakeups()
+	}
+}
