@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -32,11 +33,11 @@ func (m *Machine) fetchDuties() {
 // isDueSoon reports whether the track's epoch has started or starts within four slots.
 func (m *Machine) isDueSoon(t *track) bool { return m.spec.FirstSlot(t.epoch) <= m.cursor.slot+4 }
 
-// isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the first
-// attempt at the same endpoint's current epoch is running, unless the next epoch is about to start.
+// isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the same
+// endpoint's current epoch is being fetched, unless the next epoch is about to start.
 func (m *Machine) isPrefetchAllowed(t *track) bool {
 	current := m.findTrack(t.endpoint, t.epoch-1)
-	isCurrentFetching := current != nil && len(current.fetchJob.inFlight) > 0 && current.fetchJob.failureCount == 0
+	isCurrentFetching := current != nil && (!current.isUsable() || (len(current.fetchJob.inFlight) > 0 && current.fetchJob.failureCount == 0))
 	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t))
 }
 
@@ -84,7 +85,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 		m.keyV1Set(&received)
 	}
 	isCanonical := t.isRootless || received.keyRoot == root
-	if isCanonical || !t.isUsable() {
+	if isCanonical || (!t.isUsable() && !m.isPrediction(t, set)) {
 		*t = received
 		m.recheckValidators(set.ListOmitted(m.validators.registry))
 	}
@@ -97,4 +98,11 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	if !isCanonical && !root.IsZero() {
 		m.recheckRoots(node)
 	}
+}
+
+// isPrediction reports whether a set without lookahead names the previous boundary, as it does if the upstream
+// answers before the epoch starts. A reorg that empties the previous epoch would make that root match.
+func (m *Machine) isPrediction(t *track, set *dutyset.Set) bool {
+	previous := m.findBoundary(t.boundary - 1)
+	return t.boundary == t.epoch && previous != nil && set.DependentRoot == previous.root
 }

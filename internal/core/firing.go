@@ -7,6 +7,9 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
+// writeAllowance is the time before the deadline at which a write no longer waits for a vote.
+const writeAllowance = 100 * time.Millisecond
+
 // pendingWrite holds the records that are on their way to the disk. While it exists the slot gets no other event,
 // so events are published in the order of their IDs.
 type pendingWrite struct {
@@ -27,7 +30,8 @@ func isUndecided(r record.Record) bool {
 func (m *Machine) startWrite() {
 	var fireable [duty.TypeCount]*record.Rows
 	for dutyType := range duty.TypeCount {
-		if !m.hasDuties(dutyType, m.cursor.slot) || !m.waitFor(m.getDueDelay(dutyType, m.cursor.slot)) || m.getBatch(dutyType, m.cursor.slot).isEmpty() {
+		if !m.hasDuties(dutyType, m.cursor.slot) || !m.waitFor(m.getDueDelay(dutyType, m.cursor.slot)) ||
+			m.getBatch(dutyType, m.cursor.slot).isEmpty() || m.awaitsVote(dutyType) {
 			continue
 		}
 		if m.write != nil || m.storage.inFlight != nil {
@@ -45,6 +49,13 @@ func (m *Machine) startWrite() {
 	if records != nil {
 		m.write, m.storage.retryAt = &pendingWrite{records: records, startedAt: m.now.Monotonic}, 0
 	}
+}
+
+// awaitsVote holds due duties back, until shortly before their deadline, while the first vote on their root is open.
+// The fastest upstream may be on a minority fork, and a record under its root would spend the identities.
+func (m *Machine) awaitsVote(dutyType duty.Type) bool {
+	t := m.findDutyTrack(dutyType, m.cursor.slot)
+	return !t.isRootless && m.findBoundary(t.boundary).awaitsFirstReports && !m.waitFor(m.getDeadlineDelay()-writeAllowance)
 }
 
 // takeBatch enters the batch of the cursor's slot in the ledger, reports its excluded duties as missed, and returns

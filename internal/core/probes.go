@@ -47,11 +47,21 @@ func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 	if r.isUnsettled || r.order < b.contestedOrder {
 		return true
 	}
-	if next := m.findBoundary(b.epoch + 1); next != nil && isImpliedBy(r, &next.reports[node.index]) && next.reports[node.index].probeJob.retryAt == 0 && m.isProbeAllowed(node, next) {
+	if m.isRenewedByNextProbe(node, b) {
 		return false
 	}
 	lead := min(max(probeLead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
 	return r.order < r.recheckOrder || m.waitFor(r.leaseEnd-lead-m.now.Elapsed)
+}
+
+// isRenewedByNextProbe reports whether the next boundary's probe will confirm this boundary before its lease ends.
+func (m *Machine) isRenewedByNextProbe(node *upstreamNode, b *boundary) bool {
+	next := m.findBoundary(b.epoch + 1)
+	if next == nil {
+		return false
+	}
+	earlier, later := &b.reports[node.index], &next.reports[node.index]
+	return isImpliedBy(earlier, later) && earlier.leaseEnd >= later.leaseEnd && later.probeJob.retryAt == 0 && m.isProbeAllowed(node, next)
 }
 
 // isImpliedBy reports whether one head event named both roots, so that the later block commits to the earlier one

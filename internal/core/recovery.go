@@ -58,7 +58,7 @@ func (m *Machine) canDecideRecovered(write *pendingWrite) bool {
 			return false
 		}
 		t := m.findDutyTrack(r.Header.Type, r.Header.Slot)
-		return t == nil || m.findBoundary(t.boundary).root.IsZero() || !m.waitFor(m.getDueDelay(r.Header.Type, r.Header.Slot))
+		return t == nil || m.findBoundary(t.boundary).root.IsZero() || m.awaitsVote(r.Header.Type) || !m.waitFor(m.getDueDelay(r.Header.Type, r.Header.Slot))
 	})
 }
 

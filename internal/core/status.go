@@ -102,7 +102,7 @@ func (m *Machine) listNotReadyReasons(status *duty.NodeStatus) []string {
 		reasons = append(reasons, "validators: the lookup has not finished")
 	case len(registry.GetIndices()) > 0:
 		for _, t := range m.tracks {
-			if t.epoch == m.getEpoch() && (!m.isResolved(t) || !m.findBoundary(t.boundary).hasBeenVerified) {
+			if t.epoch == m.getEpoch() && (!m.isResolved(t) || m.findBoundary(t.boundary).verifiedRoot.IsZero()) {
 				reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", t.endpoint, t.epoch))
 			}
 		}

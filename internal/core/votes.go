@@ -19,8 +19,11 @@ type boundary struct {
 	// contestedOrder is when root came into doubt. Only later reports confirm a root. Zero means no doubt.
 	contestedOrder uint64
 	// leaseEnd is when root stops being verified, on the Elapsed clock.
-	leaseEnd        time.Duration
-	hasBeenVerified bool
+	leaseEnd time.Duration
+	// verifiedRoot is the last root that was verified, if any.
+	verifiedRoot duty.Root
+	// awaitsFirstReports is true while root is only the first to be reported, and more reports are expected.
+	awaitsFirstReports bool
 }
 
 // candidate is a root with the votes for it.
@@ -105,9 +108,10 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 	}
 }
 
-// verifyRoot leases the root in use if a strict majority has confirmed it since it was last contested.
+// verifyRoot leases the root in use if a strict majority has confirmed it since it was last contested. While it is
+// verified and uncontested, upstreams without a current report abstain, so one that rejoins does not interrupt it.
 func (m *Machine) verifyRoot(b *boundary) {
-	var electorateSize, confirmationCount int
+	var electorateSize, reportCount, confirmationCount int
 	var leaseEnd time.Duration
 	for index, node := range m.upstreams {
 		r := &b.reports[index]
@@ -115,15 +119,23 @@ func (m *Machine) verifyRoot(b *boundary) {
 			continue
 		}
 		electorateSize++
-		if m.isCurrent(node, r) && r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder && (!node.head.isStalled || !m.hasMovingDissenter(b)) {
+		if !m.isCurrent(node, r) {
+			continue
+		}
+		reportCount++
+		if r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder && (!node.head.isStalled || !m.hasMovingDissenter(b)) {
 			confirmationCount++
 			leaseEnd = max(leaseEnd, r.leaseEnd)
 		}
 	}
+	if b.leaseEnd > m.now.Elapsed && b.contestedOrder == 0 && b.verifiedRoot == b.root {
+		electorateSize = reportCount
+	}
 	b.leaseEnd = 0
 	if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
-		b.leaseEnd, b.contestedOrder, b.hasBeenVerified = leaseEnd, 0, true
+		b.leaseEnd, b.contestedOrder, b.verifiedRoot = leaseEnd, 0, b.root
 	}
+	b.awaitsFirstReports = b.verifiedRoot.IsZero() && reportCount < electorateSize
 }
 
 // hasMovingDissenter reports whether a voter whose head moves holds another root than the one in use.

@@ -1,0 +1,169 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+const (
+	testSlotDuration = 12 * time.Second
+	testEpoch        = duty.Epoch(10)
+	testSlot         = duty.Slot(340)
+)
+
+// fixture drives a machine with scripted upstreams that answer at once, unless isHeld selects the request.
+type fixture struct {
+	t       *testing.T
+	machine *Machine
+	spec    duty.ChainSpec
+	sample  clock.Sample
+	wakeAt  time.Duration
+	nodes   []testNode
+	isHeld  func(upstream.Request) bool
+	pending []upstream.Request
+	inputs  []Input
+
+	closedStreamCount int
+	firedRoots        []duty.Root
+}
+
+// testNode is an upstream's view. R(e) is named by e and a branch.
+type testNode struct {
+	headSlot duty.Slot
+	branch   byte
+}
+
+func (n testNode) getRoot(boundary duty.Epoch) duty.Root {
+	return duty.Root{byte(boundary), n.branch}
+}
+
+// newFixture returns a machine that has resolved testEpoch, 3 s into testSlot.
+func newFixture(t *testing.T, upstreamCount int, fuluEpoch duty.Epoch) *fixture {
+	f := &fixture{t: t, nodes: slices.Repeat([]testNode{{headSlot: testSlot}}, upstreamCount), spec: duty.ChainSpec{
+		GenesisTime: time.Unix(1_600_000_000, 0), GenesisValidatorsRoot: duty.Root{1}, SlotDuration: testSlotDuration,
+		SlotsPerEpoch: 32, EpochsPerSyncCommitteePeriod: 256, FuluForkEpoch: fuluEpoch, GloasForkEpoch: duty.FarFutureEpoch,
+	}}
+	f.sample = clock.Sample{Wall: f.spec.SlotStart(testSlot).Add(2 * time.Second), Monotonic: time.Hour}
+	f.startMachine()
+	f.advanceTo(testSlot, 3*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+	return f
+}
+
+func (f *fixture) startMachine() {
+	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.machine = New(Config{UpstreamNames: make([]string, len(f.nodes)), MaxDrift: 500 * time.Millisecond, Retention: time.Hour, Registry: registry})
+	f.sendInput(Wakeup{})
+}
+
+// sendInput steps the machine with input and with every input that follows from it.
+func (f *fixture) sendInput(input Input) {
+	for f.inputs = append(f.inputs, input); len(f.inputs) > 0; f.inputs = f.inputs[1:] {
+		effects := f.machine.Step(f.sample, f.inputs[0])
+		f.wakeAt, f.closedStreamCount = f.sample.Monotonic+effects.WakeAfter, f.closedStreamCount+len(effects.CloseStreams)
+		for _, published := range effects.Publish {
+			if published.Header.Status == duty.Fired {
+				f.firedRoots = append(f.firedRoots, published.Header.DependentRoot)
+			}
+		}
+		if effects.Store != nil {
+			f.inputs = append(f.inputs, record.Result{})
+		}
+		for _, index := range effects.OpenStreams {
+			f.inputs = append(f.inputs, upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+		}
+		f.pending = slices.DeleteFunc(append(f.pending, effects.Requests...), func(request upstream.Request) bool {
+			if f.isHeld != nil && f.isHeld(request) {
+				return slices.Contains(effects.CancelRequests, request.ID)
+			}
+			f.inputs = append(f.inputs, f.buildResponse(request))
+			return true
+		})
+	}
+}
+
+func (f *fixture) advanceTo(slot duty.Slot, offset time.Duration) {
+	for target := f.spec.SlotStart(slot).Add(offset); f.sample.Wall.Before(target); {
+		delay := min(f.wakeAt-f.sample.Monotonic, target.Sub(f.sample.Wall))
+		f.sample = clock.Sample{Wall: f.sample.Wall.Add(delay), Monotonic: f.sample.Monotonic + delay}
+		f.sendInput(Wakeup{})
+	}
+}
+
+func (f *fixture) announceHead(index int, node testNode) {
+	f.nodes[index] = node
+	epoch := f.spec.EpochOf(node.headSlot)
+	f.sendInput(upstream.Event{
+		Upstream: index, Kind: upstream.Head, Slot: node.headSlot, Block: duty.Root{0, node.branch, byte(node.headSlot)},
+		PreviousRoot: node.getRoot(epoch - 1), CurrentRoot: node.getRoot(epoch),
+	})
+}
+
+func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
+	response, node := upstream.Response{RequestID: request.ID}, f.nodes[request.Upstream]
+	switch request.Kind {
+	case upstream.FetchSpec:
+		response.Spec = new(f.spec)
+	case upstream.FetchHealth:
+		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall)}
+	case upstream.ProbeRoot:
+		response.Root = node.getRoot(request.Epoch - 1)
+	case upstream.LookUpValidators:
+		response.Registry = request.Registry.ApplyLookup([]dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
+	case upstream.FetchDuties:
+		response.Set = f.buildSet(request, node.getRoot(getDependency(&f.spec, request.Endpoint, request.Epoch).boundary))
+	}
+	return response
+}
+
+// buildSet lets validator 1 propose in every slot and attest in the first.
+func (f *fixture) buildSet(request upstream.Request, root duty.Root) *dutyset.Set {
+	builder, firstSlot := dutyset.NewBuilder(&f.spec, request.Registry, request.Endpoint, request.Epoch), f.spec.FirstSlot(request.Epoch)
+	for slot := firstSlot; slot == firstSlot || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
+		if err := builder.AddDuty(&duty.Definition{PublicKey: duty.PublicKey{1}, ValidatorIndex: 1, Slot: slot, CommitteeLength: 1, CommitteesAtSlot: 1}); err != nil {
+			f.t.Fatal(err)
+		}
+	}
+	set, err := builder.BuildSet(root)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return set
+}
+
+func selectFetches(endpoint dutyset.Endpoint, epoch duty.Epoch) func(upstream.Request) bool {
+	return func(r upstream.Request) bool {
+		return r.Kind == upstream.FetchDuties && r.Endpoint == endpoint && r.Epoch == epoch
+	}
+}
+
+// answerFetch answers a held request with a set under root. Proposers come from the v1 endpoint.
+func (f *fixture) answerFetch(endpoint dutyset.Endpoint, epoch duty.Epoch, root duty.Root) {
+	f.t.Helper()
+	index := slices.IndexFunc(f.pending, selectFetches(endpoint, epoch))
+	if index < 0 {
+		f.t.Fatalf("no %s request for epoch %d is pending", endpoint, epoch)
+	}
+	request := f.pending[index]
+	f.pending = slices.Delete(f.pending, index, index+1)
+	f.sendInput(upstream.Response{RequestID: request.ID, Set: f.buildSet(request, root), ProposerV1: endpoint == dutyset.ProposerEndpoint})
+}
+
+// assertVerifiedRoot checks the dependent root of a query's answer. The zero root means unresolved.
+func (f *fixture) assertVerifiedRoot(dutyType duty.Type, epoch duty.Epoch, expected duty.Root) {
+	f.t.Helper()
+	result := f.machine.snapshot.QueryDuties(f.machine.now.Elapsed, dutyType, f.spec.FirstSlot(epoch), "")
+	if result.DependentRoot != expected || (result.Status == duty.Unresolved) != expected.IsZero() {
+		f.t.Fatalf("%s of epoch %d is %s %s under root %x, expected root %x", dutyType, epoch, result.Status, result.Reason, result.DependentRoot[:2], expected[:2])
+	}
+}

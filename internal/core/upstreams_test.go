@@ -1,0 +1,157 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+var unresolvedRoot duty.Root
+
+func TestMovingMinorityOutvotesAStalledMajorityOnlyAfterATimeout(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	for slot := testSlot + 1; slot < testSlot+majorityFreezeSlots+2; slot++ {
+		f.advanceTo(slot, 2*time.Second)
+		f.announceHead(2, testNode{headSlot: slot, branch: 1})
+		switch slot - testSlot {
+		case 1:
+			f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+		case 4, majorityFreezeSlots - 1:
+			f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+		}
+	}
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+}
+
+func TestProbeFromTheBranchBeforeTwoReorgsIsNotTrusted(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 2})
+	f.nodes[0].branch = 0
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.advanceTo(testSlot, 6*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.nodes[0].branch = 2
+	f.advanceTo(testSlot, 10*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
+}
+
+func TestLeaseOfAnImpliedRootIsRenewedInTime(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.advanceTo(testSlot+3, 9*time.Second)
+	f.machine.findBoundary(testEpoch).reports[0].recheckOrder = f.machine.advanceOrder()
+	f.sendInput(Wakeup{})
+	// The head is too old to extend either lease, and only R(10) has just been probed.
+	f.announceHead(0, testNode{headSlot: testSlot - 1})
+	for offset := time.Duration(0); offset < testSlotDuration; offset += time.Second {
+		f.advanceTo(testSlot+4, offset)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+	}
+}
+
+func TestNewBoundaryIsNotProbedBeforeEveryUpstreamClockReachesIt(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot && r.Epoch == testEpoch+2 }
+	for expectedCount, offset := range []time.Duration{999 * time.Millisecond, time.Second} {
+		if f.advanceTo(f.spec.FirstSlot(testEpoch+1), offset); len(f.pending) != expectedCount {
+			t.Fatalf("%d probes at %s into the epoch, expected %d", len(f.pending), offset, expectedCount)
+		}
+	}
+}
+
+func TestPredictedProposersAreRequestedAgainWithoutBackoff(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.isHeld = selectFetches(dutyset.ProposerEndpoint, testEpoch+1)
+	for offset := -400 * time.Millisecond; offset < time.Second; offset += 150 * time.Millisecond {
+		f.advanceTo(f.spec.FirstSlot(testEpoch+1), offset)
+		f.answerFetch(dutyset.ProposerEndpoint, testEpoch+1, duty.Root{10})
+		if f.machine.findTrack(dutyset.ProposerEndpoint, testEpoch+1).set != nil {
+			t.Fatal("the prediction was kept")
+		}
+	}
+}
+
+func TestV1ProposersAreNotKeyedByARootFromBeforeAReorg(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch } // The duties, and the probe of R(9).
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.advanceTo(testSlot, 5*time.Second)
+	// A restart of the upstream hides a second reorg, and the machine has no earlier R(10) to compare with.
+	f.nodes[0].branch = 2
+	f.machine.upstreams[0].lastHead, f.machine.findBoundary(testEpoch).reports[0] = headEvent{}, report{}
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.answerFetch(dutyset.ProposerEndpoint, testEpoch, duty.Root{10, 2})
+	if f.machine.findTrack(dutyset.ProposerEndpoint, testEpoch).isUsable() {
+		t.Fatal("the proposers of branch 2 can fire under the root of branch 1")
+	}
+	f.isHeld = selectFetches(dutyset.ProposerEndpoint, testEpoch)
+	f.sendInput(Wakeup{})
+	f.assertVerifiedRoot(duty.Proposer, testEpoch, duty.Root{9, 2})
+}
+
+func TestSyncDutiesAreDiscardedUntilTheChainIsVerifiedAgain(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch+2)
+	f.advanceTo(testSlot+32, 0)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.answerFetch(dutyset.SyncEndpoint, testEpoch+2, duty.Root{})
+	if f.machine.findTrack(dutyset.SyncEndpoint, testEpoch+2).isUsable() {
+		t.Error("the response of a disconnected upstream is in use")
+	}
+}
+
+func TestStreamStaysOpenIfItMissedOnlyAnEarlierHead(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	f.advanceTo(testSlot+1, 2*time.Second)
+	f.nodes[0].headSlot++
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.advanceTo(testSlot+1, 3*time.Second)
+	f.isHeld = nil
+	if f.advanceTo(testSlot+8, 0); f.closedStreamCount != 0 {
+		t.Errorf("the stream was closed %d times during empty slots", f.closedStreamCount)
+	}
+}
+
+func TestNextEpochIsNotFetchedWhileTheCurrentOneFails(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.answerFetch(dutyset.AttesterEndpoint, testEpoch, duty.Root{9})
+	if slices.ContainsFunc(f.pending, selectFetches(dutyset.AttesterEndpoint, testEpoch+1)) {
+		t.Fatal("the next epoch competes with the current one")
+	}
+	f.advanceTo(f.spec.FirstSlot(testEpoch+1)-4, 0)
+	f.answerFetch(dutyset.AttesterEndpoint, testEpoch+1, duty.Root{10, 1})
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10, 1})
+}
+
+func TestRejoiningUpstreamDoesNotInterruptAVerifiedRoot(t *testing.T) {
+	f := newFixture(t, 2, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 1 }
+	f.advanceTo(testSlot+3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 1 && r.Epoch == testEpoch }
+	f.advanceTo(testSlot+3, time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}
+
+func TestFirstFiringWaitsForTheVoteUntilShortlyBeforeTheDeadline(t *testing.T) {
+	for majorityDelay, expected := range map[time.Duration]duty.Root{time.Second: {9}, 2 * time.Second: {9, 1}} {
+		f := newFixture(t, 3, 0)
+		f.advanceTo(testSlot, 10*time.Second)
+		f.nodes[0].branch, f.firedRoots = 1, nil
+		f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+		f.startMachine()
+		f.advanceTo(testSlot, 10*time.Second+majorityDelay)
+		f.isHeld = nil
+		f.sendInput(Wakeup{})
+		if f.advanceTo(testSlot+1, 0); !slices.Equal(f.firedRoots, []duty.Root{expected}) {
+			t.Errorf("majority after %s: fired under %v, expected %s", majorityDelay, f.firedRoots, expected)
+		}
+	}
+}
