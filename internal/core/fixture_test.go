@@ -36,8 +36,9 @@ type fixture struct {
 
 // testNode is an upstream's view. R(e) is named by e and a branch.
 type testNode struct {
-	headSlot duty.Slot
-	branch   byte
+	isSyncing bool
+	headSlot  duty.Slot
+	branch    byte
 }
 
 func (n testNode) getRoot(boundary duty.Epoch) duty.Root {
@@ -58,7 +59,7 @@ func newFixture(t *testing.T, upstreamCount int, fuluEpoch duty.Epoch) *fixture 
 }
 
 func (f *fixture) startMachine() {
-	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}})
+	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 2}}) // The chain does not know validator 2.
 	if err != nil {
 		f.t.Fatal(err)
 	}
@@ -115,7 +116,7 @@ func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
 	case upstream.FetchSpec:
 		response.Spec = new(f.spec)
 	case upstream.FetchHealth:
-		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall)}
+		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing}
 	case upstream.ProbeRoot:
 		response.Root = node.getRoot(request.Epoch - 1)
 	case upstream.LookUpValidators:

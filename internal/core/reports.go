@@ -75,7 +75,7 @@ func (m *Machine) moveHead(node *upstreamNode, event upstream.Event) {
 	if event.Slot != node.head.slot || (event.Block != node.head.block && !node.head.block.IsZero()) {
 		node.head.moveTo(event.Slot, event.Block, m.now.Monotonic)
 	}
-	node.head.block, node.head.eventOrder = event.Block, m.advanceOrder()
+	node.head.block, node.head.eventOrder, node.stream.announcedSlot = event.Block, m.advanceOrder(), event.Slot
 }
 
 // reportHeadRoot applies the node's last head event to one boundary.
@@ -102,8 +102,9 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
 		return
 	}
-	// Servers measure the depth from either head, so the lower one bounds the common ancestor.
-	lowerHeadSlot := min(event.Slot, node.head.slot)
+	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health
+	// response can already have shown the new head.
+	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	node.lastHead = headEvent{}
 	m.moveHead(node, event)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -20,7 +21,9 @@ type streamState struct {
 	phase streamPhase
 	// openedOrder is when the stream last opened.
 	openedOrder uint64
-	reconnect   job
+	// announcedSlot is the head slot in the last event.
+	announcedSlot duty.Slot
+	reconnect     job
 	// silentSince is when a health response showed a head that the stream has not announced. Zero means never.
 	silentSince time.Duration
 }

@@ -144,6 +144,9 @@ func (m *Machine) hasMajorityHead(node *upstreamNode) bool {
 
 func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream.Health) {
 	m.completeAttempt(sent)
+	if m.validators.uncheckedSource == node && !node.isSyncing && !health.Syncing {
+		m.validators.uncheckedSource = nil
+	}
 	node.isSyncing, node.healthSentAt = health.Syncing, sent.sentAt
 	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && sent.ID > node.head.eventOrder) {
 		node.head.moveTo(health.HeadSlot, duty.Root{}, m.now.Monotonic)

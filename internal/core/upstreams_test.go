@@ -145,7 +145,7 @@ func TestFirstFiringWaitsForTheVoteUntilShortlyBeforeTheDeadline(t *testing.T) {
 		f := newFixture(t, 3, 0)
 		f.advanceTo(testSlot, 10*time.Second)
 		f.nodes[0].branch, f.firedRoots = 1, nil
-		f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+		f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 && r.Kind != upstream.FetchSpec }
 		f.startMachine()
 		f.advanceTo(testSlot, 10*time.Second+majorityDelay)
 		f.isHeld = nil
@@ -153,5 +153,24 @@ func TestFirstFiringWaitsForTheVoteUntilShortlyBeforeTheDeadline(t *testing.T) {
 		if f.advanceTo(testSlot+1, 0); !slices.Equal(f.firedRoots, []duty.Root{expected}) {
 			t.Errorf("majority after %s: fired under %v, expected %s", majorityDelay, f.firedRoots, expected)
 		}
+	}
+}
+
+func TestReorgDepthCountsFromTheLastAnnouncedHead(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot})
+	f.nodes[0].headSlot = testSlot + 2
+	f.advanceTo(testSlot+2, 11*time.Second)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot + 2, Depth: uint64(testSlot - f.spec.FirstSlot(testEpoch) + 2)})
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, unresolvedRoot)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}
+
+func TestLookupStaysValidWhenItsSourceLaterSyncs(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].isSyncing = true
+	if f.advanceTo(testSlot+5, 0); !f.machine.upstreams[0].isSyncing || !f.machine.isLookupCurrent() {
+		t.Error("the upstream is not known to be syncing, or the lookup is no longer current")
 	}
 }

@@ -17,9 +17,10 @@ type validatorState struct {
 	lookupJob job
 	// recheck is sorted.
 	recheck []duty.ValidatorIndex
-	// lookupEpoch and lookupSource describe the last answered lookup.
-	lookupEpoch  duty.Epoch
-	lookupSource *upstreamNode
+	// lookupEpoch is the epoch of the last answered lookup.
+	lookupEpoch duty.Epoch
+	// uncheckedSource answered that lookup, and has yet to report that it is not syncing. It can be nil.
+	uncheckedSource *upstreamNode
 }
 
 func (m *Machine) lookUpValidators() {
@@ -40,13 +41,16 @@ func (m *Machine) isLookupCurrent() bool {
 		return true
 	}
 	// The first lookup runs beside the health request, so its source can turn out to be syncing afterwards.
-	return !v.registry.IsLookupPending() && !v.lookupSource.isSyncing && m.getEpoch() <= v.lookupEpoch+lookupValidityEpochs
+	return !v.registry.IsLookupPending() && (v.uncheckedSource == nil || !v.uncheckedSource.isSyncing) && m.getEpoch() <= v.lookupEpoch+lookupValidityEpochs
 }
 
 func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
 	v := &m.validators
 	m.resetJob(&v.lookupJob)
-	v.registry, v.recheck, v.lookupSource = registry, nil, node
+	v.registry, v.recheck, v.uncheckedSource = registry, nil, nil
+	if node.healthSentAt == 0 || node.isSyncing {
+		v.uncheckedSource = node
+	}
 	v.lookupEpoch = m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))
 	if m.cursor.isStarted {
 		v.lookupEpoch = m.getEpoch()

@@ -99,7 +99,7 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 		}
 	}
 	switch {
-	case best.root == b.root || b.root.IsZero() || best.latestOrder > b.supportedOrder:
+	case best.root == b.root || b.root.IsZero() || b.awaitsFirstReports || best.latestOrder > b.supportedOrder:
 		b.root, b.supportedOrder = best.root, m.order
 	case b.contestedOrder <= b.supportedOrder:
 		// The winner changed only because votes lapsed. At the start of an outage the last lease to lapse can be a
