@@ -227,3 +227,13 @@ func TestTrustedStartMakesAnUnsyncedLastCommitDurable(t *testing.T) {
 		n.requireCompleteHistory([]duty.Event{convertToEvent(unsynced.Header, unsynced.Rows)})
 	}
 }
+
+func TestSegmentOfTheMarkerIsNotPruned(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.failOperation(memfs.MakeDirectory, syscall.EROFS)
+	for range 3 {
+		requireErrorText(t, n.Maintain(100), "write rollback marker")
+		n.reopenStore()
+		requireEqual(t, "history loss", n.GetHistoryLoss(), "")
+	}
+}

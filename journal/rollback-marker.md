@@ -1,0 +1,41 @@
+# The rollback marker
+
+## Problem
+
+A backup of the data directory passes every checksum, and a node that trusts it can fire a second attestation in an epoch. Nothing
+inside the directory can tell, so the evidence is a file outside it, written between the sync and the publish.
+
+## What the marker holds
+
+| Option | Result |
+|-|-|
+| Store ID and position | Wrong. Restore backup A, run, then restore the later backup B: B is longer than the marker says, and lacks what fired after A. With the check reduced to this, the diverged-backup test and the random crash test fail. |
+| A hash chain over all commits | Not built. It adds nothing over the next option, because only one process ever writes a log. |
+| Position plus the log's random ID | Ships. Two stores that contain the same (log ID, offset) have the same history up to it. |
+
+## No sync
+
+A second sync would double a commit (bbolt's two cost 1.3 to 1.7 ms against 0.7 to 0.8), and would not help: a restored host brings
+back a matching marker. The page cache outlives a killed process, and the boot ID says when it did not. The marker and the frame's
+encoding together cost 0.1 ms ([store-engine.md](store-engine.md)). A commit whose marker cannot be written fails.
+
+So by default a reboot costs the rest of one epoch's attestations. `--trust-store` removes that cost and the protection against a
+restored host with it, which is why it is off. A marker that survived from an earlier boot is still a lower bound, and a store behind
+it is a loss with that flag too.
+
+## Cases that needed more than the comparison
+
+- **Loss, crash, reboot, `--trust-store`.** After a wipe the new store is intact and has no marker. Each checkpoint therefore carries
+  a "needs a fence" flag until a global fence is durable.
+- **Records before the fence.** The marker does not move until then, so the old store could be put back and count as complete. The
+  store refuses such a commit.
+- **A backup copied over newer files.** The newest segment reaches the marker and an earlier one is stale. Checkpoints hold each earlier
+  log's ID and length, and recovery checks those that it needs. A later global fence ends that check, or each restart would fence again.
+- **Torn or corrupt?** An invalid last frame can be either. A marker from this boot decides. Without one it counts as corrupt, so a
+  power loss during a commit fences also with `--trust-store`.
+- **An unsynced last frame.** The first version required every readable frame to stay readable if there was no marker. 100 crash seeds
+  passed; of 3,000, 48 reported corruption after a later power loss removed a frame that had never been synced. That costs only a
+  fence, but exempting the frame would be unsafe, since it may have been published. Syncing the old file proves nothing after a failed
+  sync. A trusted start now copies those records into its own first commit, and all 3,000 seeds pass: 82,000 failed commits and 80,000
+  starts, of which 20,000 reported a loss.
+- **Two paths to one directory.** With a marker per spelling, a stale one could vouch for a backup. The key is the resolved path.
