@@ -45,3 +45,11 @@ LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
 test-lodestar: build
 	test/lodestar/install.sh "$(LODESTAR_DIR)"
 	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+
+# Linux only. For example: make bench BENCH_FLAGS="-cases stream-40k -slots 32"
+.PHONY: bench bench-smoke
+bench: build
+	go run ./bench $(BENCH_FLAGS)
+
+bench-smoke: build
+	go run ./bench -smoke

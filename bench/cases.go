@@ -1,0 +1,39 @@
+//go:build linux
+
+package main
+
+// benchmarkCase is one workload. Its instances are independent nodes whose samples are pooled.
+type benchmarkCase struct {
+	name           string
+	validatorCount int
+	instanceCount  int
+	measure        func(*worker)
+}
+
+// listSteadyCases returns the cases that last for the measured slots.
+func listSteadyCases() []benchmarkCase {
+	return []benchmarkCase{
+		{"library-1m", 1_000_000, 1, measureLibraryLag},
+		{"stream-1m", 1_000_000, 1, measureStream},
+		{"stream-400k", 400_000, 1, measureStream},
+		{"stream-4", 4, 1, measureStream},
+		{"library-40k", 40_000, 4, measureLibraryLag},
+		{"stream-40k", 40_000, 4, measureStream},
+		{"loaded", 40_000, 1, measureLoadedStream},
+		{"subscribers", 40_000, 1, measureClusterSubscribers},
+		{"stalled", 40_000, 1, measureStalledSubscribers},
+		{"library-query", 40_000, 1, measureLibraryQueries},
+		{"reorg-fast", 40_000, 1, func(w *worker) { measureReorgs(w, noLatency) }},
+		{"reorg-slow", 40_000, 6, func(w *worker) { measureReorgs(w, tailLatency) }},
+	}
+}
+
+func listBurstCases() []benchmarkCase {
+	return []benchmarkCase{
+		{"throughput", 40_000, 1, measureThroughput},
+		{"restart-40k", 40_000, 1, measureRestarts},
+		{"restart-400k", 400_000, 1, measureRestarts},
+		{"exit-1m", 1_000_000, 1, measureExitsDuringStart},
+		{"cli", 40_000, 1, measureCommands},
+	}
+}

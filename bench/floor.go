@@ -1,0 +1,109 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Sizes in bytes of an event and of each of its duties, in the segment log and in the event stream.
+const (
+	storedHeaderSize, storedRowSize = 200, 64
+	streamHeaderSize, streamRowSize = 600, 270
+)
+
+// floorFiring is the least work that one firing needs.
+type floorFiring struct {
+	DueAt                  time.Time
+	StoredSize, StreamSize int
+}
+
+type floorConfig struct {
+	Directory string
+	Firings   []floorFiring
+}
+
+func (w *worker) getRowsPerSlot() int {
+	return w.ValidatorCount/slotsPerEpoch + min(syncCommitteeSize, w.ValidatorCount)
+}
+
+// startFloor repeats each measured firing half a slot later in a process without a scheduler: a kernel
+// timer, one write and fdatasync in a preallocated file, and one loopback write. The result waits for its end.
+func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
+	config, rowCount := floorConfig{Directory: w.Directory}, w.getRowsPerSlot()
+	for slot := *options.FromSlot; slot <= *options.ToSlot; slot++ {
+		// An aggregation's record refers to the rows that the attestation's record has stored.
+		for dutyType, rows := range [...]struct{ stored, sent int }{duty.Proposer: {1, 1}, duty.Attester: {rowCount, rowCount}, duty.Aggregator: {0, rowCount}} {
+			dueAt := w.getDueTime(duty.Type(dutyType), slot).Add(slotDuration / 2)
+			config.Firings = append(config.Firings, floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
+		}
+	}
+	lines := openDataLines("http://"+startServer(floorRole, config)+"/firings", w.getStreamBufferSize())
+	var group sync.WaitGroup
+	group.Go(func() {
+		for line := range timestampValues(lines, checkDelay) {
+			var dueAt, wokenAt, syncedAt time.Duration
+			requireValue(fmt.Fscan(bytes.NewReader(line.data), &dueAt, &wokenAt, &syncedAt))
+			w.addDuration("floor_timer", wokenAt-dueAt)
+			w.addDuration("floor_sync", syncedAt-wokenAt)
+			w.addDuration("floor_sync_send", line.receivedAt.Sub(time.Unix(0, int64(wokenAt))))
+		}
+	})
+	return group.Wait
+}
+
+func newFloorHandler() http.Handler {
+	runtime.GOMAXPROCS(nodeProcessorCount)
+	config := readConfig[floorConfig]()
+	body := append((&duty.Result{Status: duty.NotAssigned}).AppendJSON(nil), '\n')
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/firings" {
+			config.serveFirings(writer)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		requireValue(writer.Write(body))
+	})
+}
+
+func (c *floorConfig) serveFirings(writer http.ResponseWriter) {
+	file := requireValue(os.Create(filepath.Join(c.Directory, "floor")))
+	defer file.Close()
+	payload := bytes.Repeat([]byte("x"), c.Firings[duty.Attester].StreamSize)
+	for _, firing := range c.Firings {
+		requireValue(file.Write(make([]byte, firing.StoredSize)))
+	}
+	controller := http.NewResponseController(writer)
+	exitOnError(errors.Join(file.Sync(), controller.Flush()))
+	offset := 0
+	for _, firing := range c.Firings {
+		sleepInKernel(firing.DueAt)
+		wokenAt := time.Now()
+		offset += requireValue(file.WriteAt(payload[:firing.StoredSize], int64(offset)))
+		exitOnError(unix.Fdatasync(int(file.Fd())))
+		fmt.Fprint(writer, dataPrefix, firing.DueAt.UnixNano(), wokenAt.UnixNano(), time.Now().UnixNano(), " ")
+		requireValue(writer.Write(payload[:firing.StreamSize]))
+		fmt.Fprintln(writer)
+		exitOnError(controller.Flush())
+	}
+}
+
+func sleepInKernel(until time.Time) {
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, new(unix.NsecToTimespec(until.UnixNano())), nil)
+	}
+	exitOnError(err)
+}

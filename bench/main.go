@@ -1,0 +1,110 @@
+//go:build linux
+
+// Command bench measures dutyd through its library, HTTP API, event stream and CLI, and checks every answer against
+// the simulated chain. Each case runs in processes of its own. See docs/benchmarks.md.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"regexp"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// smokeDivisor divides validator counts and request rates in smoke mode.
+const smokeDivisor = 50
+
+type options struct {
+	casePattern   *regexp.Regexp
+	parallelCount int
+	isSmoke       bool
+	template      instance
+}
+
+func main() {
+	log.SetFlags(0)
+	if role := os.Getenv(roleVariable); role != "" {
+		runRole(role)
+		return
+	}
+	o := options{casePattern: regexp.MustCompile("")}
+	flag.TextVar(o.casePattern, "cases", o.casePattern, "regular `expression` that selects cases by name")
+	flag.IntVar(&o.parallelCount, "parallel", runtime.NumCPU(), "number of instances that run side by side")
+	flag.BoolVar(&o.isSmoke, "smoke", false, "run each case once, briefly and at 1/50 of its size")
+	flag.IntVar(&o.template.SlotCount, "slots", 96, "number of measured slots; use whole epochs of 32 for CPU figures")
+	flag.StringVar(&o.template.Binary, "dutyd", "bin/dutyd", "`path` of the daemon")
+	flag.StringVar(&o.template.Directory, "directory", os.TempDir(), "`path` of a directory on the disk to measure")
+	flag.Parse()
+	if o.template.Divisor = 1; o.isSmoke {
+		o.template.Divisor, o.template.SlotCount = smokeDivisor, minSlotCount
+	}
+	if o.template.SlotCount < minSlotCount {
+		log.Fatalf("-slots is %d, the minimum is %d", o.template.SlotCount, minSlotCount)
+	}
+	results := &sampleSet{}
+	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
+	err := errors.Join(o.runCases(listSteadyCases(), results), o.runCases(listBurstCases(), results))
+	if err == nil && len(results.series) == 0 {
+		log.Fatalf("-cases %q selects no case", o.casePattern)
+	}
+	exitOnError(errors.Join(results.printTable(os.Stdout), err))
+}
+
+// runCases runs all instances of the selected cases, and returns the errors of those that failed.
+func (o *options) runCases(cases []benchmarkCase, results *sampleSet) error {
+	var instances []instance
+	for _, c := range cases {
+		for index := range c.instanceCount {
+			if o.casePattern.MatchString(c.name) && (index == 0 || !o.isSmoke) {
+				next := o.template
+				next.CaseName, next.ValidatorCount = c.name, max(meanClusterSize, c.validatorCount/next.Divisor)
+				instances = append(instances, next)
+			}
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(max(1, o.parallelCount))
+	errs := make([]error, len(instances))
+	for index, next := range instances {
+		next.Index, next.Phase = index, (firingSpacing * time.Duration(index) / time.Duration(len(instances))).Truncate(time.Millisecond)
+		group.Go(func() error {
+			errs[index] = runWorker(next, results)
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), errors.Join(errs...))
+}
+
+func runWorker(i instance, results *sampleSet) error {
+	i.Directory = requireValue(os.MkdirTemp(i.Directory, "dutyd-bench-"))
+	defer os.RemoveAll(i.Directory)
+	output, err := newRoleCommand(workerRole, i).Output()
+	if err != nil {
+		return fmt.Errorf("case %s: %w", i.CaseName, err)
+	}
+	var series map[string][]float64
+	exitOnError(json.Unmarshal(output, &series))
+	for name, values := range series {
+		results.addValues(i.CaseName+"\t"+name, values...)
+	}
+	return nil
+}
+
+// exitOnError ends this process, and with it its children.
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func requireValue[T any](value T, err error) T {
+	exitOnError(err)
+	return value
+}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const queryConnectionCount = 64
+
+// newHotKeys returns a distribution of validator indices in which ten of 40,000 receive 40% of the queries.
+func (w *worker) newHotKeys() *rand.Zipf {
+	return rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, uint64(w.ValidatorCount-1))
+}
+
+type queryCounts struct{ total, unresolved atomic.Int64 }
+
+func (c *queryCounts) countStatus(status duty.Status) {
+	if c.total.Add(1); status == duty.Unresolved {
+		c.unresolved.Add(1)
+	}
+}
+
+func (c *queryCounts) getUnresolvedPercent() float64 {
+	return 100 * float64(c.unresolved.Load()) / float64(c.total.Load())
+}
+
+// queryLoad sends attester queries for the next 32 slots over keep-alive connections.
+type queryLoad struct {
+	*worker
+	queryCounts
+	address string
+	// queriesPerSecond makes the load open-loop: latency counts from the scheduled send time. Zero saturates the server.
+	queriesPerSecond int
+	// isFloor is true if the server's answer is a constant.
+	isFloor bool
+}
+
+// sendQueries runs until ctx ends, and returns the number of answers per second.
+func (q *queryLoad) sendQueries(ctx context.Context) float64 {
+	start, initialCount := time.Now(), q.total.Load()
+	var group sync.WaitGroup
+	for index := range queryConnectionCount {
+		group.Go(func() { q.runConnection(ctx, start, index) })
+	}
+	group.Wait()
+	return float64(q.total.Load()-initialCount) / time.Since(start).Seconds()
+}
+
+// runConnection avoids net/http, whose client needs more CPU than the server under test.
+func (q *queryLoad) runConnection(ctx context.Context, start time.Time, connectionIndex int) {
+	connection := requireValue(net.Dial("tcp", q.address))
+	defer connection.Close()
+	reader, keys := bufio.NewReader(connection), q.newHotKeys()
+	var latencies []float64
+	for sequence := connectionIndex; ctx.Err() == nil; sequence += queryConnectionCount {
+		sendAt := time.Now()
+		if q.queriesPerSecond > 0 {
+			sendAt = start.Add(time.Duration(sequence) * time.Second / time.Duration(q.queriesPerSecond))
+			time.Sleep(time.Until(sendAt))
+		}
+		slot, index := q.getCurrentSlot()+rand.N[duty.Slot](slotsPerEpoch), duty.ValidatorIndex(keys.Uint64())
+		requireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
+		var line []byte
+		for !bytes.HasPrefix(line, []byte("{")) {
+			line = requireValue(reader.ReadSlice('\n'))
+		}
+		if q.queriesPerSecond > 0 {
+			latencies = append(latencies, float64(time.Since(sendAt).Microseconds())/1000)
+		}
+		var result duty.Result
+		if exitOnError(json.Unmarshal(line, &result)); !q.isFloor {
+			exitOnError(checkResult(q.chain, slot, index, &result, sendAt))
+		}
+		q.countStatus(result.Status)
+	}
+	if len(latencies) > 0 {
+		q.addValues("query_ms", latencies...)
+	}
+}
+
+// measureThroughput saturates the daemon and a trivial handler alternately, for one second each.
+func measureThroughput(w *worker) {
+	node := &queryLoad{worker: w, address: w.startDaemon(noLatency).address}
+	floor := &queryLoad{worker: w, address: startServer(floorRole, floorConfig{}), isFloor: true}
+	measureRate := func(load *queryLoad) float64 {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		return load.sendQueries(ctx)
+	}
+	for range max(1, 10/w.Divisor) {
+		rate, floorRate := measureRate(node), measureRate(floor)
+		w.addValues("queries_per_s", rate)
+		w.addValues("floor_per_s", floorRate)
+		w.addValues("floor_percent", 100*rate/floorRate)
+	}
+	w.addValues("unresolved_percent", node.getUnresolvedPercent())
+}

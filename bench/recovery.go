@@ -1,0 +1,103 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	restartDuration = 10 * time.Second
+	exitCount       = 10
+)
+
+// measureReorgs measures the time from a reorg until a query returns the new attesters of the epoch in progress.
+func measureReorgs(w *worker, latency latencyModel) {
+	w.scheduleReorgs(0)
+	d := w.startDaemon(latency)
+	end := time.Now().Add(w.getMeasuredDuration())
+	for _, reorg := range w.chain.GetConfig().Reorgs {
+		if reorg.Time.Before(end.Add(-w.getMeasuredDuration())) || reorg.Time.After(end) {
+			continue
+		}
+		time.Sleep(time.Until(reorg.Time))
+		waitUntil("a query has the new root", func() bool { return w.hasCanonicalAnswer(d) })
+		w.addDuration("fresh", time.Since(reorg.Time))
+		if latency == noLatency {
+			time.Sleep(slotDuration / 4)
+			w.addDuration("floor_upstream", w.measureAttesterRequest())
+		}
+	}
+	if latency == tailLatency {
+		body := requireBody(http.MethodGet, "http://"+w.upstreamAddress+"/requests-per-fetch", nil)
+		defer body.Close()
+		var ratio float64
+		requireValue(fmt.Fscan(body, &ratio))
+		w.addValues("requests_per_fetch", ratio)
+	}
+}
+
+// hasCanonicalAnswer queries one attester of the current slot.
+func (w *worker) hasCanonicalAnswer(d *daemon) bool {
+	now := time.Now()
+	slot := w.chain.GetSlot(now)
+	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), now)
+	index := listAssigned(w.chain, duty.Attester, slot, root)[0]
+	result := requireValue(requireValue(client.New(d.getURL(), client.Options{})).QueryDuty(context.Background(), duty.Attester, slot, index))
+	exitOnError(checkResult(w.chain, slot, index, &result, now))
+	return result.Status == duty.Assigned && result.DependentRoot == root
+}
+
+// measureAttesterRequest returns the upstream's own time for the current attester set, without decoding it.
+func (w *worker) measureAttesterRequest() time.Duration {
+	indices := make([]duty.ValidatorIndex, w.ValidatorCount)
+	for index := range indices {
+		indices[index] = duty.ValidatorIndex(index)
+	}
+	url := fmt.Sprintf("http://%s/eth/v1/validator/duties/attester/%d", w.upstreamAddress, w.chain.GetEpoch(w.getCurrentSlot()))
+	content := requireValue(json.Marshal(indices))
+	start := time.Now()
+	body := requireBody(http.MethodPost, url, bytes.NewReader(content))
+	defer body.Close()
+	requireValue(io.Copy(io.Discard, body))
+	return time.Since(start)
+}
+
+// measureRestarts restarts a daemon after SIGKILL, with a list of indices and with a list of public keys.
+func measureRestarts(w *worker) {
+	w.startUpstream(noLatency)
+	for _, format := range []listFormat{indexList, publicKeyList} {
+		d := w.initDaemon(format)
+		d.startUntilReady()
+		for end := time.Now().Add(restartDuration / time.Duration(w.Divisor)); time.Now().Before(end); {
+			exitOnError(d.command.Process.Kill())
+			requireValue(d.command.Process.Wait())
+			w.addDuration("ready_"+string(format), d.startUntilReady())
+			waitUntil("a query has the canonical root", func() bool { return w.hasCanonicalAnswer(d) })
+		}
+		d.terminateProcess()
+	}
+}
+
+// measureExitsDuringStart sends SIGTERM at times that are spread over reading the list, the lookup and the fetches.
+func measureExitsDuringStart(w *worker) {
+	w.startUpstream(noLatency)
+	d := w.initDaemon(publicKeyList)
+	startDuration := d.startUntilReady()
+	w.addDuration("ready_keys", startDuration)
+	w.addDuration("exit", d.terminateProcess())
+	for index := range time.Duration(exitCount) {
+		d.startProcess()
+		time.Sleep(100*time.Millisecond + startDuration*index/exitCount) // The signal handler must be installed.
+		w.addDuration("exit", d.terminateProcess())
+	}
+}

@@ -1,0 +1,77 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"syscall"
+)
+
+// roleVariable makes this program one of its own child processes, which reads its configuration from stdin.
+const (
+	roleVariable = "BENCH_ROLE"
+	workerRole   = "worker"
+	upstreamRole = "upstream"
+	floorRole    = "floor"
+
+	nodeProcessorCount = 2
+	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
+	listenerDescriptor = 3
+)
+
+func runRole(role string) {
+	switch role {
+	case workerRole:
+		runInstance(readConfig[instance]())
+	case upstreamRole:
+		serveInheritedListener(newUpstreamHandler())
+	case floorRole:
+		serveInheritedListener(newFloorHandler())
+	default:
+		log.Fatalf("%s is %q, which is not a role", roleVariable, role)
+	}
+}
+
+func readConfig[T any]() (config T) {
+	exitOnError(json.NewDecoder(os.Stdin).Decode(&config))
+	return config
+}
+
+// newCommand returns a command that is killed when this process exits.
+func newCommand(path string, arguments ...string) *exec.Cmd {
+	command := exec.Command(path, arguments...)
+	command.Stderr, command.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+func newRoleCommand(role string, config any) *exec.Cmd {
+	command := newCommand(requireValue(os.Executable()))
+	command.Env, command.Stdin = append(os.Environ(), roleVariable+"="+role), bytes.NewReader(requireValue(json.Marshal(config)))
+	return command
+}
+
+func listenOnLoopback() *net.TCPListener {
+	return requireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+}
+
+// startServer runs a role that serves HTTP, and returns its address.
+func startServer(role string, config any) string {
+	listener := listenOnLoopback()
+	defer listener.Close()
+	file := requireValue(listener.File())
+	defer file.Close()
+	command := newRoleCommand(role, config)
+	command.ExtraFiles = []*os.File{file}
+	exitOnError(command.Start())
+	return listener.Addr().String()
+}
+
+func serveInheritedListener(handler http.Handler) {
+	exitOnError(http.Serve(requireValue(net.FileListener(os.NewFile(listenerDescriptor, "listener"))), handler))
+}

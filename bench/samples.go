@@ -1,0 +1,61 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"text/tabwriter"
+	"time"
+)
+
+// sampleSet holds named series of measurements. Values can be added concurrently.
+type sampleSet struct {
+	mutex  sync.Mutex
+	series map[string][]float64
+}
+
+func (s *sampleSet) addValues(name string, values ...float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.series == nil {
+		s.series = map[string][]float64{}
+	}
+	s.series[name] = append(s.series[name], values...)
+}
+
+func (s *sampleSet) addDuration(name string, duration time.Duration) {
+	s.addValues(name+"_ms", duration.Seconds()*1000)
+}
+
+func (s *sampleSet) printTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "case\tmetric\tcount\tp50\tp99\tmax")
+	for _, name := range slices.Sorted(maps.Keys(s.series)) {
+		values := s.series[name]
+		slices.Sort(values)
+		fmt.Fprintf(table, "%s\t%d", name, len(values))
+		for _, percent := range []int{50, 99, 100} {
+			fmt.Fprint(table, "\t", formatValue(getPercentile(values, percent)))
+		}
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
+}
+
+// getPercentile uses the nearest rank, so the 99th percentile of fewer than 100 values is their maximum.
+func getPercentile(sorted []float64, percent int) float64 {
+	return sorted[(len(sorted)*percent+99)/100-1]
+}
+
+func formatValue(value float64) string {
+	if math.Abs(value) >= 100 {
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(value, 'g', 3, 64)
+}

@@ -1,0 +1,94 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const dataPrefix = "data: "
+
+// dataLine is the data of a server-sent event, and the time at which its last byte had been read.
+type dataLine struct {
+	data       []byte
+	receivedAt time.Time
+}
+
+// getStreamBufferSize returns a size that holds any unfiltered event.
+func (w *worker) getStreamBufferSize() int {
+	return 2 * (streamHeaderSize + w.getRowsPerSlot()*streamRowSize)
+}
+
+// openDataLines connects at once. A line of up to bufferSize bytes is timestamped before it is copied.
+func openDataLines(url string, bufferSize int) iter.Seq[dataLine] {
+	body := requireBody(http.MethodGet, url, nil)
+	return func(yield func(dataLine) bool) {
+		defer body.Close()
+		var line []byte
+		for reader := bufio.NewReaderSize(body, bufferSize); ; {
+			fragment, err := reader.ReadSlice('\n')
+			receivedAt := time.Now()
+			if line = append(line, fragment...); errors.Is(err, bufio.ErrBufferFull) {
+				continue
+			} else if errors.Is(err, io.EOF) {
+				return
+			}
+			if data, isData := bytes.CutPrefix(requireValue(line, err), []byte(dataPrefix)); isData && !yield(dataLine{data, receivedAt}) {
+				return
+			}
+			line = nil
+		}
+	}
+}
+
+func (d *daemon) getEventsURL(options duty.SubscribeOptions) string {
+	url := fmt.Sprintf("%s/v1/events?from_slot=%d&to_slot=%d", d.getURL(), *options.FromSlot, *options.ToSlot)
+	if options.Cluster != "" {
+		url += "&cluster=" + options.Cluster
+	}
+	return url
+}
+
+// openEvents connects at once. It decodes each event delay after its arrival, and yields it with its arrival time.
+func (d *daemon) openEvents(options duty.SubscribeOptions, bufferSize int, delay time.Duration) iter.Seq2[*duty.Event, time.Time] {
+	lines := openDataLines(d.getEventsURL(options), bufferSize)
+	return func(yield func(*duty.Event, time.Time) bool) {
+		for line := range timestampValues(lines, delay) {
+			if !yield(decodeEvent(line.data), line.receivedAt) {
+				return
+			}
+		}
+	}
+}
+
+func decodeEvent(data []byte) *duty.Event {
+	event := &duty.Event{}
+	exitOnError(event.UnmarshalJSON(data))
+	return event
+}
+
+// recordStream measures the lag of one unfiltered subscriber, and the daemon's cost in the meantime.
+func (w *worker) recordStream(d *daemon, options duty.SubscribeOptions) {
+	before := d.readUsage()
+	w.recordLag(options, d.openEvents(options, w.getStreamBufferSize(), checkDelay))
+	after := d.readUsage()
+	w.addValues("cpu_per_epoch_s", (after.cpuSeconds-before.cpuSeconds)*slotsPerEpoch/float64(w.SlotCount))
+	w.addValues("peak_rss_mib", after.peakResidentMiB)
+}
+
+func measureStream(w *worker) {
+	d := w.startDaemon(tailLatency)
+	options := w.selectMeasuredSlots()
+	defer w.startFloor(options)()
+	w.recordStream(d, options)
+	w.addDuration("exit", d.terminateProcess())
+}
