@@ -36,6 +36,6 @@ it is a loss with that flag too.
 - **An unsynced last frame.** The first version required every readable frame to stay readable if there was no marker. 100 crash seeds
   passed; of 3,000, 48 reported corruption after a later power loss removed a frame that had never been synced. That costs only a
   fence, but exempting the frame would be unsafe, since it may have been published. Syncing the old file proves nothing after a failed
-  sync. A trusted start now copies those records into its own first commit, and all 3,000 seeds pass: 82,000 failed commits and 80,000
-  starts, of which 20,000 reported a loss.
+  sync. A trusted start now copies those records into its own first commit, and all 3,000 seeds pass: 69,000 failed commits and 98,000
+  starts, of which 25,000 reported a loss.
 - **Two paths to one directory.** With a marker per spelling, a stale one could vouch for a backup. The key is the resolved path.
