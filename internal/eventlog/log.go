@@ -19,18 +19,12 @@ var (
 	ErrClosed  = errors.New("subscription closed")
 )
 
-// Archive reads the stored duty events.
-type Archive interface {
-	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
-	ReadSlot(duty.Slot) ([]record.Record, error)
-}
-
 // Log is the event log. Its methods are safe for concurrent use.
 type Log struct {
 	readClock func() clock.Reading
 	// spec and archive are set before the first snapshot is stored, and read only after one is loaded.
 	spec    *duty.ChainSpec
-	archive Archive
+	archive cachedArchive
 
 	// writeMutex orders Publish and MarkStored. Cursors never take it.
 	writeMutex sync.Mutex
@@ -40,8 +34,8 @@ type Log struct {
 	notifier notifier
 	// encodedCursorCount counts the cursors that use Rows.JSONEncoding.
 	encodedCursorCount atomic.Int64
-	// replaySemaphore admits one archive reader, and guards replayBusyTime.
-	replaySemaphore chan struct{}
+	// Each semaphore admits one archive reader. replaySemaphore also guards replayBusyTime.
+	replaySemaphore, resumeSemaphore chan struct{}
 	// replayBusyTime is the time that replays have used since their last pause.
 	replayBusyTime time.Duration
 
@@ -56,12 +50,13 @@ func New(readClock func() clock.Reading) *Log {
 		readClock:       readClock,
 		notifier:        notifier{byCluster: map[record.ClusterKey][]*Cursor{}},
 		replaySemaphore: make(chan struct{}, 1),
+		resumeSemaphore: make(chan struct{}, 1),
 		closed:          make(chan struct{}),
 	}
 }
 
 // Start supplies the chain and the archive. Call it once, before the first Publish.
-func (l *Log) Start(spec *duty.ChainSpec, archive Archive) { l.spec, l.archive = spec, archive }
+func (l *Log) Start(spec *duty.ChainSpec, archive Archive) { l.spec, l.archive.source = spec, archive }
 
 // Publish appends records. It never waits for a subscriber and does not retain the slice.
 // IDs must increase, slot events must be consecutive, and a duty event must belong to the last slot event's slot.

@@ -127,3 +127,29 @@ func TestReplayUsesAThirdOfTheTime(t *testing.T) {
 		}
 	})
 }
+
+func TestResumingSubscribersShareOneReadAndBypassReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readCount := 0
+		archive := &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+			if slot == 0 {
+				<-t.Context().Done()
+				return io.ErrClosedPipe
+			}
+			readCount++
+			return nil
+		}}
+		publishSlots(eventlogtest.NewNode(1, archive), 99, 99)
+		node := eventlogtest.NewNode(2, archive)
+		node.Log.StopOn(t.Context().Done())
+		node.PublishSlot(100)
+		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour, new(atomic.Int64), eventlog.ErrStopped)
+		synctest.Wait()
+		for range 100 {
+			cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 99, Incarnation: 1, Sequence: 1}})
+			if event, err := cursor.Next(t.Context()); err != nil || event.Slot != 100 || readCount != 1 {
+				t.Fatalf("Next() = %s, %v after %d archive reads; expected slot 100 after 1", event.ID, err, readCount)
+			}
+		}
+	})
+}

@@ -101,7 +101,7 @@ func (c *Cursor) loadRecords(current *snapshot) []record.Record {
 		return current.getRecords(slot)
 	}
 	if !c.position.isArchived {
-		records, err := c.log.archive.ReadSlot(slot)
+		records, err := c.log.archive.readSlot(slot)
 		c.position.isArchived, c.position.archivedRecords = true, records
 		switch {
 		case err != nil || current.droppedStart <= slot && slot < current.droppedEnd:

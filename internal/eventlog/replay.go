@@ -14,15 +14,27 @@ const (
 	maxReplayPause = 10 * time.Millisecond
 )
 
+// resumeSlotCount is the lag up to which a cursor bypasses the replays and their throttle. After a restart every
+// subscriber resumes in the archive, and still needs the duties of the slot in progress.
+const resumeSlotCount = 8
+
 // replayArchive is readAvailable for a cursor that is behind the slots in memory.
 func (c *Cursor) replayArchive(ctx context.Context, consume func(*Delivery) bool) error {
+	semaphore := c.log.replaySemaphore
+	isResuming := c.log.snapshot.Load().headSlot-c.position.slot <= resumeSlotCount
+	if isResuming {
+		semaphore = c.log.resumeSemaphore
+	}
 	select {
-	case c.log.replaySemaphore <- struct{}{}:
-		defer func() { <-c.log.replaySemaphore }()
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
 	case <-c.log.closed:
 		return ErrStopped
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if isResuming {
+		return c.readAvailable(c.log.snapshot.Load(), consume)
 	}
 	if err := c.log.throttleReplay(ctx); err != nil {
 		return err

@@ -201,6 +201,18 @@ func BenchmarkClusterSubscribers(b *testing.B) {
 	requireNoError(b, errors.Join(run.process.Process.Signal(syscall.SIGTERM), run.process.Wait()))
 	b.ReportMetric(time.Since(start).Seconds()*1000, "exit-ms")
 	b.ReportMetric(float64(run.process.ProcessState.SysUsage().(*syscall.Rusage).Maxrss), "maxrss")
+
+	exitSlot := run.getSlot()
+	waitUntil(b, "the next slot starts", func() bool { return run.getSlot() > exitSlot })
+	start = time.Now()
+	run.startProcess()
+	waitUntil(b, "every subscriber has resumed", func() bool {
+		time.Sleep(100 * time.Millisecond) // A status with 10,000 subscribers takes milliseconds to encode.
+		status, err := run.newClient(transport).GetStatus(run.ctx)
+		return err == nil && len(status.Subscribers) >= benchmarkValidatorCount/clusterSize &&
+			!slices.ContainsFunc(status.Subscribers, func(subscriber duty.SubscriberStatus) bool { return subscriber.Slot <= exitSlot })
+	})
+	b.ReportMetric(time.Since(start).Seconds()*1000, "resume-ms")
 	run.reportResults()
 }
 
