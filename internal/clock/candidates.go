@@ -17,6 +17,11 @@ const (
 type candidate struct {
 	offset   time.Duration
 	accepted bool
+	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps, which may
+	// be short suspends.
+	followsWall bool
+	// createdAt is the monotonic time of the step that led to this setting.
+	createdAt time.Duration
 }
 
 // timedOffset is a wall clock offset and the monotonic time of its observation.
@@ -31,7 +36,7 @@ func (t timedOffset) getRateMargin(now time.Duration) time.Duration {
 // candidateSet follows the wall clock and keeps its earlier settings after steps that drift cannot explain.
 type candidateSet struct {
 	maxDrift time.Duration
-	// candidates is ordered by age. The last one is the wall clock.
+	// The last of candidates is the wall clock.
 	candidates []candidate
 	// lowest and highest are the wall clock's extremes since the last unexplained step. They detect a series of
 	// small steps in one direction.
@@ -44,63 +49,82 @@ func (s *candidateSet) getMaxExplainedStep() time.Duration { return 2*s.maxDrift
 
 // resetWall sets the wall clock's offset and discards its extremes.
 func (s *candidateSet) resetWall(current timedOffset) {
-	s.getWall().offset = current.offset
+	s.getWall().offset, s.getWall().createdAt = current.offset, current.observedAt
 	s.lowest, s.highest = current, current
 }
 
 // updateWall records the wall clock's offset and reports whether it stepped further than drift explains.
 func (s *candidateSet) updateWall(current timedOffset) (stepped bool) {
-	origin, stepped := s.findStepOrigin(current)
-	if stepped {
-		s.splitWall(origin, current)
-	}
-	s.getWall().offset = current.offset
-	if current.offset <= s.lowest.offset+s.lowest.getRateMargin(current.observedAt) {
-		s.lowest = current
-	}
-	if current.offset >= s.highest.offset-s.highest.getRateMargin(current.observedAt) {
-		s.highest = current
+	step := current.offset - s.getWall().offset
+	if stepped = step.Abs() > s.getMaxExplainedStep(); stepped {
+		s.applyLargeStep(step, current)
+	} else {
+		stepped = s.applySmallStep(step, current)
 	}
 	s.mergeIntoWall()
 	return stepped
 }
 
-// findStepOrigin returns an earlier wall clock offset that cannot be within MaxDrift of true time if current is.
-func (s *candidateSet) findStepOrigin(current timedOffset) (origin time.Duration, found bool) {
-	previous := timedOffset{s.getWall().offset, current.observedAt}
-	for _, earlier := range [...]timedOffset{previous, s.lowest, s.highest} {
-		if (current.offset - earlier.offset).Abs() > s.getMaxExplainedStep()+earlier.getRateMargin(current.observedAt) {
-			return earlier.offset, true
-		}
-	}
-	return 0, false
-}
-
-// splitWall keeps the accepted candidates, with the wall clock's former setting at origin, and adds its new setting.
-func (s *candidateSet) splitWall(origin time.Duration, current timedOffset) {
-	wallWasAccepted := s.getWall().accepted
-	s.getWall().offset = origin
+// applyLargeStep keeps the accepted candidates and adds the wall clock's new setting.
+func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset) {
+	reference := s.getReference()
+	referenceIsWall := reference == *s.getWall()
+	s.getWall().followsWall = true
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool { return !c.accepted })
-	accepted := len(s.candidates) > 0
-	if excess := len(s.candidates) + 2 - maxCandidateCount; excess > 0 {
-		s.candidates = slices.Delete(s.candidates, 1, 1+excess)
+	correctsWall := (current.offset - reference.offset).Abs() <= s.getMaxExplainedStep()
+	if !referenceIsWall && step > 0 && !correctsWall {
+		// If the step is a suspend, the reference is behind and the wall clock may still be wrong.
+		reference.offset, reference.createdAt = reference.offset+step, current.observedAt
+		s.appendCandidate(reference)
 	}
-	if step := current.offset - origin; accepted && !wallWasAccepted && step > 0 {
-		// Unless this step corrects the wall clock, it may be a suspend, which leaves both clocks wrong.
-		if reference := s.candidates[0].offset; (current.offset - reference).Abs() > s.getMaxExplainedStep() {
-			s.candidates = append(s.candidates, candidate{offset: reference + step, accepted: true})
-		}
-	}
-	s.candidates = append(s.candidates, candidate{accepted: accepted})
+	s.appendCandidate(candidate{accepted: reference.accepted})
 	s.resetWall(current)
 }
 
-// mergeIntoWall removes the candidates to which the wall clock has returned. It inherits their acceptance.
+// applySmallStep moves the wall clock, and reports whether its small steps add up to more than drift explains.
+func (s *candidateSet) applySmallStep(step time.Duration, current timedOffset) (stepped bool) {
+	for index := range s.candidates {
+		if c := &s.candidates[index]; c.followsWall || c == s.getWall() {
+			c.offset += step
+		}
+	}
+	aboveLowest := current.offset - s.lowest.offset - s.lowest.getRateMargin(current.observedAt)
+	belowHighest := s.highest.offset - current.offset - s.highest.getRateMargin(current.observedAt)
+	if aboveLowest <= 0 {
+		s.lowest = current
+	}
+	if belowHighest <= 0 {
+		s.highest = current
+	}
+	wall := *s.getWall()
+	switch {
+	case belowHighest > s.getMaxExplainedStep():
+		s.getWall().offset = s.highest.offset
+	case aboveLowest > s.getMaxExplainedStep():
+		// Short suspends of a correct clock also add up. The earlier setting is used only if the wall clock is rejected.
+		*s.getWall() = candidate{offset: s.lowest.offset, createdAt: wall.createdAt}
+	default:
+		return false
+	}
+	s.appendCandidate(wall)
+	s.resetWall(current)
+	return true
+}
+
+// appendCandidate evicts the second oldest candidate if the set is full.
+func (s *candidateSet) appendCandidate(c candidate) {
+	if len(s.candidates) == maxCandidateCount {
+		s.candidates = slices.Delete(s.candidates, 1, 2)
+	}
+	s.candidates = append(s.candidates, c)
+}
+
+// mergeIntoWall removes the candidates to which the wall clock has returned. It inherits their acceptance and age.
 func (s *candidateSet) mergeIntoWall() {
 	for index := len(s.candidates) - 2; index >= 0; index-- {
 		wall, earlier := s.getWall(), s.candidates[index]
 		if (wall.offset - earlier.offset).Abs() <= s.getMaxExplainedStep() {
-			wall.accepted = wall.accepted || earlier.accepted
+			wall.accepted, wall.createdAt = wall.accepted || earlier.accepted, min(wall.createdAt, earlier.createdAt)
 			s.candidates = slices.Delete(s.candidates, index, index+1)
 		}
 	}
@@ -117,12 +141,13 @@ func (s *candidateSet) countAccepted() (acceptedCount int) {
 
 // getReference returns the oldest accepted candidate, or the wall clock if none is accepted.
 func (s *candidateSet) getReference() candidate {
-	for _, c := range s.candidates {
-		if c.accepted {
-			return c
+	reference := *s.getWall()
+	for _, c := range slices.Backward(s.candidates) {
+		if c.accepted && (!reference.accepted || c.createdAt <= reference.createdAt) {
+			reference = c
 		}
 	}
-	return *s.getWall()
+	return reference
 }
 
 func (s *candidateSet) getBounds(c candidate) interval { return newInterval(c.offset, s.maxDrift) }

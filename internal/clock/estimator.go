@@ -18,9 +18,7 @@ type Estimator struct {
 	set      candidateSet
 	votes    slotVotes
 	schedule checkSchedule
-	sources  []source
-	// sourceBuffer is scratch space for intersectSources.
-	sourceBuffer []interval
+	sources  sourceSet
 	// synchronized is true if the sources narrowed the last reading.
 	synchronized bool
 	reading      Reading
@@ -28,19 +26,15 @@ type Estimator struct {
 
 // NewEstimator returns an estimator whose readings are unconfirmed until a slot check agrees with the wall clock.
 func NewEstimator(config Config) *Estimator {
-	estimator := &Estimator{
+	return &Estimator{
 		set: candidateSet{maxDrift: config.MaxDrift, candidates: make([]candidate, 1, maxCandidateCount)},
 		votes: slotVotes{
 			upstreamDrift: max(config.MaxDrift, minUpstreamDrift),
 			upstreams:     make([]upstreamClock, config.UpstreamCount),
 			buffer:        make([]interval, config.UpstreamCount),
 		},
-		sourceBuffer: make([]interval, len(config.SourceNames)),
+		sources: newSourceSet(config.SourceNames),
 	}
-	for _, name := range config.SourceNames {
-		estimator.sources = append(estimator.sources, source{name: name})
-	}
-	return estimator
 }
 
 // Read returns the reading for sample, which must not precede that of the last call. It does not allocate.
@@ -70,12 +64,14 @@ func (e *Estimator) observeSample(sample Sample) {
 	}
 	forwardStep := sample.GetForwardStep(e.reading.Sample)
 	e.reading = e.reading.Advance(sample)
+	if forwardStep > e.set.getMaxExplainedStep() {
+		// After a long suspend the wall clock may be anywhere within the drift bound.
+		forwardStep = addSaturating(forwardStep, e.set.getMaxExplainedStep())
+	}
 	if forwardStep > 0 {
-		forwardStep = addSaturating(forwardStep, scaleDuration(forwardStep, maxRateError)) // The wall clock drifts during a suspend.
-		for index := range e.sources {
-			e.sources[index].suspendMargin = addSaturating(e.sources[index].suspendMargin, forwardStep)
-		}
-		e.votes.allowSuspend(forwardStep)
+		maxSuspendDuration := addSaturating(forwardStep, scaleDuration(forwardStep, maxRateError))
+		e.sources.allowSuspend(maxSuspendDuration)
+		e.votes.allowSuspend(maxSuspendDuration)
 		e.discardChecksInFlight()
 	}
 	if e.set.updateWall(current) {
@@ -104,29 +100,22 @@ func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate 
 	}
 
 	// Sources never select a stepped wall clock: the host's time daemon may have followed the same wrong servers.
-	agreed := e.intersectSources(now, (*source).getBounds).intersect(bounds)
-	e.synchronized = agreed.overlaps(e.set.getBounds(reference))
-	if e.synchronized {
-		bounds = agreed
-		if reference.accepted {
-			bounds = e.set.spanAcceptedWithin(agreed)
-		}
-		if nominal := e.intersectSources(now, (*source).getNominalBounds); !nominal.isEmpty() {
+	referenceBounds, agreed := bounds.intersect(e.set.getBounds(reference)), e.sources.intersectBounds(now, (*source).getBounds)
+	if e.synchronized = agreed.overlaps(referenceBounds); e.synchronized {
+		e.sources.lastAgreed = timedBounds{agreed, now}
+		if nominal := e.sources.intersectBounds(now, (*source).getNominalBounds); !nominal.isEmpty() {
 			estimate = nominal.getMidpoint()
+		}
+	}
+	if limit := e.sources.getHoldoverBounds(now); limit.overlaps(referenceBounds) {
+		if bounds = bounds.intersect(limit); reference.accepted {
+			bounds = e.set.spanAcceptedWithin(bounds)
 		}
 	}
 
 	// An estimate within MaxDrift of both ends keeps every firing window as long as it is without sources.
 	centered := newInterval(bounds.lower+e.set.maxDrift, 0).span(newInterval(bounds.upper-e.set.maxDrift, 0))
 	return bounds, bounds.clamp(centered.clamp(estimate))
-}
-
-// intersectSources returns the offsets on which a strict majority of the configured sources agrees.
-func (e *Estimator) intersectSources(now time.Duration, getBounds func(*source, time.Duration) interval) interval {
-	for index := range e.sources {
-		e.sourceBuffer[index] = getBounds(&e.sources[index], now)
-	}
-	return intersectMajority(e.sourceBuffer, len(e.sources))
 }
 
 // AddSlotCheck records an upstream's answer. It must follow the first Read, and the next Read reflects it.
@@ -149,7 +138,7 @@ func (e *Estimator) GetNextCheckTime() (monotonic time.Duration, ok bool) {
 // After a failed poll the source's earlier measurements stay in use, widened by their age. A measurement that
 // precedes a forward step is discarded, because the step triggers another poll.
 func (e *Estimator) AddMeasurement(measurement Measurement) {
-	source := &e.sources[measurement.Source]
+	source := &e.sources.members[measurement.Source]
 	source.lastError = measurement.Err
 	measuredAt := measurement.Sample.Monotonic
 	precedesStep := measuredAt <= e.reading.Monotonic && e.reading.GetForwardStep(measurement.Sample) > 0

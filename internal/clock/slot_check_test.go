@@ -153,6 +153,8 @@ func TestSuspendWithARejectedWallClockIsResolved(t *testing.T) {
 		s.runFor(s.slotDuration)
 		s.wallError += 4 * time.Hour
 		s.runFor(s.slotDuration)
+		s.suspendHost(2 * maxDrift)
+		s.requireInvariant(s.slotDuration, s.hasFullWindows)
 		s.suspendHost(time.Minute)
 		s.requireInvariant(2*fixedLatency, s.containsTrueTime)
 		s.requireInvariant(10*s.slotDuration, s.hasFullWindows)
@@ -173,28 +175,63 @@ func TestManyStepsDuringAnOutageKeepTheLastConfirmedClock(t *testing.T) {
 	})
 }
 
-func TestSeriesOfSmallStepsIsDetected(t *testing.T) {
+func TestSeriesOfSmallStepsIsRejected(t *testing.T) {
+	for _, step := range []time.Duration{900 * time.Millisecond, -900 * time.Millisecond} {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.wallError = 0
+			clear(s.upstreams)
+			s.runFor(s.slotDuration)
+			for range 8 {
+				s.wallError += step
+				s.runFor(time.Second)
+			}
+			s.requireInvariant(12*s.slotDuration, func() bool { return s.getError(s.reading.Latest) >= 0 })
+			s.requireInvariant(20*s.slotDuration, s.hasFullWindows)
+		})
+	}
+}
+
+func TestSeriesOfShortSuspendsKeepsThePlainInterval(t *testing.T) {
 	runConfigurations(t, []int{1, 3}, func(s *simulation) {
 		s.runFor(s.slotDuration)
-		for range 8 {
-			s.wallError += 900 * time.Millisecond
-			s.runFor(time.Second)
+		for range 50 {
+			s.suspendHost(900 * time.Millisecond)
+			s.requireInvariant(s.slotDuration, s.isPlainInterval)
 		}
-		s.requireInvariant(20*s.slotDuration, s.containsTrueTime)
-		s.requireInvariant(20*s.slotDuration, func() bool { return s.containsTrueTime() && s.isConfirmed() })
 	})
 }
 
-func TestStepTooSmallToResolveLeavesAUsableInterval(t *testing.T) {
-	runConfigurations(t, []int{1}, func(s *simulation) {
-		s.wallError, s.upstreams[0].clockError = -400*time.Millisecond, 200*time.Millisecond
+func TestSuspendTooShortToResolveContinuesOnTheWallClock(t *testing.T) {
+	runConfigurations(t, []int{1, 3}, func(s *simulation) {
 		s.runFor(s.slotDuration)
-		s.wallError += 1200 * time.Millisecond
-		s.requireInvariant(32*s.slotDuration, s.containsTrueTime)
-		s.requireInvariant(100*s.slotDuration, func() bool {
-			return s.containsTrueTime() && s.isConfirmed() && s.reading.Latest.Sub(s.reading.Earliest) < 2*maxDrift+4*fixedLatency
-		})
+		s.suspendHost(1200 * time.Millisecond)
+		s.requireInvariant(4*s.slotDuration+2*fixedLatency, s.containsTrueTime)
+		s.requireInvariant(100*s.slotDuration, s.isPlainInterval)
 	})
+}
+
+func TestTieIsBrokenAfterTheWallClockWasRejected(t *testing.T) {
+	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+		s.runFor(s.slotDuration)
+		s.suspendHost(1200 * time.Millisecond)
+		s.runFor(time.Second)
+		s.wallError -= 4 * time.Hour
+		s.requireInvariant(4*s.slotDuration+2*fixedLatency, s.containsTrueTime)
+		s.requireInvariant(20*s.slotDuration, s.hasFullWindows)
+	})
+}
+
+func TestStepThatIsUndoneBeforeAnyAnswerIsResolved(t *testing.T) {
+	for _, step := range listLargeErrors() {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.runFor(s.slotDuration)
+			s.wallError += step
+			s.runFor(fixedLatency / 2)
+			s.wallError -= step
+			s.requireInvariant(s.slotDuration+time.Second, s.containsTrueTime)
+			s.requireInvariant(10*s.slotDuration, s.isPlainInterval)
+		})
+	}
 }
 
 func TestStepIsResolvedWithMostUpstreamsUnreachable(t *testing.T) {

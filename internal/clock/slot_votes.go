@@ -1,9 +1,18 @@
 package clock
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// voteTimeout is how long after a step the choice between clocks waits for upstreams that have not answered.
-const voteTimeout = 5 * time.Second
+const (
+	// voteTimeout is how long after a step the choice between clocks waits for upstreams that have not answered.
+	voteTimeout = 5 * time.Second
+	// tieBreakSlots is how long slot checks try to separate clocks that differ by little more than the drift bounds.
+	tieBreakSlots = 4
+	// checkResolution is the precision with which tieBreakSlots of checks are assumed to locate a slot boundary.
+	checkResolution = time.Second
+)
 
 // slotVotes accepts and rejects candidate clocks by the upstreams' slot checks.
 type slotVotes struct {
@@ -11,6 +20,8 @@ type slotVotes struct {
 	upstreams     []upstreamClock
 	// validFrom is the earliest send time of a check that no step has invalidated.
 	validFrom time.Duration
+	// firstCheckAt is when the first check since the last unexplained step was received, or 0.
+	firstCheckAt time.Duration
 	// slotDuration is that of the last check.
 	slotDuration time.Duration
 	// buffer backs the result of collectVotes.
@@ -18,12 +29,13 @@ type slotVotes struct {
 }
 
 func (v *slotVotes) addCheck(check SlotCheck) {
-	v.slotDuration = check.SlotDuration
+	v.slotDuration, v.firstCheckAt = check.SlotDuration, cmp.Or(v.firstCheckAt, check.ReceivedAt)
 	v.upstreams[check.Upstream].addCheck(check, v.upstreamDrift)
 }
 
 // discardBounds discards the checks received so far.
 func (v *slotVotes) discardBounds() {
+	v.firstCheckAt = 0
 	for index := range v.upstreams {
 		v.upstreams[index].hasBounds = false
 	}
@@ -62,6 +74,25 @@ func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
 	}
 	if set.countAccepted() > 1 {
 		v.rejectOutvoted(set, now)
+		v.breakTie(set, now)
+	}
+}
+
+// breakTie prefers the wall clock's last accepted setting, as a restart would, to the candidates that are too close
+// to it for slot checks.
+func (v *slotVotes) breakTie(set *candidateSet, now time.Duration) {
+	lastIndex := len(set.candidates) - 1
+	for !set.candidates[lastIndex].accepted {
+		lastIndex--
+	}
+	last, votes := set.candidates[lastIndex], v.collectVotes(now, (*upstreamClock).getBounds)
+	if now-v.firstCheckAt < tieBreakSlots*v.slotDuration || !isMajority(countOverlaps(set.getBounds(last), votes), len(votes)) {
+		return
+	}
+	for index, c := range set.candidates[:lastIndex] {
+		if (c.offset - last.offset).Abs() <= 2*(set.maxDrift+v.upstreamDrift)+checkResolution {
+			set.candidates[index].accepted = false
+		}
 	}
 }
 

@@ -90,11 +90,27 @@ func TestSourcesNarrowButDoNotConfirmTheIntervalAtStart(t *testing.T) {
 func TestLostSourcesWidenAndExpire(t *testing.T) {
 	s := startWithSources(t, 300*time.Millisecond, newLocalSources(0))
 	s.rateError, s.sources[0].unreachable = -100e-6, true
-	s.requireInvariant(time.Hour, s.hasFullWindows)
+	s.requireInvariant(time.Hour+20*time.Second, s.hasFullWindows)
 	s.requireInvariant(time.Minute, s.isPlainInterval)
 	s.requireSourceStates(duty.TimeSourceUnavailable)
 	s.sources[0].unreachable = false
 	s.requireWithin(65*time.Second, s.newAccuracyCondition(time.Millisecond))
+}
+
+func TestLostMajorityWidensTheIntervalGradually(t *testing.T) {
+	s := startWithSources(t, maxDrift, newLocalSources(0))
+	s.sources[0].clockError = day
+	s.requireWithin(5*time.Second, func() bool { return !s.estimator.GetStatus().Synchronized })
+	s.requireInvariant(time.Second, s.newAccuracyCondition(55*time.Millisecond))
+	s.requireWithin(20*time.Second, s.isPlainInterval)
+}
+
+func TestSourcesDoNotExcludeASuspendThatChangedTheWallClockError(t *testing.T) {
+	s := startWithSources(t, maxDrift, newLocalSources(0))
+	s.suspendHost(time.Minute)
+	s.wallError = -maxDrift
+	s.requireInvariant(time.Second, s.containsTrueTime)
+	s.requireInvariant(time.Minute, s.hasFullWindows)
 }
 
 func TestStepKeepsTheEstimateFromSources(t *testing.T) {

@@ -21,9 +21,9 @@ func (e *Estimator) GetStatus() duty.ClockStatus {
 		Synchronized:       e.synchronized,
 		Problem:            e.describeClockProblem(),
 	}
-	majority := e.intersectSources(reading.Monotonic, (*source).getBounds)
-	for index := range e.sources {
-		status.Sources = append(status.Sources, e.getSourceStatus(&e.sources[index], majority))
+	majority := e.sources.intersectBounds(reading.Monotonic, (*source).getBounds)
+	for index := range e.sources.members {
+		status.Sources = append(status.Sources, e.getSourceStatus(&e.sources.members[index], majority))
 	}
 	if status.Problem == "" {
 		status.Problem = e.describeSourceProblem(status.Sources, majority)
