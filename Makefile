@@ -53,3 +53,7 @@ bench: build
 
 bench-smoke: build
 	go run ./bench -smoke
+
+.PHONY: test-mutation
+test-mutation:
+	go test -count=1 -v -timeout 15m -parallel 2 ./test/mutation -mutants

@@ -1,0 +1,170 @@
+package mutation
+
+// mutant is one planted defect and the checks that must catch it.
+type mutant struct {
+	name         string
+	replacements []replacement
+	// scenario is a file in testdata on which dutysim must report a violation of rule, given as promise and name.
+	scenario, rule string
+	// test is a test of package scheduler that must fail.
+	test string
+}
+
+// replacement substitutes modified for original, which must occur exactly once in the file at path.
+type replacement struct{ path, original, modified string }
+
+func listMutants() []mutant {
+	ignoreStreamCancellation := replacement{
+		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
+	}
+	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && t.keyRoot != root)", "t.set == nil"}
+	return []mutant{
+		{
+			name:         "early wake-up counts as the due time",
+			replacements: []replacement{{"internal/core/machine.go", "return delay <= 0", "return delay <= 3*time.Millisecond"}},
+			scenario:     "timing", rule: "P1 slot_early", test: "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
+		},
+		{
+			name: "subscriber 100 slots behind is dropped",
+			replacements: []replacement{{
+				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+100 < current.headSlot {",
+			}},
+			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
+		},
+		{
+			name: "subscriber 3 slots behind is dropped",
+			replacements: []replacement{{
+				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+2 < current.headSlot {",
+			}},
+			scenario: "timing", rule: "P1 stream_ended",
+		},
+		{
+			name: "slots of a downtime are not reported",
+			replacements: []replacement{{
+				"internal/eventlog/position.go", "if c.position.lastID.IsZero() {", "if c.position.lastID.IsZero() && c.position.archivedReason != duty.ReasonNoRecord {",
+			}},
+			scenario: "restart", rule: "P1 slot_skipped",
+		},
+		{
+			name:         "cursor resumes at the start of its slot",
+			replacements: []replacement{{"internal/eventlog/position.go", ", lastID: options.Cursor}", "}"}},
+			scenario:     "timing", rule: "P1 slot_repeated",
+		},
+		{
+			name:         "late slot is not flagged",
+			replacements: []replacement{{"internal/eventlog/status.go", `= duty.Late, ""`, `= duty.OnTime, ""`}},
+			scenario:     "timing", rule: "P1 slot_status",
+		},
+
+		{
+			name:         "attestations are keyed by slot",
+			replacements: []replacement{{"internal/core/duty_table.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
+			scenario:     "reorg", rule: "P2 fired_twice",
+		},
+		{
+			name:         "restart ignores the stored records",
+			replacements: []replacement{{"internal/core/recovery.go", "if r.Rows != nil {", "if false {"}},
+			scenario:     "restart", rule: "P2 fired_twice",
+		},
+		{
+			name:         "wiped store is not fenced",
+			replacements: []replacement{{"internal/core/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
+			scenario:     "restart", rule: "P2 fired_twice",
+		},
+		{
+			name:         "record is published before its sync",
+			replacements: []replacement{{"internal/core/firing.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
+			scenario:     "restart", rule: "P2 delivered_not_stored",
+		},
+		{
+			name:         "deadline ignores the clock error",
+			replacements: []replacement{{"internal/core/slots.go", "(m.cursor.slot + 1).Sub(m.now.Latest)", "(m.cursor.slot + 1).Sub(m.now.Estimate)"}},
+			scenario:     "timing", rule: "P2 fired_after_deadline",
+		},
+		{
+			name:         "orphaned set keeps firing",
+			replacements: []replacement{keepOrphanedSet, {"internal/core/firing.go", "header.DependentRoot != b.root", "false"}},
+			scenario:     "reorg", rule: "P2 orphaned_definition",
+		},
+
+		{
+			name: "query waits for the fetch",
+			replacements: []replacement{{"scheduler/query.go", "index duty.ValidatorIndex) duty.Result {", `index duty.ValidatorIndex) duty.Result {
+				for {
+					snapshot := s.snapshot.Load()
+					reason := snapshot.QueryDuty(s.readClock().Elapsed, dutyType, slot, duty.Validator{Index: index}).Reason
+					if reason != duty.ReasonFetching && reason != duty.ReasonReorg {
+						break
+					}
+					<-snapshot.superseded
+				}`}},
+			scenario: "reorg", rule: "P3 query_slow", test: "TestQueriesDoNotWaitForASlowFetch",
+		},
+		{
+			name:         "reorg does not invalidate a set",
+			replacements: []replacement{keepOrphanedSet},
+			scenario:     "reorg", rule: "P3 stale_answer",
+		},
+		{
+			name:         "response for an orphaned root is installed",
+			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot, sent.ID", "= set, root, sent.ID"}},
+			scenario:     "reorg", rule: "P3 stale_answer",
+		},
+		{
+			name:         "lease never expires",
+			replacements: []replacement{{"internal/core/lease.go", "m.spec.SlotDuration + leaseMargin", "time.Hour"}},
+			scenario:     "outage", rule: "P3 stale_answer",
+		},
+		{
+			name: "unresolved duty is answered not_assigned",
+			replacements: []replacement{{
+				"internal/core/query.go", "duty.Result{Status: duty.Unresolved, Reason: entry.reason}", "duty.Result{Status: duty.NotAssigned}",
+			}},
+			scenario: "outage", rule: "P3 wrong_answer",
+		},
+
+		{
+			name:         "stream goroutine ignores cancellation",
+			replacements: []replacement{ignoreStreamCancellation},
+			test:         "TestCancellationStopsEverythingWithin100Milliseconds",
+		},
+		{
+			name:         "shutdown waits for a goroutine that ignores cancellation",
+			replacements: []replacement{ignoreStreamCancellation, {"scheduler/actor.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
+			scenario:     "outage", rule: "P4 exit_slow",
+		},
+		{
+			name: "actor notices cancellation one second late",
+			replacements: []replacement{{"scheduler/actor.go", "ctx, cancel := context.WithCancel(ctx)", `parent := ctx
+				ctx, cancel := context.WithCancel(context.Background())
+				context.AfterFunc(parent, func() { time.AfterFunc(time.Second, cancel) })`}},
+			scenario: "restart", rule: "P4 fired_after_cancellation",
+		},
+
+		{
+			name:         "no wait for the earliest bound",
+			replacements: []replacement{{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}},
+			scenario:     "timing", rule: "P5 fired_before_slot",
+		},
+		{
+			name:         "orphaned set is not refetched",
+			replacements: []replacement{{"internal/core/fetch.go", "case t.epoch < epoch:", "case t.epoch < epoch, t.hasBeenUsable:"}},
+			scenario:     "reorg", rule: "P5 no_quorum",
+		},
+		{
+			name: "unverified set does not fire",
+			replacements: []replacement{{
+				"internal/core/firing.go", "header.DependentRoot != b.root", "(header.DependentRoot != b.root || b.leaseEnd <= m.now.Elapsed)",
+			}},
+			scenario: "outage", rule: "P5 no_quorum",
+		},
+		{
+			name: "intact store is fenced after a restart",
+			replacements: []replacement{{"internal/core/recovery.go", "m.storage.isHistoryLoaded = true", `m.storage.isHistoryLoaded = true
+				if len(result.History.Records) > 0 {
+					m.requestFence(record.Fence{})
+				}`}},
+			scenario: "restart", rule: "P5 not_fired",
+		},
+	}
+}
