@@ -13,6 +13,16 @@ type mutant struct {
 // replacement substitutes modified for original, which must occur exactly once in the file at path.
 type replacement struct{ path, original, modified string }
 
+const waitForFetch = `
+	for {
+		snapshot := s.snapshot.Load()
+		reason := snapshot.QueryDuties(s.readClock().Elapsed, dutyType, slot, "").Reason
+		if reason != duty.ReasonFetching && reason != duty.ReasonReorg {
+			break
+		}
+		<-snapshot.superseded
+	}`
+
 func listMutants() []mutant {
 	ignoreStreamCancellation := replacement{
 		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
@@ -27,7 +37,7 @@ func listMutants() []mutant {
 		{
 			name: "subscriber 100 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+100 < current.headSlot {",
+				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot+100 < current.headSlot { return ErrClosed } else if c.position.slot > current.headSlot {",
 			}},
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
@@ -89,15 +99,10 @@ func listMutants() []mutant {
 
 		{
 			name: "query waits for the fetch",
-			replacements: []replacement{{"scheduler/query.go", "index duty.ValidatorIndex) duty.Result {", `index duty.ValidatorIndex) duty.Result {
-				for {
-					snapshot := s.snapshot.Load()
-					reason := snapshot.QueryDuty(s.readClock().Elapsed, dutyType, slot, duty.Validator{Index: index}).Reason
-					if reason != duty.ReasonFetching && reason != duty.ReasonReorg {
-						break
-					}
-					<-snapshot.superseded
-				}`}},
+			replacements: []replacement{
+				{"scheduler/query.go", "index duty.ValidatorIndex) duty.Result {", "index duty.ValidatorIndex) duty.Result {" + waitForFetch},
+				{"scheduler/query.go", "clusterID string) duty.SetResult {", "clusterID string) duty.SetResult {" + waitForFetch},
+			},
 			scenario: "reorg", rule: "P3 query_slow", test: "TestQueriesDoNotWaitForASlowFetch",
 		},
 		{

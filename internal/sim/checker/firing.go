@@ -49,7 +49,7 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 		add(ruleFiredEarly, "due at "+c.formatOffset(event.Slot, dueTime))
 	case firedAt.start >= slot.end+c.tolerance:
 		add(ruleFiredAfterDeadline, "after the slot's end")
-	case event.Status == duty.Fired && event.source != storeSource && c.isDeliveredAfter(event.file, &c.plan.Subscribers[event.source], slot.end, event.at):
+	case event.Status == duty.Fired && event.source != storeSource && c.isDeliveredAfter(event.file, &c.plan.Subscribers[event.source], interval{firedAt.start, slot.end}, event.at):
 		add(ruleFiredAfterDeadline, "but delivered as fired after the slot's end")
 	}
 	if c.operators[operator].cancellations.overlaps(interval{firedAt.start, firedAt.start}) {

@@ -42,9 +42,7 @@ func (c *checker) checkProcesses() {
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord, exitTimes *histogram) {
 	operator, slot := signal.Operator, c.scenario.GetSlotAt(signal.At)
-	if slices.ContainsFunc(c.timelines[operator].outages, func(o outage) bool {
-		return o.cause == causePaused && o.overlaps(interval{signal.At, signal.At + maxExitTime})
-	}) {
+	if c.timelines[operator].pauses.overlaps(interval{signal.At, signal.At + maxExitTime}) {
 		return
 	}
 	position := slices.IndexFunc(later, func(record processRecord) bool { return record.Action == history.ProcessExited })

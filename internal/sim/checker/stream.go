@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -56,32 +57,37 @@ func (c *checker) checkSlotStatus(file *historyFile, subscriber *scenario.Subscr
 	if event.ReceivedAt < c.scenario.GetSlotStart(slot)-c.tolerance {
 		c.addViolation(ruleSlotEarly, operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
 	}
-	limit := infinity
+	// A slot event is due when a proposal is.
+	due, limit := c.getDueBounds(operator, duty.Proposer, slot), infinity
 	switch event.Status {
 	case duty.OnTime:
-		// A slot event is due when a proposal is.
-		limit = c.getDueBounds(operator, duty.Proposer, slot).end + duty.LateThreshold
+		limit = due.end + duty.LateThreshold
 	case duty.Late:
 		limit = c.getSlotInterval(slot).end
 	case duty.Missed:
 	default:
 		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)
 	}
-	if c.isDeliveredAfter(file, subscriber, limit, event.ReceivedAt) {
+	if c.isDeliveredAfter(file, subscriber, interval{due.start, limit}, event.ReceivedAt) {
 		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event at %s with status %s, which ends at %s",
 			subscriber.Name, c.formatOffset(slot, event.ReceivedAt), event.Status, c.formatOffset(slot, limit))
 	}
 }
 
-// isDeliveredAfter reports whether the node certainly sent an event after limit. That is unknown for a subscriber that
-// leaves events in its socket buffer, and for a node that was paused between encoding an event and writing it.
-func (c *checker) isDeliveredAfter(file *historyFile, subscriber *scenario.Subscriber, limit, receivedAt time.Duration) bool {
-	if subscriber.Behavior != scenario.BehaviorNormal && subscriber.Behavior != scenario.BehaviorPerCluster {
+// isDeliveredAfter reports whether the node certainly computed an event's status after the period in which it is valid.
+// That is unknown for a subscriber that leaves events in its socket buffer, and if a pause may have started between
+// computing the status and writing the event.
+func (c *checker) isDeliveredAfter(file *historyFile, subscriber *scenario.Subscriber, valid interval, receivedAt time.Duration) bool {
+	if receivedAt <= valid.end || subscriber.Behavior != scenario.BehaviorNormal && subscriber.Behavior != scenario.BehaviorPerCluster {
 		return false
 	}
-	t, excess := &c.timelines[subscriber.Operator], interval{limit, receivedAt}
-	return excess.getLength() > 0 && excess.getLength()-file.stalls.measureOverlap(excess) > deliveryAllowance+c.tolerance &&
-		!t.unreachable.overlaps(excess) && !t.external.overlaps(excess)
+	t, excess := &c.timelines[subscriber.Operator], interval{valid.end, receivedAt}
+	if excess.getLength()-file.stalls.measureOverlap(excess) <= deliveryAllowance+c.tolerance || t.external.overlaps(excess) {
+		return false
+	}
+	return !slices.ContainsFunc(t.pauses.selectOverlapping(interval{valid.start, receivedAt}), func(pause interval) bool {
+		return pause.start+signalAllowance+file.stalls.measureOverlap(pause) >= valid.start
+	})
 }
 
 // checkStreamEnds requires each subscriber to reach the last checked slot, or the last one that its operator could deliver.

@@ -35,6 +35,7 @@ type timeline struct {
 	// starts holds the time of each process start, with the fault that preceded it.
 	starts     []outage
 	fences     []fence
+	pauses     intervalSet
 	clockSteps []*scenario.Fault
 
 	// unreachable is when the process cannot answer a client, and unconfirmed when it may lack a confirmed view.
@@ -95,6 +96,7 @@ func (m *model) addFault(operator, faultIndex int) {
 	case kind == scenario.FaultPause:
 		period.end += signalAllowance
 		t.outages = append(t.outages, outage{period, causePaused, faultIndex})
+		t.pauses = mergeIntervals(append(t.pauses, period))
 		t.unreachable, t.offline = append(t.unreachable, period), append(t.offline, period)
 	case kind == scenario.FaultPartition:
 		t.offline = append(t.offline, interval{period.start, period.end + m.lease})

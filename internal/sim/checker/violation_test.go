@@ -33,6 +33,12 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"repeated slot", "", func(r *syntheticRun) { r.records = append(r.records, r.findSlotEvent(131)) }, []rule{ruleSlotRepeated}},
 		{"slot 1 ms before its start", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt = r.getTime(126, -1) }, []rule{ruleSlotEarly}},
 		{"late slot marked on_time", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt += 160 * millisecond }, []rule{ruleSlotStatus}},
+		{"slot marked on_time after a pause", "{kind: pause, targets: [0], slot: 126, duration: 1500ms}", func(r *syntheticRun) {
+			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
+		}, []rule{ruleSlotStatus}},
+		{"pause between encoding and writing a slot event", "{kind: pause, targets: [0], slot: 126, offset: 1001ms, duration: 499ms}", func(r *syntheticRun) {
+			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
+		}, nil},
 		{"unknown slot status", "", func(r *syntheticRun) { r.findSlotEvent(126).Status = "" }, []rule{ruleSlotStatus}},
 		{"dropped subscriber", "", func(r *syntheticRun) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
