@@ -13,6 +13,7 @@ func (p *Plan) NewChainConfig(genesisTime time.Time) chain.Config {
 	config := chain.NewConfig(p.Seed, genesisTime, uint64(p.Scenario.Topology.ValidatorCount))
 	config.SlotDuration = source.SlotDuration
 	config.SlotsPerEpoch = source.SlotsPerEpoch
+	config.SyncCommitteeSize = source.SyncCommitteeSize
 	config.EmptySlotProbability = source.EmptySlotProbability
 	config.LateBlockProbability = source.LateBlockProbability
 	if source.GloasEpoch != nil {

@@ -37,6 +37,7 @@ type Scenario struct {
 type ChainConfig struct {
 	SlotDuration         time.Duration `yaml:"slot_duration"`
 	SlotsPerEpoch        uint64        `yaml:"slots_per_epoch"`
+	SyncCommitteeSize    uint64        `yaml:"sync_committee_size"`
 	EmptySlotProbability float64       `yaml:"empty_slot_probability"`
 	LateBlockProbability float64       `yaml:"late_block_probability"`
 	// GloasEpoch is nil if the Gloas fork is not scheduled.
@@ -167,7 +168,7 @@ func newDefaultScenario() *Scenario {
 		FirstSlot: 120,
 		SlotCount: 16,
 		Warmup:    10 * time.Second,
-		Chain:     ChainConfig{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32},
+		Chain:     ChainConfig{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32, SyncCommitteeSize: 512},
 		Topology: TopologyConfig{
 			Layout: LayoutShared, ValidatorCount: 400, ClusterCount: 100, OperatorCount: SeatCount,
 			MembershipSkew: 1, ClusterSizeSkew: 0.7, SiteCount: 1, MachineCount: 1,

@@ -52,6 +52,7 @@ func (s *Scenario) validateTiming() error {
 		checkCondition(s.Chain.SlotDuration%time.Second == 0,
 			"chain.slot_duration is %v, expected whole seconds", s.Chain.SlotDuration),
 		checkRange("chain.slots_per_epoch", s.Chain.SlotsPerEpoch, 4, 64),
+		checkRange("chain.sync_committee_size", s.Chain.SyncCommitteeSize, 1, 512),
 		checkRange("chain.empty_slot_probability", s.Chain.EmptySlotProbability, 0, 0.9),
 		checkRange("chain.late_block_probability", s.Chain.LateBlockProbability, 0, 1),
 		checkRange("first_slot", s.FirstSlot, 2, maxSlotCount),
