@@ -57,3 +57,11 @@ bench-smoke: build
 .PHONY: test-mutation
 test-mutation:
 	go test -count=1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
+# The default unpacks Debian's package without installing it, so that no time service starts on this host.
+CHRONYD ?= bin/chrony/usr/sbin/chronyd
+bin/chrony/usr/sbin/chronyd:
+	mkdir -p bin/chrony
+	cd bin/chrony && apt-get download chrony && dpkg -x chrony_*.deb .
+.PHONY: test-chrony
+test-chrony: build $(CHRONYD)
+	go test -tags chrony -count 1 -v ./test/chrony -chronyd "$(abspath $(CHRONYD))" -dutyd "$(CURDIR)/bin/dutyd"
