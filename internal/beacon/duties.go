@@ -12,6 +12,11 @@ import (
 
 // fetchDuties also reports whether the set came from the v1 proposer endpoint.
 func (c *Client) fetchDuties(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Set, bool, error) {
+	// In epoch 0, R(e) and R(e-1) are both the genesis block root.
+	if request.Endpoint == dutyset.PTCEndpoint && request.Epoch == request.Spec.GloasForkEpoch && request.Epoch > 0 {
+		set, err := c.fetchForkPTCSet(ctx, request, onHeaders)
+		return set, false, err
+	}
 	isProposer := request.Endpoint == dutyset.ProposerEndpoint
 	// Up to and including the fork epoch, servers disagree on the dependent root of v2.
 	if isProposer && request.Epoch > request.Spec.FuluForkEpoch {
