@@ -1,7 +1,9 @@
 package beacon
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +21,10 @@ const (
 	maxEventBytes   = 64 << 10
 )
 
+var errStreamClosed = errors.New("server closed the event stream")
+
 // FollowEvents follows one connection to the event stream until it fails or ctx is cancelled. On the calling
-// goroutine it delivers StreamOpened if the server accepts the subscription, then the events, and always exactly one
+// goroutine it delivers StreamOpened for each subscription with status 200, then the events, and always exactly one
 // StreamClosed, whose Err is set. A Head event can repeat the previous one. The caller sets Event.Upstream.
 func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event)) {
 	var err error
@@ -30,7 +34,8 @@ func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event))
 		"topics=head&topics=chain_reorg",
 		"topics=head_v2&topics=chain_reorg",
 	} {
-		if err = c.followTopics(ctx, query, deliver); !hasStatus(err, http.StatusBadRequest) {
+		var isRejected bool
+		if isRejected, err = c.followTopics(ctx, query, deliver); !isRejected {
 			break
 		}
 	}
@@ -38,20 +43,46 @@ func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event))
 	deliver(upstream.Event{Kind: upstream.StreamClosed, Err: err, RetryAfter: retryAfter})
 }
 
-// followTopics returns why the stream ended. upstream.RequestTimeout applies only until it opens.
-func (c *Client) followTopics(ctx context.Context, query string, deliver func(upstream.Event)) error {
+// followTopics returns why the stream ended, and whether the server rejected the topics. upstream.RequestTimeout
+// applies only until the stream opens.
+func (c *Client) followTopics(ctx context.Context, query string, deliver func(upstream.Event)) (isRejected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	openTimer := time.AfterFunc(upstream.RequestTimeout, func() { cancel(errTimeout) })
 	defer openTimer.Stop()
-	return c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: query, accept: eventStreamType}, func(response *http.Response) error {
+	err = c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: query, accept: eventStreamType}, func(response *http.Response) error {
 		openTimer.Stop()
 		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
 			return fmt.Errorf("content type is %q, expected %s", contentType, eventStreamType)
 		}
 		deliver(upstream.Event{Kind: upstream.StreamOpened})
-		return readEvents(response.Body, deliver)
+		stream := bufio.NewReader(response.Body)
+		if code, err := readErrorDocument(stream); err != nil {
+			isRejected = code == http.StatusBadRequest
+			return err
+		}
+		return readEvents(stream, deliver)
 	})
+	return isRejected || hasStatus(err, http.StatusBadRequest), err
+}
+
+// readErrorDocument waits for the first byte, and consumes nothing unless it starts a JSON error. Teku sends status
+// 200 before it validates the topics, so its error code is only in the body.
+func readErrorDocument(stream *bufio.Reader) (code int, err error) {
+	switch prefix, err := stream.Peek(1); {
+	case errors.Is(err, io.EOF):
+		return 0, errStreamClosed
+	case err != nil || prefix[0] != '{':
+		return 0, err
+	}
+	var document struct {
+		Code    int
+		Message string
+	}
+	if err := json.NewDecoder(io.LimitReader(stream, maxErrorBodyBytes)).Decode(&document); err != nil {
+		return 0, fmt.Errorf("decode JSON at the start of the event stream: %w", err)
+	}
+	return document.Code, fmt.Errorf("event stream starts with error %d: %q", document.Code, document.Message)
 }
 
 // readEvents returns why the stream ended. An undecodable event ends it, because skipping one could hide a reorg.
@@ -75,5 +106,5 @@ func readEvents(stream io.Reader, deliver func(upstream.Event)) error {
 		}
 		deliver(event)
 	}
-	return errors.New("server closed the event stream")
+	return errStreamClosed
 }

@@ -114,3 +114,21 @@ func TestOpenStreamHasNoTimeout(t *testing.T) {
 		checkEvents(t, client, "server closed", openedEvent, headEvent)
 	})
 }
+
+// Teku sends the stream's headers before it validates the topics, and has head_v2 only from version 26.7.
+func TestTopicRejectedAfterStatus200IsDropped(t *testing.T) {
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream;charset=utf-8")
+		if slices.Contains(r.URL.Query()["topics"], "head_v2") {
+			fmt.Fprint(w, `{"code":400,"message":"No enum constant EventType.head_v2"}`)
+			return
+		}
+		fmt.Fprint(w, ": ready\n"+messagesByTopic["head"])
+	})
+	checkEvents(t, client, "server closed the event stream", openedEvent, openedEvent, headEvent)
+}
+
+func TestOtherErrorAfterStatus200ClosesTheStream(t *testing.T) {
+	checkEvents(t, newBodyClient(t, `{"code":500,"message":"out of memory"}`), `error 500: "out of memory"`, openedEvent)
+	checkEvents(t, newBodyClient(t, `{"code":4`), "unexpected EOF", openedEvent)
+}

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
 )
 
 func FuzzResponseBody(f *testing.F) {
@@ -48,10 +49,11 @@ func FuzzEventStream(f *testing.F) {
 	for _, message := range messagesByTopic {
 		f.Add(message)
 	}
+	f.Add(`{"code":400,"message":"invalid topic"}`)
 	f.Fuzz(func(t *testing.T, stream string) {
 		events, _ := followEvents(t.Context(), t, newBodyClient(t, stream))
-		for _, event := range events[1:] {
-			if event.Block.IsZero() {
+		for _, event := range events {
+			if event.Kind != upstream.StreamOpened && event.Block.IsZero() {
 				t.Fatalf("event without a block: %+v", event)
 			}
 		}
