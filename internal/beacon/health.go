@@ -4,29 +4,46 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
+// maxOfflineSyncDistance is the largest sync distance of a node that still imports blocks despite el_offline: one
+// empty slot, and the current slot's block yet to arrive.
+const maxOfflineSyncDistance = 2
+
 type syncStatus struct {
-	HeadSlot     *duty.Slot `json:"head_slot"`
-	SyncDistance *duty.Slot `json:"sync_distance"`
-	IsSyncing    *bool      `json:"is_syncing"`
-	IsOptimistic bool       `json:"is_optimistic"`
+	HeadSlot           *duty.Slot `json:"head_slot"`
+	SyncDistance       *duty.Slot `json:"sync_distance"`
+	IsSyncing          *bool      `json:"is_syncing"`
+	IsOptimistic       bool       `json:"is_optimistic"`
+	IsExecutionOffline bool       `json:"el_offline"`
+}
+
+func (s syncStatus) buildHealth() (upstream.Health, error) {
+	if s.HeadSlot == nil || s.SyncDistance == nil || s.IsSyncing == nil {
+		return upstream.Health{}, errors.New("head_slot, sync_distance or is_syncing is missing")
+	}
+	health := upstream.Health{HeadSlot: *s.HeadSlot, CurrentSlot: *s.HeadSlot + *s.SyncDistance, Syncing: *s.IsSyncing || s.IsOptimistic}
+	switch {
+	case *s.SyncDistance == math.MaxUint64 && health.HeadSlot > 0:
+		// This is Prysm's encoding of -1, for a head that is one slot ahead of its clock. The wrapped sum is correct.
+	case health.CurrentSlot < health.HeadSlot:
+		return upstream.Health{}, fmt.Errorf("head_slot %d plus sync_distance %d overflows", *s.HeadSlot, *s.SyncDistance)
+	case s.IsExecutionOffline && *s.SyncDistance > maxOfflineSyncDistance:
+		// The node cannot import blocks, so it would compute duties as if the slots since its head were empty.
+		health.Syncing = true
+	}
+	return health, nil
 }
 
 func (c *Client) fetchHealth(ctx context.Context) (upstream.Health, error) {
 	var health upstream.Health
-	err := fetchData(ctx, c, "/eth/v1/node/syncing", func(status syncStatus) error {
-		if status.HeadSlot == nil || status.SyncDistance == nil || status.IsSyncing == nil {
-			return errors.New("head_slot, sync_distance or is_syncing is missing")
-		}
-		health = upstream.Health{HeadSlot: *status.HeadSlot, CurrentSlot: *status.HeadSlot + *status.SyncDistance, Syncing: *status.IsSyncing || status.IsOptimistic}
-		if health.CurrentSlot < health.HeadSlot {
-			return fmt.Errorf("head_slot %d plus sync_distance %d overflows", *status.HeadSlot, *status.SyncDistance)
-		}
-		return nil
+	err := fetchData(ctx, c, "/eth/v1/node/syncing", func(status syncStatus) (err error) {
+		health, err = status.buildHealth()
+		return err
 	})
 	return health, err
 }

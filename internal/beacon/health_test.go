@@ -1,0 +1,35 @@
+package beacon_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+func fetchHealth(t *testing.T, syncDistance uint64, isExecutionOffline bool) upstream.Health {
+	t.Helper()
+	body := fmt.Sprintf(`{"data":{"head_slot":"71","sync_distance":"%d","is_syncing":false,"is_optimistic":false,"el_offline":%t}}`, syncDistance, isExecutionOffline)
+	return executeRequest(t, newBodyClient(t, body), upstream.Request{Kind: upstream.FetchHealth}).Health
+}
+
+func TestLaggingNodeWithoutExecutionClientIsSyncing(t *testing.T) {
+	for _, test := range []struct {
+		syncDistance                  uint64
+		isExecutionOffline, isSyncing bool
+	}{{0, true, false}, {2, true, false}, {3, true, true}, {30, false, false}} {
+		if health := fetchHealth(t, test.syncDistance, test.isExecutionOffline); health.Syncing != test.isSyncing {
+			t.Errorf("%+v: health = %+v", test, health)
+		}
+	}
+}
+
+// Prysm subtracts unsigned slots, so a head that is ahead of its clock has a distance of 2^64-1.
+func TestWrappedSyncDistanceIsNegative(t *testing.T) {
+	for _, isExecutionOffline := range []bool{false, true} {
+		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (upstream.Health{HeadSlot: 71, CurrentSlot: 70}); health != expected {
+			t.Errorf("health = %+v, expected %+v", health, expected)
+		}
+	}
+}
