@@ -71,11 +71,9 @@ func NewHTTPClient() *http.Client {
 // GetName returns scheme://host:port, which identifies the node in logs, metrics and the status.
 func (c *Client) GetName() string { return c.name }
 
-// Execute performs request within upstream.RequestTimeout. For LookUpValidators and FetchDuties it calls onHeaders,
-// which may be nil, once when the first response with status 200 starts.
+// Execute performs request, with upstream.RequestTimeout for each of its HTTP requests. For LookUpValidators and
+// FetchDuties it calls onHeaders, which may be nil, once when the first response with status 200 starts.
 func (c *Client) Execute(ctx context.Context, request upstream.Request, onHeaders func()) upstream.Response {
-	ctx, cancel := context.WithTimeoutCause(ctx, upstream.RequestTimeout, errTimeout)
-	defer cancel()
 	if onHeaders != nil {
 		onHeaders = sync.OnceFunc(onHeaders)
 	}

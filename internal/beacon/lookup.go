@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"math"
 	"net/http"
 	"sync"
 
@@ -19,11 +20,13 @@ const (
 	// maxQueryIDs is the Beacon API's limit for a lookup with GET.
 	maxQueryIDs          = 64
 	maxConcurrentLookups = 8
+	// maxLookupIndex is the highest index that Teku and Nimbus accept. A higher one fails their whole response.
+	maxLookupIndex = math.MaxInt32
 )
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
-	ids := request.Registry.GetLookupIDs(request.Recheck)
+	ids := filterSupportedIDs(request.Registry.GetLookupIDs(request.Recheck))
 	reader := &lookupReader{builder: dutyset.NewLookupBuilder(request.Registry)}
 	err := sendBatches(ctx, ids, func(elements []byte, idCount int) error {
 		bodyParts := [][]byte{[]byte(`{"ids":[`), elements, []byte("]}")}
@@ -42,7 +45,18 @@ func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request,
 	return registry, nil
 }
 
-// lookUpWithQueries uses GET. Its requests are concurrent, because 40,000 validators need 625 within one timeout.
+// filterSupportedIDs omits indices above maxLookupIndex, which therefore stay unknown to the chain.
+func filterSupportedIDs(ids iter.Seq[duty.Validator]) iter.Seq[duty.Validator] {
+	return func(yield func(duty.Validator) bool) {
+		for id := range ids {
+			if id.Index <= maxLookupIndex && !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// lookUpWithQueries uses GET. Its requests are concurrent, because 40,000 validators need 625.
 func (c *Client) lookUpWithQueries(ctx context.Context, ids iter.Seq[duty.Validator], reader *lookupReader, onHeaders func()) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentLookups)

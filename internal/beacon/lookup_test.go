@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -93,4 +95,42 @@ func TestOneFailedQueryFailsTheLookup(t *testing.T) {
 		server.ServeHTTP(w, r)
 	})
 	checkFailure(t, client.Execute(t.Context(), newLookupRequest(t, 2000), nil), 429, "rate limit")
+}
+
+// Teku and Nimbus fail the whole lookup if one index exceeds 2^31-1.
+func TestIndexAboveInt32IsNotRequested(t *testing.T) {
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if ids := decodeRequestBody[map[string][]string](t, r)["ids"]; !slices.Equal(ids, []string{"1", "2147483647"}) {
+			http.Error(w, "Validator Index is too high to use", http.StatusBadRequest)
+			return
+		}
+		fmt.Fprint(w, formatResponse(formatValidator(1)))
+	})
+	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 1<<31 - 1}, {Index: 1 << 31}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	registry = executeRequest(t, client, upstream.Request{Kind: upstream.LookUpValidators, Registry: registry}).Registry
+	if counts, expected := registry.CountValidators(2), (duty.ValidatorCounts{Total: 3, Active: 1, Unknown: 2}); counts != expected {
+		t.Errorf("counts = %+v, expected %+v", counts, expected)
+	}
+}
+
+func TestEachBatchHasItsOwnTimeout(t *testing.T) {
+	for validatorCount, isGetOnly := range map[int]bool{42_000: false, 2000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &lookupServer{t: t, validatorCount: duty.ValidatorIndex(validatorCount), isGetOnly: isGetOnly}
+			client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+				select {
+				case <-time.After(upstream.RequestTimeout - time.Second):
+					server.ServeHTTP(w, r)
+				case <-r.Context().Done():
+				}
+			})
+			registry := executeRequest(t, client, newLookupRequest(t, validatorCount)).Registry
+			if confirmedCount := len(registry.GetIndices()); confirmedCount != validatorCount {
+				t.Errorf("confirmed %d validators, expected %d", confirmedCount, validatorCount)
+			}
+		})
+	}
 }

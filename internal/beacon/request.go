@@ -10,6 +10,8 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+
+	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // httpCall describes one HTTP request.
@@ -75,8 +77,10 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	return nil
 }
 
-// fetchJSON performs call, and requires that decode consumes the whole response body.
+// fetchJSON performs call within upstream.RequestTimeout, and requires that decode consumes the whole response body.
 func (c *Client) fetchJSON(ctx context.Context, call httpCall, decode func(*decoder) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, upstream.RequestTimeout, errTimeout)
+	defer cancel()
 	return c.sendRequest(ctx, call, func(response *http.Response) error {
 		return decodeBody(response.Body, call.maxRowCount, decode)
 	})
