@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -34,6 +35,7 @@ type LookupBuilder struct {
 // NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
 func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
+	next.conflicts = maps.Collect(maps.All(registry.conflicts))
 	count := len(registry.unconfirmed)
 	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
 	builder.bucketStarts = make([]uint32, 1<<builder.bucketBits+2)
@@ -76,8 +78,13 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
 		position, found := b.findUnconfirmed(name)
 		if isManaged = isManaged || found; found && !b.isConfirmed[position] {
+			listedCluster := b.previous.unconfirmed[position].cluster
+			// An error here would leave every other validator of the list without duties.
+			if isNew && listedCluster != cluster {
+				b.next.conflicts[row.Index] = clusterConflict{cluster, listedCluster}
+			}
 			b.isConfirmed[position], isNew = true, true
-			cluster = cmp.Or(cluster, b.previous.unconfirmed[position].cluster)
+			cluster = cmp.Or(cluster, listedCluster)
 		}
 	}
 	if !isManaged {

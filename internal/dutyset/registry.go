@@ -24,7 +24,12 @@ type Registry struct {
 	// unscheduledCount counts the confirmed validators that have no activation epoch yet.
 	unscheduledCount int
 	clusterNames     map[record.ClusterKey]string
+	// conflicts holds the validators that a lookup found listed by public key and by index in different clusters.
+	conflicts map[duty.ValidatorIndex]clusterConflict
 }
+
+// clusterConflict holds the clusters of a validator's entry by public key and of its entry by index, in this order.
+type clusterConflict [2]record.ClusterKey
 
 // members holds the confirmed validators in parallel columns, in increasing index. Registries with equal members
 // share one value, so that a pointer comparison tells whether a duty set matches a registry.

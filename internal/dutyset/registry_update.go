@@ -21,12 +21,12 @@ func NewRegistry(validators []duty.Validator) (*Registry, error) {
 }
 
 // ReplaceValidators returns a registry of validators that keeps what r has confirmed about them.
-// A repeated validator counts once, unless its clusters differ, which is an error.
+// A repeated validator counts once, and different clusters for it are an error, unless r already has that conflict.
 func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, error) {
 	if len(validators) > MaxValidatorCount {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(validators), MaxValidatorCount)
 	}
-	next := &Registry{clusterNames: map[record.ClusterKey]string{}}
+	next := &Registry{clusterNames: map[record.ClusterKey]string{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	isKept, keptClusters := make([]bool, len(r.indices)), make([]record.ClusterKey, len(r.indices))
 	var entry listEntry
@@ -45,7 +45,10 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 			next.unconfirmed = append(next.unconfirmed, entry)
 			next.lookupPending = next.lookupPending || r.lookupPending || !r.IsUnconfirmed(validator)
 		case isKept[position] && keptClusters[position] != entry.cluster:
-			return nil, next.describeConflict(entry, keptClusters[position])
+			if !next.keepConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
+				return nil, next.describeConflict(entry, keptClusters[position])
+			}
+			keptClusters[position] = r.clusters[position]
 		default:
 			isKept[position], keptClusters[position] = true, entry.cluster
 		}
@@ -56,6 +59,16 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	next.keepMembers(r, isKept, keptClusters)
 	next.countUnscheduled()
 	return next, nil
+}
+
+// keepConflict reports whether previous has a conflict between two different clusters of a validator, and copies it.
+func (r *Registry) keepConflict(previous *Registry, index duty.ValidatorIndex, a, b record.ClusterKey) bool {
+	conflict := previous.conflicts[index]
+	if conflict != (clusterConflict{a, b}) && conflict != (clusterConflict{b, a}) {
+		return false
+	}
+	r.conflicts[index] = conflict
+	return true
 }
 
 // sortUnconfirmed also removes repeated entries.

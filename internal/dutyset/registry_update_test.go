@@ -1,0 +1,44 @@
+package dutyset_test
+
+import (
+	"slices"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+func checkOnlyValidator(t *testing.T, registry *dutyset.Registry, expected duty.Validator) {
+	t.Helper()
+	if validators := registry.ListChanges(newRegistry(t)).Added; !slices.Equal(validators, []duty.Validator{expected}) {
+		t.Errorf("validators = %#v, expected only %#v", validators, expected)
+	}
+}
+
+// Only a lookup shows that a public key and an index name one validator, and by then the list is in use.
+func TestClusterConflictInUseDoesNotFailReloads(t *testing.T) {
+	for _, test := range []struct{ keyCluster, indexCluster, expected string }{{"a", "b", "a"}, {"a", "", "a"}, {"", "b", "b"}} {
+		validators := []duty.Validator{{PublicKey: getPublicKey(1), Cluster: test.keyCluster}, {Index: 1, Cluster: test.indexCluster}}
+		registry := newRegistry(t, validators...)
+		for range 3 {
+			registry = registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1)})
+			checkOnlyValidator(t, registry, duty.Validator{Index: 1, Cluster: test.expected})
+			_, err := registry.ReplaceValidators(append(slices.Clone(validators), duty.Validator{Index: 1, Cluster: "c"}))
+			checkError(t, err, `and "c"`)
+
+			slices.Reverse(validators)
+			if registry, err = registry.ReplaceValidators(validators); err != nil {
+				t.Fatalf("%+v: %v", test, err)
+			}
+		}
+
+		corrected := duty.Validator{Index: 1, Cluster: test.indexCluster}
+		registry, err := registry.ReplaceValidators([]duty.Validator{corrected})
+		if err != nil {
+			t.Fatalf("%+v: %v", test, err)
+		}
+		checkOnlyValidator(t, registry, corrected)
+		_, err = registry.ReplaceValidators(validators)
+		checkError(t, err, "is listed in clusters")
+	}
+}
