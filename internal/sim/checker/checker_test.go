@@ -129,7 +129,7 @@ func TestInvalidInputIsAnError(t *testing.T) {
 func BenchmarkCheck(b *testing.B) {
 	for _, document := range []string{"{base: soak, random_faults: []}", "{base: bifrost-10x}", "{base: per-seat, faults: [], slot_count: 64}"} {
 		b.Run(strings.Trim(strings.Fields(document)[1], ",}"), func(b *testing.B) {
-			r, directory := newSyntheticRun(b, document, "subscribers.groups=[]"), b.ArtifactDir()
+			r, directory := newSyntheticRun(b, document, "subscribers.groups=[]"), b.TempDir()
 			r.maxJitter = 2 * time.Millisecond
 			var writers []*history.Writer
 			for machine := range r.config.Topology.MachineCount {

@@ -16,7 +16,7 @@ const deliveryAllowance = 50 * time.Millisecond
 type streamState struct {
 	file     *historyFile
 	nextSlot duty.Slot
-	// lostSlots lists the slots whose records a fault may have deleted before the subscriber had read them.
+	// lostSlots lists the slots whose records a fault or retention may have deleted before the subscriber had read them.
 	lostSlots []duty.Slot
 }
 
@@ -45,8 +45,8 @@ func (c *checker) checkStreamEvent(file *historyFile, event *history.Event) {
 		c.addViolation(violated, subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
-	previousStart := c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration
-	if c.timelines[subscriber.Operator].diskLosses.overlaps(interval{previousStart, event.ReceivedAt}) {
+	unread := interval{c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration, event.ReceivedAt}
+	if c.timelines[subscriber.Operator].diskLosses.overlaps(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(file, subscriber, event)
@@ -94,7 +94,12 @@ func (c *checker) isDeliveredAfter(file *historyFile, subscriber *scenario.Subsc
 func (c *checker) checkStreamEnds() {
 	for index, subscriber := range c.plan.Subscribers {
 		endSlot := c.scenario.GetLastSlot() + 1
-		if downtimes := c.timelines[subscriber.Operator].unreachable.selectOverlapping(c.getSlotInterval(endSlot - 1)); len(downtimes) > 0 {
+		t, tail := &c.timelines[subscriber.Operator], c.getSlotInterval(endSlot-1)
+		// A process emits nothing until it has reached an upstream.
+		if start := t.getLastStart(tail.end); t.offline.overlaps(start.interval) && t.offline.findGapEnd(start.start, start.getLength()) > tail.end {
+			tail.start = min(tail.start, start.start)
+		}
+		if downtimes := t.unreachable.selectOverlapping(tail); len(downtimes) > 0 {
 			if !subscriber.Primary {
 				continue
 			}
