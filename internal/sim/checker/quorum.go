@@ -131,15 +131,21 @@ func (s *slotCheck) checkDuty(validator duty.ValidatorIndex) {
 		}
 		state.isCounted, state.hasQuorum = true, firedCount >= quorumSize
 	}
-	if firedCount >= quorumSize {
-		s.report.DutyCount++
-		s.getSlotSummary(s.slot).QuorumCount++
+	s.report.DutyCount++
+	switch summary := s.getSlotSummary(s.slot); {
+	case firedCount >= quorumSize:
+		summary.QuorumCount++
 		s.addLags(s.key.dutyType, s.slot, &seats)
 		return
-	}
-	if s.countDutyWithoutQuorum(s.slot, exemptCause); exemptCause == "" {
+	case exemptCause != "":
+		summary.ExemptCount++
+		s.report.ExemptDuties[string(exemptCause)]++
+	default:
+		summary.NoQuorumCount++
+		s.report.DutiesWithoutQuorum++
 		s.noQuorumCount++
 	}
+	s.report.DutiesWithoutQuorumIncludingExempt++
 }
 
 // seatResult is what one operator did with one duty.
@@ -179,25 +185,13 @@ func (c *checker) getSlotSummary(slot duty.Slot) *report.SlotSummary {
 	return &c.report.Slots[uint64(slot)-c.scenario.FirstSlot]
 }
 
-func (c *checker) countDutyWithoutQuorum(slot duty.Slot, exemptCause cause) {
-	c.report.DutyCount++
-	c.report.DutiesWithoutQuorumIncludingExempt++
-	if exemptCause == "" {
-		c.report.DutiesWithoutQuorum++
-		c.getSlotSummary(slot).NoQuorumCount++
-	} else {
-		c.report.ExemptDuties[string(exemptCause)]++
-		c.getSlotSummary(slot).ExemptCount++
-	}
-}
-
 // countSkippedAttestations counts the attestations that a reorg moved from a future slot to a past one.
 func (q *quorumCheck) countSkippedAttestations(first, end duty.Slot) {
 	root := q.truth.getRootPeriod(q.key, q.getIdealTime(duty.Attester, end-1)).root
 	for slot := first; slot < end; slot++ {
 		for validator := range q.truth.GetDuties(duty.Attester, q.key.epoch, root).GetValidators(slot) {
 			if state := &q.attestations[validator]; !state.isCounted && !slices.Contains(state.hasRecord[:], true) {
-				q.countDutyWithoutQuorum(slot, causeReorg)
+				q.report.AttestationsMovedToPast++
 			}
 		}
 	}

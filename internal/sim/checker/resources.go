@@ -21,6 +21,8 @@ type resourceUsage struct {
 	// cpuTime was used in sampledTime, which excludes the warmup.
 	cpuTime, sampledTime        time.Duration
 	peakRSSBytes, peakDiskBytes int64
+	lastValues                  [trendCount]float64
+	nextBin                     int
 }
 
 type mean struct{ sum, count float64 }
@@ -42,12 +44,25 @@ func (c *checker) addResourceSample(sample *history.Resources) {
 		usage.sampledTime += sample.At - previous.At
 	}
 	usage.previous = *sample
-	binIndex := min((sample.At-run.start)/(run.getLength()/trendBinCount), trendBinCount-1)
+	// A sample stands for every bin since the operator's previous one. Otherwise the operators' staggered sampling
+	// times would give each bin a different mix of large and small operators.
+	lastBin := int(min((sample.At-run.start)/(run.getLength()/trendBinCount), trendBinCount-1))
 	for index, value := range [trendCount]float64{
 		float64(sample.RSSBytes) / bytesPerMiB, float64(sample.DiskBytes) / bytesPerMiB, float64(sample.GoroutineCount), float64(sample.FileDescriptorCount),
 	} {
-		if bin := &c.trends[index][binIndex]; value > 0 {
-			*bin = mean{bin.sum + value, bin.count + 1}
+		if value > 0 {
+			usage.lastValues[index] = value
+		}
+	}
+	c.fillTrendBins(usage, lastBin+1)
+}
+
+func (c *checker) fillTrendBins(usage *resourceUsage, endBin int) {
+	for ; usage.nextBin < endBin; usage.nextBin++ {
+		for index, value := range usage.lastValues {
+			if bin := &c.trends[index][usage.nextBin]; value > 0 {
+				*bin = mean{bin.sum + value, bin.count + 1}
+			}
 		}
 	}
 }
@@ -59,7 +74,7 @@ func (c *checker) summarizeResources() {
 	order := sortOperators(c.plan.Operators, func(a, b *scenario.Operator) int { return cmp.Compare(b.ValidatorCount, a.ValidatorCount) })
 	for rank, index := range order {
 		usage, operator := &c.operators[index].usage, &c.plan.Operators[index]
-		if usage.sampledTime == 0 {
+		if c.fillTrendBins(usage, trendBinCount); usage.sampledTime == 0 {
 			continue
 		}
 		epochCPUSeconds := float64(usage.cpuTime) / float64(usage.sampledTime) * c.getEpochStart(1).Seconds()

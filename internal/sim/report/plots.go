@@ -18,9 +18,10 @@ const (
 func (r *Report) plotFirings() *chart {
 	var names []string
 	for _, row := range r.FiringRows {
-		name := fmt.Sprintf("%s, %+.0f ms", row.FirstOperator, row.MinClockErrorMS)
+		minError, maxError := int(math.Round(row.MinClockErrorMS)), int(math.Round(row.MaxClockErrorMS))
+		name := fmt.Sprintf("%s, %+d ms", row.FirstOperator, minError)
 		if row.OperatorCount > 1 {
-			name = fmt.Sprintf("%s at %+.0f to %+.0f ms", formatCount(row.OperatorCount), row.MinClockErrorMS, row.MaxClockErrorMS)
+			name = fmt.Sprintf("%s at %+d to %+d ms", formatCount(row.OperatorCount), minError, maxError)
 		}
 		names = append(names, name)
 	}

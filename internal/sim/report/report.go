@@ -34,6 +34,7 @@ type Report struct {
 	DutiesWithoutQuorum                int            `json:"duties_without_quorum"`
 	DutiesWithoutQuorumIncludingExempt int            `json:"duties_without_quorum_including_exempt"`
 	ExemptDuties                       map[string]int `json:"exempt_duties"`
+	AttestationsMovedToPast            int            `json:"attestations_moved_to_past"`
 	FiringCount                        int            `json:"firing_count"`
 	MissedFiringCount                  int            `json:"missed_firing_count"`
 	ExemptFirings                      map[string]int `json:"exempt_firings"`
@@ -158,8 +159,8 @@ type EpochRequests struct {
 type FleetResolve struct {
 	Cause  string  `json:"cause"`
 	StartS float64 `json:"start_s"`
-	// LastUnresolvedMS is the time until the last unresolved answer among QueryCount queries.
-	LastUnresolvedMS float64 `json:"last_unresolved_ms"`
+	// LastUnresolvedMS is the time until the last unresolved answer among QueryCount queries, if there was one.
+	LastUnresolvedMS float64 `json:"last_unresolved_ms,omitempty"`
 	QueryCount       int     `json:"query_count"`
 	// RequestCount is the number of upstream requests in the seconds up to that answer.
 	RequestCount int64 `json:"request_count"`

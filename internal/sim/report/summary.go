@@ -18,6 +18,9 @@ func (r *Report) FormatSummary() string {
 		r.Scenario, r.Seed, formatCount(r.ValidatorCount), formatCount(r.ClusterCount), formatCount(r.OperatorCount), r.SlotCount)
 	r.writeLagTable(&text)
 	fmt.Fprintf(&text, "\nduties: %s; without a quorum: %s; exempt: %s\n", formatCount(r.DutyCount), formatCount(r.DutiesWithoutQuorum), formatCounts(r.ExemptDuties))
+	if r.AttestationsMovedToPast > 0 {
+		fmt.Fprintf(&text, "attestations that a reorg moved to a past slot: %s\n", formatCount(r.AttestationsMovedToPast))
+	}
 	fmt.Fprintf(&text, "firings missed by one operator: %s; exempt: %s\n\n", formatCount(r.MissedFiringCount), formatCounts(r.ExemptFirings))
 	for _, result := range r.listVerdicts() {
 		status := "ok"
