@@ -70,6 +70,13 @@ func isImpliedBy(earlier, later *report) bool {
 	return earlier.eventOrder != 0 && earlier.eventOrder == later.eventOrder && !earlier.isUnsettled && !later.isUnsettled
 }
 
+// areOnOneBranch reports whether the upstream has held both roots at one time. Two probes can be answered from
+// different branches, so both must have been repeated after both roots were known.
+func areOnOneBranch(earlier, later *report) bool {
+	return isImpliedBy(earlier, later) ||
+		(min(earlier.order, later.order) > max(earlier.knownOrder, later.knownOrder) && !earlier.isUnsettled && !later.isUnsettled)
+}
+
 func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) {
 	b := m.findBoundary(sent.Epoch - 1)
 	r := &b.reports[node.index]
@@ -87,8 +94,12 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		m.unsettleReport(node, b, 0)
 		m.delayRetry(sent.job)
 		return
+	case root != r.root && !r.root.IsZero() && r.root == node.lastHead.Block:
+		// The root was provisional, so a lost block explains the change without a reorg.
+		node.lastHead = headEvent{}
+		m.recheckRoots(node)
 	case root != r.root && !r.root.IsZero():
-		// The stream has lost an event, so the upstream's other roots are in doubt too.
+		// The stream has lost a reorg, so the upstream's other roots are in doubt too.
 		node.lastHead = headEvent{}
 		for _, other := range m.boundaries {
 			if other != b && other.reports[node.index].order < sent.ID {
@@ -111,6 +122,9 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 // the upstream has left. After several reorgs in a row that can be any earlier branch, also one that was never seen.
 func (m *Machine) mayBeOldBranch(node *upstreamNode, r *report, sent *request, root duty.Root) bool {
 	eventAge := sent.sentElapsed - r.eventAt
+	if r.reorgCount > 1 && sent.sentElapsed < r.settleAfter {
+		return true
+	}
 	if r.hasAbandoned(root) {
 		return (r.eventAt != 0 && eventAge < m.getLeaseDuration()) || sent.sentElapsed < r.settleAfter
 	}

@@ -33,6 +33,8 @@ type report struct {
 	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
 	isUnsettled bool
 	settleAfter time.Duration
+	// reorgCount counts the chain_reorg events since root was last settled.
+	reorgCount int
 	// recheckOrder requests information that is at least this recent.
 	recheckOrder uint64
 	probeJob     job
@@ -43,8 +45,8 @@ func (r *report) hasAbandoned(root duty.Root) bool { return slices.Contains(r.ab
 // headEvent is a head event with the dates that it gives to the roots it names.
 type headEvent struct {
 	upstream.Event
-	order    uint64
-	leaseEnd time.Duration
+	order                uint64
+	receivedAt, leaseEnd time.Duration
 }
 
 // getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
@@ -64,7 +66,7 @@ func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty
 func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), leaseEnd: m.renewLeaseByEvent(node, happenedAt)}
+	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), receivedAt: m.now.Elapsed, leaseEnd: m.renewLeaseByEvent(node, happenedAt)}
 	m.moveHead(node, event)
 	for _, b := range m.boundaries {
 		m.reportHeadRoot(node, b)
@@ -93,7 +95,7 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 		return
 	}
 	m.setRoot(node, b, root, event.order)
-	r.eventOrder, r.eventAt = event.order, m.now.Elapsed
+	r.eventOrder, r.eventAt = event.order, event.receivedAt
 	r.leaseEnd = max(r.leaseEnd, event.leaseEnd)
 }
 
@@ -112,7 +114,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]
-			r.order, r.eventOrder = m.advanceOrder(), 0
+			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
 			m.resetJob(&r.probeJob)
 		}
 	}
@@ -130,7 +132,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 	if root != r.root {
 		r.knownOrder = m.order
 	}
-	r.root, r.order, r.reportedAt, r.isUnsettled = root, max(r.order, order), m.now.Elapsed, false
+	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }
 
 // unsettleReport withdraws the node's confirmation of a boundary. A probe that repeats the root can restore it

@@ -73,7 +73,7 @@ func (m *Machine) updateEpochRange() {
 		b := &boundary{epoch: boundaryEpoch, reports: make([]report, len(m.upstreams))}
 		m.boundaries = append(m.boundaries, b)
 		for _, node := range m.upstreams {
-			if node.lastHead.leaseEnd > m.now.Elapsed {
+			if node.lastHead.receivedAt+m.getLeaseDuration() > m.now.Elapsed {
 				m.reportHeadRoot(node, b)
 			}
 		}
@@ -88,14 +88,20 @@ func (m *Machine) updateEpochRange() {
 }
 
 // rekeyTrack keeps a past epoch's set answerable once its boundary is no longer probed. The next boundary's block
-// descends from it, so the set is canonical for as long as that block is. It reports whether both were verified.
+// descends from it, so the set is canonical for as long as that block is. It reports whether both were verified
+// on one branch.
 func (m *Machine) rekeyTrack(t *track) bool {
 	own, next := m.findBoundary(t.boundary), m.findBoundary(t.boundary+1)
 	if !t.isUsable() || own.leaseEnd <= m.now.Elapsed || next.leaseEnd <= m.now.Elapsed {
 		return false
 	}
-	t.boundary, t.keyRoot = next.epoch, next.root
-	return true
+	for index := range m.upstreams {
+		if earlier, later := &own.reports[index], &next.reports[index]; earlier.root == own.root && later.root == next.root && areOnOneBranch(earlier, later) {
+			t.boundary, t.keyRoot = next.epoch, next.root
+			return true
+		}
+	}
+	return false
 }
 
 // updateTracks applies the roots in use and the validator list to each track.
@@ -137,18 +143,18 @@ func (m *Machine) keyV1Set(t *track) {
 	}
 }
 
-// findProbedAncestor returns the node's R(epoch-1) if the node has held it together with root as R(epoch), or else
-// zero. Two probes can be answered from different branches, so both must be repeated once both roots are known.
+// findProbedAncestor returns the node's R(epoch-1) if the node has held it together with root as R(epoch).
+// Otherwise it returns zero and requests the probes that can show this.
 func (m *Machine) findProbedAncestor(node *upstreamNode, epoch duty.Epoch, root duty.Root) duty.Root {
 	b := m.findBoundary(epoch)
 	if b == nil || b.reports[node.index].root != root || m.findBoundary(epoch-1) == nil {
 		return duty.Root{}
 	}
 	earlier, later := &m.findBoundary(epoch - 1).reports[node.index], &b.reports[node.index]
-	bothKnownOrder := max(earlier.knownOrder, later.knownOrder)
-	if min(earlier.order, later.order) > bothKnownOrder && !earlier.isUnsettled && !later.isUnsettled {
+	if areOnOneBranch(earlier, later) {
 		return earlier.root
 	}
+	bothKnownOrder := max(earlier.knownOrder, later.knownOrder)
 	earlier.recheckOrder, later.recheckOrder = max(earlier.recheckOrder, bothKnownOrder+1), max(later.recheckOrder, bothKnownOrder+1)
 	return duty.Root{}
 }

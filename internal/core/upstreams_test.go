@@ -174,3 +174,45 @@ func TestLookupStaysValidWhenItsSourceLaterSyncs(t *testing.T) {
 		t.Error("the upstream is not known to be syncing, or the lookup is no longer current")
 	}
 }
+
+func TestProbeBetweenTwoUnannouncedBranchesIsNotTrusted(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	reorg := upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100}
+	f.sendInput(reorg)
+	f.nodes[0].branch = 1
+	f.sendInput(reorg)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.nodes[0].branch = 2
+	f.advanceTo(testSlot, 6*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
+}
+
+func TestPastEpochIsNotKeyedByARootOfAnotherBranch(t *testing.T) {
+	f, lastSlot := newFixture(t, 1, 0), duty.Slot(351)
+	f.advanceTo(lastSlot, 11*time.Second)
+	f.isHeld = func(r upstream.Request) bool { return r.Epoch > testEpoch }
+	f.startMachine()
+	f.nodes[0].branch, f.isHeld = 1, nil // R(9) is known from branch 0, and R(10) comes from branch 1.
+	f.sendInput(Wakeup{})
+	f.advanceTo(lastSlot+4, 0)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10, 1})
+}
+
+func TestRecentEventOfAnOldHeadAppliesToANewBoundary(t *testing.T) {
+	f, lastSlot := newFixture(t, 1, duty.FarFutureEpoch), duty.Slot(351)
+	f.advanceTo(lastSlot, 11*time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot}) // Its block is R(11), which the probes then contradict.
+	f.advanceTo(lastSlot+1, time.Second)
+	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
+}
+
+func TestLostLastBlockLeavesEarlierRootsVerified(t *testing.T) {
+	f, lastSlot := newFixture(t, 1, 0), duty.Slot(351)
+	f.advanceTo(lastSlot-1, 11*time.Second)
+	f.announceHead(0, testNode{headSlot: lastSlot - 1})
+	f.advanceTo(lastSlot+1, 900*time.Millisecond)
+	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch+1 }
+	f.advanceTo(lastSlot+1, 1100*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10})
+}
