@@ -65,3 +65,9 @@ bin/chrony/usr/sbin/chronyd:
 .PHONY: test-chrony
 test-chrony: build $(CHRONYD)
 	go test -tags chrony -count 1 -v ./test/chrony -chronyd "$(abspath $(CHRONYD))" -dutyd "$(CURDIR)/bin/dutyd"
+
+
+SEED_COUNT ?= 10000
+.PHONY: simulate
+simulate:
+	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000

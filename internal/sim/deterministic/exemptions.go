@@ -1,0 +1,164 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+)
+
+const (
+	// processRecoveryTime is how long after a start, a pause or a small clock step an operator must work again.
+	processRecoveryTime = 5 * time.Second
+	// Beside a minority fork, a canonical head that is stalledHeadSlots old can make queries unresolved, and one that
+	// is frozenHeadSlots old can lose the vote.
+	stalledHeadSlots = 3
+	frozenHeadSlots  = 8
+)
+
+// livenessState says when an operator is exempt from liveness. It follows from the faults, never from the machine.
+type livenessState struct {
+	activeFaultCount int
+	exemptUntil      time.Time
+	// mayLackHistory is true from a loss of history until the next successful commit.
+	mayLackHistory bool
+	// fenceTime is the last start that may have lacked history, and changeTimes is each validator's last addition or removal.
+	fenceTime   time.Time
+	changeTimes [chainValidatorCount]time.Time
+	// resolvedAt holds when a query first showed an epoch's duties under their current root, keyed by its first slot. A fault of the operator clears it.
+	resolvedAt map[dutyKey]time.Time
+}
+
+// getFetchTime bounds the time from a root change to usable duties while all upstreams are healthy.
+func (s *simulation) getFetchTime() time.Duration {
+	return 500*time.Millisecond + 3*s.scenario.getLatencyProfile().fairnessLimit
+}
+
+// getUpstreamRecoveryTime bounds the time from an upstream's recovery, or from a silent reorg, to usable duties.
+func (s *simulation) getUpstreamRecoveryTime() time.Duration {
+	return s.getSlotDuration() + leaseMargin + processRecoveryTime
+}
+
+// getClockRecoveryTime bounds the time that slot checks need to choose between two clocks.
+func (s *simulation) getClockRecoveryTime() time.Duration {
+	return 4*s.getSlotDuration() + processRecoveryTime
+}
+
+func (o *operator) exemptFor(recoveryTime time.Duration) {
+	o.liveness.exemptUntil = getLaterTime(o.liveness.exemptUntil, o.now.Add(recoveryTime))
+	o.liveness.resolvedAt = map[dutyKey]time.Time{}
+}
+
+func (o *operator) beginExemption() (endExemption func(recoveryTime time.Duration)) {
+	o.liveness.activeFaultCount++
+	return func(recoveryTime time.Duration) {
+		o.liveness.activeFaultCount--
+		o.exemptFor(recoveryTime)
+	}
+}
+
+// exemptStart accepts a reported history loss only after a fault that can cause one.
+func (o *operator) exemptStart(historyLoss string) {
+	o.exemptFor(processRecoveryTime)
+	if historyLoss != "" && o.liveness.mayLackHistory {
+		o.liveness.fenceTime = o.now
+	}
+}
+
+func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.now }
+
+// isHealthySince reports whether the operator had recovered from all of its own faults at since, and has had none after.
+func (o *operator) isHealthySince(since time.Time) bool {
+	p := o.process
+	return p != nil && (p.hasConfirmedClock || o.clock.faultOffset == 0) && p.isClockGuaranteed() &&
+		o.liveness.activeFaultCount == 0 && !o.liveness.exemptUntil.After(since)
+}
+
+// getFencedValidators returns the validators whose duty a fence may bar, or that are still being looked up.
+func (o *operator) getFencedValidators(key dutyKey, lookupTime time.Duration) (fenced validatorSet) {
+	// A fence is dated by the latest possible time, which is up to 2*MaxDrift ahead.
+	identityStart := o.chain.GetSlotStart(o.getIdentity(key.dutyType, key.slot).slot).Add(-2 * MaxDrift)
+	if !o.liveness.fenceTime.Before(identityStart) {
+		return ^validatorSet(0)
+	}
+	lookupStart := o.chain.GetSlotStart(key.slot).Add(-lookupTime)
+	for index, changeTime := range o.liveness.changeTimes {
+		if !changeTime.Before(identityStart) || changeTime.After(lookupStart) {
+			fenced |= 1 << index
+		}
+	}
+	return fenced
+}
+
+type upstreamHealth uint8
+
+const (
+	allHealthy upstreamHealth = iota
+	minorityFaulty
+	majorityFaulty
+)
+
+// getUpstreamHealth classifies the upstreams by the faults that were active at or after since. A tie is majorityFaulty.
+func (s *simulation) getUpstreamHealth(since time.Time) upstreamHealth {
+	faultyCount := 0
+	for _, server := range s.upstreams {
+		if server.hadFault(since) {
+			faultyCount++
+		}
+	}
+	switch {
+	case faultyCount == 0:
+		return allHealthy
+	case 2*faultyCount < len(s.upstreams) && !s.couldAppearFrozen(since, frozenHeadSlots):
+		return minorityFaulty
+	}
+	return majorityFaulty
+}
+
+// couldAppearFrozen reports whether the canonical head has stood still for slotCount slots, at or after since, while
+// an upstream was on a minority fork. An operator cannot tell that from a frozen majority and a reorg.
+func (s *simulation) couldAppearFrozen(since time.Time, slotCount duty.Slot) bool {
+	if !s.hadUpstreamFault(since.Add(-time.Duration(slotCount)*s.getSlotDuration()), beaconnode.FaultMinorityFork) {
+		return false
+	}
+	for instant := since; instant.Before(s.now); {
+		head, next := s.chain.GetHead(instant), s.chain.GetNextHeadTime(instant)
+		if min(s.chain.GetSlot(next.Add(MaxDrift)), s.chain.GetSlot(s.now.Add(MaxDrift))) >= head.Slot+slotCount {
+			return true
+		}
+		instant = next
+	}
+	return false
+}
+
+func (s *simulation) hadUpstreamFault(since time.Time, kinds ...beaconnode.FaultKind) bool {
+	return slices.ContainsFunc(s.upstreams, func(u *upstreamServer) bool { return u.hadFault(since, kinds...) })
+}
+
+// isRootStable reports whether every upstream could serve the duties of dutyType in epoch at since, and their
+// canonical root has not changed after it.
+func (s *simulation) isRootStable(dutyType duty.Type, epoch duty.Epoch, since time.Time) bool {
+	switch boundaryAge := since.Sub(s.chain.GetSlotStart(s.chain.GetFirstSlot(s.chain.GetDependentEpoch(dutyType, epoch)))); {
+	case boundaryAge < MaxDrift:
+		return false
+	case boundaryAge > s.getSlotDuration() && !s.hadReorg(since):
+		return true
+	}
+	root := s.chain.GetCanonicalRoot(dutyType, epoch, s.now)
+	for instant := since; instant.Before(s.now); instant = s.chain.GetNextHeadTime(instant) {
+		if s.chain.GetCanonicalRoot(dutyType, epoch, instant) != root {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *simulation) hadReorg(since time.Time) bool {
+	for _, reorg := range s.scenario.Chain.Reorgs {
+		if reorg.Time.After(since) && !reorg.Time.After(s.now) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,131 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+// faultGenerator draws episodes of overlapping faults, separated by quiet periods in which recovery is checked.
+// Each seed uses a random subset of the fault kinds (swarm testing), so that no kind masks another in every run.
+type faultGenerator struct {
+	generator
+	scenario      *Scenario
+	operatorKinds []FaultKind
+	upstreamKinds []beaconnode.FaultKind
+	// hasBiasedSource is true if source 0 is always 400 ms wrong. The other sources must then stay right.
+	hasBiasedSource bool
+}
+
+func newFaultGenerator(g generator, s *Scenario) *faultGenerator {
+	f := &faultGenerator{generator: g, scenario: s, upstreamKinds: drawSubset(g, beaconnode.ListFaultKinds())}
+	operatorKinds := listFaultKinds()
+	if slices.Contains(f.upstreamKinds, beaconnode.FaultOtherChain) {
+		// A store that has lost its chain binding adopts the chain that its upstreams serve.
+		operatorKinds = slices.DeleteFunc(operatorKinds, func(kind FaultKind) bool { return kind == FaultWipe || kind == FaultCorrupt })
+	}
+	f.operatorKinds = drawSubset(g, operatorKinds)
+	if f.hasBiasedSource = len(s.TimeSources) >= 3 && g.drawBool(0.5); f.hasBiasedSource {
+		s.TimeSources[0].Faults = []TimeSourceFault{{s.Start, s.getEnd(), f.drawSign() * 400 * time.Millisecond}}
+	}
+	return f
+}
+
+func (f *faultGenerator) drawSign() time.Duration {
+	return drawElement[time.Duration](f.generator, -1, 1)
+}
+
+func (f *faultGenerator) generateEpisodes() {
+	s := f.scenario
+	// The first episode waits until each store is bound to the chain.
+	for start := getLaterTime(s.Start, s.Chain.GenesisTime).Add(10 * time.Second); start.Before(s.getEnd()); {
+		end := start
+		for range 1 + f.IntN(6) {
+			faultStart := f.drawFaultStart(start)
+			duration := f.drawLogDuration(100*time.Millisecond, 3*s.getEpochDuration())
+			addFault := drawElement(f.generator, f.addOperatorFault, f.addOperatorFault, f.addUpstreamFault, f.addUpstreamFault, f.addReorg, f.addReorg, f.addTimeSourceFault)
+			addFault(faultStart, duration)
+			end = getLaterTime(end, faultStart.Add(duration))
+		}
+		start = end.Add(f.drawDuration(0, 30*s.Chain.SlotDuration))
+	}
+}
+
+// drawFaultStart returns a time shortly after episodeStart, or else near the next epoch boundary.
+func (f *faultGenerator) drawFaultStart(episodeStart time.Time) time.Time {
+	s := f.scenario
+	if f.drawBool(0.85) {
+		return episodeStart.Add(f.drawDuration(0, 4*s.Chain.SlotDuration))
+	}
+	untilBoundary := s.getEpochDuration() - episodeStart.Sub(s.Chain.GenesisTime)%s.getEpochDuration()
+	return episodeStart.Add(untilBoundary + f.drawDuration(-3*MaxDrift, 3*MaxDrift))
+}
+
+// drawTargets returns one index below count, or a subset of them, or all.
+func (f *faultGenerator) drawTargets(count int) []int {
+	return f.Perm(count)[:drawElement(f.generator, 1, 1+f.IntN(count), count)]
+}
+
+func (f *faultGenerator) addOperatorFault(start time.Time, duration time.Duration) {
+	fault := Fault{
+		Kind: drawElement(f.generator, f.operatorKinds...), Start: start, Duration: duration,
+		Trigger: drawElement(f.generator, TriggerNone, TriggerNone, TriggerCommit, TriggerCommit, TriggerPublish, TriggerFetch),
+	}
+	if fault.Kind == FaultWrongClock {
+		fault.Step = f.drawSign() * drawElement(f.generator, 5*time.Second, 4*time.Hour)
+	}
+	for _, fault.Operator = range f.drawTargets(OperatorCount) {
+		// trust-store is documented as unsafe for a directory that is restored.
+		if fault.Kind != FaultRestore || !f.scenario.Operators[fault.Operator].TrustStore {
+			f.scenario.Faults = append(f.scenario.Faults, fault)
+		}
+	}
+}
+
+func (f *faultGenerator) addUpstreamFault(start time.Time, duration time.Duration) {
+	s := f.scenario
+	fault := beaconnode.Fault{Kind: drawElement(f.generator, f.upstreamKinds...), Start: start, End: start.Add(duration)}
+	var faults []beaconnode.Fault
+	switch fault.Kind {
+	case beaconnode.FaultOtherChain:
+		// A node changes its chain in a restart. Without a failed request or a closed stream, nothing reveals that.
+		faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(s.Chain.SlotDuration + leaseMargin)})
+	case beaconnode.FaultError, beaconnode.FaultHang:
+		fault.StatusCode = drawElement(f.generator, 400, 429, 500, 503)
+		fault.Endpoint = drawElement(f.generator, "", drawElement(f.generator, beaconnode.ListEndpoints()...))
+	case beaconnode.FaultMinorityFork:
+		fault.Depth = f.drawReorgDepth()
+	case beaconnode.FaultOldBranch, beaconnode.FaultReorgWithoutHead:
+		fault.Delay = f.drawLogDuration(50*time.Millisecond, s.Chain.SlotDuration)
+		f.addReorg(start.Add(f.drawDuration(0, duration)), duration)
+	}
+	for _, index := range f.drawTargets(len(s.Upstreams)) {
+		s.Upstreams[index].Faults = append(append(s.Upstreams[index].Faults, faults...), fault)
+	}
+}
+
+func (f *faultGenerator) drawReorgDepth() uint64 {
+	return 1 + f.Uint64N(drawElement(f.generator, 3, 3*f.scenario.Chain.SlotsPerEpoch, 3*f.scenario.Chain.SlotsPerEpoch))
+}
+
+// addReorg adds a reorg at start, which is sometimes reverted after duration.
+func (f *faultGenerator) addReorg(start time.Time, duration time.Duration) {
+	config := &f.scenario.Chain
+	config.Reorgs = append(config.Reorgs, chain.Reorg{Time: start, Depth: f.drawReorgDepth(), LowerHead: f.drawBool(0.3)})
+	if f.drawBool(0.3) {
+		config.Reorgs = append(config.Reorgs, chain.Reorg{Time: start.Add(duration), Revert: true})
+	}
+}
+
+func (f *faultGenerator) addTimeSourceFault(start time.Time, duration time.Duration) {
+	sources := f.scenario.TimeSources
+	if len(sources) == 0 || f.hasBiasedSource {
+		return
+	}
+	fault := TimeSourceFault{start, start.Add(duration + maxPollInterval), drawElement(f.generator, 0, f.drawSign()*24*time.Hour)}
+	for _, index := range f.drawTargets(len(sources)) {
+		sources[index].Faults = append(sources[index].Faults, fault)
+	}
+}

@@ -1,0 +1,33 @@
+package deterministic
+
+import "time"
+
+// isClockGuaranteed reports whether the process has the information to bound true time. A slot check is coarse, so a
+// process that starts with a clock that is a few seconds wrong can confirm it. A suspend while the wall clock is wrong
+// leaves the process no correct clock.
+func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
+
+// trackClockGuarantee withdraws the guarantee from a process that first confirms its clock while that is slightly
+// wrong, until the clock is right and the operator has recovered.
+func (p *process) trackClockGuarantee() {
+	if offset := p.clock.faultOffset; !p.hasConfirmedClock {
+		p.mayTrustWrongClock = offset != 0 && offset.Abs() < time.Hour
+	} else if p.mayTrustWrongClock && offset == 0 && p.now.After(p.liveness.exemptUntil) {
+		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime()))
+	}
+	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed
+}
+
+// getExcessUncertainty returns how much wider than the drift bound an unresolved clock step has made the interval.
+func (p *process) getExcessUncertainty() time.Duration {
+	reading := p.readClock()
+	return max(reading.Latest.Sub(reading.Earliest)-2*MaxDrift, 0)
+}
+
+// checkReading checks that a confirmed interval contains true time.
+func (p *process) checkReading() {
+	p.trackClockGuarantee()
+	if r := &p.reading; r.Confirmed && (p.now.Before(r.Earliest) || p.now.After(r.Latest)) && p.isClockGuaranteed() {
+		p.reportViolation("P2 clock interval", "the interval is [%s, %s] relative to true time", r.Earliest.Sub(p.now), r.Latest.Sub(p.now))
+	}
+}

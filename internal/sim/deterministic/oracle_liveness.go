@@ -1,0 +1,141 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+)
+
+// checkSlot checks P5 for each operator at the end of slot. That implies the quorum of any three healthy operators.
+func (s *simulation) checkSlot(slot duty.Slot) {
+	slotStart, epoch := s.chain.GetSlotStart(slot), s.chain.GetEpoch(slot)
+	health := s.getUpstreamHealth(slotStart.Add(-s.getUpstreamRecoveryTime()))
+	// A root must be stable from before the earliest deadline. A faulty upstream slows down every recovery.
+	stableSince, healthySince := s.now.Add(-2*MaxDrift-s.getFetchTime()), slotStart
+	if health != allHealthy {
+		stableSince = slotStart.Add(-s.getUpstreamRecoveryTime())
+		healthySince = stableSince
+	}
+	for dutyType := range duty.TypeCount {
+		key := dutyKey{dutyType, slot}
+		assigned := collectValidators(s.chain.GetDuties(dutyType, epoch, s.chain.GetCanonicalRoot(dutyType, epoch, s.now)).GetValidators(slot))
+		if assigned == 0 || s.chain.GetOffset(dutyType, epoch) >= s.getSlotDuration()-MaxDrift { // A type without a window is disabled.
+			continue
+		}
+		isFetchable := health != majorityFaulty && s.isRootStable(dutyType, epoch, stableSince)
+		for _, o := range s.operators {
+			var required validatorSet
+			if o.isHealthySince(healthySince) && isFetchable || o.isHealthySince(slotStart) && o.isStillResolved(key) {
+				required = ^o.getFencedValidators(key, processRecoveryTime+slotStart.Sub(healthySince))
+			}
+			o.checkDuties(key, assigned&o.validators, required)
+		}
+	}
+	for _, o := range s.operators {
+		if health != majorityFaulty && o.isHealthySince(healthySince) && o.fastSubscriber.lastID.Slot != slot {
+			o.reportViolation("P1 slot not delivered", "slot %d has ended and the last event is %s", slot, o.fastSubscriber.lastID)
+		}
+	}
+}
+
+// isStillResolved reports whether the process has resolved the duties, and nothing since can have told it otherwise.
+// Such duties must fire during any upstream outage.
+func (o *operator) isStillResolved(key dutyKey) bool {
+	epoch := o.chain.GetEpoch(key.slot)
+	resolvedAt, isResolved := o.liveness.resolvedAt[o.getResolutionKey(key)]
+	since := resolvedAt.Add(-o.getUpstreamRecoveryTime())
+	return isResolved && resolvedAt.Before(o.chain.GetSlotStart(key.slot)) && o.isRootStable(key.dutyType, epoch, resolvedAt.Add(-maxEventDelay)) &&
+		!slices.ContainsFunc(o.liveness.changeTimes[:], since.Before) &&
+		!o.hadUpstreamFault(since, beaconnode.FaultMinorityFork, beaconnode.FaultOtherChain)
+}
+
+// getResolutionKey returns the first slot of the epoch whose response holds the duties.
+func (s *simulation) getResolutionKey(key dutyKey) dutyKey {
+	if key.dutyType == duty.SyncMessage || key.dutyType == duty.SyncContribution {
+		key.slot++
+	}
+	return dutyKey{key.dutyType, s.chain.GetFirstSlot(s.chain.GetEpoch(key.slot))}
+}
+
+// checkDuties checks that the fast subscriber has received the assigned duties of the required validators.
+func (o *operator) checkDuties(key dutyKey, assigned, required validatorSet) {
+	missed := assigned &^ o.firings.delivered[key]
+	delete(o.firings.delivered, key)
+	identity := o.getIdentity(key.dutyType, key.slot)
+	if missed&required != 0 && o.mayHaveUsedOtherRoot(identity) {
+		required &^= missed & o.firings.submitted[identity] // A record under another root has spent the identity.
+	}
+	if missed&required != 0 {
+		o.reportViolation("P5 duty not fired", "%s of slot %d, validators %s", key.dutyType, key.slot, missed&required)
+	}
+	o.counts[CountRequiredDuties] += (assigned & required).countIndices()
+	o.counts[CountExemptFiredDuties] += (assigned &^ required &^ missed).countIndices()
+	if o.process != nil {
+		o.counts[CountExemptMissedDuties] += missed.countIndices()
+	}
+}
+
+func (s *simulation) mayHaveUsedOtherRoot(identity dutyKey) bool {
+	start := s.chain.GetSlotStart(identity.slot)
+	return s.getUpstreamHealth(start.Add(-s.getUpstreamRecoveryTime())) != allHealthy ||
+		!s.isRootStable(identity.dutyType, s.chain.GetEpoch(identity.slot), start.Add(-s.getFetchTime()))
+}
+
+// checkQueryLiveness checks that a healthy operator resolves the current epoch, and in its last quarter the next one.
+func (p *process) checkQueryLiveness() {
+	slot, recoveryStart := p.chain.GetSlot(p.now), p.now.Add(-p.getUpstreamRecoveryTime())
+	health, stableSince, healthySince := p.getUpstreamHealth(recoveryStart), p.now.Add(-p.getFetchTime()), p.now
+	if health != allHealthy {
+		stableSince, healthySince = recoveryStart, recoveryStart
+	}
+	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) ||
+		p.couldAppearFrozen(p.now.Add(-processRecoveryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-processRecoveryTime).Before) {
+		return
+	}
+	for _, queried := range [...]duty.Slot{slot + 1, slot + duty.Slot(p.scenario.Chain.SlotsPerEpoch/4)} {
+		for dutyType := range duty.TypeCount {
+			key := dutyKey{dutyType, queried}
+			if !p.chain.IsEnabled(dutyType, p.chain.GetEpoch(queried)) || !p.isRootStable(dutyType, p.chain.GetEpoch(queried), stableSince) {
+				continue
+			}
+			p.checkResolved(key)
+			if resolvedAt := p.liveness.resolvedAt[p.getResolutionKey(key)]; health == allHealthy && !p.isRootStable(dutyType, p.chain.GetEpoch(queried), resolvedAt) {
+				p.liveness.resolvedAt[p.getResolutionKey(key)] = p.now
+			}
+		}
+	}
+}
+
+// checkQueryContinuity checks that one healthy upstream keeps resolved duties resolved, unless another contradicts it.
+func (p *process) checkQueryContinuity() {
+	key := dutyKey{duty.Attester, p.chain.GetSlot(p.now) + 1}
+	since := p.liveness.resolvedAt[p.getResolutionKey(key)].Add(-p.getUpstreamRecoveryTime())
+	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(since) &&
+		slices.ContainsFunc(p.upstreams, func(u *upstreamServer) bool { return !u.hadFault(since) }) {
+		p.checkResolved(key)
+	}
+}
+
+func (p *process) checkResolved(key dutyKey) {
+	p.counts[CountRequiredQueries]++
+	if result := p.snapshot.QueryDuties(p.readClock().Elapsed, key.dutyType, key.slot, ""); result.Status == duty.Unresolved {
+		p.reportViolation("P3 unresolved "+string(result.Reason), "%s of slot %d", key.dutyType, key.slot)
+	}
+}
+
+// hadUpstreamTransition reports whether an upstream fault has started or ended after since.
+func (s *simulation) hadUpstreamTransition(since time.Time) bool {
+	isRecent := func(instant time.Time) bool { return instant.After(since) && !instant.After(s.now) }
+	return slices.ContainsFunc(s.scenario.Upstreams, func(u Upstream) bool {
+		return slices.ContainsFunc(u.Faults, func(fault beaconnode.Fault) bool { return isRecent(fault.Start) || isRecent(fault.End) })
+	})
+}
+
+// checkStatus checks that a process does not report itself ready with an unconfirmed clock.
+func (p *process) checkStatus() {
+	if status := p.machine.GetStatus(); status.Ready && !p.reading.Confirmed {
+		p.reportViolation("P5 false readiness", "the status is ready and the clock is not confirmed")
+	}
+}

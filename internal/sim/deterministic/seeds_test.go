@@ -1,0 +1,63 @@
+package deterministic_test
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/internal/sim/deterministic"
+)
+
+const defaultSeedCount = 40
+
+var (
+	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount  = flag.Uint64("seed-count", defaultSeedCount, "number of seeds in TestSeeds")
+	slotCount  = flag.Int("slot-count", 200, "number of slots per seed in TestSeeds")
+	printTrace = flag.Bool("print-trace", false, "print each scenario, input and effect of TestSeeds")
+)
+
+func TestSeeds(t *testing.T) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	var mutex sync.Mutex
+	var total deterministic.Counts
+	for offset := range *seedCount {
+		group.Go(func() error {
+			counts := runSeed(t, *firstSeed+offset)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.Add(counts)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d seeds:\n%s", *seedCount, total)
+	for counter, count := range total {
+		if count == 0 && *seedCount >= defaultSeedCount {
+			t.Errorf("no seed reached the path %q", deterministic.Counter(counter))
+		}
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) deterministic.Counts {
+	scenario := deterministic.GenerateScenario(seed, *slotCount)
+	var trace io.Writer
+	if *printTrace {
+		trace = os.Stdout
+		fmt.Fprint(trace, scenario)
+	}
+	counts, err := deterministic.Run(scenario, trace)
+	if err != nil {
+		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/deterministic -run TestSeeds -first-seed %d -seed-count 1 -slot-count %d -print-trace", seed, err, seed, *slotCount)
+	}
+	return counts
+}
