@@ -96,10 +96,29 @@ func (m *model) listWindows(operator int, dutyType duty.Type, slot duty.Slot) (w
 		windows = append(windows, interval{idealTime, m.getSlotInterval(slot).end - m.timeSources.uncertainty})
 	}
 	if m.timeSources.canBePlain {
-		estimate := m.getPlainWindow(dutyType, slot, m.getClockError(operator, m.scenario.GetSlotStart(slot)))
-		windows = append(windows, m.getPlainWindow(dutyType, slot, m.getClockError(operator, estimate.start)))
+		windows = append(windows, m.getSteppedWindow(operator, dutyType, slot))
 	}
 	return windows
+}
+
+// getSteppedWindow returns the plain window after the clock steps that precede it. If a step forward lands inside or
+// beyond the window, what remains of it starts at the step.
+func (m *model) getSteppedWindow(operator int, dutyType duty.Type, slot duty.Slot) interval {
+	slotStart := m.scenario.GetSlotStart(slot)
+	getWindow := func(stepTime time.Duration) interval {
+		stepSum := m.getClockError(operator, stepTime) - m.getDriftError(operator, stepTime)
+		return m.getPlainWindow(dutyType, slot, m.getDriftError(operator, m.getIdealTime(dutyType, slot))+stepSum)
+	}
+	window := getWindow(slotStart)
+	for _, step := range m.timelines[operator].clockSteps {
+		for _, instant := range []time.Duration{step.Start, step.End} {
+			if slotStart < instant && instant <= window.start {
+				window = getWindow(instant)
+				window = interval{max(window.start, instant), max(window.end, instant+1)}
+			}
+		}
+	}
+	return window
 }
 
 // getDueBounds returns the earliest and the latest time at which a duty can be due on an operator's clock.
