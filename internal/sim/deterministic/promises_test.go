@@ -9,6 +9,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/sim/deterministic"
 )
 
@@ -119,6 +120,38 @@ func TestTimeSourceFaultsCostNoDuty(t *testing.T) {
 				}
 				assertAllDutiesFire(t, s)
 			})
+		}
+	}
+}
+
+func TestStopDuringEachWriteFiresNothingTwice(t *testing.T) {
+	s := newDriftScenario(1, 2*time.Second, 200)
+	s.Operators[0].TrustStore = true
+	for index := range 360 {
+		s.Faults = append(s.Faults, deterministic.Fault{
+			Kind:     [...]deterministic.FaultKind{deterministic.FaultKill, deterministic.FaultCancel, deterministic.FaultKill, deterministic.FaultKill, deterministic.FaultPowerLoss}[index%5],
+			Duration: [...]time.Duration{time.Millisecond, 50 * time.Millisecond, 2 * time.Second}[index%3],
+			Operator: index % deterministic.OperatorCount, Start: getTime(s, 1005+0.53*float64(index)), Trigger: deterministic.TriggerCommit,
+		})
+	}
+	assertPathsReached(t, runScenario(t, s), deterministic.CountRecoveredRecords, deterministic.CountUnconfirmedRecords,
+		deterministic.CountVoidRecords, deterministic.CountFencedDuties)
+}
+
+func TestReorgDuringAPauseGivesNoStaleAnswer(t *testing.T) {
+	s := newDriftScenario(1, 2*time.Second, 60)
+	s.Chain.Reorgs = []chain.Reorg{{Time: getTime(s, 1008.5), Depth: 70}, {Time: getTime(s, 1036), Depth: 70}, {Time: getTime(s, 1044), Depth: 70}}
+	for index, kind := range []deterministic.FaultKind{deterministic.FaultPause, deterministic.FaultSuspend} {
+		s.Faults = append(s.Faults, deterministic.Fault{Kind: kind, Operator: index, Start: getTime(s, 1008), Duration: 8 * time.Second})
+	}
+	assertPathsReached(t, runScenario(t, s), deterministic.CountExpiredLeases, deterministic.CountMovedAttestations)
+}
+
+func assertPathsReached(t *testing.T, counts deterministic.Counts, counters ...deterministic.Counter) {
+	t.Helper()
+	for _, counter := range counters {
+		if counts[counter] == 0 {
+			t.Errorf("the path %q was not reached", counter)
 		}
 	}
 }

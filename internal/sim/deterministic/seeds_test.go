@@ -14,11 +14,12 @@ import (
 	"bifrost.internal/dutyd/internal/sim/deterministic"
 )
 
-const defaultSeedCount = 40
+// coverageSeedCount is the number of seeds from which every counted path must be reached.
+const coverageSeedCount = 1000
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount  = flag.Uint64("seed-count", defaultSeedCount, "number of seeds in TestSeeds")
+	seedCount  = flag.Uint64("seed-count", 40, "number of seeds in TestSeeds")
 	slotCount  = flag.Int("slot-count", 200, "number of slots per seed in TestSeeds")
 	printTrace = flag.Bool("print-trace", false, "print each scenario, input and effect of TestSeeds")
 )
@@ -42,7 +43,7 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("%d seeds:\n%s", *seedCount, total)
 	for counter, count := range total {
-		if count == 0 && *seedCount >= defaultSeedCount {
+		if count == 0 && *seedCount >= coverageSeedCount {
 			t.Errorf("no seed reached the path %q", deterministic.Counter(counter))
 		}
 	}
