@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,11 +13,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
@@ -29,10 +33,11 @@ const (
 
 // daemon is a dutyd process that can be restarted.
 type daemon struct {
-	binary    string
-	arguments []string
-	command   *exec.Cmd
-	address   string
+	binary            string
+	arguments         []string
+	command           *exec.Cmd
+	address           string
+	peakResidentBytes atomic.Uint64
 }
 
 // initDaemon writes the validator list and creates the store.
@@ -58,12 +63,20 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 	}}
 }
 
-// startDaemon starts an upstream and a daemon, and waits until that is ready.
+// startDaemon starts an upstream and a daemon, and waits until that has finished its first fetches.
 func (w *worker) startDaemon(latency latencyModel) *daemon {
 	w.startUpstream(latency)
 	d := w.initDaemon(publicKeyList)
 	d.startUntilReady()
+	apiClient := d.newClient()
+	waitUntil("the next epoch is resolved", func() bool {
+		return requireValue(apiClient.QueryDuty(context.Background(), duty.Attester, startSlot+slotsPerEpoch, 0)).Status != duty.Unresolved
+	})
 	return d
+}
+
+func (d *daemon) newClient() *client.Client {
+	return requireValue(client.New(d.getURL(), client.Options{}))
 }
 
 func newNodeCommand(binary string, arguments ...string) *exec.Cmd {
@@ -80,6 +93,7 @@ func (d *daemon) startProcess() <-chan string {
 	d.command = newNodeCommand(d.binary, d.arguments...)
 	d.command.Stderr = logWriter
 	exitOnError(d.command.Start())
+	go d.trackPeakMemory(requireValue(procfs.NewProc(d.command.Process.Pid)))
 	addresses := make(chan string, 1)
 	go scanLog(logReader, addresses)
 	return addresses
@@ -125,10 +139,17 @@ func (d *daemon) terminateProcess() time.Duration {
 	return time.Since(start)
 }
 
-type resourceUsage struct{ cpuSeconds, peakResidentMiB float64 }
+// trackPeakMemory polls until the process has exited. One final read is not enough: VmHWM can decrease, because the
+// kernel does not update it when the Go runtime returns pages.
+func (d *daemon) trackPeakMemory(process procfs.Proc) {
+	for status, err := process.NewStatus(); err == nil; status, err = process.NewStatus() {
+		d.peakResidentBytes.Store(max(d.peakResidentBytes.Load(), status.VmHWM))
+		time.Sleep(20 * time.Millisecond)
+	}
+}
 
-func (d *daemon) readUsage() resourceUsage {
-	process := requireValue(procfs.NewProc(d.command.Process.Pid))
-	status := requireValue(process.NewStatus())
-	return resourceUsage{requireValue(process.Stat()).CPUTime(), float64(status.VmHWM) / (1 << 20)}
+func (d *daemon) getPeakResidentMiB() float64 { return float64(d.peakResidentBytes.Load()) / (1 << 20) }
+
+func (d *daemon) readCPUSeconds() float64 {
+	return requireValue(requireValue(procfs.NewProc(d.command.Process.Pid)).Stat()).CPUTime()
 }

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"time"
 
-	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -52,7 +51,7 @@ func (w *worker) hasCanonicalAnswer(d *daemon) bool {
 	slot := w.chain.GetSlot(now)
 	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), now)
 	index := listAssigned(w.chain, duty.Attester, slot, root)[0]
-	result := requireValue(requireValue(client.New(d.getURL(), client.Options{})).QueryDuty(context.Background(), duty.Attester, slot, index))
+	result := requireValue(d.newClient().QueryDuty(context.Background(), duty.Attester, slot, index))
 	exitOnError(checkResult(w.chain, slot, index, &result, now))
 	return result.Status == duty.Assigned && result.DependentRoot == root
 }

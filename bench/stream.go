@@ -78,11 +78,13 @@ func decodeEvent(data []byte) *duty.Event {
 
 // recordStream measures the lag of one unfiltered subscriber, and the daemon's cost in the meantime.
 func (w *worker) recordStream(d *daemon, options duty.SubscribeOptions) {
-	before := d.readUsage()
-	w.recordLag(options, d.openEvents(options, w.getStreamBufferSize(), checkDelay))
-	after := d.readUsage()
-	w.addValues("cpu_per_epoch_s", (after.cpuSeconds-before.cpuSeconds)*slotsPerEpoch/float64(w.SlotCount))
-	w.addValues("peak_rss_mib", after.peakResidentMiB)
+	events := d.openEvents(options, w.getStreamBufferSize(), checkDelay)
+	// The stream ends at the last slot's deadline, so the interval starts at a deadline too.
+	time.Sleep(time.Until(w.chain.GetSlotStart(*options.FromSlot).Add(-w.getMaxDrift())))
+	initialCPUSeconds := d.readCPUSeconds()
+	w.recordLag(options, events)
+	w.addValues("cpu_per_epoch_s", (d.readCPUSeconds()-initialCPUSeconds)*slotsPerEpoch/float64(w.SlotCount))
+	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 }
 
 func measureStream(w *worker) {

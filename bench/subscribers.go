@@ -19,6 +19,7 @@ const (
 	// replayInterval is no multiple of the slot, so that replays meet every firing instant.
 	replayInterval         = 1700 * time.Millisecond
 	stalledSubscriberCount = 100
+	minConnectionsPerSlot  = 1500
 	smallBufferSize        = 4096
 	// clusterCheckDelay moves the checks of 10,000 streams into the gaps between firings.
 	clusterCheckDelay = 300 * time.Millisecond
@@ -81,7 +82,8 @@ func measureClusterSubscribers(w *worker) {
 		members[validator.Cluster] = append(members[validator.Cluster], validator.Index)
 	}
 	options := w.selectMeasuredSlots()
-	*options.FromSlot += 3 // Connecting takes a few seconds.
+	connectionSlotCount := duty.Slot(1 + len(members)/minConnectionsPerSlot)
+	options.FromSlot, options.ToSlot = new(*options.FromSlot+connectionSlotCount), new(*options.ToSlot+connectionSlotCount)
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	delays := map[time.Time]time.Duration{}
@@ -103,7 +105,7 @@ func measureClusterSubscribers(w *worker) {
 	for _, delay := range delays {
 		w.addDuration("durable_to_last", delay)
 	}
-	w.addValues("peak_rss_mib", d.readUsage().peakResidentMiB)
+	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 }
 
 func (w *worker) newClusterChecker(options duty.SubscribeOptions, members []duty.ValidatorIndex) *streamChecker {
@@ -122,7 +124,7 @@ func measureStalledSubscribers(w *worker) {
 	for range stalledSubscriberCount {
 		defer requireBody(http.MethodGet, d.getEventsURL(options), nil).Close()
 	}
-	time.AfterFunc(w.getMeasuredDuration()/2, func() { w.addValues("halfway_peak_rss_mib", d.readUsage().peakResidentMiB) })
+	time.AfterFunc(w.getMeasuredDuration()/2, func() { w.addValues("halfway_peak_rss_mib", d.getPeakResidentMiB()) })
 	w.recordStream(d, options)
 	w.addDuration("exit", d.terminateProcess())
 }
