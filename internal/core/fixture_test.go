@@ -16,6 +16,7 @@ const (
 	testSlotDuration = 12 * time.Second
 	testEpoch        = duty.Epoch(10)
 	testSlot         = duty.Slot(340)
+	lastSlot         = duty.Slot(351) // The last slot of testEpoch.
 )
 
 // fixture drives a machine with scripted upstreams that answer at once, unless isHeld selects the request.

@@ -84,9 +84,9 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	node.lease.probeLatency = m.now.Monotonic - sent.sentAt
 
 	switch {
-	case root == r.root && r.isUnsettled && sent.sentElapsed < r.settleAfter:
+	case root == r.root && r.isUnsettled && sent.sentAt < r.settleAfter:
 		m.delayRetry(sent.job)
-		sent.job.retryAt = min(sent.job.retryAt, m.now.Monotonic+r.settleAfter-m.now.Elapsed)
+		sent.job.retryAt = min(sent.job.retryAt, r.settleAfter)
 		return
 	case root != r.root && sent.ID < r.order:
 		return // The upstream has since delivered an event or answered a later probe.
@@ -121,12 +121,12 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 // mayBeOldBranch reports whether a probe that contradicts a recent event may have been answered from a branch that
 // the upstream has left. After several reorgs in a row that can be any earlier branch, also one that was never seen.
 func (m *Machine) mayBeOldBranch(node *upstreamNode, r *report, sent *request, root duty.Root) bool {
-	eventAge := sent.sentElapsed - r.eventAt
-	if r.reorgCount > 1 && sent.sentElapsed < r.settleAfter {
+	eventAge := sent.sentAt - r.eventAt
+	if (r.reorgCount > 1 || r.root.IsZero()) && sent.sentAt < r.settleAfter {
 		return true
 	}
 	if r.hasAbandoned(root) {
-		return (r.eventAt != 0 && eventAge < m.getLeaseDuration()) || sent.sentElapsed < r.settleAfter
+		return (r.eventAt != 0 && eventAge < m.getLeaseDuration()) || sent.sentAt < r.settleAfter
 	}
 	// An open stream would have announced a new branch.
 	isStreamIntact := node.stream.phase == streamOpen && node.stream.openedOrder < r.eventOrder

@@ -11,7 +11,8 @@ import (
 // branchSwitchDelay is how long after an event an upstream's duty endpoints are expected to serve the old branch.
 const branchSwitchDelay = time.Second
 
-// report is one upstream's root of one boundary. Its times are on the Elapsed clock.
+// report is one upstream's root of one boundary. Times that end trust are on the Elapsed clock. eventAt and
+// settleAfter end distrust, so they are on the monotonic clock, which a forward step does not advance.
 type report struct {
 	root duty.Root
 	// abandonedRoots holds the upstream's last roots before root, newest first.
@@ -45,8 +46,9 @@ func (r *report) hasAbandoned(root duty.Root) bool { return slices.Contains(r.ab
 // headEvent is a head event with the dates that it gives to the roots it names.
 type headEvent struct {
 	upstream.Event
-	order                uint64
-	receivedAt, leaseEnd time.Duration
+	order uint64
+	// receivedAt is on the monotonic clock, and the other times are on the Elapsed clock.
+	receivedAt, receivedElapsed, leaseEnd time.Duration
 }
 
 // getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
@@ -66,7 +68,10 @@ func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty
 func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), receivedAt: m.now.Elapsed, leaseEnd: m.renewLeaseByEvent(node, happenedAt)}
+	node.lastHead = headEvent{
+		Event: event, order: m.advanceOrder(),
+		receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: m.renewLeaseByEvent(node, happenedAt),
+	}
 	m.moveHead(node, event)
 	for _, b := range m.boundaries {
 		m.reportHeadRoot(node, b)
@@ -108,7 +113,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	// response can already have shown the new head.
 	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
-	node.lastHead = headEvent{}
+	node.lastHead, node.stream.branchSwitchEnd = headEvent{}, m.now.Monotonic+branchSwitchDelay
 	m.moveHead(node, event)
 	for _, b := range m.boundaries {
 		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
@@ -140,7 +145,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 func (m *Machine) unsettleReport(node *upstreamNode, b *boundary, delay time.Duration) {
 	m.contestRoot(node, b)
 	r := &b.reports[node.index]
-	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, m.now.Elapsed+delay)
+	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, m.now.Monotonic+delay)
 }
 
 // recheckRoots has the node's roots probed, without withdrawing them meanwhile.

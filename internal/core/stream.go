@@ -23,7 +23,11 @@ type streamState struct {
 	openedOrder uint64
 	// announcedSlot is the head slot in the last event.
 	announcedSlot duty.Slot
-	reconnect     job
+	// branchSwitchEnd is branchSwitchDelay after the last chain_reorg, on the monotonic clock.
+	branchSwitchEnd time.Duration
+	// isAbandoned is true if the machine has closed the stream for its silence.
+	isAbandoned bool
+	reconnect   job
 	// silentSince is when a health response showed a head that the stream has not announced. Zero means never.
 	silentSince time.Duration
 }
@@ -33,10 +37,10 @@ func (m *Machine) maintainStream(node *upstreamNode) {
 	stream := &node.stream
 	switch {
 	case stream.phase == streamClosed && m.waitUntil(stream.reconnect.retryAt):
-		stream.phase, stream.silentSince = streamConnecting, 0
+		stream.phase, stream.silentSince, stream.isAbandoned = streamConnecting, 0, false
 		m.effects.OpenStreams = append(m.effects.OpenStreams, node.index)
 	case stream.phase != streamClosed && stream.silentSince != 0 && m.waitUntil(stream.silentSince+3*m.spec.SlotDuration):
-		stream.silentSince = 0
+		stream.silentSince, stream.isAbandoned = 0, true
 		m.effects.CloseStreams = append(m.effects.CloseStreams, node.index)
 	}
 }
@@ -70,6 +74,9 @@ func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
 	}
 	node.needsSpec = true // The address may now lead to a different node.
 	m.recheckRoots(node)
+	if stream.isAbandoned {
+		return // Probes have been renewing the leases without this stream.
+	}
 	if !slices.ContainsFunc(m.upstreams, func(other *upstreamNode) bool { return other.stream.phase == streamOpen && m.isVoter(other) }) && m.isEligible(node) {
 		m.endLeases()
 	}

@@ -73,7 +73,8 @@ func (m *Machine) updateEpochRange() {
 		b := &boundary{epoch: boundaryEpoch, reports: make([]report, len(m.upstreams))}
 		m.boundaries = append(m.boundaries, b)
 		for _, node := range m.upstreams {
-			if node.lastHead.receivedAt+m.getLeaseDuration() > m.now.Elapsed {
+			b.reports[node.index].settleAfter = node.stream.branchSwitchEnd
+			if node.lastHead.receivedElapsed+m.getLeaseDuration() > m.now.Elapsed {
 				m.reportHeadRoot(node, b)
 			}
 		}

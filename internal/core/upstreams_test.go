@@ -188,7 +188,7 @@ func TestProbeBetweenTwoUnannouncedBranchesIsNotTrusted(t *testing.T) {
 }
 
 func TestPastEpochIsNotKeyedByARootOfAnotherBranch(t *testing.T) {
-	f, lastSlot := newFixture(t, 1, 0), duty.Slot(351)
+	f := newFixture(t, 1, 0)
 	f.advanceTo(lastSlot, 11*time.Second)
 	f.isHeld = func(r upstream.Request) bool { return r.Epoch > testEpoch }
 	f.startMachine()
@@ -200,7 +200,7 @@ func TestPastEpochIsNotKeyedByARootOfAnotherBranch(t *testing.T) {
 }
 
 func TestRecentEventOfAnOldHeadAppliesToANewBoundary(t *testing.T) {
-	f, lastSlot := newFixture(t, 1, duty.FarFutureEpoch), duty.Slot(351)
+	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.advanceTo(lastSlot, 11*time.Second)
 	f.announceHead(0, testNode{headSlot: testSlot}) // Its block is R(11), which the probes then contradict.
 	f.advanceTo(lastSlot+1, time.Second)
@@ -208,11 +208,41 @@ func TestRecentEventOfAnOldHeadAppliesToANewBoundary(t *testing.T) {
 }
 
 func TestLostLastBlockLeavesEarlierRootsVerified(t *testing.T) {
-	f, lastSlot := newFixture(t, 1, 0), duty.Slot(351)
+	f := newFixture(t, 1, 0)
 	f.advanceTo(lastSlot-1, 11*time.Second)
 	f.announceHead(0, testNode{headSlot: lastSlot - 1})
 	f.advanceTo(lastSlot+1, 900*time.Millisecond)
 	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch+1 }
 	f.advanceTo(lastSlot+1, 1100*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10})
+}
+
+func TestForwardClockStepDoesNotEndTheDistrustOfAnOldBranch(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.sample.Wall = f.sample.Wall.Add(time.Second)
+	f.advanceTo(testSlot, 4500*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
+
+func TestReorgJustBeforeABoundaryDelaysItsFirstRoot(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.advanceTo(lastSlot, 11400*time.Millisecond)
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 1})
+	f.advanceTo(lastSlot+1, 0)
+	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
+	f.advanceTo(lastSlot+1, 2*time.Second)
+	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, duty.Root{11})
+}
+
+func TestClosingASilentStreamKeepsTheLease(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.advanceTo(testSlot+2, 0)
+	f.nodes[0].headSlot++
+	if f.advanceTo(testSlot+11, 0); f.closedStreamCount != 1 {
+		t.Fatalf("the stream was closed %d times, expected once", f.closedStreamCount)
+	}
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }

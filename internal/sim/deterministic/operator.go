@@ -71,7 +71,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 		return func() {}
 	}
 	p.isPaused = true
-	wasClockWrong := o.clock.faultOffset != 0
+	clockBefore := o.clock
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
 		recoveryTime := processRecoveryTime
@@ -79,7 +79,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
 				recoveryTime = o.getClockRecoveryTime()
-				p.mayTrustWrongClock = p.mayTrustWrongClock || wasClockWrong || o.clock.faultOffset != 0
+				p.mayTrustWrongClock = p.mayTrustWrongClock || clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
 			}
 			p.resumeTasks()
 		}

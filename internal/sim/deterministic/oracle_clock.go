@@ -4,7 +4,7 @@ import "time"
 
 // isClockGuaranteed reports whether the process has the information to bound true time. A slot check is coarse, so a
 // process that starts with a clock that is a few seconds wrong can confirm it. A suspend while the wall clock is wrong
-// leaves the process no correct clock.
+// or steps leaves the process no correct clock.
 func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
 
 // trackClockGuarantee withdraws the guarantee from a process that first confirms its clock while that is slightly
@@ -27,6 +27,9 @@ func (p *process) getExcessUncertainty() time.Duration {
 // checkReading checks that a confirmed interval contains true time.
 func (p *process) checkReading() {
 	p.trackClockGuarantee()
+	if r := &p.reading; r.Confirmed && r.Earliest.Sub(p.now) > time.Hour {
+		p.reportViolation("P1 far wrong clock", "a clock that is %s ahead is confirmed", r.Earliest.Sub(p.now))
+	}
 	if r := &p.reading; r.Confirmed && (p.now.Before(r.Earliest) || p.now.After(r.Latest)) && p.isClockGuaranteed() {
 		p.reportViolation("P2 clock interval", "the interval is [%s, %s] relative to true time", r.Earliest.Sub(p.now), r.Latest.Sub(p.now))
 	}

@@ -59,7 +59,7 @@ func (p *process) checkOutageQuery() {
 		}
 	}
 	p.counts[CountOutageQueries]++
-	if result := p.snapshot.QueryDuties(p.readClock().Elapsed, duty.Attester, p.chain.GetSlot(p.now), ""); result.Status != duty.Unresolved {
+	if result := p.snapshot.QueryDuties(p.readClock().Elapsed, duty.Attester, p.chain.GetSlot(p.now), ""); result.Status != duty.Unresolved && p.isClockGuaranteed() {
 		p.reportViolation("P3 answer without a lease", "status %s while every upstream is unreachable", result.Status)
 	}
 }
@@ -127,7 +127,7 @@ func (p *process) recordEvent(event sentEvent) {
 // checkRootIsFresh checks that root is canonical, or that an upstream has held it both within one lease and since
 // the last event that the process has received from that upstream.
 func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
-	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) {
+	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
 		return
 	}
 	leaseStart := p.getLeaseStart()
