@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/upstream"
@@ -35,6 +36,9 @@ type actor struct {
 	observations    observationQueue
 	cancelRequest   map[uint64]context.CancelFunc
 	cancelStream    map[int]context.CancelFunc
+
+	registriesToCache chan registryChange
+	offeredRegistry   *dutyset.Registry
 }
 
 func runActor(ctx context.Context, s *Scheduler) error {
@@ -49,6 +53,7 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
+	cacheErr := s.loadLookupCache(ctx, openStore.GetChain())
 	a := &actor{
 		Scheduler: s, ctx: ctx, machine: s.newMachine(openStore), timer: timer, store: openStore,
 		inputs:          make(chan core.Input),
@@ -57,10 +62,14 @@ func runActor(ctx context.Context, s *Scheduler) error {
 		observations:    newObservationQueue(),
 		cancelRequest:   map[uint64]context.CancelFunc{},
 		cancelStream:    map[int]context.CancelFunc{},
+
+		registriesToCache: make(chan registryChange, 1),
+		offeredRegistry:   s.snapshot.Load().Registry,
 	}
 	a.workers.Go(a.runStoreOperations)
 	a.workers.Go(a.encodeRows)
 	a.workers.Go(a.reportObservations)
+	a.workers.Go(func() { a.maintainLookupCache(cacheErr) })
 	a.workers.Go(func() {
 		timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { a.sendInput(measurement) })
 	})
@@ -147,6 +156,9 @@ func (a *actor) applyEffects(effects *core.Effects) {
 		status.Store.SizeBytes = a.store.GetSize()
 		a.status.Store(&status)
 		a.observations.wakeReporter()
+		if status.Ready {
+			a.offerRegistry()
+		}
 	}
 	a.timer.Reset(effects.WakeAfter - (a.clock.Now().Monotonic - effects.Reading.Monotonic))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -12,6 +13,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 )
+
+var errNotRequested = errors.New("was not requested")
 
 // LookupRow is one validator in the response to a lookup.
 type LookupRow struct {
@@ -88,7 +91,7 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 		}
 	}
 	if !isManaged {
-		return fmt.Errorf("validator %d was not requested", row.Index)
+		return fmt.Errorf("validator %d %w", row.Index, errNotRequested)
 	}
 	if isNew {
 		if b.next.members == b.previous.members {

@@ -1,0 +1,56 @@
+package scheduler_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+func TestRestartLooksUpValidatorsOnlyWithoutAValidCache(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		path := filepath.Join(f.config.DataDir, "validators.cache")
+		for run, expectedCount := range []uint64{1, 1, 2, 2} {
+			if run == 2 {
+				content, err := os.ReadFile(path)
+				requireNoError(t, err)
+				content[len(content)-10] ^= 1
+				requireNoError(t, os.WriteFile(path, content, 0o600))
+			}
+			f.startScheduler()
+			f.sleepUntil(startSlot+2*duty.Slot(run+1), 0)
+			if count := f.countRequests(beaconnode.EndpointValidators); count != expectedCount {
+				t.Errorf("%d lookups after run %d, expected %d", count, run, expectedCount)
+			}
+			f.stopScheduler()
+		}
+		f.assertFired(startSlot, startSlot+7, duty.Proposer, duty.Attester)
+	})
+}
+
+func TestRestartFindsChangesSinceTheCacheWasWritten(t *testing.T) {
+	configure := func(c *beaconnode.Config) {
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]chain.Lifecycle{
+			200: {DepositEpoch: 11, ActivationEpoch: 16, ExitEpoch: duty.FarFutureEpoch},
+			201: {ExitEpoch: 17},
+		}
+	}
+	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:400]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.sleepUntil(18*32+4, 0)
+		f.config.Validators = all
+		f.startScheduler()
+		f.sleepUntil(20*32, 0)
+		f.assertFired(18*32+4, 20*32-1, duty.Proposer, duty.Attester)
+		if counts, expected := f.scheduler.GetStatus().Validators, (duty.ValidatorCounts{Total: 640, Active: 639, Exited: 1}); counts != expected {
+			t.Errorf("counts %+v, expected %+v", counts, expected)
+		}
+	})
+}
