@@ -53,7 +53,8 @@ func (c *checker) checkAvailability(file *historyFile, query *history.Query) {
 func (c *checker) mayBeUnresolved(query *history.Query) bool {
 	key, period := c.truth.getSetKey(query.Type, query.Slot), interval{query.SentAt - c.tolerance, query.ReceivedAt + c.tolerance}
 	isPast := c.getSlotInterval(query.Slot).end <= period.end+c.scenario.Daemon.MaxDrift
-	if isPast || !c.truth.IsEnabled(key.dutyType, key.epoch) || c.reorgs.overlaps(period) || c.timelines[query.Operator].unconfirmed.overlaps(period) {
+	t := &c.timelines[query.Operator]
+	if isPast || !c.truth.IsEnabled(key.dutyType, key.epoch) || c.reorgs.overlaps(period) || t.unconfirmed.overlaps(period) || t.contested.overlaps(period) {
 		return true
 	}
 	if c.timeSources.canBePlain && c.getPlainWindow(query.Type, query.Slot, 0).getLength() <= 0 {

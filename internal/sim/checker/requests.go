@@ -44,7 +44,7 @@ func (c *checker) addResolveSample(query *history.Query) {
 	resolve, t, key := &resolves[index], &c.timelines[query.Operator], c.truth.getSetKey(query.Type, query.Slot)
 	period := interval{c.scenario.GetStartTime() + time.Duration(resolve.StartS*float64(time.Second)), query.SentAt}
 	start := t.getLastStart(query.SentAt + processAllowance)
-	if c.getLookaheadTime(key) > period.start || t.unconfirmed.overlaps(period) || start.faultIndex != noFault && start.end >= period.start {
+	if c.getLookaheadTime(key) > period.start || t.unconfirmed.overlaps(period) || t.contested.overlaps(period) || start.faultIndex != noFault && start.end >= period.start {
 		return
 	}
 	resolve.QueryCount++

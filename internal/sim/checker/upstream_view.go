@@ -15,6 +15,8 @@ type upstreamView struct {
 	noMajority intervalSet
 	// wrongMajority is when they do not outnumber those that also confirm a wrong root to a probe.
 	wrongMajority intervalSet
+	// contested is when one upstream has just left the root in use, which is unverified until the others confirm it.
+	contested intervalSet
 }
 
 // upstreamHealth orders the conditions of an upstream from the best to the worst.
@@ -28,9 +30,11 @@ const (
 	upstreamHealthCount
 )
 
+const modeMinorityFork = "minority_fork"
+
 func classifyMode(mode string) upstreamHealth {
 	switch mode {
-	case "minority_fork", "frozen", "old_branch":
+	case modeMinorityFork, "frozen", "old_branch":
 		return upstreamWrong
 	case "hang", "syncing", "stream_stalled", "stream_lossy", "reorg_without_head":
 		return upstreamLosingEvents
@@ -45,6 +49,7 @@ func (m *model) getUpstreamFaultPeriod(fault scenario.Fault) interval {
 }
 
 func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
+	var view upstreamView
 	var faultLists [][]scenario.Fault
 	var boundaries []time.Duration
 	for _, upstream := range upstreams {
@@ -53,10 +58,12 @@ func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
 		for _, fault := range faults {
 			period := m.getUpstreamFaultPeriod(fault)
 			boundaries = append(boundaries, period.start, period.end)
+			if fault.Mode == modeMinorityFork {
+				view.contested = append(view.contested, interval{fault.Start, fault.Start + m.fetchAllowance})
+			}
 		}
 	}
 	slices.Sort(boundaries)
-	var view upstreamView
 	for index := 1; index < len(boundaries); index++ {
 		period := interval{boundaries[index-1], boundaries[index]}
 		var counts [upstreamHealthCount]int
@@ -73,7 +80,7 @@ func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
 			view.wrongMajority = append(view.wrongMajority, period)
 		}
 	}
-	return &upstreamView{mergeIntervals(view.noneHealthy), mergeIntervals(view.noMajority), mergeIntervals(view.wrongMajority)}
+	return &upstreamView{mergeIntervals(view.noneHealthy), mergeIntervals(view.noMajority), mergeIntervals(view.wrongMajority), mergeIntervals(view.contested)}
 }
 
 func (m *model) getUpstreamHealth(faults []scenario.Fault, instant time.Duration) (health upstreamHealth) {

@@ -130,6 +130,14 @@ func TestEachViolationIsCaught(t *testing.T) {
 	}
 }
 
+func TestMinorityForkExplainsUnresolvedForOneFetch(t *testing.T) {
+	for milliseconds, expected := range map[time.Duration][]rule{490: nil, 510: {ruleUnresolvedCause}} {
+		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 126}]")
+		r.addCurrentQuery(126, milliseconds).Status = duty.Unresolved
+		requireRules(t, r.checkRecords(), expected...)
+	}
+}
+
 // addEarlierListing adds a listing that has one of operator 0's records, fired shift later.
 func (r *syntheticRun) addEarlierListing(shift time.Duration) {
 	stored := *r.findStored(0, duty.Attester, 126)
