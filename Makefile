@@ -1,4 +1,4 @@
-.PHONY: build demo test lint
+.PHONY: build demo test test-race test-experiments lint
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -9,9 +9,17 @@ demo: build
 test:
 	go test ./...
 
+# Needs a C compiler.
+test-race:
+	go test -race -timeout 40m ./...
+
+test-experiments:
+	cd experiments && go test ./...
+
 lint:
 	go vet ./...
 	golangci-lint run ./...
+	cd experiments && go vet ./... && golangci-lint run ./...
 
 .PHONY: test-eventsource
 test-eventsource:
