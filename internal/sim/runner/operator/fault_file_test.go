@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
+	"bifrost.internal/dutyd/internal/sim/runner/truetime"
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+func TestFaultFileOfARestartedDaemonMatchesThePlan(t *testing.T) {
+	config, err := scenario.Parse([]byte(`
+clocks: {max_rate_ppm: 10000}
+faults:
+  - {kind: clock_step, targets: [2], slot: 125, step: -5s}
+  - {kind: slow_disk, targets: [2], slot: 125, latency: 30ms}
+  - {kind: stalled_disk, targets: [2], slot: 125, duration: 1s}
+  - {kind: full_disk, targets: [2], slot: 125, external: true}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := scenario.Expand(config, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	localShard := &shard.Shard{Plan: plan, Clock: truetime.NewClock(time.Now()), RuntimeDirectory: t.TempDir()}
+	restartTime, now := config.GetSlotStart(124), config.GetSlotStart(130)
+	supervisor := NewSupervisor(localShard, 2)
+	supervisor.startedAt, supervisor.activeFaults = restartTime, localShard.ListActiveFaults(scenario.TargetOperator, 2, now)
+	if _, err := supervisor.writeFaultFile(); err != nil {
+		t.Fatal(err)
+	}
+	injector, err := fault.Load(supervisor.getFaultFilePath())
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	settings := injector.GetSettings()
+	actual := scenario.Clock{Error: settings.ClockOffset, RatePPM: settings.ClockRatePPM}.GetErrorAfter(now - restartTime)
+	if expected := plan.GetClockError(2, now); (actual - expected).Abs() > time.Microsecond {
+		t.Errorf("the daemon's clock error is %v, expected %v", actual, expected)
+	}
+	if settings.SyncLatency != 30*time.Millisecond || settings.SyncStalled || settings.DiskFull {
+		t.Errorf("settings are %+v, expected a sync latency of 30ms as the only disk fault", settings)
+	}
+}

@@ -1,0 +1,37 @@
+package workload
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/scenario"
+)
+
+func TestQueriesHaveTheConfiguredRateAndHotKeys(t *testing.T) {
+	for override, expectedCount := range map[string]int{"queries.rate=0": 0, "queries.rate=500": 16_000} {
+		config, err := scenario.Load("demo", override)
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan, err := scenario.Expand(config, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		generator, err := newQueryGenerator(plan, time.Unix(1_000_000, 0))
+		if err != nil {
+			t.Fatal(err)
+		}
+		queryCount, countByValidator := 0, map[duty.ValidatorIndex]int{0: 0}
+		for query, ok := generator.drawQuery(); ok; query, ok = generator.drawQuery() {
+			queryCount++
+			countByValidator[query.Validator]++
+		}
+		maxCount := slices.Max(slices.Collect(maps.Values(countByValidator)))
+		if queryCount < expectedCount*95/100 || queryCount > expectedCount*105/100 || maxCount < queryCount/10 {
+			t.Errorf("%s: %d queries, %d of them for the hottest key; expected %d and at least 10%%", override, queryCount, maxCount, expectedCount)
+		}
+	}
+}
