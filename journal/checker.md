@@ -1,0 +1,38 @@
+# What the checker may excuse
+
+## Problem
+
+P5 holds "with three of four operators alive", and a chaos run always has some operator dead, restarting, fenced or refetching. If the daemon's own `missed` reason decided what is excused, any defect could excuse itself. If every duty near a fault were excused, chaos would check nothing.
+
+## Decision
+
+Outages are computed from the scenario, per operator, and compared with that operator's firing window. A firing is required if 100 ms of the window are free. The rule is per operator because a quorum hides one broken operator.
+
+## What was wrong, and how we knew
+
+| First version | Evidence | Now |
+|-|-|-|
+| A start may take two fetch allowances: 7 s in `demo` | In chaos seed 1 most restarted operators fired again after 0.4 to 1.8 s | 4.45 s |
+| A full or stalled disk excuses the rest of the window, on the guess that a failed write is not retried | The state machine retries every 100 ms | The fault plus 100 ms |
+| Recovery from a large clock step needs 7.5 contiguous seconds with a healthy upstream majority, and a miss is attributed to the oldest outage | The report gave a 1.9 s step 23 s to full firing, because later misses were charged to it | Two slots with one healthy upstream, then a fetch. Certain causes and recent faults rank first. |
+| Any overlapping pause excuses an event's status | The mutant that never flags a late slot survived | Only a pause that can have started after the status was computed |
+| After a clock step the window is that of the new clock error | Chaos seeds 9, 12, 15 and 18 reported `not_fired`. In seeds 9 and 12 the stored clock readings showed forward steps of 412 and 684 ms over the 167 ms aggregation window, after which P2 forbids the firing. | The window starts no earlier than the step |
+| One upstream of three on a minority fork is no cause for `unresolved` | Chaos seed 14: 83 violations, starting 2 ms after the fork. A root that a voter abandons must be unverified. | One fetch allowance from the fork's start |
+| Attestations that a reorg moves into the past are exempt duties | 4,341 of the demo's 59,780 duties, plotted in slots before the reorg | A separate count, since they were never due |
+
+The rule `unresolved_without_cause` is stricter than P3's wording, which a node satisfies by always answering `unresolved`. It found that a rejoining upstream made healthy nodes answer `unresolved` for up to 2 s. We treated that as a defect of the state machine and kept an upstream's recovery allowance at one slot. `wrong_definition` found another chain's sync committee being fired after an upstream changed chains between the genesis request and the opening of its stream (chaos seed 10).
+
+Two other mutants failed on the first run for reasons in the mutant. One blocked `QueryDuty` only, while the test calls `QueryDuties`; it now blocks both. One left a lagging subscriber waiting forever, which hung the test instead of failing it; it now closes the subscription, and the silent variant runs on real processes.
+
+## Memory and time
+
+Store listings arrive at the end of a run and a stalled subscriber delivers minutes late, so no single pass in time order can discard old state. No identity spans two epochs, so the checker rereads the files once per batch of epochs instead.
+
+A synthetic one-hour history with 40,000 validators, on a busy 32-core AMD EPYC:
+
+| Version | Total | Definitions | Quorums | Identities | Reading |
+|-|-|-|-|-|-|
+| Maps per epoch keyed by (slot, validator); a digest per observation | 52 s | 17.4 s | 14.8 s | 9.1 s | 10.1 s |
+| Maps per slot; a digest per duty; 64-bit identity keys | 25 s | 4.3 s | 5.7 s | 3.9 s | 10.1 s |
+
+Each of the three changes affects one column. Rereading costs 5.9 s of the 25 s, which is the price of bounded memory without temporary files.
