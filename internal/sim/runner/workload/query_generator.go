@@ -31,7 +31,7 @@ func newQueryGenerator(plan *scenario.Plan, genesisTime time.Time) (*queryGenera
 	random := rand.New(rand.NewPCG(plan.Seed, queryRandomStream))
 	validatorCount := plan.Scenario.Topology.ValidatorCount
 	return &queryGenerator{
-		plan: plan, chain: groundTruth, random: random, scheduledAt: plan.Scenario.GetStartTime(),
+		plan: plan, chain: groundTruth, random: random, scheduledAt: plan.Scenario.GetLaunchTime(),
 		popularity: scenario.NewZipf(validatorCount, plan.Scenario.Queries.KeySkew), validatorByRank: random.Perm(validatorCount),
 	}, nil
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestQueriesHaveTheConfiguredRateAndHotKeys(t *testing.T) {
-	for override, expectedCount := range map[string]int{"queries.rate=0": 0, "queries.rate=500": 16_000} {
+	for override, expectedCount := range map[string]int{"queries.rate=0": 0, "queries.rate=500": 21_500} {
 		config, err := scenario.Load("demo", override)
 		if err != nil {
 			t.Fatal(err)
