@@ -76,7 +76,8 @@ func measureRestarts(w *worker) {
 	w.startUpstream(noLatency)
 	for _, format := range []listFormat{indexList, publicKeyList} {
 		d := w.initDaemon(format)
-		d.startUntilReady()
+		w.addDuration("first_ready_"+string(format), d.startUntilReady())
+		time.Sleep(slotDuration)
 		for end := time.Now().Add(restartDuration / time.Duration(w.Divisor)); time.Now().Before(end); {
 			exitOnError(d.command.Process.Kill())
 			requireValue(d.command.Process.Wait())

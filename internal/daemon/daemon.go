@@ -105,7 +105,7 @@ func (d *daemon) newScheduler(config scheduler.Config) (*scheduler.Scheduler, er
 		return nil, fmt.Errorf("--validators: %w", err)
 	}
 	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
-	tuneGarbageCollector(len(config.Validators))
+	tuneRuntime()
 	return scheduler.New(config)
 }
 
