@@ -100,12 +100,12 @@ func (m *Machine) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	return b
 }
 
-// prepareBatches computes each batch shortly before it is due, between the firing instants of the slot.
+// prepareBatches computes a slot's batches in one step shortly before it starts, and again if their key changes.
 func (m *Machine) prepareBatches() {
 	lead := min(m.spec.SlotDuration/7, time.Second)
 	for _, slot := range [...]duty.Slot{m.cursor.slot, m.cursor.slot + 1} {
 		for dutyType := range duty.TypeCount {
-			if m.hasDuties(dutyType, slot) && m.waitFor(m.getDueDelay(dutyType, slot)-lead) {
+			if m.hasDuties(dutyType, slot) && m.waitFor(m.getStartDelay(slot)-lead) {
 				m.getBatch(dutyType, slot)
 			}
 		}

@@ -35,14 +35,18 @@ type fixture struct {
 	firedRoots        []duty.Root
 }
 
-// testNode is an upstream's view. R(e) is named by e and a branch.
+// testNode is an upstream's view. R(e) is named by e and a branch, which is 0 before forkEpoch.
 type testNode struct {
+	forkEpoch duty.Epoch
 	isSyncing bool
 	headSlot  duty.Slot
 	branch    byte
 }
 
 func (n testNode) getRoot(boundary duty.Epoch) duty.Root {
+	if boundary < n.forkEpoch {
+		return duty.Root{byte(boundary)}
+	}
 	return duty.Root{byte(boundary), n.branch}
 }
 

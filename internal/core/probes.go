@@ -94,18 +94,8 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		m.unsettleReport(node, b, 0)
 		m.delayRetry(sent.job)
 		return
-	case root != r.root && !r.root.IsZero() && r.root == node.lastHead.Block:
-		// The root was provisional, so a lost block explains the change without a reorg.
-		node.lastHead = headEvent{}
-		m.recheckRoots(node)
 	case root != r.root && !r.root.IsZero():
-		// The stream has lost a reorg, so the upstream's other roots are in doubt too.
-		node.lastHead = headEvent{}
-		for _, other := range m.boundaries {
-			if other != b && other.reports[node.index].order < sent.ID {
-				m.unsettleReport(node, other, 0)
-			}
-		}
+		m.doubtOtherRoots(node, b, sent, root)
 	}
 	m.completeAttempt(sent)
 	m.setRoot(node, b, root, sent.ID)
@@ -114,6 +104,22 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		if implied := &previous.reports[node.index]; isImpliedBy(implied, r) {
 			m.setRoot(node, previous, implied.root, sent.ID)
 			implied.leaseEnd = max(implied.leaseEnd, leaseEnd)
+		}
+	}
+}
+
+// doubtOtherRoots handles a probe that shows a root change whose event was lost.
+func (m *Machine) doubtOtherRoots(node *upstreamNode, probed *boundary, sent *request, root duty.Root) {
+	wasProvisional := probed.reports[node.index].root == node.lastHead.Block
+	node.lastHead = headEvent{}
+	for _, b := range m.boundaries {
+		switch r := &b.reports[node.index]; {
+		case b == probed || r.order >= sent.ID:
+		case wasProvisional, root == probed.root:
+			// A lost block explains the change, or the upstream has caught up with a reorg that others have reported.
+			r.recheckOrder = m.advanceOrder()
+		default:
+			m.unsettleReport(node, b, 0)
 		}
 	}
 }

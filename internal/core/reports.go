@@ -73,8 +73,13 @@ func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 		receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: m.renewLeaseByEvent(node, happenedAt),
 	}
 	m.moveHead(node, event)
-	for _, b := range m.boundaries {
+	for index, b := range m.boundaries {
+		formerRoot := b.reports[node.index].root
 		m.reportHeadRoot(node, b)
+		// A head beyond the cursor's epoch does not name the first boundary, which the same reorg may have changed.
+		if index > 0 && !formerRoot.IsZero() && formerRoot != b.reports[node.index].root && node.lastHead.getRoot(m.spec, b.epoch-1).IsZero() {
+			m.unsettleReport(node, m.boundaries[index-1], branchSwitchDelay)
+		}
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	// majorityFreezeSlots is how long a head that most upstreams share must stand still before they lose their votes.
 	// Until then the slots may be empty, and the moving head may be on a minority fork.
 	majorityFreezeSlots = 8
+	// otherChainInterval is the least time between requests for the identity of an upstream on another chain.
+	otherChainInterval = 600 * time.Millisecond
 )
 
 // upstreamNode is what the machine knows about one beacon node.
@@ -105,7 +107,7 @@ func (m *Machine) connectUpstreams() {
 func (m *Machine) applySpec(node *upstreamNode, spec *duty.ChainSpec) {
 	m.resetJob(&node.specJob)
 	node.spec, node.needsSpec, node.lastError = spec, false, nil
-	node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(maxBackoff)
+	node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
 	m.adoptForkSchedule()
 }
 

@@ -246,3 +246,22 @@ func TestClosingASilentStreamKeepsTheLease(t *testing.T) {
 	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
+
+func TestUpstreamThatCatchesUpDoesNotContestAnUnchangedRoot(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.nodes[2] = testNode{headSlot: testSlot, branch: 1, forkEpoch: testEpoch}
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 2 }
+	f.announceHead(0, f.nodes[2])
+	f.announceHead(1, f.nodes[2])
+	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch }
+	f.sendInput(Wakeup{})
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10, 1})
+}
+
+func TestReorgInAHeadBeyondTheCursorUnverifiesTheUnnamedRoot(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.announceHead(0, testNode{headSlot: lastSlot + 1, branch: 1})
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}

@@ -77,10 +77,11 @@ func (o *operator) checkDuties(key dutyKey, assigned, required validatorSet) {
 	}
 }
 
-func (s *simulation) mayHaveUsedOtherRoot(identity dutyKey) bool {
-	start := s.chain.GetSlotStart(identity.slot)
-	return s.getUpstreamHealth(start.Add(-s.getUpstreamRecoveryTime())) != allHealthy ||
-		!s.isRootStable(identity.dutyType, s.chain.GetEpoch(identity.slot), start.Add(-s.getFetchTime()))
+func (o *operator) mayHaveUsedOtherRoot(identity dutyKey) bool {
+	start := o.chain.GetSlotStart(identity.slot)
+	return o.getUpstreamHealth(start.Add(-o.getUpstreamRecoveryTime())) != allHealthy ||
+		!o.isRootStable(identity.dutyType, o.chain.GetEpoch(identity.slot), start.Add(-o.getFetchTime())) ||
+		!o.isHealthySince(start) && o.hadReorg(start.Add(-o.scenario.getEpochDuration())) // A pause can hide a reorg after the prefetch.
 }
 
 // checkQueryLiveness checks that a healthy operator resolves the current epoch, and in its last quarter the next one.
@@ -95,6 +96,9 @@ func (p *process) checkQueryLiveness() {
 		return
 	}
 	for _, queried := range [...]duty.Slot{slot + 1, slot + duty.Slot(p.scenario.Chain.SlotsPerEpoch/4)} {
+		if queried > slot+1 && !p.isHealthySince(healthySince.Add(-processRecoveryTime)) {
+			return // A prefetch is not hedged.
+		}
 		for dutyType := range duty.TypeCount {
 			key := dutyKey{dutyType, queried}
 			if !p.chain.IsEnabled(dutyType, p.chain.GetEpoch(queried)) || !p.isRootStable(dutyType, p.chain.GetEpoch(queried), stableSince) {
@@ -112,7 +116,7 @@ func (p *process) checkQueryLiveness() {
 func (p *process) checkQueryContinuity() {
 	key := dutyKey{duty.Attester, p.chain.GetSlot(p.now) + 1}
 	since := p.liveness.resolvedAt[p.getResolutionKey(key)].Add(-p.getUpstreamRecoveryTime())
-	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(since) &&
+	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(p.now.Add(-p.getUpstreamRecoveryTime())) &&
 		slices.ContainsFunc(p.upstreams, func(u *upstreamServer) bool { return !u.hadFault(since) }) {
 		p.checkResolved(key)
 	}
