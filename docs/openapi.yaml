@@ -162,7 +162,7 @@ components:
       in: query
       description: Selects the validators of one cluster.
       example: cluster-1
-      schema: {type: string, minLength: 1, maxLength: 512}
+      schema: {type: string, minLength: 1, maxLength: 256}
   responses:
     Error:
       description: An error.

@@ -12,10 +12,9 @@ const (
 	// refusalConnections is how many connections above the limit stay open to receive a 503. Further ones are closed.
 	refusalConnections = 64
 
-	maxHeaderBytes  = 16 << 10
-	maxTargetBytes  = 2 << 10
-	maxClusterBytes = 512
-	maxNameBytes    = 128
+	maxHeaderBytes = 16 << 10
+	maxTargetBytes = 2 << 10
+	maxNameBytes   = 128
 )
 
 type limits struct {

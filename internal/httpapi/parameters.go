@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 )
 
 func parseDutyPath(request *http.Request) (dutyType duty.Type, slot duty.Slot, err error) {
@@ -53,7 +54,7 @@ func parseSubscribeOptions(request *http.Request) (options duty.SubscribeOptions
 	options.Types, errs[2] = parseTypes(query["types"])
 	options.Cluster, errs[3] = parseCluster(query)
 	options.OmitDefinitions, errs[4] = parseOmitDefinitions(query)
-	options.Name, errs[5] = parseText(query, "subscriber", maxNameBytes)
+	options.Name, errs[5] = parseName(query)
 	options.Cursor, errs[6] = parseCursor(request.Header.Get("Last-Event-ID"))
 	options.Name = cmp.Or(options.Name, request.RemoteAddr)
 	return options, cmp.Or(errs[:]...)
@@ -88,7 +89,16 @@ func parseCluster(query url.Values) (string, error) {
 	if query.Has("cluster") && query.Get("cluster") == "" {
 		return "", errors.New("parameter cluster is empty: omit it to select every cluster")
 	}
-	return parseText(query, "cluster", maxClusterBytes)
+	return parseText(query, "cluster", dutyset.MaxClusterIDLength)
+}
+
+// parseName accepts only printable UTF-8, so the name is safe in a log or a terminal.
+func parseName(query url.Values) (string, error) {
+	name, err := parseText(query, "subscriber", maxNameBytes)
+	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(character rune) bool { return !unicode.IsGraphic(character) }) {
+		return "", fmt.Errorf("parameter subscriber is %+q, expected printable UTF-8", name)
+	}
+	return name, err
 }
 
 func parseOmitDefinitions(query url.Values) (bool, error) {
@@ -102,14 +112,10 @@ func parseOmitDefinitions(query url.Values) (bool, error) {
 	return !include, nil
 }
 
-// parseText accepts only printable UTF-8, so the value is safe in a log or a terminal.
 func parseText(query url.Values, name string, maxBytes int) (string, error) {
 	value := query.Get(name)
 	if len(value) > maxBytes {
 		return "", fmt.Errorf("parameter %s has %d bytes, the limit is %d", name, len(value), maxBytes)
-	}
-	if !utf8.ValidString(value) || strings.ContainsFunc(value, func(character rune) bool { return !unicode.IsGraphic(character) }) {
-		return "", fmt.Errorf("parameter %s is %+q, expected printable UTF-8", name, value)
 	}
 	return value, nil
 }

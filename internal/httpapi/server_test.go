@@ -71,6 +71,7 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 		"/v1/duties/attester/1?cluster=":                               "cluster is empty",
 		"/v1/events?cluster=a&cluster=b":                               "cluster occurs 2 times",
 		"/v1/events?cluster=%zz":                                       "invalid URL escape",
+		"/v1/events?cluster=" + strings.Repeat("a", 257):               "the limit is 256",
 		"/v1/events?from_slot=x":                                       "from_slot",
 		"/v1/events?to_slot=":                                          "to_slot",
 		"/v1/events?from_slot=2&to_slot=1":                             "from_slot 2 is greater than to_slot 1",
@@ -167,7 +168,7 @@ func FuzzParseSubscribeOptions(f *testing.F) {
 	f.Add("from_slot=1&to_slot=2&types=attester,proposer&cluster=a&definitions=false&subscriber=b", "1-a-2")
 	f.Fuzz(func(t *testing.T, query, cursor string) {
 		options, err := parseSubscribeOptions(&http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Last-Event-Id": {cursor}}})
-		if err == nil && (len(options.Name) > maxNameBytes || strings.ContainsFunc(options.Name+options.Cluster, unicode.IsControl) ||
+		if err == nil && (len(options.Name) > maxNameBytes || strings.ContainsFunc(options.Name, unicode.IsControl) ||
 			options.Cursor.IsZero() != (cursor == "")) {
 			t.Fatalf("query %q and cursor %q were accepted as %+v", query, cursor, options)
 		}

@@ -1,11 +1,8 @@
-// Package integration tests and measures the HTTP API through a real dutyd process with GOMAXPROCS=2.
+// Package integration tests event stream clients against a real dutyd process.
 package integration
 
 import (
-	"cmp"
 	"fmt"
-	"io"
-	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -15,34 +12,17 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 const (
-	slotDuration = 2 * time.Second
-	clusterSize  = 4
+	slotDuration   = 2 * time.Second
+	validatorCount = 64
 	// testTimeout turns a deadlock into a failure. It is not a latency target.
 	testTimeout = time.Minute
-
-	// binaryVariable names a dutyd binary to use, for comparing two builds. The default builds this checkout.
-	binaryVariable = "INTEGRATION_DUTYD"
-	// trivialAddressVariable makes the test binary the trivial HTTP server that queries are compared with.
-	trivialAddressVariable = "INTEGRATION_TRIVIAL_ADDRESS"
-	trivialBody            = `{"status":"ok"}`
 )
-
-func TestMain(m *testing.M) {
-	if address := os.Getenv(trivialAddressVariable); address != "" {
-		log.Fatal(http.ListenAndServe(address, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-			writer.Header().Set("Content-Type", "application/json")
-			_, _ = io.WriteString(writer, trivialBody+"\n")
-		})))
-	}
-	m.Run()
-}
 
 type daemon struct {
 	tb          testing.TB
@@ -85,8 +65,7 @@ func runCommand(tb testing.TB, name string, arguments ...string) string {
 	return string(output)
 }
 
-func startProcess(tb testing.TB, command *exec.Cmd, environment ...string) {
-	command.Env = append(append(os.Environ(), "GOMAXPROCS=2"), environment...)
+func startProcess(tb testing.TB, command *exec.Cmd) {
 	requireNoError(tb, command.Start())
 	tb.Cleanup(func() { killProcess(command) })
 }
@@ -105,17 +84,14 @@ func findFreeAddress(tb testing.TB) string {
 }
 
 // newDaemon starts a daemon that manages every validator of a simulated chain, so each slot has a proposal.
-// Validator i is in cluster i/clusterSize.
-func newDaemon(tb testing.TB, validatorCount int) *daemon {
+func newDaemon(tb testing.TB) *daemon {
 	directory := tb.TempDir()
 	d := &daemon{
-		tb: tb, address: findFreeAddress(tb), binary: cmp.Or(os.Getenv(binaryVariable), filepath.Join(directory, "dutyd")),
+		tb: tb, address: findFreeAddress(tb), binary: filepath.Join(directory, "dutyd"),
 		genesisTime: time.Now().Truncate(time.Second).Add(-320 * slotDuration),
 	}
-	if os.Getenv(binaryVariable) == "" {
-		runCommand(tb, "go", "build", "-o", d.binary, "bifrost.internal/dutyd/cmd/dutyd")
-	}
-	config := chain.NewConfig(1, d.genesisTime, uint64(validatorCount))
+	runCommand(tb, "go", "build", "-o", d.binary, "bifrost.internal/dutyd/cmd/dutyd")
+	config := chain.NewConfig(1, d.genesisTime, validatorCount)
 	config.SlotDuration = slotDuration
 	node, err := beaconnode.New(beaconnode.Config{Chain: config})
 	requireNoError(tb, err)
@@ -124,7 +100,7 @@ func newDaemon(tb testing.TB, validatorCount int) *daemon {
 
 	var validators []byte
 	for index := range validatorCount {
-		validators = fmt.Appendf(validators, "%d,%s\n", index, getClusterID(index/clusterSize))
+		validators = fmt.Appendf(validators, "%d\n", index)
 	}
 	validatorsPath := filepath.Join(directory, "validators.csv")
 	requireNoError(tb, os.WriteFile(validatorsPath, validators, 0o600))
@@ -135,8 +111,6 @@ func newDaemon(tb testing.TB, validatorCount int) *daemon {
 	return d
 }
 
-func getClusterID(index int) string { return fmt.Sprint("cluster-", index) }
-
 func (d *daemon) startProcess() {
 	d.process = exec.Command(d.binary, d.arguments...)
 	startProcess(d.tb, d.process)
@@ -144,9 +118,3 @@ func (d *daemon) startProcess() {
 }
 
 func (d *daemon) getSlot() duty.Slot { return duty.Slot(time.Since(d.genesisTime) / slotDuration) }
-
-func (d *daemon) newClient(transport *http.Transport) *client.Client {
-	apiClient, err := client.New("http://"+d.address, client.Options{HTTPClient: &http.Client{Transport: transport}})
-	requireNoError(d.tb, err)
-	return apiClient
-}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
 
+	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -25,7 +25,7 @@ func TestCurlReadsSlotRange(t *testing.T) {
 		t.Skip("curl is not installed")
 	}
 	t.Parallel()
-	node := newDaemon(t, 64)
+	node := newDaemon(t)
 	slot := node.getSlot() + 2
 	url := fmt.Sprintf("http://%s/v1/events?from_slot=%d&to_slot=%d", node.address, slot-50, slot)
 	output := runCommand(t, "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1", "--max-time", fmt.Sprint(testTimeout.Seconds()), url)
@@ -39,7 +39,7 @@ func TestEventSourceResumesAcrossRestart(t *testing.T) {
 		t.Skip("the npm package eventsource is not on NODE_PATH: run make test-eventsource")
 	}
 	t.Parallel()
-	node := newDaemon(t, 64)
+	node := newDaemon(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "node", "--eval", eventSourceScript, "http://"+node.address+"/v1/events")
@@ -55,10 +55,12 @@ func TestEventSourceResumesAcrossRestart(t *testing.T) {
 
 func TestClientResumesAcrossRestart(t *testing.T) {
 	t.Parallel()
-	node := newDaemon(t, 64)
+	node := newDaemon(t)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	subscription, err := node.newClient(&http.Transport{}).Subscribe(ctx, duty.SubscribeOptions{})
+	apiClient, err := client.New("http://"+node.address, client.Options{})
+	requireNoError(t, err)
+	subscription, err := apiClient.Subscribe(ctx, duty.SubscribeOptions{})
 	requireNoError(t, err)
 	defer subscription.Close()
 	checkResumption(t, node, func() (duty.Event, error) { return subscription.Next(ctx) })
