@@ -100,6 +100,17 @@ against 48,000 to 60,000 per second). Nothing else was tried.
   once would lose a duty that a confirmation a moment later saves.
 - A slot before the head slot is never `fired`, whatever the clock says, so a backward step cannot revive it.
 
+## An ambiguity that the property test found
+
+A subscriber's cursor is a duty event of process X. The disk is lost, the clock steps back, and process B starts with a
+lower incarnation, stores an event of the same slot and dies before the subscriber reconnects. The next process skips
+B's event for that cursor, and the model expected it.
+
+The same IDs and the same store arise if B ran before X and its backup was restored. Then the subscriber already has the
+event, and delivering it could fire a duty twice. No rule on IDs serves both cases, so the log keeps skipping, and the
+model now expects exactly that. `TestRestoredBackupRepeatsNoFiredEvent` covers the other case. The running process's
+events and slot events are never skipped.
+
 ## A wrong suspicion
 
 The first `EventSource` test never resumed after a restart, and the suspect was the unterminated chunked body. Against a

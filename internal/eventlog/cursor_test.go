@@ -148,6 +148,20 @@ func TestDefaultCursorStartsWithSlotInProgress(t *testing.T) {
 	expectEvent(t, cursor, duty.SlotEvent, 8, duty.OnTime, "")
 }
 
+// The subscriber received the events of incarnations 1 and 3. Incarnation 2 runs last, on a backup of 1 and with a
+// clock that is behind.
+func TestRestoredBackupRepeatsNoFiredEvent(t *testing.T) {
+	backup := &eventlogtest.Archive{}
+	publishSlots(eventlogtest.NewNode(1, backup), 7, 7)
+	node := eventlogtest.NewNode(2, backup)
+	publishSlots(node, 7, 7)
+	cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 7, Incarnation: 3, Sequence: 1}})
+	if event := expectEvent(t, cursor, duty.DutyEvent, 7, duty.Fired, ""); event.ID.Incarnation != 2 {
+		t.Errorf("received event %s, expected that of incarnation 2", event.ID)
+	}
+	expectNoEvent(t, cursor, nil)
+}
+
 func TestUnreadableArchiveDoesNotEndSubscription(t *testing.T) {
 	node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
 		if slot == 10 {

@@ -143,6 +143,9 @@ func (m *queueModel) startNode(t *rapid.T, firstSlot duty.Slot) {
 }
 
 func (m *queueModel) restartNode(t *rapid.T) {
+	// Only the running process's events can follow a higher ID. For an earlier process's, a lost disk cannot be
+	// told from the case in TestRestoredBackupRepeatsNoFiredEvent.
+	m.queue = slices.DeleteFunc(m.queue, func(event modelEvent) bool { return event.id.Compare(m.options.Cursor) < 0 })
 	firstSlot := m.node.HeadSlot + rapid.SampledFrom([]duty.Slot{0, 0, 1, 6}).Draw(t, "downtimeSlots")
 	m.enqueueSlots(m.node.HeadSlot+1, firstSlot)
 	m.startNode(t, firstSlot)
