@@ -2,6 +2,10 @@ package clock
 
 import "time"
 
+// holdoverRate is how fast the interval returns to the plain one after the sources lose their majority or the wall
+// clock steps within the drift bound. A jump would advance Latest by up to twice MaxDrift, past a duty's window.
+const holdoverRate = 0.05
+
 // Config configures an Estimator.
 type Config struct {
 	// MaxDrift bounds the error of the wall clock.
@@ -21,7 +25,11 @@ type Estimator struct {
 	sources  sourceSet
 	// synchronized is true if the sources narrowed the last reading.
 	synchronized bool
-	reading      Reading
+	// holdover is the last interval from the sources or from before a small forward step. It is initially empty.
+	holdover timedBounds
+	// lastBounds is the interval of reading.
+	lastBounds timedBounds
+	reading    Reading
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed until a slot check agrees with the wall clock.
@@ -33,7 +41,8 @@ func NewEstimator(config Config) *Estimator {
 			upstreams:     make([]upstreamClock, config.UpstreamCount),
 			buffer:        make([]interval, config.UpstreamCount),
 		},
-		sources: newSourceSet(config.SourceNames),
+		sources:  newSourceSet(config.SourceNames),
+		holdover: timedBounds{interval: newEmptyInterval()},
 	}
 }
 
@@ -44,6 +53,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 		e.votes.updateCandidates(&e.set, sample.Monotonic) // voteTimeout may have expired.
 	}
 	bounds, estimate := e.computeBounds(sample.Monotonic)
+	e.lastBounds = timedBounds{bounds, sample.Monotonic}
 	wallOffset := e.set.getWall().offset
 	e.reading.Estimate = sample.Wall.Add(estimate - wallOffset)
 	e.reading.Earliest = sample.Wall.Add(bounds.lower - wallOffset)
@@ -62,23 +72,35 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.set.resetWall(current)
 		e.schedule.restart(sample.Monotonic, 0)
 	}
-	forwardStep := sample.GetForwardStep(e.reading.Sample)
+	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
 	e.reading = e.reading.Advance(sample)
-	if forwardStep > e.set.getMaxExplainedStep() {
-		// After a long suspend the wall clock may be anywhere within the drift bound.
-		forwardStep = addSaturating(forwardStep, e.set.getMaxExplainedStep())
-	}
 	if forwardStep > 0 {
-		maxSuspendDuration := addSaturating(forwardStep, scaleDuration(forwardStep, maxRateError))
-		e.sources.allowSuspend(maxSuspendDuration)
-		e.votes.allowSuspend(maxSuspendDuration)
-		e.discardChecksInFlight()
+		e.allowSuspend(forwardStep, knownStep)
 	}
 	if e.set.updateWall(current) {
 		e.votes.discardBounds()
 		e.schedule.restart(sample.Monotonic, e.set.countAccepted())
 		e.discardChecksInFlight()
 	}
+}
+
+// allowSuspend raises the bounds that are kept on the monotonic clock by as long as it may have stopped.
+// knownStep is the part of forwardStep that is not a suspend.
+func (e *Estimator) allowSuspend(forwardStep, knownStep time.Duration) {
+	now, duration := e.reading.Monotonic, max(forwardStep-knownStep, 0)
+	if forwardStep > e.set.getMaxExplainedStep() {
+		// A paused virtual machine records no suspend, and its wall clock is then set anywhere within the drift bound.
+		duration = addSaturating(max(forwardStep, duration), e.set.getMaxExplainedStep())
+	} else if knownStep > 0 && e.reading.Confirmed {
+		e.holdover = timedBounds{e.lastBounds.widenByAge(now, maxRateError).widen(stepTolerance), now}
+	}
+	duration = addSaturating(duration, scaleDuration(duration, maxRateError))
+	e.sources.allowSuspend(duration)
+	e.votes.allowSuspend(max(duration, forwardStep))
+	if !e.holdover.isEmpty() {
+		e.holdover.upper = addSaturating(e.holdover.upper, duration)
+	}
+	e.discardChecksInFlight()
 }
 
 func (e *Estimator) discardChecksInFlight() {
@@ -91,23 +113,15 @@ func (e *Estimator) discardChecksInFlight() {
 func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate time.Duration) {
 	reference := e.set.getReference()
 	bounds, estimate = e.set.spanAccepted(), reference.offset
-	if e.set.countAccepted() > 1 {
-		// Clocks that are too close for slot checks to separate still get a usable interval from them.
-		majority := intersectMajority(e.votes.collectVotes(now, (*upstreamClock).getCorroboratedBounds), len(e.votes.upstreams))
-		if narrowed := e.set.spanAcceptedWithin(majority); !narrowed.isEmpty() {
-			bounds = narrowed
-		}
-	}
-
 	// Sources never select a stepped wall clock: the host's time daemon may have followed the same wrong servers.
-	referenceBounds, agreed := bounds.intersect(e.set.getBounds(reference)), e.sources.intersectBounds(now, (*source).getBounds)
+	referenceBounds, agreed := e.set.getBounds(reference), e.sources.intersectBounds(now, (*source).getBounds)
 	if e.synchronized = agreed.overlaps(referenceBounds); e.synchronized {
-		e.sources.lastAgreed = timedBounds{agreed, now}
+		e.holdover = timedBounds{agreed, now}
 		if nominal := e.sources.intersectBounds(now, (*source).getNominalBounds); !nominal.isEmpty() {
 			estimate = nominal.getMidpoint()
 		}
 	}
-	if limit := e.sources.getHoldoverBounds(now); limit.overlaps(referenceBounds) {
+	if limit := e.holdover.widenByAge(now, holdoverRate); limit.overlaps(referenceBounds) {
 		if bounds = bounds.intersect(limit); reference.accepted {
 			bounds = e.set.spanAcceptedWithin(bounds)
 		}

@@ -51,10 +51,11 @@ func (i interval) span(other interval) interval {
 	return interval{min(i.lower, other.lower), max(i.upper, other.upper)}
 }
 
-// intersectMajority returns an interval that contains the true offset unless half of voterCount voters are wrong
-// (Marzullo). A voter whose interval is empty or absent may be a correct one, so it counts for every offset.
+// intersectMajority returns an interval that contains the true offset unless half of the intervals are wrong
+// (Marzullo). A voter whose interval is empty may be a correct one, so it counts for every offset.
 // The result is empty unless a majority agrees on some offset without such voters.
-func intersectMajority(intervals []interval, voterCount int) interval {
+func intersectMajority(intervals []interval) interval {
+	voterCount := len(intervals)
 	absentCount := voterCount - countOverlaps(newInterval(0, unboundedOffset), intervals)
 	result, agreed := newEmptyInterval(), false
 	for _, vote := range intervals {

@@ -24,6 +24,7 @@ func drawSimulation(t *rapid.T, minSourceCount int) *simulation {
 	slotDuration := rapid.SampledFrom([]time.Duration{2 * time.Second, 12 * time.Second}).Draw(t, "slotDuration")
 	s := newSimulation(t, rapid.Uint64().Draw(t, "seed"), slotDuration, rapid.IntRange(1, 4).Draw(t, "upstreamCount"), sources...)
 	s.randomizeClocks()
+	s.reportsSteps = rapid.Bool().Draw(t, "reportsSteps")
 	return s
 }
 

@@ -9,6 +9,8 @@ type Sample struct {
 	Wall time.Time
 	// Monotonic is positive and counts from an arbitrary origin. It stops during a suspend.
 	Monotonic time.Duration
+	// StepTotal is the sum of the wall clock's steps that are known not to be suspends.
+	StepTotal time.Duration
 }
 
 // GetForwardStep returns how much further the wall clock has advanced since earlier than the monotonic clock: a

@@ -54,6 +54,9 @@ type simulation struct {
 	drawLatency  func() time.Duration
 	upstreams    []simulatedUpstream
 	sources      []simulatedSource
+	// reportsSteps is true if the host distinguishes steps from suspends.
+	reportsSteps bool
+	driftTotal   time.Duration
 	// trueTime counts from genesis. wallError is the wall clock minus true time.
 	trueTime, monotonic, wallError time.Duration
 	rateError                      float64
@@ -101,7 +104,11 @@ func (s *simulation) randomizeClocks() {
 func (s *simulation) suspendHost(duration time.Duration) { s.trueTime += duration }
 
 func (s *simulation) readClock() clock.Reading {
-	s.reading = s.estimator.Read(clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic})
+	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic}
+	if s.reportsSteps {
+		sample.StepTotal = s.wallError - s.driftTotal
+	}
+	s.reading = s.estimator.Read(sample)
 	return s.reading
 }
 
@@ -132,6 +139,7 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) (tim
 		increment := nextEventAt - s.monotonic
 		drift := time.Duration(float64(increment) * s.rateError)
 		s.monotonic, s.trueTime, s.wallError = nextEventAt, s.trueTime+increment-drift, s.wallError+drift
+		s.driftTotal += drift
 	}
 }
 

@@ -161,6 +161,19 @@ func TestSuspendWithARejectedWallClockIsResolved(t *testing.T) {
 	})
 }
 
+func TestStepDuringASuspendConfirmsNeitherClock(t *testing.T) {
+	for _, step := range []time.Duration{4 * time.Hour, -4 * time.Hour} {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.runFor(s.slotDuration)
+			s.suspendHost(time.Minute)
+			s.wallError += step
+			s.requireInvariant(20*s.slotDuration, s.isUnconfirmed)
+			s.wallError -= step
+			s.requireWithin(2*fixedLatency, s.isPlainInterval)
+		})
+	}
+}
+
 func TestManyStepsDuringAnOutageKeepTheLastConfirmedClock(t *testing.T) {
 	runConfigurations(t, []int{1}, func(s *simulation) {
 		s.runFor(s.slotDuration)

@@ -56,6 +56,14 @@ func (b timedBounds) extrapolate(now time.Duration, rate rateBounds) interval {
 	return interval{b.lower + min(first, second), b.upper + max(first, second)}
 }
 
+// widenByAge returns the bounds at now for a rate of at most maxRate in either direction. Empty bounds stay empty.
+func (b timedBounds) widenByAge(now time.Duration, maxRate float64) interval {
+	if b.isEmpty() {
+		return b.interval
+	}
+	return b.extrapolate(now, rateBounds{-maxRate, maxRate})
+}
+
 // source bounds the true offset and its rate of change by one time source's recent measurements.
 type source struct {
 	name    string

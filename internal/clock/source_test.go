@@ -124,6 +124,19 @@ func TestStepKeepsTheEstimateFromSources(t *testing.T) {
 	}
 }
 
+func TestKnownStepWithinTheDriftBoundSkipsNoWindow(t *testing.T) {
+	for _, sources := range [][]simulatedSource{nil, newLocalSources(0)} {
+		s := newSimulation(t, 1, 2*time.Second, 1, sources...)
+		s.wallError, s.reportsSteps = -maxDrift, true
+		s.requireWithin(time.Minute, s.isConfirmed)
+		s.wallError = maxDrift
+		s.requireInvariant(time.Second, s.newAccuracyCondition(65*time.Millisecond))
+		if sources == nil {
+			s.requireWithin(20*time.Second, s.isPlainInterval)
+		}
+	}
+}
+
 func TestMeasurementResolvesAForwardStepWithoutUpstreams(t *testing.T) {
 	s := startWithSources(t, 0, newLocalSources(0))
 	s.upstreams[0].unreachable = true

@@ -15,30 +15,33 @@ const maxSampleDuration = 100 * time.Microsecond
 type Clock struct {
 	injector *fault.Injector
 	start    time.Time
+	steps    *stepCounter
 }
 
 // New returns a clock whose monotonic time counts from now. injector may be nil.
 func New(injector *fault.Injector) *Clock {
-	return &Clock{injector: injector, start: time.Now()}
+	return &Clock{injector: injector, start: readHostClocks(time.Now()), steps: newStepCounter(readSuspendTotal)}
 }
 
 // Now returns a sample. An injected rate error affects both clocks, an injected offset only the wall clock.
 func (c *Clock) Now() clock.Sample {
-	now := c.readHostClocks()
+	now := readHostClocks(c.start)
 	settings := c.injector.GetSettings()
 	elapsed := now.Sub(c.start)
 	rateError := time.Duration(float64(elapsed) * settings.ClockRatePPM / 1e6)
 	return clock.Sample{
 		Wall:      now.Round(0).Add(settings.ClockOffset + rateError),
 		Monotonic: time.Nanosecond + elapsed + rateError,
+		StepTotal: c.steps.getStepTotal(now.Round(0).Sub(c.start)-elapsed) + settings.ClockOffset,
 	}
 }
 
 // readHostClocks repeats time.Now if the thread was descheduled inside it, which would look like a clock step.
-func (c *Clock) readHostClocks() time.Time {
+// origin is any time with a monotonic reading.
+func readHostClocks(origin time.Time) time.Time {
 	for {
-		before := time.Since(c.start)
-		if now := time.Now(); now.Sub(c.start)-before <= maxSampleDuration {
+		before := time.Since(origin)
+		if now := time.Now(); now.Sub(origin)-before <= maxSampleDuration {
 			return now
 		}
 	}

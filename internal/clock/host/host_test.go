@@ -51,7 +51,8 @@ func TestRateAffectsBothClocksAndOffsetOnlyTheWallClock(t *testing.T) {
 			t.Fatalf("samples %+v and %+v at %s", first, second, time.Now())
 		}
 		reload(`{"clock_offset_ms": 4500, "clock_rate_ppm": 100}`)
-		if third := hostClock.Now(); third.Monotonic != second.Monotonic || third.GetForwardStep(second) != 5*time.Second {
+		if third := hostClock.Now(); third.Monotonic != second.Monotonic || third.GetForwardStep(second) != 5*time.Second ||
+			third.StepTotal-second.StepTotal != 5*time.Second {
 			t.Fatalf("sample %+v after %+v, expected a step of 5s", third, second)
 		}
 	})

@@ -1,0 +1,41 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// stepCounter separates the host's wall clock steps from its suspends.
+type stepCounter struct {
+	// readSuspendTotal returns the time spent suspended since boot, or false if the system does not report it.
+	readSuspendTotal    func() (time.Duration, bool)
+	initialSuspendTotal time.Duration
+	cached              atomic.Pointer[clockDivergence]
+}
+
+// clockDivergence is how much further the wall clock has advanced than the monotonic clock, and the part of that
+// which is not suspends.
+type clockDivergence struct {
+	total, stepTotal time.Duration
+}
+
+func newStepCounter(readSuspendTotal func() (time.Duration, bool)) *stepCounter {
+	counter := &stepCounter{readSuspendTotal: readSuspendTotal}
+	counter.initialSuspendTotal, _ = readSuspendTotal()
+	counter.cached.Store(&clockDivergence{})
+	return counter
+}
+
+// getStepTotal returns the part of divergence that is known not to be suspends.
+// It makes system calls and allocates only when divergence has changed by more than sampling noise.
+func (c *stepCounter) getStepTotal(divergence time.Duration) time.Duration {
+	cached := c.cached.Load()
+	if (divergence - cached.total).Abs() > 2*maxSampleDuration {
+		cached = &clockDivergence{total: divergence}
+		if suspendTotal, ok := c.readSuspendTotal(); ok {
+			cached.stepTotal = divergence - (suspendTotal - c.initialSuspendTotal)
+		}
+		c.cached.Store(cached)
+	}
+	return cached.stepTotal
+}
