@@ -111,10 +111,14 @@ func (s *candidateSet) applySmallStep(step time.Duration, current timedOffset) (
 	return true
 }
 
-// appendCandidate evicts the second oldest candidate if the set is full.
+// appendCandidate evicts a candidate other than the first and the reference if the set is full.
 func (s *candidateSet) appendCandidate(c candidate) {
 	if len(s.candidates) == maxCandidateCount {
-		s.candidates = slices.Delete(s.candidates, 1, 2)
+		index := 1
+		if s.candidates[index] == s.getReference() {
+			index++
+		}
+		s.candidates = slices.Delete(s.candidates, index, index+1)
 	}
 	s.candidates = append(s.candidates, c)
 }

@@ -48,6 +48,15 @@ func NewEstimator(config Config) *Estimator {
 
 // Read returns the reading for sample, which must not precede that of the last call. It does not allocate.
 func (e *Estimator) Read(sample Sample) Reading {
+	beforeStep := sample.removeKnownSteps(e.reading.Sample)
+	if !e.reading.Wall.IsZero() && beforeStep.GetForwardStep(e.reading.Sample) > 0 {
+		e.updateReading(beforeStep) // A suspend and a step in one sample are two events.
+	}
+	e.updateReading(sample)
+	return e.reading
+}
+
+func (e *Estimator) updateReading(sample Sample) {
 	e.observeSample(sample)
 	if e.set.countAccepted() > 1 {
 		e.votes.updateCandidates(&e.set, sample.Monotonic) // voteTimeout may have expired.
@@ -61,7 +70,6 @@ func (e *Estimator) Read(sample Sample) Reading {
 	// Several clocks that together span a slot leave no firing window and do not identify the current slot.
 	acceptedCount := e.set.countAccepted()
 	e.reading.Confirmed = acceptedCount == 1 || acceptedCount > 1 && bounds.getWidth() < e.votes.slotDuration
-	return e.reading
 }
 
 // observeSample advances the reading to sample and handles a step of the wall clock.
@@ -155,7 +163,7 @@ func (e *Estimator) AddMeasurement(measurement Measurement) {
 	source := &e.sources.members[measurement.Source]
 	source.lastError = measurement.Err
 	measuredAt := measurement.Sample.Monotonic
-	precedesStep := measuredAt <= e.reading.Monotonic && e.reading.GetForwardStep(measurement.Sample) > 0
+	precedesStep := measuredAt <= e.reading.Monotonic && e.reading.MayFollowSuspend(measurement.Sample)
 	if measurement.Err != nil || precedesStep {
 		return
 	}

@@ -71,6 +71,9 @@ func TestIntervalContainsTrueTimeAcrossSuspends(t *testing.T) {
 		for range rapid.IntRange(1, 20).Draw(t, "suspendCount") {
 			s.sendRequests()
 			s.suspendHost(drawDuration(t, "suspendDuration", 0, time.Hour))
+			if s.reportsSteps {
+				s.wallError = drawDuration(t, "wallError", -maxDrift, maxDrift)
+			}
 			s.requireInvariant(drawDuration(t, "runDuration", 0, time.Minute), s.containsTrueTime)
 		}
 		s.requireInvariant(32*s.slotDuration, s.containsTrueTime)

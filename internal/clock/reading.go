@@ -22,6 +22,16 @@ func (s Sample) GetForwardStep(earlier Sample) time.Duration {
 	return 0
 }
 
+// MayFollowSuspend reports whether the monotonic clock may have stopped since earlier.
+func (s Sample) MayFollowSuspend(earlier Sample) bool {
+	return s.GetForwardStep(earlier) > 0 || s.removeKnownSteps(earlier).GetForwardStep(earlier) > 0
+}
+
+// removeKnownSteps returns the sample as it would be without the known steps since earlier.
+func (s Sample) removeKnownSteps(earlier Sample) Sample {
+	return Sample{s.Wall.Add(earlier.StepTotal - s.StepTotal), s.Monotonic, earlier.StepTotal}
+}
+
 // Reading is a sample, an estimate of true time and an interval that contains true time.
 type Reading struct {
 	Sample

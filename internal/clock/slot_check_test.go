@@ -174,10 +174,27 @@ func TestStepDuringASuspendConfirmsNeitherClock(t *testing.T) {
 	}
 }
 
+func TestKnownStepIsSeparatedFromASuspend(t *testing.T) {
+	for _, duration := range []time.Duration{800 * time.Millisecond, time.Minute} {
+		for _, step := range listLargeErrors() {
+			runConfigurations(t, []int{1, 3}, func(s *simulation) {
+				s.reportsSteps = true
+				s.runFor(s.slotDuration)
+				s.suspendHost(duration)
+				s.wallError += step
+				s.requireInvariant(4*s.slotDuration, s.containsTrueTime)
+				s.requireInvariant(10*s.slotDuration, s.hasFullWindows)
+			})
+		}
+	}
+}
+
 func TestManyStepsDuringAnOutageKeepTheLastConfirmedClock(t *testing.T) {
 	runConfigurations(t, []int{1}, func(s *simulation) {
 		s.runFor(s.slotDuration)
 		s.upstreams[0].unreachable = true
+		s.wallError -= time.Hour // The first step of the loop returns to the confirmed clock.
+		s.readClock()
 		for range 50 {
 			s.wallError += time.Hour
 			s.requireInvariant(time.Second, func() bool { return s.containsTrueTime() && s.isUnconfirmed() })

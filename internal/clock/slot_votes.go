@@ -2,6 +2,7 @@ package clock
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -56,7 +57,7 @@ func (v *slotVotes) collectVotes(now time.Duration, getBounds func(*upstreamCloc
 	votes := v.buffer[:0]
 	for index := range v.upstreams {
 		if upstream := &v.upstreams[index]; upstream.hasVote(now) {
-			votes = append(votes, getBounds(upstream).widen(v.upstreamDrift+upstream.getRateMargin(now)))
+			votes = append(votes, getBounds(upstream).widen(v.getMargin(upstream, now)))
 		}
 	}
 	return votes
@@ -124,19 +125,38 @@ func acceptSupported(set *candidateSet, votes []interval) {
 }
 
 // rejectOutvoted rejects each candidate that a majority contradicts in favor of another one, newest first.
-// A vote for none of the candidates is an abstention, so the last accepted candidate is never rejected here.
 func (v *slotVotes) rejectOutvoted(set *candidateSet, now time.Duration) {
-	for index := len(set.candidates) - 1; index >= 0; index-- {
-		c, getBounds := &set.candidates[index], (*upstreamClock).getBounds
-		if *c == set.getReference() {
-			getBounds = (*upstreamClock).getCorroboratedBounds
-		}
-		votes := v.collectVotes(now, getBounds)
-		voterCount := len(votes) - countDissenters(set, votes)
-		if isMajority(voterCount-countOverlaps(set.getBounds(*c), votes), voterCount+v.countPending(now)) {
-			c.accepted = false
+	for index, c := range slices.Backward(set.candidates) {
+		if c.accepted && v.isOutvoted(set, c, now) {
+			set.candidates[index].accepted = false
 		}
 	}
+}
+
+// isOutvoted counts an upstream that agrees with no accepted candidate as an abstention, so that a clock is never
+// selected only because the others are wrong.
+func (v *slotVotes) isOutvoted(set *candidateSet, c candidate, now time.Duration) bool {
+	getOpposingBounds := (*upstreamClock).getBounds
+	if c == set.getReference() {
+		getOpposingBounds = (*upstreamClock).getCorroboratedBounds
+	}
+	voterCount, opponentCount := v.countPending(now), 0
+	for index := range v.upstreams {
+		upstream := &v.upstreams[index]
+		margin := v.getMargin(upstream, now)
+		if upstream.hasVote(now) && !set.spanAcceptedWithin(upstream.getBounds().widen(margin)).isEmpty() {
+			voterCount++
+			if !getOpposingBounds(upstream).widen(margin).overlaps(set.getBounds(c)) {
+				opponentCount++
+			}
+		}
+	}
+	return isMajority(opponentCount, voterCount)
+}
+
+// getMargin returns how far true time may be outside the bounds on an upstream's clock.
+func (v *slotVotes) getMargin(upstream *upstreamClock, now time.Duration) time.Duration {
+	return v.upstreamDrift + upstream.getRateMargin(now)
 }
 
 // countDissenters returns the number of votes that agree with no accepted candidate.

@@ -78,7 +78,7 @@ func waitForNextPoll(ctx context.Context, hostClock *host.Clock, timer *host.Tim
 	previous, waitStart := pollStart, hostClock.Now().Monotonic
 	for {
 		now := hostClock.Now()
-		if now.GetForwardStep(previous) > 0 {
+		if now.MayFollowSuspend(previous) {
 			stepped, interval = true, minInterval
 		}
 		previous = now

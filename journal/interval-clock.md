@@ -1,0 +1,41 @@
+# The interval clock
+
+## Problem
+
+A duty must fire inside its slot in true time, on a clock that may be 500 ms off. An operator that fires a proposal at its own slot start is early whenever its clock is ahead; with independent signs, 11 of 16 clusters have at least two such operators. So a reading is an interval, a duty waits for its lower end and must finish before its upper end.
+
+A clock that is hours wrong is worse: the slot cursor never moves back, and stored records spend their identities. The only outside evidence by default is the upstreams' current slot, which is 12 s coarse, arrives with a latency of up to seconds, comes from a clock that also drifts, and may be wrong.
+
+## Design
+
+All arithmetic is on offsets: a time minus the monotonic clock. The offset of a correct clock is constant, so evidence from different moments intersects.
+
+- Each slot check bounds one upstream's offset. Consecutive checks intersect, and one that contradicts them starts again.
+- A check that is sent when a hypothetical clock reaches a slot boundary compares the upstream with that clock. Two such checks, just outside the allowed range, test a clock as sharply as the latency permits. Bisection is used only while something is wrong.
+- The wall clock and its settings before large steps are candidates. Votes accept or reject candidates and never move one, because upstreams are not time sources.
+
+A rejected wall clock leaves the node on the monotonic clock, with the same ± `max-drift`. Widening that at 100 ppm would close the 167 ms aggregation window of 2 s slots after 28 minutes, so it is not widened, and slot checks keep testing it.
+
+## What failed
+
+Each item now has a test in `internal/clock`.
+
+| First version | How it showed | Now |
+|-|-|-|
+| Three rounds of two timed checks at start | A check for a slow clock succeeds only if its latency is below the estimate, about half the time. In over 1% of 1,000 seeds, a clock 5 s slow was still confirmed after 40 slots of 12 s (median 11.1 s) | Eight checks across the first slot, before the rounds: median 3.1 s, maximum 10.2 s. A clock 5 s fast gained less: 15.8 to 14.7 s |
+| `head_slot + sync_distance` is the upstream's clock | Teku's source (`calculateSlotsBehind`) returns a distance of 0 whenever it is in sync. Each late block would have looked like a fast local clock | Until an upstream reports a positive distance, it may lag 32 slots without stopping a confirmed clock |
+| After a step, the upstreams' majority intersection narrows the span of both clocks | Twice it selected a clock 4 h ahead: on one wrong and one coarse answer of three, and by elimination after a step during a suspend, when both clocks were wrong | Removed. A vote against one clock counts only if it agrees with another |
+| Steps within the drift bound change nothing | A property test with five short suspends: a check that was in flight rejected the correct clock | Every forward step raises all upper bounds and discards checks in flight |
+| Clocks that checks cannot separate stay spanned, narrowed by the upstreams' bounds | Sound, but after a suspend of 1.1 to 1.8 s the interval stayed too wide for good, and the deterministic simulation lost duties at 2 s slots | After four slots of checks the wall clock wins, as it would after a restart |
+| Small steps that add up count as one large step | Suspends of 572 and 515 ms, a minute apart, cost a correct clock an aggregation | Only backward series widen the interval. After a forward series the old setting is a fallback |
+| The order of the candidates is their age | After +5 s and back within 100 ms, the wrong setting counted as the established clock, which takes two slots to reject | Candidates carry their age, and the wall clock inherits it on return |
+| A full set of candidates evicts its second entry | Property test, case 3,594: eleven unanswered steps evicted the correct clock | The established clock is never evicted |
+| Every forward step may be a suspend | Runs with random faults: steps of 412 to 684 ms within the drift bound jumped over the 167 ms aggregation window. A suspend and a step in one sample left no correct candidate | `CLOCK_BOOTTIME` separates the two. After a small step the previous interval holds and widens at 5%. A large step still spans both clocks, because a paused virtual machine records no suspend |
+
+## Asymmetric evidence
+
+"It is at least slot N" is hard for an upstream to get wrong by failing; "it is still slot N" is what a frozen one says. So the established clock is found too fast only on checks from two different slots, and too slow on one. This is why a fast clock at start takes a slot longer to reject.
+
+## Sampling
+
+`time.Now` reads the wall clock and then the monotonic clock. A process that is paused between the two would see a step and its reversal. `host.Clock.Now` brackets the call with a second monotonic read and repeats it after a gap of over 100 µs. This is a precaution; the fault was not observed.

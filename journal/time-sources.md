@@ -1,0 +1,43 @@
+# Time sources
+
+## Problem
+
+With clocks that are off by up to 500 ms, a perfect scheduler reaches its quorum up to 0.5 s from the ideal instant, and a proposal up to 1 s late. The target is 5 ms, without coordination. Polite polling (64 s) and a 100 ppm oscillator already add 6.4 ms between polls. A proposal waits for the interval's lower end, so the bound must be tight, not only the estimate.
+
+## Estimators
+
+`go test -run '^$' -bench Estimators -benchtime 1x ./internal/clock`, in virtual time: 40 operators for one hour each, rate errors uniform in ±100 ppm, three correct sources and one 400 ms wrong, one reading per second. All estimators get the same measurements. A cell is the p99 (maximum) distance in milliseconds between a proposal's due time and the true slot start, then the share of proposals that would be due **before** their slot.
+
+| Estimator | Local: 0.4 ms round trip | Internet: 20 ms + 10 ms jitter | 40 ms, all on the return path |
+|-|-|-|-|
+| Mean of the intervals | 99.7 (99.9), 100% | 87.4 (89.7), 100% | 59.8 (60.0), 100% |
+| Median offset, no interval | 5.4 (6.5), 34% | 9.1 (14.7), 66% | 25.2 (26.2), 0% |
+| Marzullo, last measurement, aged at NTP's 15 ppm | 6.3 (7.3), 21% | 19.9 (29.1), 0% | 46.2 (47.2), 0% |
+| Marzullo, last measurement, aged at 200 ppm | 17.4 (19.1), 0% | 29.8 (40.9), 0% | 57.3 (59.0), 0% |
+| **Marzullo, 16 measurements, measured rate bounds** | 1.1 (1.4), 0% | 17.8 (25.5), 0% | 46.5 (48.0), 0% |
+
+NTP's 15 ppm presumes a disciplined clock: here it excluded true time in 72% of the local readings. 200 ppm is sound and misses both targets. The shipped estimator derives bounds on the rate from every pair of one source's measurements, adds 15 ppm for wander, and intersects all measurements under those bounds. It uses no statistics, so jitter and asymmetry can only widen it.
+
+## What failed
+
+- **A majority of the configured sources is not enough while one is absent.** The property test found four sources with one 1 ms wrong and one correct but without a measurement. The wrong one lay inside the wide intervals of the other two, made the third vote, and the result excluded true time. An absent source now counts for every offset, and a real majority is still required before anything narrows.
+- **Doubling the poll interval up to 64 s** looked self-similar, but with a 40 ms round trip the rate is unknown until the history is minutes long: the error passed 50 ms after 99 s. The interval is now 16 s until a sixth of the history exceeds that. The history grew from 8 to 16 measurements in the same change; the maximum is 48.0 ms.
+- **Sources at start.** With sources but no confirmed clock, the interval was built from an empty set and read as 1970. The comparison above showed it as a maximum of 57 years.
+- **Falling back at once.** In the deterministic simulation, a source turned 24 h wrong in the middle of a 2 s slot, `latest` jumped by 1 s and skipped the aggregation window. The last agreed interval now widens at 5% until it equals the plain one.
+- **A suspend is not exactly as long as the wall clock's step.** The wall clock drifts, or is set again, while suspended. Sources widened by the step alone then excluded the correct clock and confirmed one that was 224 s behind. The margin now includes the rate error and, after a large step, twice `max-drift`.
+
+## Sources never select a stepped wall clock
+
+A host's time daemon usually follows the same servers as dutyd. If they jump by 24 h, the wall clock and the sources agree with each other, and the slot cursor would be advanced for good. So sources can keep the clock that was in use before a step, and only slot checks can replace it.
+
+## What time daemons tell the kernel
+
+Read in chrony's `sys_timex.c` and `sys_generic.c` (`set_sync_status`) and systemd's `timesyncd-manager.c` (`manager_adjust_clock`, commit `0060bb8f`).
+
+| | chrony | systemd-timesyncd |
+|-|-|-|
+| `maxerror` | Its error bound plus the offset that it has yet to slew | 0 at each poll, whatever the round trip |
+| Pending correction | Included in `maxerror` | Up to 0.4 s, in `offset` |
+| Clears `STA_UNSYNC` | Only with `rtcsync`, and below 16 s | Unless the RTC is in local time |
+
+Trusting `maxerror` alone would claim zero error for a clock that is 0.4 s off. The `kernel` source therefore adds the absolute `offset`, and each of its results replaces the earlier ones, so that an optimistic value does not persist. It was tested on constructed `adjtimex` results; no test lets a daemon discipline the machine's clock.
