@@ -54,6 +54,10 @@ func (s *fieldSplitter) scanSyntax(line string) (content, delimiter string) {
 	if unquoted := strings.TrimPrefix(unindented, `"`); strings.HasPrefix(unquoted, "#") || strings.HasPrefix(unquoted, "//") {
 		return "", s.delimiter
 	}
+	// Three vectorized searches are faster than the loop over a public key's characters.
+	if s.delimiter != "" && strings.Contains(unindented, s.delimiter) && !strings.Contains(line, `"`) && !strings.Contains(line, "#") {
+		return line, s.delimiter
+	}
 	isQuoted := false
 	for index := 0; index < len(unindented); index++ {
 		switch character := unindented[index]; {
