@@ -38,7 +38,7 @@ func main() {
 	flag.TextVar(o.casePattern, "cases", o.casePattern, "regular `expression` that selects cases by name")
 	flag.IntVar(&o.parallelCount, "parallel", runtime.NumCPU(), "number of instances that run side by side")
 	flag.BoolVar(&o.isSmoke, "smoke", false, "run each case once, briefly and at 1/50 of its size")
-	flag.IntVar(&o.template.SlotCount, "slots", 96, "number of measured slots; use whole epochs of 32 for CPU figures")
+	flag.IntVar(&o.template.SlotCount, "slots", 128, "number of measured slots; use whole epochs of 32 for CPU figures")
 	flag.StringVar(&o.template.Binary, "dutyd", "bin/dutyd", "`path` of the daemon")
 	flag.StringVar(&o.template.Directory, "directory", os.TempDir(), "`path` of a directory on the disk to measure")
 	flag.Parse()

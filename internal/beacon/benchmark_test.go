@@ -19,6 +19,9 @@ func BenchmarkExecute(b *testing.B) {
 				}
 			}
 		})
+	}
+	// The client returns one body for every request, so a lookup must fit into one batch.
+	for _, rowCount := range []int{4, 40_000} {
 		b.Run(fmt.Sprint("lookup/", rowCount), func(b *testing.B) {
 			body, request := formatResponse(formatRows(listIndices(rowCount), formatValidator)), newLookupRequest(b, rowCount)
 			client := newBodyClient(b, body)

@@ -1,0 +1,64 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+func listCorrectEvents(c *chain.Chain, slot duty.Slot) []duty.Event {
+	events := []duty.Event{{Kind: duty.SlotEvent, Slot: slot}}
+	for dutyType := range duty.PayloadAttester {
+		root := getFinalRoot(c, dutyType, slot)
+		event := duty.Event{Kind: duty.DutyEvent, Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root, Validators: listAssigned(c, dutyType, slot, root)}
+		for _, index := range event.Validators {
+			event.Definitions = append(event.Definitions, newDefinition(c, c.GetDuties(dutyType, c.GetEpoch(slot), root), dutyType, slot, index))
+		}
+		events = append(events, event)
+	}
+	return events
+}
+
+func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
+	c := requireValue(chain.New(chain.NewConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	for name, modifyEvents := range map[string]func([]duty.Event) []duty.Event{
+		"correct":          func(e []duty.Event) []duty.Event { return e },
+		"missing event":    func(e []duty.Event) []duty.Event { return slices.Delete(e, 2, 3) },
+		"repeated event":   func(e []duty.Event) []duty.Event { return append(e, e[2]) },
+		"missing slot":     func([]duty.Event) []duty.Event { return nil },
+		"missed":           func(e []duty.Event) []duty.Event { e[2].Status = duty.Missed; return e },
+		"wrong root":       func(e []duty.Event) []duty.Event { e[2].DependentRoot[0]++; return e },
+		"wrong definition": func(e []duty.Event) []duty.Event { e[2].Definitions[1].ValidatorCommitteeIndex++; return e },
+	} {
+		slot := duty.Slot(startSlot)
+		checker := newStreamChecker(c, duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
+		var err error
+		for _, event := range modifyEvents(listCorrectEvents(c, slot)) {
+			err = errors.Join(err, checker.checkEvent(&event))
+		}
+		if err = errors.Join(err, checker.checkEnd()); (err == nil) != (name == "correct") {
+			t.Errorf("stream %q: error %v", name, err)
+		}
+	}
+}
+
+func TestCheckResultRejectsWrongAndStaleAnswers(t *testing.T) {
+	c := requireValue(chain.New(chain.NewConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	event := listCorrectEvents(c, startSlot)[1+duty.Attester]
+	for index, result := range []duty.Result{
+		{Status: duty.Assigned, DependentRoot: event.DependentRoot, Definition: event.Definitions[0]},
+		{Status: duty.Assigned, DependentRoot: event.DependentRoot, Definition: event.Definitions[1]},
+		{Status: duty.NotAssigned, DependentRoot: event.DependentRoot},
+		{Status: duty.NotAssigned, DependentRoot: duty.Root{1}},
+	} {
+		if err := checkResult(c, startSlot, event.Validators[0], &result, time.Now()); (err == nil) != (index == 0) {
+			t.Errorf("result %d: error %v", index, err)
+		}
+	}
+}
