@@ -69,7 +69,8 @@ func hasFiringGap(outages []outage, window interval) bool {
 
 // listOutages returns the outages that overlap window, by their start inside it, their rank and their recency.
 func (m *model) listOutages(operator int, dutyType duty.Type, slot duty.Slot, window interval) []outage {
-	if window.getLength() <= 0 {
+	// The configuration disables a type, whatever the time sources currently achieve.
+	if m.getPlainWindow(dutyType, slot, 0).getLength() <= 0 {
 		return []outage{{window, causeNoWindow, noFault}}
 	}
 	if !m.isWithinDrift(m.getDriftError(operator, window.start)) {

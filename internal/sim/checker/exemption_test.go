@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
@@ -43,12 +44,13 @@ func TestExemptionsEndWithTheirCause(t *testing.T) {
 		{"{kind: upstream, mode: minority_fork, targets: [0], slot: 125, duration: 2s}", threeUpstreams, duty.Attester, nil},
 		{"{kind: upstream, mode: minority_fork, targets: [0, 1], slot: 125, duration: 2s}", threeUpstreams, duty.Attester, causes{125: causeWrongMajority, 126: causeWrongMajority}},
 		{"", "chain.gloas_epoch=4", duty.PayloadAttester, causes{128: causeNoWindow, 129: causeNoWindow, 130: causeNoWindow, 131: causeNoWindow}},
+		{"", "chain.gloas_epoch=4; time_servers=[{}]", duty.PayloadAttester, causes{128: causeNoWindow, 129: causeNoWindow, 130: causeNoWindow, 131: causeNoWindow}},
 		{"", "chain={gloas_epoch: 4, slot_duration: 12s}", duty.PayloadAttester, nil},
 	} {
 		t.Run(fmt.Sprint(test.dutyType, " ", test.faults, test.override), func(t *testing.T) {
 			overrides := []string{"faults=[" + test.faults + "]"}
 			if test.override != "" {
-				overrides = append(overrides, test.override)
+				overrides = append(overrides, strings.Split(test.override, "; ")...)
 			}
 			m, err := newModel(newSyntheticRun(t, baseScenario, overrides...).manifest)
 			requireNoError(t, err)

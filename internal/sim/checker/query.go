@@ -57,9 +57,6 @@ func (c *checker) mayBeUnresolved(query *history.Query) bool {
 	if isPast || !c.truth.IsEnabled(key.dutyType, key.epoch) || c.reorgs.overlaps(period) || t.unconfirmed.overlaps(period) || t.contested.overlaps(period) {
 		return true
 	}
-	if c.timeSources.canBePlain && c.getPlainWindow(query.Type, query.Slot, 0).getLength() <= 0 {
-		return true
-	}
 	return c.getFetchOutage(query.Operator, key, c.truth.getRootPeriod(key, period.end), period.end).overlaps(period)
 }
 
