@@ -16,11 +16,14 @@ Outages are computed from the scenario, per operator, and compared with that ope
 | A full or stalled disk excuses the rest of the window, on the guess that a failed write is not retried | The state machine retries every 100 ms | The fault plus 100 ms |
 | Recovery from a large clock step needs 7.5 contiguous seconds with a healthy upstream majority, and a miss is attributed to the oldest outage | The report gave a 1.9 s step 23 s to full firing, because later misses were charged to it | Two slots with one healthy upstream, then a fetch. Certain causes and recent faults rank first. |
 | Any overlapping pause excuses an event's status | The mutant that never flags a late slot survived | Only a pause that can have started after the status was computed |
-| After a clock step the window is that of the new clock error | Chaos seeds 9, 12, 15 and 18 reported `not_fired`. In seeds 9 and 12 the stored clock readings showed forward steps of 412 and 684 ms over the 167 ms aggregation window, after which P2 forbids the firing. | The window starts no earlier than the step |
+| After a clock step the window is that of the new clock error | Chaos seeds 9, 12, 15 and 18 reported `not_fired`. In seeds 9 and 12 the stored clock readings showed forward steps of 412 and 684 ms over the 167 ms aggregation window. We exempted that, on the wrong guess that no scheduler could fire there. The clock then learned to keep its `latest` bound across a step, and the same seeds fired. | The exemption is removed. The later of the two deadlines applies. |
 | One upstream of three on a minority fork is no cause for `unresolved` | Chaos seed 14: 83 violations, starting 2 ms after the fork. A root that a voter abandons must be unverified. | One fetch allowance from the fork's start |
+| With time sources, payload attestations have a window in 2 s slots | 112 `not_fired` violations for a type that dutyd had disabled, and logged, because of its configuration | `no_window` follows from the offset and `max-drift` alone |
 | Attestations that a reorg moves into the past are exempt duties | 4,341 of the demo's 59,780 duties, plotted in slots before the reorg | A separate count, since they were never due |
 
 The rule `unresolved_without_cause` is stricter than P3's wording, which a node satisfies by always answering `unresolved`. It found that a rejoining upstream made healthy nodes answer `unresolved` for up to 2 s. We treated that as a defect of the state machine and kept an upstream's recovery allowance at one slot. `wrong_definition` found another chain's sync committee being fired after an upstream changed chains between the genesis request and the opening of its stream (chaos seed 10).
+
+After a 91 s pause under query load, 14 queries sent after SIGCONT all returned 215 ms after it. The likely cause, not confirmed, is the connections of timed-out queries ahead of them in the accept queue. We added no allowance for that: it is `query_slow`.
 
 Two other mutants failed on the first run for reasons in the mutant. One blocked `QueryDuty` only, while the test calls `QueryDuties`; it now blocks both. One left a lagging subscriber waiting forever, which hung the test instead of failing it; it now closes the subscription, and the silent variant runs on real processes.
 

@@ -101,8 +101,8 @@ func (m *model) listWindows(operator int, dutyType duty.Type, slot duty.Slot) (w
 	return windows
 }
 
-// getSteppedWindow returns the plain window after the clock steps that precede it. If a step forward lands inside or
-// beyond the window, what remains of it starts at the step.
+// getSteppedWindow returns the plain window after the clock steps that precede it. True time is within max-drift of the
+// clock both before and after such a step, so the later of the two deadlines applies.
 func (m *model) getSteppedWindow(operator int, dutyType duty.Type, slot duty.Slot) interval {
 	slotStart := m.scenario.GetSlotStart(slot)
 	getWindow := func(stepTime time.Duration) interval {
@@ -113,8 +113,8 @@ func (m *model) getSteppedWindow(operator int, dutyType duty.Type, slot duty.Slo
 	for _, step := range m.timelines[operator].clockSteps {
 		for _, instant := range []time.Duration{step.Start, step.End} {
 			if slotStart < instant && instant <= window.start {
-				window = getWindow(instant)
-				window = interval{max(window.start, instant), max(window.end, instant+1)}
+				stepped := getWindow(instant)
+				window = interval{max(stepped.start, instant), max(stepped.end, window.end)}
 			}
 		}
 	}

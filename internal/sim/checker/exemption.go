@@ -47,6 +47,9 @@ type obligation struct {
 func (m *model) getObligation(operator int, dutyType duty.Type, slot duty.Slot) obligation {
 	windows := m.listWindows(operator, dutyType, slot)
 	result := obligation{dueTime: windows[0].start}
+	for _, step := range m.timelines[operator].clockSteps {
+		result.isDisturbed = result.isDisturbed || windows[0].overlaps(interval{step.Start, step.End + m.lease})
+	}
 	for _, window := range windows {
 		outages := m.listOutages(operator, dutyType, slot, window)
 		result.isDisturbed = result.isDisturbed || len(outages) > 0 && outages[0].start < window.start+firingAllowance

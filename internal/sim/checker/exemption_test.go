@@ -32,7 +32,7 @@ func TestExemptionsEndWithTheirCause(t *testing.T) {
 		{"{kind: slow_disk, targets: [0], slot: 125, latency: 300ms, duration: 2s}", "", duty.Attester, nil},
 		{"{kind: slow_disk, targets: [0], slot: 125, latency: 300ms, duration: 2s}", "", duty.Aggregator, causes{125: causeDisk}},
 		{"{kind: clock_step, targets: [0], slot: 125, step: 200ms, duration: 4s}", "", duty.Aggregator, nil},
-		{"{kind: clock_step, targets: [0], slot: 125, offset: 1700ms, step: 400ms}", "", duty.Aggregator, causes{125: causeClock}},
+		{"{kind: clock_step, targets: [0], slot: 125, offset: 1700ms, step: 400ms}", "", duty.Aggregator, nil},
 		{"{kind: clock_step, targets: [0], slot: 125, offset: 1700ms, step: 400ms}", "", duty.Attester, nil},
 		{"{kind: clock_step, targets: [0], slot: 125, step: 4h, duration: 2s}", "", duty.Attester, causes{125: causeClock, 126: causeClock, 127: causeClock}},
 		{"{kind: reorg, slot: 125, offset: 1500ms, depth: 70}", "", duty.Aggregator, causes{125: causeReorg}},

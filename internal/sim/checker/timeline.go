@@ -126,10 +126,6 @@ func (m *model) addClockStep(operator, faultIndex int) {
 	t, fault := &m.timelines[operator], &m.plan.Faults[faultIndex]
 	t.clockSteps = append(t.clockSteps, fault)
 	if !fault.External && m.isWithinDrift(m.getDriftError(operator, fault.Start)+fault.Step) {
-		// A step moves the window by its size, so it can skip that much of the window.
-		for _, instant := range []time.Duration{fault.Start, fault.End} {
-			t.outages = append(t.outages, outage{interval{instant, instant + signalAllowance + fault.Step.Abs()}, causeClock, faultIndex})
-		}
 		return
 	}
 	// The upstreams' current slot confirms a clock around a slot boundary, so recovery can need two of them.
