@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A settled clock is checked in settledRoundCount consecutive rounds, then once in settledPeriodSlots slots.
+	// A settled clock is checked in settledRoundCount consecutive rounds, then at most once in settledPeriodSlots slots.
 	settledRoundCount  = 3
 	settledPeriodSlots = 32
 	// The same for a clock that is rejected, ambiguous or disputed.
@@ -38,11 +38,11 @@ func (s *checkSchedule) restart(checkAt time.Duration, acceptedCount int) {
 }
 
 // startRound counts a round and returns the number of slots to wait before its first check.
-func (s *checkSchedule) startRound(settled bool) (delaySlots int) {
+func (s *checkSchedule) startRound(settled bool, phase float64) (delaySlots int) {
 	s.roundCount++
 	switch {
 	case settled && s.roundCount > settledRoundCount:
-		return settledPeriodSlots
+		return int((1 + phase) * settledPeriodSlots)
 	case s.roundCount > unsettledRoundCount:
 		return unsettledPeriodSlots
 	}
@@ -81,7 +81,7 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 	}
 	if len(e.schedule.targets) == 0 {
 		settled := acceptedCount == 1 && !e.votes.isDisputed(&e.set, now, (*upstreamClock).getTightestBounds)
-		notBefore += time.Duration(e.schedule.startRound(settled)) * check.SlotDuration
+		notBefore += time.Duration(e.schedule.startRound(settled, e.checkPhase)) * check.SlotDuration
 		e.schedule.targets = e.computeTargets(now, settled)
 	}
 	e.schedule.scheduleNextTarget(notBefore, check)

@@ -14,15 +14,19 @@ type Config struct {
 	SourceNames []string
 	// UpstreamCount is the exclusive upper limit of SlotCheck.Upstream.
 	UpstreamCount int
+	// CheckPhase is in [0, 1). It lengthens the period of routine slot checks by that fraction, so that processes
+	// that start together do not check together.
+	CheckPhase float64
 }
 
 // Estimator combines clock samples, slot checks and time source measurements into readings.
 // It is deterministic and not safe for concurrent use.
 type Estimator struct {
-	set      candidateSet
-	votes    slotVotes
-	schedule checkSchedule
-	sources  sourceSet
+	set        candidateSet
+	votes      slotVotes
+	schedule   checkSchedule
+	sources    sourceSet
+	checkPhase float64
 	// synchronized is true if the sources narrowed the last reading.
 	synchronized bool
 	// holdover is the last interval from the sources or from before a small forward step. It is initially empty.
@@ -41,8 +45,9 @@ func NewEstimator(config Config) *Estimator {
 			upstreams:     make([]upstreamClock, config.UpstreamCount),
 			buffer:        make([]interval, config.UpstreamCount),
 		},
-		sources:  newSourceSet(config.SourceNames),
-		holdover: timedBounds{interval: newEmptyInterval()},
+		sources:    newSourceSet(config.SourceNames),
+		holdover:   timedBounds{interval: newEmptyInterval()},
+		checkPhase: config.CheckPhase,
 	}
 }
 

@@ -26,6 +26,10 @@ const (
 	maxBackoff         = 2 * time.Second
 	minOverloadBackoff = 400 * time.Millisecond
 	maxRetryAfter      = 2 * time.Minute
+	// overloadDuration is how long an upstream counts as overloaded after a 429 or 503.
+	overloadDuration = 8 * time.Second
+	// overloadHedgeDelay is added to a hedge's delay if every candidate is overloaded.
+	overloadHedgeDelay = time.Second
 
 	statusTooManyRequests    = 429
 	statusServiceUnavailable = 503
@@ -70,7 +74,7 @@ func (m *Machine) pursueJob(j *job, template upstream.Request, candidates []*ups
 	if len(candidates) == 0 || !m.waitUntil(j.retryAt) {
 		return
 	}
-	isDue, isHedge := m.isAttemptDue(j, &template, isUrgent)
+	isDue, isHedge := m.isAttemptDue(j, &template, candidates, isUrgent)
 	if !isDue {
 		return
 	}
@@ -92,13 +96,13 @@ func (m *Machine) pursueJob(j *job, template upstream.Request, candidates []*ups
 		j.inFlight = append(j.inFlight, sent)
 		j.attemptCount += offset + 1
 		m.effects.Requests = append(m.effects.Requests, template)
-		m.isAttemptDue(j, &template, isUrgent) // Arms the wake-up for the next attempt.
+		m.isAttemptDue(j, &template, candidates, isUrgent) // Arms the wake-up for the next attempt.
 		return
 	}
 }
 
 // isAttemptDue reports whether the attempts in flight allow another, and whether it is paid from the hedge budget.
-func (m *Machine) isAttemptDue(j *job, template *upstream.Request, isUrgent bool) (isDue, isHedge bool) {
+func (m *Machine) isAttemptDue(j *job, template *upstream.Request, candidates []*upstreamNode, isUrgent bool) (isDue, isHedge bool) {
 	if len(j.inFlight) == 0 {
 		return true, false
 	}
@@ -116,6 +120,9 @@ func (m *Machine) isAttemptDue(j *job, template *upstream.Request, isUrgent bool
 	delay := (hedgeDelay + size*hedgeDelayPerValidator) << max(len(j.inFlight)-2, 0)
 	if slices.ContainsFunc(j.inFlight, func(r *request) bool { return r.hasStarted }) {
 		delay *= 4
+	}
+	if !slices.ContainsFunc(candidates, func(node *upstreamNode) bool { return !m.isOverloaded(node) }) {
+		delay += overloadHedgeDelay
 	}
 	return m.waitUntil(lastSentAt + delay), true
 }
@@ -164,8 +171,13 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstr
 	if isOverloaded {
 		delay := max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
 		node.throttleRoute(getRoute(&sent.Request), m.now.Monotonic+m.addJitter(delay))
+		node.overloadedUntil = m.now.Monotonic + m.addJitter(overloadDuration)
 	}
 }
+
+// isOverloaded reports whether the node has recently rejected a request. It then gets later hedges and no routine
+// clock checks. See journal/upstream-overload.md.
+func (m *Machine) isOverloaded(node *upstreamNode) bool { return !m.waitUntil(node.overloadedUntil) }
 
 // isPremature reports whether an upstream with a slower clock may have answered before the request's boundary.
 func (m *Machine) isPremature(sent *request) bool {

@@ -80,15 +80,17 @@ func New(config Config) *Machine {
 	m := &Machine{
 		config:     config,
 		random:     rand.New(rand.NewPCG(config.Seed, 0)),
-		clock:      clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames)}),
 		requests:   map[uint64]*request{},
 		validators: validatorState{registry: config.Registry},
 		snapshot:   NewSnapshot(config.Registry),
 	}
 	m.config.Registry = nil // The first lookup replaces the registry, whose memory must then be released.
+	m.clock = clock.NewEstimator(clock.Config{
+		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames), CheckPhase: m.random.Float64(),
+	})
 	m.prefetchPhase = 0.03 + 0.42*m.random.Float64()
 	for index := range config.UpstreamNames {
-		m.upstreams = append(m.upstreams, &upstreamNode{index: index, needsSpec: true})
+		m.upstreams = append(m.upstreams, &upstreamNode{index: index, needsSpec: true, probePhase: m.random.Float64()})
 	}
 	return m
 }

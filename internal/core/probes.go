@@ -8,9 +8,14 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
-// probeLead is how long before the end of a lease it is probed. A head event in each slot keeps the lease further
-// from its end than this, so probes are sent in slots without one.
-const probeLead = leaseMargin - 250*time.Millisecond
+const (
+	// minProbeLead is the least time between a probe and the end of the lease that it renews.
+	minProbeLead = 2 * time.Second
+	// probeHedgeLead is the time before the end of a lease from which its probe is hedged.
+	probeHedgeLead = 1500 * time.Millisecond
+	// reorgEventDelay is how long after a chain_reorg the head events that make probes unnecessary are awaited.
+	reorgEventDelay = 25 * time.Millisecond
+)
 
 // sendProbes asks each upstream for the roots that are unknown, in doubt or near the end of their lease.
 func (m *Machine) sendProbes() {
@@ -23,12 +28,14 @@ func (m *Machine) sendProbes() {
 			continue
 		}
 		for _, b := range m.boundaries {
-			j := &b.reports[index].probeJob
+			r := &b.reports[index]
+			j := &r.probeJob
 			for len(j.inFlight) > 0 && (j.inFlight[0].ID < node.lease.minOrder || m.now.Elapsed > j.inFlight[0].sentElapsed+2*m.getLeaseDuration()) {
 				m.cancelRequests(j, 0, 1)
 			}
 			if m.isProbeAllowed(node, b) && m.needsProbe(node, b) {
-				m.pursueJob(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], true)
+				isUrgent := b.isInDoubt(r) || r.order < r.recheckOrder || m.waitFor(r.leaseEnd-probeHedgeLead-m.now.Elapsed)
+				m.pursueJob(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], isUrgent)
 			}
 		}
 	}
@@ -42,16 +49,25 @@ func (m *Machine) isProbeAllowed(node *upstreamNode, b *boundary) bool {
 		m.waitFor(m.getUpstreamEpochDelay(b.epoch))
 }
 
+// isInDoubt reports whether r, one of the boundary's reports, confirms nothing until it is repeated.
+func (b *boundary) isInDoubt(r *report) bool { return r.isUnsettled || r.order < b.contestedOrder }
+
 func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 	r := &b.reports[node.index]
-	if r.isUnsettled || r.order < b.contestedOrder {
-		return true
+	if b.isInDoubt(r) {
+		return m.waitUntil(b.eventsAwaitedUntil)
 	}
 	if m.isRenewedByNextProbe(node, b) {
 		return false
 	}
-	lead := min(max(probeLead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
-	return r.order < r.recheckOrder || m.waitFor(r.leaseEnd-lead-m.now.Elapsed)
+	return r.order < r.recheckOrder || m.waitFor(r.leaseEnd-m.getProbeLead(node)-m.now.Elapsed)
+}
+
+// getProbeLead returns how long before its end the node's lease is probed. One head event starts the leases of all
+// processes that share an upstream, so the lead is random. See journal/probe-bursts.md.
+func (m *Machine) getProbeLead(node *upstreamNode) time.Duration {
+	lead := minProbeLead + time.Duration(node.probePhase*float64(leaseMargin-minProbeLead+m.spec.SlotDuration/3))
+	return min(max(lead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
 }
 
 // isRenewedByNextProbe reports whether the next boundary's probe will confirm this boundary before its lease ends.

@@ -122,6 +122,9 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	m.moveHead(node, event)
 	for _, b := range m.boundaries {
 		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
+			if b.contestedOrder == 0 {
+				b.eventsAwaitedUntil = m.now.Monotonic + reorgEventDelay
+			}
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1

@@ -23,6 +23,8 @@ type upstreamNode struct {
 	index          int
 	lastError      error
 	throttledUntil map[route]time.Duration
+	// overloadedUntil is on the monotonic clock. See isOverloaded.
+	overloadedUntil time.Duration
 
 	spec *duty.ChainSpec
 	// needsSpec is true until the chain's identity has been read since the node was last disconnected.
@@ -40,6 +42,8 @@ type upstreamNode struct {
 	stream streamState
 	head   headState
 	lease  leaseState
+	// probePhase is uniform in [0, 1), and selects the probe lead.
+	probePhase float64
 	// lastHead supplies the roots of boundaries that are reached before the next event.
 	lastHead headEvent
 }
@@ -116,9 +120,10 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 	if node.head.suspectedOrder == 0 && m.isStandingStill(node) {
 		node.head.suspectedOrder = m.advanceOrder()
 	}
-	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) ||
-		(isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime))
-	if isUrgent || m.waitUntil(node.nextHealthAt) {
+	isCheckDue := isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime)
+	isClockInDoubt := !m.now.Confirmed || m.now.Latest.Sub(m.now.Earliest) > 2*m.config.MaxDrift
+	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockInDoubt)
+	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.waitUntil(node.nextHealthAt) {
 		m.pursueJob(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
 }

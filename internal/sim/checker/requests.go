@@ -12,7 +12,7 @@ import (
 
 // listFleetResolves adds an entry for the launch and for each reorg that changes a duty set.
 func (c *checker) listFleetResolves() {
-	add := func(description string, start time.Duration, isChanged func(setKey) bool) {
+	add := func(description string, start time.Duration, otherRequestCount int, isChanged func(setKey) bool) {
 		setCount, epoch := 0, c.getEpochAt(start)
 		for _, dutyType := range []duty.Type{duty.Proposer, duty.Attester, duty.PayloadAttester} {
 			for _, key := range []setKey{{dutyType, epoch}, {dutyType, epoch + 1}} {
@@ -23,13 +23,15 @@ func (c *checker) listFleetResolves() {
 		}
 		if setCount > 0 {
 			c.report.FleetResolves = append(c.report.FleetResolves, report.FleetResolve{
-				Cause: description, StartS: c.getRunSeconds(start), CapacityFloorMS: report.ToMilliseconds(c.getQueueTime(float64(setCount))),
+				Cause: description, StartS: c.getRunSeconds(start), CapacityFloorMS: report.ToMilliseconds(c.getQueueTime(float64(setCount + otherRequestCount))),
 			})
 		}
 	}
-	add("launch", c.scenario.GetLaunchTime(), func(setKey) bool { return true })
+	// Genesis, spec, health and a probe for each upstream, the validator lookup and the sync committee set.
+	startRequestCount := 4*c.scenario.Upstreams.PerOperator + 2
+	add("launch", c.scenario.GetLaunchTime(), startRequestCount, func(setKey) bool { return true })
 	for _, reorg := range c.plan.ListFaults(scenario.TargetChain, 0) {
-		add(reorg.String(), reorg.Start, func(key setKey) bool { return c.truth.getRootPeriod(key, reorg.Start).start == reorg.Start })
+		add(reorg.String(), reorg.Start, 0, func(key setKey) bool { return c.truth.getRootPeriod(key, reorg.Start).start == reorg.Start })
 	}
 }
 

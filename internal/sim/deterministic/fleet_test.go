@@ -1,0 +1,74 @@
+package deterministic
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/chain"
+)
+
+const (
+	fleetCapacity = 200
+	// fleetRoundTime is the time in which the upstreams serve one request of every process.
+	fleetRoundTime = fleetSize * time.Second / (fleetUpstreamCount * fleetCapacity)
+)
+
+func newFleetScenario(slotCount int) *Scenario {
+	s := NewScenario(1, 2*time.Second, slotCount)
+	s.HasSlowNetwork = true
+	s.Chain.ValidatorCount, s.Chain.GloasEpoch = fleetSize*seatValidatorCount, duty.FarFutureEpoch
+	s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0.03, 0.05
+	s.Start = s.Chain.GenesisTime.Add(3 * s.getEpochDuration())
+	return s
+}
+
+// assertResolveCost compares times, measured from start, with the requestCount requests that each process needs.
+func (f *fleet) assertResolveCost(t *testing.T, start time.Time, times []time.Duration, requestCount int) {
+	t.Helper()
+	floor, p95 := time.Duration(requestCount)*fleetRoundTime, times[fleetSize*95/100]
+	total, _ := f.countRequests(start, times[fleetSize-1])
+	t.Logf("capacity floor %s, p50 %s, p95 %s, maximum %s, %.1f requests per process", floor, times[fleetSize/2], p95, times[fleetSize-1], float64(total)/fleetSize)
+	if limit := floor * 7 / 4; p95 > limit {
+		t.Errorf("p95 resolve time is %s, expected at most %s", p95, limit)
+	}
+	if limit := 4 * requestCount * fleetSize; total > limit {
+		t.Errorf("the fleet sent %d requests, expected at most %d", total, limit)
+	}
+}
+
+func TestFleetStartsWithoutRetryStorm(t *testing.T) {
+	f := newFleet(t, newFleetScenario(20), fleetCapacity)
+	// Genesis, spec, health and a probe for each upstream, then a lookup and three duty sets.
+	f.assertResolveCost(t, f.scenario.Start, f.measureResolveTimes(30 * time.Second)[0], 4*fleetUpstreamCount+4)
+}
+
+func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
+	s := newFleetScenario(64)
+	f := newFleet(t, s, fleetCapacity)
+	start := s.Start.Add(s.getEpochDuration())
+	for f.runUntil(start); f.now.Sub(start) < s.getEpochDuration(); f.runUntil(f.now.Add(maxEventDelay)) {
+		for index, member := range f.seats {
+			if !member.isResolved(4) {
+				t.Fatalf("process %d is unresolved %s into the epoch", index, f.now.Sub(start))
+			}
+		}
+	}
+	total, maximum := f.countRequests(start, s.getEpochDuration())
+	if mean := total / int(s.getEpochDuration().Seconds()); maximum > 3*mean || mean > fleetSize {
+		t.Errorf("requests per second: maximum %d and mean %d, expected at most 3 times the mean and at most %d", maximum, mean, fleetSize)
+	}
+}
+
+func TestFleetRefetchesCurrentEpochFirst(t *testing.T) {
+	s := newFleetScenario(92)
+	reorgTime := s.Start.Add(81*s.Chain.SlotDuration - 100*time.Millisecond)
+	s.Chain.Reorgs = []chain.Reorg{{Time: reorgTime, Depth: 54}}
+	f := newFleet(t, s, fleetCapacity)
+	f.runUntil(reorgTime)
+	times := f.measureResolveTimes(20 * time.Second)
+	f.assertResolveCost(t, reorgTime, times[1], 4)
+	if current, next := times[0][fleetSize/2], times[1][fleetSize/2]; current+fleetRoundTime > next {
+		t.Errorf("median resolve times are %s for the current epoch and %s for the next, expected at least %s between them", current, next, fleetRoundTime)
+	}
+}
