@@ -30,6 +30,8 @@ type report struct {
 	// eventOrder is also zero after a chain_reorg.
 	eventOrder uint64
 	eventAt    time.Duration
+	// isAheadOfStream is true if only a probe has shown the switch to root.
+	isAheadOfStream bool
 
 	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
 	isUnsettled bool
@@ -100,12 +102,12 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 	// A stream can lag behind the probes. If a probe has shown the upstream leaving root, and the event can be older
 	// than that answer, only another probe can tell whether the upstream has returned.
 	earliestEventTime := m.now.Elapsed - m.now.Latest.Sub(m.spec.SlotStart(event.Slot)) - m.config.MaxDrift
-	if root != r.root && r.hasAbandoned(root) && r.eventAt == 0 && earliestEventTime < r.reportedAt {
+	if root != r.root && r.hasAbandoned(root) && r.isAheadOfStream && earliestEventTime < r.reportedAt {
 		m.unsettleReport(node, b, branchSwitchDelay)
 		return
 	}
 	m.setRoot(node, b, root, event.order)
-	r.eventOrder, r.eventAt = event.order, event.receivedAt
+	r.eventOrder, r.eventAt, r.isAheadOfStream = event.order, event.receivedAt, false
 	r.leaseEnd = max(r.leaseEnd, event.leaseEnd)
 }
 
@@ -141,6 +143,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		order = m.advanceOrder()
 		copy(r.abandonedRoots[1:], r.abandonedRoots[:])
 		r.abandonedRoots[0], r.adoptedOrder, r.eventOrder, r.eventAt = r.root, order, 0, 0
+		r.isAheadOfStream = r.reorgCount == 0
 	}
 	if root != r.root {
 		r.knownOrder = m.order

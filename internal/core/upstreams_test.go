@@ -265,3 +265,14 @@ func TestReorgInAHeadBeyondTheCursorUnverifiesTheUnnamedRoot(t *testing.T) {
 	f.announceHead(0, testNode{headSlot: lastSlot + 1, branch: 1})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }
+
+func TestHeadThatRevertsAnAnnouncedReorgIsTrusted(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].branch = 1
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.announceHead(0, testNode{headSlot: testSlot})
+	f.nodes[0].branch, f.isHeld = 1, nil
+	f.advanceTo(testSlot, 6*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}

@@ -8,8 +8,9 @@ import (
 
 // hostClock is a host's wall clock and monotonic clock, which share one oscillator.
 type hostClock struct {
-	trueTime *eventQueue
-	ratePPM  float64
+	trueTime     *eventQueue
+	ratePPM      float64
+	hasBootClock bool
 	// offset keeps the wall clock within MaxDrift. faultOffset is the sum of the active FaultWrongClock steps.
 	offset, faultOffset time.Duration
 	// suspendedDuration is the time for which the monotonic clock has been stopped.
@@ -22,8 +23,12 @@ func getRateError(duration time.Duration, ratePPM float64) time.Duration {
 
 func (c *hostClock) readSample() clock.Sample {
 	rateError := getRateError(c.trueTime.elapsed, c.ratePPM)
-	return clock.Sample{
+	sample := clock.Sample{
 		Wall:      c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
 		Monotonic: time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
 	}
+	if c.hasBootClock {
+		sample.StepTotal = c.offset + c.faultOffset
+	}
+	return sample
 }

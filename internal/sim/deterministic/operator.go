@@ -32,7 +32,7 @@ type operator struct {
 func newOperator(s *simulation, index int) (o *operator, err error) {
 	config := &s.scenario.Operators[index]
 	o = &operator{simulation: s, index: index, validators: initialValidators, firings: newFiringHistory()}
-	o.clock = hostClock{trueTime: &s.eventQueue, ratePPM: config.ClockRatePPM, offset: config.ClockOffset}
+	o.clock = hostClock{trueTime: &s.eventQueue, ratePPM: config.ClockRatePPM, hasBootClock: config.HasBootClock, offset: config.ClockOffset}
 	o.fastSubscriber.operator, o.slowSubscriber.operator = o, o
 	if o.disk, err = newDisk(s, config.TrustStore); err != nil {
 		return nil, err
@@ -79,7 +79,8 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
 				recoveryTime = o.getClockRecoveryTime()
-				p.mayTrustWrongClock = p.mayTrustWrongClock || clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
+				isWallUnreliable := clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
+				p.mayTrustWrongClock = p.mayTrustWrongClock || isWallUnreliable && !o.clock.hasBootClock
 			}
 			p.resumeTasks()
 		}

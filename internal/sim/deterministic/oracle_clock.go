@@ -4,7 +4,7 @@ import "time"
 
 // isClockGuaranteed reports whether the process has the information to bound true time. A slot check is coarse, so a
 // process that starts with a clock that is a few seconds wrong can confirm it. A suspend while the wall clock is wrong
-// or steps leaves the process no correct clock.
+// or steps leaves the process no correct clock, unless the host has a boot clock.
 func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
 
 // trackClockGuarantee withdraws the guarantee from a process that first confirms its clock while that is slightly

@@ -45,6 +45,8 @@ type Upstream struct {
 type Operator struct {
 	ClockOffset  time.Duration
 	ClockRatePPM float64
+	// HasBootClock lets the host tell a step from a suspend, as CLOCK_BOOTTIME does on Linux.
+	HasBootClock bool
 	TrustStore   bool
 }
 

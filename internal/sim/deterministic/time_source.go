@@ -21,7 +21,7 @@ type pollState struct {
 
 func (p *process) pollTimeSources() {
 	sample := p.clock.readSample()
-	if p.polls.historyStart == 0 || sample.GetForwardStep(p.polls.lastSample) > 0 {
+	if p.polls.historyStart == 0 || sample.MayFollowSuspend(p.polls.lastSample) {
 		p.polls = pollState{historyStart: sample.Monotonic}
 	}
 	p.polls.lastSample = sample
