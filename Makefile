@@ -65,6 +65,7 @@ bench-smoke: build
 .PHONY: test-mutation
 test-mutation:
 	go test -count=1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
+
 # The default unpacks Debian's package without installing it, so that no time service starts on this host.
 CHRONYD ?= bin/chrony/usr/sbin/chronyd
 bin/chrony/usr/sbin/chronyd:
