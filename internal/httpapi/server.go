@@ -58,6 +58,11 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.AuthToken == "" {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
+	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
+		if err := prepareListener(tcpListener); err != nil {
+			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
+		}
+	}
 	processLimits, err := readLimits()
 	if err != nil {
 		return err

@@ -1,0 +1,25 @@
+# Queries after a long pause
+
+The soak scenario failed P3: after a pause of 62 s, queries that were sent after the process had resumed took up to 227 ms.
+The first suspect was the actor's catch-up, but queries never wait for the actor. While a process is stopped, the kernel
+still completes connections, up to Go's default backlog of 4,096. Each timed-out query leaves one, and they are all accepted and
+served before a new one.
+
+Measured by stopping a daemon (GOMAXPROCS=2, busy host), sending and abandoning N requests, resuming it and timing one query on
+a new connection. Four runs each, in ms:
+
+| N | Unchanged | Descriptor table grown at start | Also backlog 511 |
+|-|-|-|-|
+| 250 | 9-11 | 9-12 | 8-12 |
+| 500 | 34-46 | 15-17 | 13-17 |
+| 1,000 | 52-65 | 44-52 | 12-17 |
+| 4,000 | 189-244 | 205-226 | 13-18 |
+
+There are two causes. An abandoned connection costs 30 to 55 µs. And the kernel blocks `accept` each time it doubles the
+descriptor table of a threaded process, about 25 ms in all up to 512 descriptors. Neither fix is enough alone.
+
+Rejected without a measurement: resetting the whole queue after a pause, which also resets clients that are still waiting; and
+an allowance in the checker, which would only hide the delay.
+
+The cost: a burst of more than 511 connections that outruns the accept loop has its excess retried by TCP a second later. The
+same happens to a connection that arrives between the resume and the first `accept`, so the last column waits 1 ms before its query.
