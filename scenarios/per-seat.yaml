@@ -8,4 +8,5 @@ daemon: {max_procs: 1}
 upstreams: {count: 32, per_operator: 2, capacity: 2000}
 subscribers: {groups: []}
 faults:
-  - {kind: reorg, slot: 164, offset: 1900ms, depth: 39}
+  # In the second half of epoch 5 every process also holds epoch 6, so it refetches four sets.
+  - {kind: reorg, slot: 177, offset: 1900ms, depth: 54}
