@@ -1,39 +1,65 @@
 version: "2"
 run:
   tests: true
-  build-tags: [deploy, install, lodestar]
+  build-tags: [chrony, deploy, install, lint, lodestar]
   allow-parallel-runners: true
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
+    # test/lint checks that each of these rules reports a violation.
+    # depguard sees only direct imports, so each package that a rule allows is covered by a rule too.
     depguard:
       rules:
-        production-never-imports-the-simulator:
-          files: ["!$test", "!**/internal/sim/**", "!**/cmd/dutysim/**", "!**/test/**", "!**/bench/**", "!**/experiments/**"]
+        production-imports-no-test-code:
+          files:
+            - "!$test"
+            - "!${config-path}/{bench,cmd/dutysim,experiments,internal/sim,test}/**"
           deny:
-            - pkg: bifrost.internal/dutyd/internal/sim
-              desc: production packages never import the simulator
+            - {pkg: bifrost.internal/dutyd/internal/sim, desc: the simulator is for tests}
+            - {pkg: bifrost.internal/dutyd/test, desc: the test harness imports the simulator}
+            - {pkg: bifrost.internal/dutyd/internal/eventlog/eventlogtest, desc: eventlogtest is for tests}
+            - {pkg: bifrost.internal/dutyd/internal/store/vfs/memfs, desc: memfs is for tests}
+            - {pkg: testing, desc: testing is for tests}
         checker-imports-no-scheduler-logic:
-          files: ["**/internal/sim/checker/**", "**/internal/sim/chain/**", "**/internal/sim/history/**", "**/internal/sim/scenario/**"]
+          files: ["${config-path}/internal/sim/{chain,checker,history,report,scenario}/**", "${config-path}/scenarios/**"]
           list-mode: lax
-          allow: [bifrost.internal/dutyd/duty, bifrost.internal/dutyd/internal/sim, bifrost.internal/dutyd/scenarios]
+          allow:
+            - bifrost.internal/dutyd/duty$
+            - bifrost.internal/dutyd/internal/sim/chain$
+            - bifrost.internal/dutyd/internal/sim/checker$
+            - bifrost.internal/dutyd/internal/sim/history$
+            - bifrost.internal/dutyd/internal/sim/report$
+            - bifrost.internal/dutyd/internal/sim/scenario$
+            - bifrost.internal/dutyd/scenarios$
+            - bifrost.internal/dutyd/test/require$
           deny:
-            - pkg: bifrost.internal/dutyd
-              desc: the checker and its inputs share only value types with the scheduler
+            - {pkg: bifrost.internal/dutyd, desc: the checker and its inputs share only value types with the scheduler}
         core-is-pure:
-          files: ["**/internal/core/*.go", "!$test"]
+          files: ["${config-path}/internal/{clock,core}/*.go", "!$test"]
           list-mode: strict
-          allow: [cmp, errors, fmt, iter, maps, math, slices, strings, time, bifrost.internal/dutyd/duty, bifrost.internal/dutyd/internal/clock$,
-                  bifrost.internal/dutyd/internal/dutyset, bifrost.internal/dutyd/internal/record, bifrost.internal/dutyd/internal/upstream]
+          allow: [cmp$, errors$, fmt$, iter$, maps$, math$, math/bits$, math/rand/v2$, slices$, strings$, time$,
+                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clock$, bifrost.internal/dutyd/internal/dutyset$,
+                  bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/upstream$]
+        values-perform-no-io:
+          files: ["${config-path}/{duty,internal/dutyset,internal/record,internal/upstream}/*.go", "!$test"]
+          list-mode: strict
+          allow: [bufio$, bytes$, cmp$, context$, crypto/sha256$, encoding, errors$, fmt$, hash/crc32$, io$, iter$, maps$, math$, math/bits$,
+                  slices$, sort$, strconv$, strings$, sync$, time$, unicode, github.com/go-faster/jx$,
+                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/dutyset$, bifrost.internal/dutyd/internal/record$]
     forbidigo:
+      analyze-types: true
       forbid:
-        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$
-          msg: the state machine receives its clock sample as an input
+        - {pattern: '^time\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)$', msg: a clock sample is an input}
+        - {pattern: '^rand\.(ExpFloat64|Float\d+|Int\d*N?|N|NormFloat64|Perm|Shuffle|Uint\d*N?)$', msg: randomness comes from the configured seed}
+        - {pattern: '^(fmt\.(Print|Scan)(f|ln)?|print|println)$', msg: I/O is an effect}
   exclusions:
     presets: [std-error-handling]
     rules:
-      - path-except: internal/core/
-        linters: [forbidigo]
+      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|core|dutyset|record|upstream))/[^/]+$'}
+      - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
   enable: [gofmt, goimports]

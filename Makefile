@@ -1,35 +1,10 @@
-.PHONY: build demo test test-race test-experiments lint
+.PHONY: build dist demo lint test test-race test-experiments test-mutation simulate
+.PHONY: test-chrony test-eventsource test-lodestar test-deploy test-install bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-demo: build
-	bin/dutysim run demo
-
-test:
-	go test ./...
-
-# Needs a C compiler.
-test-race:
-	go test -race -timeout 40m ./...
-
-test-experiments:
-	cd experiments && go test ./...
-
-lint:
-	go vet ./...
-	golangci-lint run ./...
-	cd experiments && go vet ./... && golangci-lint run ./...
-
-.PHONY: test-eventsource
-test-eventsource:
-	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0
-	NODE_PATH="$(CURDIR)/bin/eventsource/node_modules" go test -count=1 -v -run EventSource ./internal/httpapi/integration
-
-.PHONY: dist test-install test-deploy
-
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
-
 dist:
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
@@ -41,42 +16,58 @@ dist:
 	done
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
 
-test-install:
-	go test -tags install -count 1 -timeout 30m ./test/install
+demo: build
+	bin/dutysim run demo
 
-test-deploy:
-	go test -tags deploy -count 1 ./test/deploy
+lint:
+	go mod tidy -diff && go vet ./... && golangci-lint run ./...
+	cd experiments && go mod tidy -diff && go vet ./... && golangci-lint run ./...
+	go test -tags lint -count 1 ./test/lint
 
-# The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
-LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
-.PHONY: test-lodestar
-test-lodestar: build
-	test/lodestar/install.sh "$(LODESTAR_DIR)"
-	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+test:
+	go test ./...
 
-# Linux only. For example: make bench BENCH_FLAGS="-cases stream-40k -slots 32"
-.PHONY: bench bench-smoke
-bench: build
-	go run ./bench $(BENCH_FLAGS)
+# Needs a C compiler.
+test-race:
+	go test -race -timeout 40m ./...
 
-bench-smoke: build
-	go run ./bench -smoke
+test-experiments:
+	cd experiments && go test ./...
 
-.PHONY: test-mutation
 test-mutation:
-	go test -count=1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
+	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
+
+SEED_COUNT ?= 10000
+simulate:
+	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000
 
 # The default unpacks Debian's package without installing it, so that no time service starts on this host.
 CHRONYD ?= bin/chrony/usr/sbin/chronyd
 bin/chrony/usr/sbin/chronyd:
 	mkdir -p bin/chrony
 	cd bin/chrony && apt-get download chrony && dpkg -x chrony_*.deb .
-.PHONY: test-chrony
 test-chrony: build $(CHRONYD)
 	go test -tags chrony -count 1 -v ./test/chrony -chronyd "$(abspath $(CHRONYD))" -dutyd "$(CURDIR)/bin/dutyd"
 
+test-eventsource:
+	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0
+	NODE_PATH="$(CURDIR)/bin/eventsource/node_modules" go test -count 1 -v -run EventSource ./internal/httpapi/integration
 
-SEED_COUNT ?= 10000
-.PHONY: simulate
-simulate:
-	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000
+# The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
+LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
+test-lodestar: build
+	test/lodestar/install.sh "$(LODESTAR_DIR)"
+	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+
+test-deploy:
+	go test -tags deploy -count 1 ./test/deploy
+
+test-install:
+	go test -tags install -count 1 -timeout 30m ./test/install
+
+# Linux only. For example: make bench BENCH_FLAGS="-cases stream-40k -slots 32"
+bench: build
+	go run ./bench $(BENCH_FLAGS)
+
+bench-smoke: build
+	go run ./bench -smoke
