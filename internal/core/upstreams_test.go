@@ -276,3 +276,15 @@ func TestHeadThatRevertsAnAnnouncedReorgIsTrusted(t *testing.T) {
 	f.advanceTo(testSlot, 6*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }
+
+func TestLookupFromASyncingUpstreamIsIgnored(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators }
+	f.advanceTo(testSlot+32, 0)
+	f.nodes[0].isSyncing = true
+	f.advanceTo(testSlot+42, 0)
+	f.isHeld = nil
+	if f.sendInput(Wakeup{}); f.machine.validators.lookupEpoch != testEpoch || !f.machine.isLookupCurrent() {
+		t.Error("the response replaced the previous lookup")
+	}
+}

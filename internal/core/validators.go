@@ -46,9 +46,12 @@ func (m *Machine) isLookupCurrent() bool {
 
 func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
 	v := &m.validators
+	if node.isSyncing {
+		return // The job goes on at another upstream.
+	}
 	m.resetJob(&v.lookupJob)
 	v.registry, v.recheck, v.uncheckedSource = registry, nil, nil
-	if node.healthSentAt == 0 || node.isSyncing {
+	if node.healthSentAt == 0 {
 		v.uncheckedSource = node
 	}
 	v.lookupEpoch = m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))

@@ -50,6 +50,17 @@ func (o *operator) exemptFor(recoveryTime time.Duration) {
 	o.liveness.resolvedAt = map[dutyKey]time.Time{}
 }
 
+// exemptForClockRecovery exempts the operator until a healthy majority of upstreams has had time to check its clock.
+func (o *operator) exemptForClockRecovery() {
+	start := o.now
+	o.exemptFor(o.getClockRecoveryTime())
+	o.scheduleAfter(o.getClockRecoveryTime(), func() {
+		if o.getUpstreamHealth(start) == majorityFaulty {
+			o.exemptForClockRecovery()
+		}
+	})
+}
+
 func (o *operator) beginExemption() (endExemption func(recoveryTime time.Duration)) {
 	o.liveness.activeFaultCount++
 	return func(recoveryTime time.Duration) {
@@ -66,7 +77,7 @@ func (o *operator) exemptStart(historyLoss string) {
 	}
 }
 
-func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.now }
+func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.getFenceTime() }
 
 // isHealthySince reports whether the operator had recovered from all of its own faults at since, and has had none after.
 func (o *operator) isHealthySince(since time.Time) bool {

@@ -74,32 +74,32 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 	clockBefore := o.clock
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
-		recoveryTime := processRecoveryTime
 		if o.process == p {
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
-				recoveryTime = o.getClockRecoveryTime()
+				o.exemptForClockRecovery()
 				isWallUnreliable := clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
 				p.mayTrustWrongClock = p.mayTrustWrongClock || isWallUnreliable && !o.clock.hasBootClock
 			}
 			p.resumeTasks()
 		}
-		endExemption(recoveryTime)
+		endExemption(processRecoveryTime)
 	}
 }
 
 func (o *operator) stepClockWithinDrift() {
 	o.clock.offset = o.random.drawExtremeDuration(o.scenario.getClockOffsetRange(o.clock.ratePPM))
-	o.notifyClockStep(processRecoveryTime)
+	o.exemptFor(processRecoveryTime)
+	o.notifyClockStep()
 }
 
 func (o *operator) stepClockBeyondDrift(step time.Duration) {
 	o.clock.faultOffset += step
-	o.notifyClockStep(o.getClockRecoveryTime())
+	o.exemptForClockRecovery()
+	o.notifyClockStep()
 }
 
-func (o *operator) notifyClockStep(recoveryTime time.Duration) {
-	o.exemptFor(recoveryTime)
+func (o *operator) notifyClockStep() {
 	if p := o.process; p != nil {
 		p.sendInput(p.drawSchedulingDelay(), core.Wakeup{})
 	}

@@ -12,10 +12,29 @@ func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
 func (p *process) trackClockGuarantee() {
 	if offset := p.clock.faultOffset; !p.hasConfirmedClock {
 		p.mayTrustWrongClock = offset != 0 && offset.Abs() < time.Hour
+		if p.mayTrustWrongClock && p.reading.Confirmed && p.liveness.mayLackHistory {
+			p.acceptMisdatedFence()
+		}
 	} else if p.mayTrustWrongClock && offset == 0 && p.now.After(p.liveness.exemptUntil) {
 		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime()))
 	}
 	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed
+}
+
+// acceptMisdatedFence handles a start with neither history nor a correct clock. The fence is dated by that clock, so
+// it can end too early or too late.
+func (p *process) acceptMisdatedFence() {
+	p.counts[CountMisdatedFences]++
+	clear(p.firings.fired)
+	p.liveness.fenceTime = p.getFenceTime()
+}
+
+// getFenceTime returns the latest time by which the operator can date a fence that is requested now.
+func (o *operator) getFenceTime() time.Time {
+	if o.process == nil || o.process.isClockGuaranteed() {
+		return o.now
+	}
+	return getLaterTime(o.now, o.process.readClock().Estimate)
 }
 
 // getExcessUncertainty returns how much wider than the drift bound an unresolved clock step has made the interval.

@@ -136,7 +136,10 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 	hasHealthyMajority := p.getUpstreamHealth(recoveryStart) != majorityFaulty
 	for index, server := range p.upstreams {
 		since := getLaterTime(leaseStart, p.network.lastEventTimes[index])
-		if server.hasHeldRoot(dutyType, epoch, root, since) && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
+		// Without a recent event, nothing shows that a duty endpoint still serves an old branch.
+		isHeld := server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, since) ||
+			since.Equal(leaseStart) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
+		if isHeld && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
 			return
 		}
 	}
@@ -144,9 +147,9 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 		dutyType, epoch, formatRoot(root), formatRoot(p.chain.GetCanonicalRoot(dutyType, epoch, p.now)))
 }
 
-func (u *upstreamServer) hasHeldRoot(dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
+func (u *upstreamServer) hasHeldRoot(endpoint beaconnode.Endpoint, dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
 	for instant := since; !instant.After(u.now); {
-		view := u.node.GetView(beaconnode.EndpointEvents, instant)
+		view := u.node.GetView(endpoint, instant)
 		if view.Chain.GetDependentRoot(dutyType, epoch, view.Head) == root {
 			return true
 		}
