@@ -273,6 +273,7 @@ func TestHeadThatRevertsAnAnnouncedReorgIsTrusted(t *testing.T) {
 	f.isHeld = func(upstream.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: testSlot})
 	f.nodes[0].branch, f.isHeld = 1, nil
+	f.machine.recheckRoots(f.machine.upstreams[0]) // The probes are answered from the old branch.
 	f.advanceTo(testSlot, 6*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }

@@ -24,8 +24,8 @@ func getTime(s *deterministic.Scenario, slot float64) time.Time {
 }
 
 // newDriftScenario returns a scenario without faults whose operators' clocks reach both ends of the drift bound.
-func newDriftScenario(seed uint64, slotDuration time.Duration, slotCount int) *deterministic.Scenario {
-	s := deterministic.NewScenario(seed, slotDuration, slotCount)
+func newDriftScenario(slotDuration time.Duration, slotCount int) *deterministic.Scenario {
+	s := deterministic.NewScenario(1, slotDuration, slotCount)
 	for index := range s.Operators {
 		s.Operators[index].ClockOffset = clockOffsets[index%len(clockOffsets)]
 	}
@@ -79,7 +79,7 @@ func TestThreeOperatorsFireEveryDutyAtEveryClockCombination(t *testing.T) {
 func TestResolvedDutiesFireWhileAllUpstreamsAreCutOffForAnEpoch(t *testing.T) {
 	for _, slotDuration := range slotDurations {
 		for _, kind := range []beaconnode.FaultKind{beaconnode.FaultCutOff, beaconnode.FaultHang} {
-			s := newDriftScenario(1, slotDuration, 128)
+			s := newDriftScenario(slotDuration, 128)
 			outage := []beaconnode.Fault{{Kind: kind, Start: getTime(s, 1020), End: getTime(s, 1052)}}
 			s.Upstreams = []deterministic.Upstream{{Faults: outage}, {Faults: outage}, {Faults: outage}}
 			counts := assertAllDutiesFire(t, s)
@@ -107,7 +107,7 @@ func TestTimeSourceFaultsCostNoDuty(t *testing.T) {
 		for _, slotDuration := range slotDurations {
 			t.Run(fmt.Sprint(name, " ", slotDuration), func(t *testing.T) {
 				t.Parallel()
-				s := newDriftScenario(1, slotDuration, 360)
+				s := newDriftScenario(slotDuration, 360)
 				// Polls fall just before the aggregation of a 2 s slot, where a sudden widening would skip its window.
 				s.Chain.GloasEpoch, s.Start = duty.FarFutureEpoch, s.Start.Add(1200*time.Millisecond)
 				s.Operators[1].ClockRatePPM = 100
@@ -125,7 +125,7 @@ func TestTimeSourceFaultsCostNoDuty(t *testing.T) {
 }
 
 func TestStopDuringEachWriteFiresNothingTwice(t *testing.T) {
-	s := newDriftScenario(1, 2*time.Second, 200)
+	s := newDriftScenario(2*time.Second, 200)
 	s.Operators[0].TrustStore = true
 	for index := range 360 {
 		s.Faults = append(s.Faults, deterministic.Fault{
@@ -139,7 +139,7 @@ func TestStopDuringEachWriteFiresNothingTwice(t *testing.T) {
 }
 
 func TestReorgDuringAPauseGivesNoStaleAnswer(t *testing.T) {
-	s := newDriftScenario(1, 2*time.Second, 60)
+	s := newDriftScenario(2*time.Second, 60)
 	s.Chain.Reorgs = []chain.Reorg{{Time: getTime(s, 1008.5), Depth: 70}, {Time: getTime(s, 1036), Depth: 70}, {Time: getTime(s, 1044), Depth: 70}}
 	for index, kind := range []deterministic.FaultKind{deterministic.FaultPause, deterministic.FaultSuspend} {
 		s.Faults = append(s.Faults, deterministic.Fault{Kind: kind, Operator: index, Start: getTime(s, 1008), Duration: 8 * time.Second})
