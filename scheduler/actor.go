@@ -39,6 +39,7 @@ type actor struct {
 
 	registriesToCache chan registryChange
 	offeredRegistry   *dutyset.Registry
+	clockUpdates      chan struct{}
 }
 
 func runActor(ctx context.Context, s *Scheduler) error {
@@ -65,9 +66,11 @@ func runActor(ctx context.Context, s *Scheduler) error {
 
 		registriesToCache: make(chan registryChange, 1),
 		offeredRegistry:   s.snapshot.Load().Registry,
+		clockUpdates:      make(chan struct{}, 1),
 	}
 	a.workers.Go(a.runStoreOperations)
 	a.workers.Go(a.encodeRows)
+	a.workers.Go(a.maintainClockRecord)
 	a.workers.Go(a.reportObservations)
 	a.workers.Go(func() { a.maintainLookupCache(cacheErr) })
 	a.workers.Go(func() {
@@ -79,6 +82,7 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	s.log.Close()
 	a.applyEffects(a.machine.Step(s.clock.Now(), core.Cancel{}))
 	close(a.storeOperations)
+	close(a.clockUpdates)
 	a.joinWorkers()
 	s.upstreams.closeConnections()
 	return err
@@ -88,6 +92,7 @@ func (s *Scheduler) newMachine(openStore *store.Store) *core.Machine {
 	config := core.Config{
 		UpstreamNames: s.upstreams.names, MaxDrift: s.config.MaxDrift, DutyOffsets: s.config.DutyOffsets, Retention: s.config.Retention,
 		Registry: s.snapshot.Load().Registry, StoreChain: openStore.GetChain(), HistoryLoss: openStore.GetHistoryLoss(), Seed: rand.Uint64(),
+		ClockHistory: s.loadClockHistory(openStore),
 	}
 	for _, source := range s.timeSources {
 		config.TimeSourceNames = append(config.TimeSourceNames, source.Name())
@@ -156,6 +161,7 @@ func (a *actor) applyEffects(effects *core.Effects) {
 		status.Store.SizeBytes = a.store.GetSize()
 		a.status.Store(&status)
 		a.observations.wakeReporter()
+		a.signalClockUpdate()
 		if status.Ready {
 			a.offerRegistry()
 		}

@@ -17,7 +17,7 @@ const (
 type candidate struct {
 	offset   time.Duration
 	accepted bool
-	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps, which may
+	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps if they may
 	// be short suspends.
 	followsWall bool
 	// createdAt is the monotonic time of the step that led to this setting.
@@ -53,13 +53,22 @@ func (s *candidateSet) resetWall(current timedOffset) {
 	s.lowest, s.highest = current, current
 }
 
+// addPrevious adds the clock of an earlier process if the wall clock has stepped since, and reports whether it has.
+func (s *candidateSet) addPrevious(offset time.Duration) (stepped bool) {
+	if stepped = (s.getWall().offset - offset).Abs() > s.getMaxExplainedStep(); stepped {
+		s.candidates = slices.Insert(s.candidates, 0, candidate{offset: offset, followsWall: true})
+	}
+	return stepped
+}
+
 // updateWall records the wall clock's offset and reports whether it stepped further than drift explains.
-func (s *candidateSet) updateWall(current timedOffset) (stepped bool) {
+// knownStep is the part of the step that is not a suspend.
+func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration) (stepped bool) {
 	step := current.offset - s.getWall().offset
 	if stepped = step.Abs() > s.getMaxExplainedStep(); stepped {
 		s.applyLargeStep(step, current)
 	} else {
-		stepped = s.applySmallStep(step, current)
+		stepped = s.applySmallStep(step, knownStep, current)
 	}
 	s.mergeIntoWall()
 	return stepped
@@ -68,24 +77,32 @@ func (s *candidateSet) updateWall(current timedOffset) (stepped bool) {
 // applyLargeStep keeps the accepted candidates and adds the wall clock's new setting.
 func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset) {
 	reference := s.getReference()
+	wallWasAccepted := s.getWall().accepted
 	referenceIsWall := reference == *s.getWall()
 	s.getWall().followsWall = true
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool { return !c.accepted })
 	correctsWall := (current.offset - reference.offset).Abs() <= s.getMaxExplainedStep()
 	if !referenceIsWall && step > 0 && !correctsWall {
-		// If the step is a suspend, the reference is behind and the wall clock may still be wrong.
-		reference.offset, reference.createdAt = reference.offset+step, current.observedAt
-		s.appendCandidate(reference)
+		// If the step is a suspend, the earlier clocks are behind and the wall clock may still be wrong.
+		var earlier [maxCandidateCount]candidate
+		for _, c := range earlier[:copy(earlier[:], s.candidates)] {
+			if c == reference || !wallWasAccepted {
+				c.offset, c.createdAt = c.offset+step, current.observedAt
+				s.appendCandidate(c)
+			}
+		}
 	}
 	s.appendCandidate(candidate{accepted: reference.accepted})
 	s.resetWall(current)
 }
 
 // applySmallStep moves the wall clock, and reports whether its small steps add up to more than drift explains.
-func (s *candidateSet) applySmallStep(step time.Duration, current timedOffset) (stepped bool) {
+func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current timedOffset) (stepped bool) {
 	for index := range s.candidates {
-		if c := &s.candidates[index]; c.followsWall || c == s.getWall() {
+		if c := &s.candidates[index]; c == s.getWall() {
 			c.offset += step
+		} else if c.followsWall {
+			c.offset += step - knownStep
 		}
 	}
 	aboveLowest := current.offset - s.lowest.offset - s.lowest.getRateMargin(current.observedAt)

@@ -52,8 +52,7 @@ func (s *checkSchedule) startRound(settled bool, phase float64) (delaySlots int)
 // scheduleNextTarget consumes the target that first reaches a slot boundary at or after notBefore.
 func (s *checkSchedule) scheduleNextTarget(notBefore time.Duration, check SlotCheck) {
 	getDelay := func(target time.Duration) time.Duration {
-		remainder := (computeOffset(check.SlotEnd, notBefore) - target) % check.SlotDuration
-		return (remainder + check.SlotDuration) % check.SlotDuration
+		return computeModulo(computeOffset(check.SlotEnd, notBefore)-target, check.SlotDuration)
 	}
 	slices.SortFunc(s.targets, func(a, b time.Duration) int { return cmp.Compare(getDelay(a), getDelay(b)) })
 	s.nextCheckAt = notBefore + getDelay(s.targets[0])
@@ -71,6 +70,9 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 			e.schedule.sweepEnd = check.SentAt + check.SlotDuration
 		}
 	}
+	if acceptedCount == 0 {
+		e.scheduleFirstSweep(check)
+	}
 	if check.SentAt < e.schedule.nextCheckAt {
 		return
 	}
@@ -85,6 +87,26 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 		e.schedule.targets = e.computeTargets(now, settled)
 	}
 	e.schedule.scheduleNextTarget(notBefore, check)
+}
+
+// scheduleFirstSweep locates the first slot boundary that checks can observe: the next one, or the end of slot 0.
+func (e *Estimator) scheduleFirstSweep(check SlotCheck) {
+	// One check is sent as soon as every upstream that agrees with the wall clock has passed the boundary.
+	passedAt := computeOffset(check.SlotEnd, 0) - e.set.getBounds(*e.set.getWall()).lower + e.votes.upstreamDrift + checkMargin
+	spacing := check.SlotDuration / maxChecksPerSlot
+	sweepStart := passedAt - check.SlotDuration
+	if !check.SlotStart.IsZero() || check.SentAt >= sweepStart {
+		if check.ReceivedAt != e.votes.firstCheckAt {
+			return
+		}
+		sweepStart = check.ReceivedAt + computeModulo(passedAt-check.ReceivedAt, spacing)
+	}
+	e.schedule = checkSchedule{nextCheckAt: sweepStart, sweepEnd: sweepStart + check.SlotDuration + 2*spacing}
+}
+
+// computeModulo returns duration modulo period, in [0, period).
+func computeModulo(duration, period time.Duration) time.Duration {
+	return (duration%period + period) % period
 }
 
 // computeTargets returns the targets of one round: the nearest upstream offsets that would contradict each accepted
@@ -105,12 +127,12 @@ func (e *Estimator) computeTargets(now time.Duration, settled bool) (targets []t
 		if c.accepted {
 			compatible := e.set.getBounds(c).widen(e.votes.upstreamDrift + checkMargin)
 			targets = append(targets, compatible.lower, compatible.upper+computeMedian(latencies))
+		} else if e.set.countAccepted() == 0 {
+			// These contradict outdated bounds once the wall clock or an upstream has been corrected gradually.
+			compatible := e.set.getBounds(c).widen(e.votes.upstreamDrift - checkMargin)
+			lowerTarget := compatible.lower + computeMedian(latencies)
+			targets = append(targets, lowerTarget, lowerTarget-e.votes.slotDuration/timelyBlockDivisor, compatible.upper)
 		}
-	}
-	if e.set.countAccepted() == 0 {
-		// These contradict outdated bounds once the wall clock or an upstream has been corrected gradually.
-		compatible := e.set.getBounds(*e.set.getWall()).widen(e.votes.upstreamDrift - checkMargin)
-		targets = append(targets, compatible.lower+computeMedian(latencies), compatible.upper)
 	}
 	return targets
 }

@@ -132,17 +132,25 @@ func BenchmarkSlotChecks(b *testing.B) {
 				reportPercentiles(b, durations)
 			})
 		}
+		measure("reboot=0s", func(s *simulation) time.Duration {
+			s.setHistory(clock.History{IsLost: true})
+			elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
+			return elapsed
+		})
 		for _, clockError := range listLargeErrors() {
-			measure("start="+clockError.String(), func(s *simulation) (lastConfirmedAt time.Duration) {
-				s.wallError = clockError
-				s.runUntil(40*slotDuration, func() bool {
-					if s.isConfirmed() {
-						lastConfirmedAt = s.monotonic
-					}
-					return false
+			for _, name := range []string{"start=", "reboot="} {
+				measure(name+clockError.String(), func(s *simulation) (lastConfirmedAt time.Duration) {
+					s.setHistory(clock.History{IsLost: name == "reboot="})
+					s.wallError = clockError
+					s.runUntil(40*slotDuration, func() bool {
+						if s.isConfirmed() {
+							lastConfirmedAt = s.monotonic
+						}
+						return false
+					})
+					return lastConfirmedAt
 				})
-				return lastConfirmedAt
-			})
+			}
 			measure("step="+clockError.String(), func(s *simulation) time.Duration {
 				s.runFor(10 * slotDuration)
 				s.wallError += clockError

@@ -17,6 +17,17 @@ type Config struct {
 	// CheckPhase is in [0, 1). It lengthens the period of routine slot checks by that fraction, so that processes
 	// that start together do not check together.
 	CheckPhase float64
+	// History describes the clock before this process started.
+	History History
+}
+
+// History decides what confirms the first clock. One agreeing slot check can miss an error of almost a slot, so checks
+// on both sides of a slot boundary are required if IsLost is true or the wall clock has stepped away from Previous.
+type History struct {
+	// Previous is a sample of the clock that was last confirmed in this boot, or zero.
+	Previous Sample
+	// IsLost is true if a step since the last confirmed clock cannot be detected, as after a reboot.
+	IsLost bool
 }
 
 // Estimator combines clock samples, slot checks and time source measurements into readings.
@@ -27,6 +38,7 @@ type Estimator struct {
 	schedule   checkSchedule
 	sources    sourceSet
 	checkPhase float64
+	history    History
 	// synchronized is true if the sources narrowed the last reading.
 	synchronized bool
 	// holdover is the last interval from the sources or from before a small forward step. It is initially empty.
@@ -48,6 +60,7 @@ func NewEstimator(config Config) *Estimator {
 		sources:    newSourceSet(config.SourceNames),
 		holdover:   timedBounds{interval: newEmptyInterval()},
 		checkPhase: config.CheckPhase,
+		history:    config.History,
 	}
 }
 
@@ -75,6 +88,13 @@ func (e *Estimator) updateReading(sample Sample) {
 	// Several clocks that together span a slot leave no firing window and do not identify the current slot.
 	acceptedCount := e.set.countAccepted()
 	e.reading.Confirmed = acceptedCount == 1 || acceptedCount > 1 && bounds.getWidth() < e.votes.slotDuration
+	e.reading.Contradicted = acceptedCount == 0 && e.votes.isContradicted(&e.set, sample.Monotonic)
+	e.reading.AwaitsSlotOne = acceptedCount == 0 && !e.reading.Contradicted &&
+		e.reading.Earliest.Before(e.votes.genesisTime.Add(e.votes.slotDuration))
+	if e.reading.AwaitsSlotOne {
+		// Nothing is due before genesis, so a fast clock has no effect until then.
+		e.reading.Confirmed = e.reading.Latest.Before(e.votes.genesisTime)
+	}
 }
 
 // observeSample advances the reading to sample and handles a step of the wall clock.
@@ -84,13 +104,16 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.reading = Reading{Sample: sample, Elapsed: sample.Monotonic}
 		e.set.resetWall(current)
 		e.schedule.restart(sample.Monotonic, 0)
+		previous := e.history.Previous
+		stepped := !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic))
+		e.votes.setNeedsBoundary(stepped || e.history.IsLost)
 	}
 	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
 	e.reading = e.reading.Advance(sample)
 	if forwardStep > 0 {
 		e.allowSuspend(forwardStep, knownStep)
 	}
-	if e.set.updateWall(current) {
+	if e.set.updateWall(current, knownStep) {
 		e.votes.discardBounds()
 		e.schedule.restart(sample.Monotonic, e.set.countAccepted())
 		e.discardChecksInFlight()
@@ -153,6 +176,15 @@ func (e *Estimator) AddSlotCheck(check SlotCheck) {
 	e.votes.addCheck(check)
 	e.votes.updateCandidates(&e.set, check.ReceivedAt)
 	e.scheduleCheck(check)
+}
+
+// AddHead records that upstream had the block of the slot that begins at slotStart by the time of the last Read.
+// The next Read reflects it. It has an effect only while no clock is accepted.
+func (e *Estimator) AddHead(upstream int, slotStart time.Time) {
+	if now := e.reading.Monotonic; e.set.countAccepted() == 0 {
+		e.votes.upstreams[upstream].addHead(computeOffset(slotStart, now))
+		e.votes.updateCandidates(&e.set, now)
+	}
 }
 
 // GetNextCheckTime returns the monotonic time at or after which each upstream is to be sent a slot check.

@@ -41,17 +41,23 @@ type Reading struct {
 	Elapsed time.Duration
 	// Confirmed is false while the interval cannot be relied on. Nothing is emitted then.
 	Confirmed bool
+	// Contradicted is true if the reading is unconfirmed because the upstreams contradict every known clock.
+	Contradicted bool
+	// AwaitsSlotOne is true while the clock and the upstreams agree that slot 1 has not started. Upstreams also report
+	// slot 0 before genesis, so no check can detect a fast clock, and the reading is unconfirmed during slot 0.
+	AwaitsSlotOne bool
 }
 
 // Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than
 // the actor. If the two clocks disagree on the increment, the interval spans both.
 func (r Reading) Advance(sample Sample) Reading {
 	wallIncrement, monotonicIncrement := sample.Wall.Sub(r.Wall), sample.Monotonic-r.Monotonic
+	maxIncrement := max(wallIncrement, monotonicIncrement, sample.removeKnownSteps(r.Sample).Wall.Sub(r.Wall))
 	r.Sample = sample
 	r.Estimate = r.Estimate.Add(monotonicIncrement)
 	r.Earliest = r.Earliest.Add(min(wallIncrement, monotonicIncrement))
-	r.Latest = r.Latest.Add(max(wallIncrement, monotonicIncrement))
-	r.Elapsed += max(wallIncrement, monotonicIncrement)
+	r.Latest = r.Latest.Add(maxIncrement)
+	r.Elapsed += maxIncrement
 	return r
 }
 

@@ -50,14 +50,6 @@ func TestFirstAgreeingCheckConfirmsThePlainInterval(t *testing.T) {
 	})
 }
 
-func TestClockIsConfirmedBeforeGenesis(t *testing.T) {
-	runConfigurations(t, []int{1, 3}, func(s *simulation) {
-		s.trueTime = -20 * s.slotDuration
-		s.requireWithin(fixedLatency+1, s.isConfirmed)
-		s.requireInvariant(40*s.slotDuration, s.isPlainInterval)
-	})
-}
-
 func TestSlowUpstreamsDoNotStopACorrectClock(t *testing.T) {
 	runConfigurations(t, []int{1, 3}, func(s *simulation) {
 		s.drawLatency = func() time.Duration { return 3 * time.Second }
@@ -325,8 +317,11 @@ func TestFrozenUpstreamsNeitherStopNorMoveTheClock(t *testing.T) {
 
 func TestUpstreamThatReportsItsHeadNeitherStopsNorMovesTheClock(t *testing.T) {
 	runConfigurations(t, []int{1}, func(s *simulation) {
-		s.upstreams[0].blockDelay = s.slotDuration / 3
+		// Before the first confirmation, blocks that are always 4 s late cannot be distinguished from a fast clock.
+		s.upstreams[0].blockDelay = s.slotDuration / 8
 		s.requireWithin(s.slotDuration, s.isConfirmed)
+		s.upstreams[0].blockDelay = s.slotDuration / 3
+		s.requireInvariant(10*s.slotDuration, s.isPlainInterval)
 		for range 100 {
 			s.upstreams[0].blockDelay = 1 + time.Duration(s.random.ExpFloat64()*float64(s.slotDuration)/2)
 			s.requireInvariant(s.slotDuration, s.isPlainInterval)

@@ -25,6 +25,8 @@ type slotVotes struct {
 	firstCheckAt time.Duration
 	// slotDuration is that of the last check.
 	slotDuration time.Duration
+	// genesisTime is zero until an upstream has reported slot 0.
+	genesisTime time.Time
 	// buffer backs the result of collectVotes.
 	buffer []interval
 }
@@ -32,13 +34,22 @@ type slotVotes struct {
 func (v *slotVotes) addCheck(check SlotCheck) {
 	v.slotDuration, v.firstCheckAt = check.SlotDuration, cmp.Or(v.firstCheckAt, check.ReceivedAt)
 	v.upstreams[check.Upstream].addCheck(check, v.upstreamDrift)
+	if check.SlotStart.IsZero() {
+		v.genesisTime = check.SlotEnd.Add(-check.SlotDuration)
+	}
+}
+
+func (v *slotVotes) setNeedsBoundary(needsBoundary bool) {
+	for index := range v.upstreams {
+		v.upstreams[index].needsBoundary = needsBoundary
+	}
 }
 
 // discardBounds discards the checks received so far.
 func (v *slotVotes) discardBounds() {
 	v.firstCheckAt = 0
 	for index := range v.upstreams {
-		v.upstreams[index].hasBounds = false
+		v.upstreams[index].hasBounds, v.upstreams[index].hasRetained = false, false
 	}
 }
 
@@ -46,7 +57,7 @@ func (v *slotVotes) discardBounds() {
 func (v *slotVotes) allowSuspend(duration time.Duration) {
 	for index := range v.upstreams {
 		upstream := &v.upstreams[index]
-		for _, upper := range [...]*time.Duration{&upstream.bounds.upper, &upstream.secondUpper, &upstream.lastUpper} {
+		for _, upper := range [...]*time.Duration{&upstream.bounds.upper, &upstream.secondUpper, &upstream.lastUpper, &upstream.retained.upper} {
 			*upper = addSaturating(*upper, duration)
 		}
 	}
@@ -71,7 +82,7 @@ func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
 		}
 	}
 	if set.countAccepted() == 0 {
-		acceptSupported(set, v.collectVotes(now, (*upstreamClock).getBounds))
+		v.acceptSupported(set, now)
 	}
 	if set.countAccepted() > 1 {
 		v.rejectOutvoted(set, now)
@@ -80,7 +91,7 @@ func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
 }
 
 // breakTie prefers the wall clock's last accepted setting, as a restart would, to the candidates that are too close
-// to it for slot checks.
+// to it for slot checks, and to all others if checks around a slot boundary support it.
 func (v *slotVotes) breakTie(set *candidateSet, now time.Duration) {
 	lastIndex := len(set.candidates) - 1
 	for !set.candidates[lastIndex].accepted {
@@ -90,8 +101,10 @@ func (v *slotVotes) breakTie(set *candidateSet, now time.Duration) {
 	if now-v.firstCheckAt < tieBreakSlots*v.slotDuration || !isMajority(countOverlaps(set.getBounds(last), votes), len(votes)) {
 		return
 	}
+	isLocated := isMajority(countOverlaps(set.getBounds(last), v.collectVotes(now, (*upstreamClock).getLocatedBounds)), len(v.upstreams))
 	for index, c := range set.candidates[:lastIndex] {
-		if (c.offset - last.offset).Abs() <= 2*(set.maxDrift+v.upstreamDrift)+checkResolution {
+		isTooClose := (c.offset - last.offset).Abs() <= 2*(set.maxDrift+v.upstreamDrift)+checkResolution
+		if isTooClose || isLocated {
 			set.candidates[index].accepted = false
 		}
 	}
@@ -116,12 +129,27 @@ func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration, getBounds f
 	return isMajority(countDissenters(set, votes), len(votes))
 }
 
-// acceptSupported accepts each candidate that at least half of votes agree with.
-func acceptSupported(set *candidateSet, votes []interval) {
+// isContradicted reports whether most voting upstreams contradict each candidate, accepted or not.
+func (v *slotVotes) isContradicted(set *candidateSet, now time.Duration) bool {
+	votes := v.collectVotes(now, (*upstreamClock).getRetainedBounds)
+	return len(votes) > 0 && !slices.ContainsFunc(set.candidates, func(c candidate) bool { return isSupported(set.getBounds(c), votes) })
+}
+
+// acceptSupported accepts each candidate that the votes support.
+func (v *slotVotes) acceptSupported(set *candidateSet, now time.Duration) {
+	votes := v.collectVotes(now, (*upstreamClock).getSupportedBounds)
 	for index, c := range set.candidates {
-		supporterCount := countOverlaps(set.getBounds(c), votes)
-		set.candidates[index].accepted = supporterCount > 0 && 2*supporterCount >= len(votes)
+		set.candidates[index].accepted = isSupported(set.getBounds(c), votes)
 	}
+	if set.countAccepted() > 0 {
+		v.setNeedsBoundary(false)
+	}
+}
+
+// isSupported reports whether at least half of votes, and at least one, overlap bounds.
+func isSupported(bounds interval, votes []interval) bool {
+	supporterCount := countOverlaps(bounds, votes)
+	return supporterCount > 0 && 2*supporterCount >= len(votes)
 }
 
 // rejectOutvoted rejects each candidate that a majority contradicts in favor of another one, newest first.

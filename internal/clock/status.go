@@ -57,13 +57,13 @@ func (e *Estimator) describeClockProblem() string {
 	step := (wall.offset - e.set.getReference().offset).Round(stepTolerance)
 	now := e.reading.Monotonic
 	switch {
-	case acceptedCount == 0 && e.votes.isDisputed(&e.set, now, (*upstreamClock).getBounds):
+	case e.reading.Contradicted:
 		return fmt.Sprintf("the upstreams' current slot contradicts the wall clock by more than max-drift %s; nothing fires until they agree", e.set.maxDrift)
 	case acceptedCount > 1:
 		return fmt.Sprintf("the wall clock stepped by %s; the interval spans both clocks until slot checks reject one", step)
 	case acceptedCount == 1 && !wall.accepted:
 		return fmt.Sprintf("slot checks rejected a wall clock step of %s; running on the monotonic clock until the wall clock is corrected", step)
-	case e.votes.isDisputed(&e.set, now, (*upstreamClock).getCorroboratedBounds):
+	case acceptedCount == 1 && e.votes.isDisputed(&e.set, now, (*upstreamClock).getCorroboratedBounds):
 		return "most responding upstreams report a slot that contradicts the wall clock"
 	}
 	return ""

@@ -9,6 +9,8 @@ const (
 	voteLifetimeSlots = 16
 	// maxHeadLagSlots is how far the head of an upstream that reports only its head may be behind its clock.
 	maxHeadLagSlots = 32
+	// timelyBlockDivisor gives the fraction of a slot within which at least some blocks reach an upstream.
+	timelyBlockDivisor = 4
 )
 
 // upstreamClock bounds the offset of one upstream's clock by intersecting its consecutive consistent slot checks.
@@ -28,13 +30,19 @@ type upstreamClock struct {
 	secondUpper time.Duration
 	// lastUpper is the upper bound from lastCheck alone.
 	lastUpper time.Duration
+	// retained holds the tightest bounds since the last step, even if bounds has been reset since. An end moves
+	// outward only as far as later evidence locates the upstream's clock. It is valid if hasRetained, and can be empty.
+	retained    interval
+	hasRetained bool
+	// needsBoundary is true while the upstream supports a clock only by checks on both sides of a slot boundary.
+	needsBoundary bool
 	// reportsClock is true once a check was not HeadOnly. Until then each late block falsifies an upper bound.
 	reportsClock bool
 }
 
 func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	margin := u.getRateMargin(check.ReceivedAt)
-	u.bounds, u.secondUpper = u.bounds.widen(margin), u.secondUpper+margin
+	u.bounds, u.retained, u.secondUpper = u.bounds.widen(margin), u.retained.widen(margin), u.secondUpper+margin
 	if !check.SlotEnd.Equal(u.lastCheck.SlotEnd) {
 		u.slotSeenAt = check.ReceivedAt
 	}
@@ -52,9 +60,50 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 		u.upperSlotEnd = check.SlotEnd
 	}
 	u.bounds, u.lastUpper = u.bounds.intersect(bounds), bounds.upper
+	u.updateRetained(bounds)
+	u.needsBoundary = u.needsBoundary || check.SlotStart.IsZero()
 
 	frozen := !check.SlotStart.IsZero() && check.SentAt-u.slotSeenAt > check.SlotDuration+2*upstreamDrift
 	u.hasBounds = !frozen
+}
+
+// updateRetained applies the bounds of one check. The lower end decreases only on checks from two slots, because
+// one upper bound can result from a late block.
+func (u *upstreamClock) updateRetained(checkBounds interval) {
+	if !u.hasRetained {
+		u.retained, u.hasRetained = checkBounds, true
+	}
+	located := u.computeLocatedBounds(interval{u.bounds.lower, u.secondUpper})
+	u.retained = interval{min(u.retained.lower, located.lower), max(u.retained.upper, located.upper)}.intersect(checkBounds)
+}
+
+// addHead applies the lower bound that a block's arrival gives.
+func (u *upstreamClock) addHead(lower time.Duration) {
+	located := u.computeLocatedBounds(interval{lower, unboundedOffset})
+	u.retained = interval{max(u.retained.lower, lower), max(u.retained.upper, located.upper)}
+}
+
+// computeLocatedBounds returns the offsets that are close to both ends of bounds, and so to the upstream's clock.
+// The result is empty if bounds is wide.
+func (u *upstreamClock) computeLocatedBounds(bounds interval) interval {
+	if u.reportsClock {
+		return interval{bounds.upper - checkResolution, bounds.lower + checkResolution}
+	}
+	return interval{bounds.upper - checkMargin, bounds.lower + u.lastCheck.SlotDuration/timelyBlockDivisor}
+}
+
+// getSupportedBounds returns the bounds by which a clock is accepted while no other one is.
+func (u *upstreamClock) getSupportedBounds() interval {
+	if u.needsBoundary {
+		return u.getLocatedBounds()
+	}
+	return u.getRetainedBounds()
+}
+
+// getLocatedBounds returns the offsets that checks on both sides of a slot boundary support.
+func (u *upstreamClock) getLocatedBounds() interval {
+	bounds := u.getRetainedBounds()
+	return bounds.intersect(u.computeLocatedBounds(interval{bounds.lower, u.bounds.upper}))
 }
 
 // getTightestBounds returns bounds that hold if every check reported the upstream's clock.
@@ -66,6 +115,14 @@ func (u *upstreamClock) getBounds() interval {
 		return u.bounds
 	}
 	return interval{u.bounds.lower, u.lastUpper}
+}
+
+// getRetainedBounds excludes a contradicted clock until a check or a block near a slot boundary supports it.
+func (u *upstreamClock) getRetainedBounds() interval {
+	if u.reportsClock {
+		return u.retained.intersect(u.bounds)
+	}
+	return u.retained
 }
 
 // getCorroboratedBounds returns bounds that also hold if the upstream has just frozen or its head is behind.

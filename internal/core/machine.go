@@ -37,6 +37,8 @@ type Config struct {
 	StoreChain record.ChainID
 	// HistoryLoss is empty if the store's history is complete, and otherwise describes why it is not.
 	HistoryLoss string
+	// ClockHistory describes the clock before this process started.
+	ClockHistory clock.History
 	// Seed determines all jitter.
 	Seed uint64
 }
@@ -87,6 +89,7 @@ func New(config Config) *Machine {
 	m.config.Registry = nil // The first lookup replaces the registry, whose memory must then be released.
 	m.clock = clock.NewEstimator(clock.Config{
 		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames), CheckPhase: m.random.Float64(),
+		History: config.ClockHistory,
 	})
 	m.prefetchPhase = 0.03 + 0.42*m.random.Float64()
 	for index := range config.UpstreamNames {

@@ -68,6 +68,8 @@ func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty
 }
 
 func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
+	m.clock.AddHead(node.index, m.spec.SlotStart(event.Slot))
+	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
 	node.lastHead = headEvent{

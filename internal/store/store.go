@@ -2,7 +2,7 @@
 // directory that has lost history. docs/store.md describes the format.
 //
 // It starts no goroutine and reads no clock. ReadSlot and GetSize are safe for concurrent use and never wait for a
-// write or a sync. One goroutine at a time calls the other methods.
+// write or a sync. One goroutine at a time accesses the clock record, and one at a time calls the other methods.
 package store
 
 import (
@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
+	"time"
 
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -64,13 +65,13 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.createEmptyStore(), s.Close()); err != nil {
+	if err := errors.Join(s.createEmptyStore(options.BootTime), s.Close()); err != nil {
 		return fmt.Errorf("data directory %s: %w", options.DataDir, err)
 	}
 	return nil
 }
 
-func (s *Store) createEmptyStore() error {
+func (s *Store) createEmptyStore(bootTime time.Time) error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
@@ -80,6 +81,9 @@ func (s *Store) createEmptyStore() error {
 		return err
 	}
 	err := s.Commit(record.Commit{})
+	if err == nil && !bootTime.IsZero() {
+		err = s.WriteBootTime(bootTime)
+	}
 	if err != nil && s.active != nil {
 		return errors.Join(err, s.removeSegment(s.active.segment), s.removeFile(s.marker.path))
 	}

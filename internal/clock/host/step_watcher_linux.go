@@ -32,8 +32,8 @@ func newStepWatcher() (stepWatcher, error) {
 // watchSteps calls notify after each step until ctx is cancelled, and then releases the watcher.
 func (w stepWatcher) watchSteps(ctx context.Context, notify func()) {
 	defer w.file.Close()
-	// Virtual time (testing/synctest) has no monotonic reading, and so no steps. A blocked read would stop it.
-	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // Equal ignores the monotonic reading.
+	// Virtual time has no steps. A blocked read would stop it.
+	if isVirtualTime() {
 		return
 	}
 	defer context.AfterFunc(ctx, func() { _ = w.file.SetReadDeadline(time.Now()) })()

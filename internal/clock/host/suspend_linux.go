@@ -6,6 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const uptimeClockID = unix.CLOCK_BOOTTIME
+
 // readSuspendTotal returns CLOCK_BOOTTIME, which counts suspends, minus CLOCK_MONOTONIC.
 func readSuspendTotal() (time.Duration, bool) {
 	for {

@@ -1,0 +1,157 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+// setHistory replaces the estimator before the first reading.
+func (s *simulation) setHistory(history clock.History) {
+	s.estimator = clock.NewEstimator(clock.Config{MaxDrift: maxDrift, UpstreamCount: len(s.upstreams), History: history})
+}
+
+func (s *simulation) isCorrectOrUnconfirmed() bool { return s.isUnconfirmed() || s.containsTrueTime() }
+
+// newSimulationAtPhase starts at phase into a 12 s slot, with one exact upstream.
+func newSimulationAtPhase(t *testing.T, phase, wallError, blockDelay time.Duration) *simulation {
+	s := newSimulation(t, 0, 12*time.Second, 1)
+	s.drawLatency = func() time.Duration { return fixedLatency }
+	s.trueTime, s.wallError, s.upstreams[0].blockDelay = time.Hour+phase, wallError, blockDelay
+	return s
+}
+
+func TestContradictionIsRetainedWhileBlockDelaysVary(t *testing.T) {
+	for wallError, phase := range map[time.Duration]time.Duration{5 * time.Second: 9 * time.Second, -5 * time.Second: time.Second} {
+		s := newSimulationAtPhase(t, phase, wallError, 0)
+		for range 10 {
+			for _, s.upstreams[0].blockDelay = range []time.Duration{1, 2 * time.Second, 1, 11 * time.Second, time.Second} {
+				s.requireInvariant(s.slotDuration, s.isUnconfirmed)
+			}
+		}
+		s.requireProblem("contradicts the wall clock")
+	}
+}
+
+func TestContradictionIsRetainedAcrossSmallStepsOfTheUpstream(t *testing.T) {
+	for wallError, phase := range map[time.Duration]time.Duration{5 * time.Second: 9 * time.Second, -5 * time.Second: time.Second} {
+		s := newSimulationAtPhase(t, phase, wallError, 0)
+		for range 20 {
+			s.requireInvariant(10*s.slotDuration, s.isUnconfirmed)
+			s.upstreams[0].clockError = s.drawClockError()
+		}
+	}
+}
+
+func TestTimelyHeadEndsTheContradictionOfALateBlock(t *testing.T) {
+	s := newSimulationAtPhase(t, 5*time.Second, 0, 6*time.Second)
+	s.requireInvariant(8*time.Second, s.isUnconfirmed)
+	s.estimator.AddHead(0, convertToTime(time.Hour))
+	s.requireInvariant(0, s.isUnconfirmed)
+	s.estimator.AddHead(0, convertToTime(time.Hour+s.slotDuration))
+	s.requireInvariant(10*s.slotDuration, s.isPlainInterval)
+}
+
+func TestCorrectedUpstreamEndsItsContradiction(t *testing.T) {
+	for _, clockError := range listLargeErrors() {
+		for _, blockDelay := range []time.Duration{0, 1} {
+			runConfigurations(t, []int{1}, func(s *simulation) {
+				s.upstreams[0].blockDelay = blockDelay
+				s.upstreams[0].clockError += clockError
+				s.runFor(3 * s.slotDuration)
+				s.upstreams[0].clockError -= clockError
+				s.requireWithin(10*s.slotDuration, s.isPlainInterval)
+			})
+		}
+	}
+}
+
+func TestCorrectClockIsConfirmedBeforeGenesisAndFromSlotOne(t *testing.T) {
+	for _, slotCount := range []time.Duration{1, 5, 100} {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.trueTime = -slotCount * s.slotDuration
+			s.runFor(fixedLatency + 1)
+			s.requireInvariant(-s.trueTime-2*maxDrift, s.isPlainInterval)
+			s.runFor(2*maxDrift + s.slotDuration/2)
+			s.requireProblem("")
+			s.runFor(s.slotDuration/2 + maxDrift + s.slotDuration/8 + 2*fixedLatency)
+			s.requireInvariant(40*s.slotDuration, s.isPlainInterval)
+		})
+	}
+}
+
+func TestWrongClockBeforeGenesisIsNeverConfirmedInASlot(t *testing.T) {
+	for _, wallError := range listLargeErrors() {
+		for _, blockDelay := range []time.Duration{0, 1} {
+			runConfigurations(t, []int{1}, func(s *simulation) {
+				s.trueTime, s.wallError, s.upstreams[0].blockDelay = -5*s.slotDuration, wallError, blockDelay
+				s.requireInvariant(40*s.slotDuration, func() bool { return s.isUnconfirmed() || s.reading.Latest.Before(convertToTime(0)) })
+				s.requireProblem("contradicts the wall clock")
+			})
+		}
+	}
+}
+
+func TestLostHistoryConfirmsOnlyACorrectClock(t *testing.T) {
+	for _, wallError := range append(listLargeErrors(), 0) {
+		for _, blockDelay := range []time.Duration{0, 1} {
+			runConfigurations(t, []int{1, 3}, func(s *simulation) {
+				s.setHistory(clock.History{IsLost: true})
+				s.wallError, s.upstreams[0].blockDelay = wallError, blockDelay
+				if wallError == 0 {
+					s.requireWithin(s.slotDuration*5/4, s.isPlainInterval)
+				}
+				s.requireInvariant(40*s.slotDuration, s.isCorrectOrUnconfirmed)
+			})
+		}
+	}
+}
+
+func TestStepAcrossARestartContinuesOnThePreviousClock(t *testing.T) {
+	for _, step := range listLargeErrors() {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.setHistory(clock.History{Previous: s.readClock().Sample})
+			s.wallError += step
+			s.requireInvariant(3*s.slotDuration, s.isCorrectOrUnconfirmed)
+			s.requireInvariant(20*s.slotDuration, s.hasFullWindows)
+			s.requireProblem("rejected a wall clock step of " + step.String())
+			s.wallError -= step
+			s.requireInvariant(5*s.slotDuration, s.isPlainInterval)
+		})
+	}
+}
+
+func TestCorrectionAcrossARestartContinuesOnTheWallClock(t *testing.T) {
+	for _, previousError := range listLargeErrors() {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.setHistory(clock.History{Previous: clock.Sample{Wall: convertToTime(s.trueTime + previousError), Monotonic: s.monotonic}})
+			s.requireInvariant(2*s.slotDuration, s.isCorrectOrUnconfirmed)
+			s.requireInvariant(20*s.slotDuration, s.isPlainInterval)
+		})
+	}
+}
+
+func TestCorrectionOfAConfirmedFastClockIsResolvedByHeads(t *testing.T) {
+	s := newSimulationAtPhase(t, time.Second, 5*time.Second, 1)
+	s.requireWithin(time.Second, s.isConfirmed)
+	s.wallError = 0
+	s.requireWithin(5*s.slotDuration, s.isPlainInterval)
+}
+
+func TestKnownSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
+	s := newSimulationAtPhase(t, time.Second, 0, 0)
+	s.reportsSteps = true
+	for _, s.wallError = range []time.Duration{0, 5 * time.Second, 5900 * time.Millisecond} {
+		s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
+	}
+}
+
+func TestAdvanceCountsASuspendDespiteABackwardStep(t *testing.T) {
+	start := convertToTime(day)
+	reading := clock.Reading{Sample: clock.Sample{Wall: start}, Latest: start}
+	reading = reading.Advance(clock.Sample{Wall: start.Add(time.Minute - time.Hour), StepTotal: -time.Hour})
+	if increment := reading.Latest.Sub(start); reading.Elapsed != time.Minute || increment != time.Minute {
+		t.Fatalf("Elapsed advanced by %s and Latest by %s, expected 1m", reading.Elapsed, increment)
+	}
+}
