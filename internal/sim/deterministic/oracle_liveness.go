@@ -105,6 +105,9 @@ func (p *process) checkQueryLiveness() {
 				continue
 			}
 			p.checkResolved(key)
+			if p.chain.GetSlot(p.now.Add(-processRecoveryTime)) == 0 {
+				continue // Duties survive an outage only with a confirmed clock, which needs an upstream's answer in slot 1.
+			}
 			if resolvedAt := p.liveness.resolvedAt[p.getResolutionKey(key)]; health == allHealthy && !p.isRootStable(dutyType, p.chain.GetEpoch(queried), resolvedAt) {
 				p.liveness.resolvedAt[p.getResolutionKey(key)] = p.now
 			}
