@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // scriptedResponse is the outcome of one connection attempt.
@@ -60,18 +61,14 @@ func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, er
 func (s *scriptedTransport) newClient(t *testing.T) *Client {
 	t.Helper()
 	client, err := New("http://127.0.0.1:3700/", Options{HTTPClient: &http.Client{Transport: s, Timeout: time.Second}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return client
 }
 
 func (s *scriptedTransport) openSubscription(t *testing.T) *Subscription {
 	t.Helper()
 	subscription, err := s.newClient(t).Subscribe(t.Context(), duty.SubscribeOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(subscription.Close)
 	return subscription
 }

@@ -11,6 +11,7 @@ import (
 	eth2 "github.com/attestantio/go-eth2-client/api/v1"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // reflectedEvent has the fields and tags of duty.Event without its JSON methods.
@@ -41,9 +42,7 @@ func newCompleteEvent(rowCount int) duty.Event {
 func convertThroughJSON[T any](t *testing.T, value any) T {
 	t.Helper()
 	data, err := json.Marshal(value)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var decoded T
 	if err := json.Unmarshal(data, &decoded); err != nil {
 		t.Fatalf("decode %s: %v", data, err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // checkTextRoundTrip reports whether text decodes as a T, and checks that the value survives being encoded.
@@ -83,9 +84,7 @@ func FuzzEventIDText(f *testing.F) {
 
 func TestEventIDsSortInLogOrder(t *testing.T) {
 	var ids []duty.EventID
-	if err := json.Unmarshal([]byte(`["1-b-0", "1-a-1", "1-a-2", "1-b-1", "2-a-0"]`), &ids); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal([]byte(`["1-b-0", "1-a-1", "1-a-2", "1-b-1", "2-a-0"]`), &ids))
 	for index, id := range ids {
 		if slices.ContainsFunc(ids[index+1:], func(later duty.EventID) bool { return id.Compare(later) >= 0 || later.Compare(id) <= 0 }) {
 			t.Errorf("%s does not precede all of %s", id, ids[index+1:])

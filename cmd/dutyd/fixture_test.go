@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const runMainVariable = "RUN_DUTYD_MAIN"
@@ -42,7 +43,7 @@ func (n *node) writeFile(name, content string) { harness.WriteFile(n.t, n.direct
 
 func (n *node) newCommand(arguments string) *exec.Cmd {
 	executable, err := os.Executable()
-	harness.CheckError(n.t, err)
+	require.NoError(n.t, err)
 	command := exec.Command(executable, strings.Fields(arguments)...)
 	command.Dir, command.Env = n.directory, n.environment
 	return command

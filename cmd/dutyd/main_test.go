@@ -12,6 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func decodeJSON[T any](t *testing.T, text string) (value T) {
@@ -157,10 +158,10 @@ func TestUnusableStderrStopsNeitherDutiesNorShutdown(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			reader, writer, err := os.Pipe()
-			harness.CheckError(t, err)
+			require.NoError(t, err)
 			defer reader.Close()
 			defer writer.Close()
-			harness.CheckError(t, breakPipe(reader, writer))
+			require.NoError(t, breakPipe(reader, writer))
 			n, address := newNodeWithUpstream(t), harness.FindFreeAddress(t)
 			n.environment = append(n.environment, "DUTYD_LISTEN="+address)
 			n.runCommand("init")

@@ -12,6 +12,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // endToEndScenario has no queries, because their latency limit is a speed target.
@@ -29,13 +32,8 @@ faults:
 
 func TestRun(t *testing.T) {
 	directory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-o", directory, "../...").CombinedOutput(); err != nil {
-		t.Fatalf("build the commands: %v\n%s", err, output)
-	}
-	scenarioPath := filepath.Join(directory, "scenario.yaml")
-	if err := os.WriteFile(scenarioPath, []byte(endToEndScenario), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	harness.RunCommand(t, "", "go", "build", "-o", directory, "../...")
+	scenarioPath := harness.WriteFile(t, directory, "scenario.yaml", endToEndScenario)
 	newCommand := func(t *testing.T, arguments ...string) *exec.Cmd {
 		command := exec.CommandContext(t.Context(), filepath.Join(directory, "dutysim"),
 			append([]string{"run", scenarioPath, "--output-dir", "."}, arguments...)...)
@@ -71,50 +69,33 @@ func verifyCleanRun(t *testing.T, command *exec.Cmd) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	content, err := os.ReadFile(filepath.Join(command.Dir, "report.json"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var report struct {
 		OperatorCount       int   `json:"operator_count"`
 		DutyCount           int   `json:"duty_count"`
 		DutiesWithoutQuorum int   `json:"duties_without_quorum"`
 		Violations          []any `json:"violations"`
 	}
-	if err := json.Unmarshal(content, &report); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, json.Unmarshal(content, &report))
 	if report.OperatorCount != 4 || report.DutyCount < 100 || report.DutiesWithoutQuorum != 0 || len(report.Violations) != 0 {
 		t.Errorf("unexpected report %+v", report)
 	}
 }
 
 func verifySignalStopsDaemons(t *testing.T, command *exec.Cmd, signal syscall.Signal) {
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Start())
 	var address string
-	waitUntil(t, "operator 0 logs its address", func() bool {
+	harness.WaitUntil(t, "the address in the log of operator 0", func() bool {
 		log, _ := os.ReadFile(filepath.Join(command.Dir, "state/shard-local/operator-0/dutyd.log"))
 		address = strings.TrimPrefix(regexp.MustCompile(`url=http://127\.0\.0\.1:\d+`).FindString(string(log)), "url=http://")
 		return address != ""
 	})
-	if err := command.Process.Signal(signal); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, command.Process.Signal(signal))
 	if command.Wait() == nil {
 		t.Error("an interrupted run exited with code 0")
 	}
-	waitUntil(t, "the port of operator 0 is free", func() bool {
+	harness.WaitUntil(t, "the release of the port of operator 0", func() bool {
 		listener, err := net.Listen("tcp", address)
 		return err == nil && listener.Close() == nil
 	})
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }

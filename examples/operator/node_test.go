@@ -18,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // The checked slots span three epochs.
@@ -47,14 +48,14 @@ func runCluster(t *testing.T, beacon *beaconnode.Node, runningCount int) []map[d
 			BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
 			Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
 		}
-		harness.CheckError(t, scheduler.InitStore(config))
+		require.NoError(t, scheduler.InitStore(config))
 		quorums[index] = map[dutyID]int{}
 		node, err := newOperatorNode(config, index, addresses, func(id dutyID) {
 			if id.slot >= firstSlot && id.slot == beacon.GetChain().GetSlot(time.Now()) {
 				quorums[index][id]++
 			}
 		})
-		harness.CheckError(t, err)
+		require.NoError(t, err)
 		node.peerClient, network[addresses[index]] = &http.Client{Transport: network}, node
 	}
 	ctx, cancel := context.WithDeadline(t.Context(), beacon.GetChain().GetSlotStart(lastSlot+1))

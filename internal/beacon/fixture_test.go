@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -38,9 +39,7 @@ func newTransportClient(t testing.TB, transport transportFunc) *beacon.Client {
 func newClient(t testing.TB, rawURL string, headers http.Header, httpClient *http.Client) *beacon.Client {
 	t.Helper()
 	client, err := beacon.NewClient(rawURL, headers, httpClient)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return client
 }
@@ -95,9 +94,7 @@ func newLookupRequest(t testing.TB, validatorCount int) upstream.Request {
 		validators[index].PublicKey = getPublicKey(index)
 	}
 	registry, err := dutyset.NewRegistry(validators)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return upstream.Request{ID: 7, Kind: upstream.LookUpValidators, Spec: testSpec, Registry: registry}
 }
 

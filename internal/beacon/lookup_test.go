@@ -13,6 +13,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // lookupServer knows validators 0 to validatorCount-1, and answers in reverse order.
@@ -107,9 +108,7 @@ func TestIndexAboveInt32IsNotRequested(t *testing.T) {
 		fmt.Fprint(w, formatResponse(formatValidator(1)))
 	})
 	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 1<<31 - 1}, {Index: 1 << 31}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	registry = executeRequest(t, client, upstream.Request{Kind: upstream.LookUpValidators, Registry: registry}).Registry
 	if counts, expected := registry.CountValidators(2), (duty.ValidatorCounts{Total: 3, Active: 1, Unknown: 2}); counts != expected {
 		t.Errorf("counts = %+v, expected %+v", counts, expected)

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var cacheChain = record.ChainID{GenesisUnixSeconds: 1}
@@ -18,18 +19,14 @@ func newCache(tb testing.TB) ([]byte, *dutyset.Registry) {
 	unscheduled.ActivationEpoch = duty.FarFutureEpoch
 	registry := newRegistry(tb, duty.Validator{Index: 1}, duty.Validator{Index: 2}, duty.Validator{Index: 3})
 	var cache bytes.Buffer
-	if err := registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled}).WriteCache(tb.Context(), &cache, cacheChain); err != nil {
-		tb.Fatal(err)
-	}
+	require.NoError(tb, registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled}).WriteCache(tb.Context(), &cache, cacheChain))
 	return cache.Bytes(), newRegistry(tb, duty.Validator{PublicKey: getPublicKey(2)}, duty.Validator{Index: 3}, duty.Validator{Index: 4})
 }
 
 func TestCacheConfirmsOnlyManagedValidatorsWithAnActivationEpoch(t *testing.T) {
 	cache, registry := newCache(t)
 	registry, err := registry.ApplyCache(t.Context(), bytes.NewReader(cache), cacheChain)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if !slices.Equal(registry.GetIndices(), []duty.ValidatorIndex{2}) || registry.GetValidatorCount() != 3 || !registry.IsLookupPending() {
 		t.Errorf("confirmed %v of %d, lookup pending %t; expected [2] of 3, true", registry.GetIndices(), registry.GetValidatorCount(), registry.IsLookupPending())
 	}

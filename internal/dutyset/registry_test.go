@@ -12,6 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const modelValidatorCount = 24
@@ -143,9 +144,7 @@ func TestLookupIsPendingOnlyForNewValidators(t *testing.T) {
 func TestListChanges(t *testing.T) {
 	previous := confirmIndices(t, newRegistry(t), 1, 2)
 	next, err := previous.ReplaceValidators([]duty.Validator{{PublicKey: getPublicKey(2)}, {Index: 3}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	changes, added := next.ListChanges(previous), []duty.Validator{{Index: 3}}
 	if !slices.Equal(changes.Added, added) || !slices.Equal(changes.Pending, added) || !slices.Equal(changes.Removed, []duty.Validator{{Index: 1}}) {
 		t.Errorf("changes = %+v, expected 3 added and pending, 1 removed", changes)

@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // buildSet builds a set of epoch 1.
@@ -103,9 +104,7 @@ func TestInconsistentDutiesAreRejected(t *testing.T) {
 func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
 	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if set.CoversValidator(registry, 2) || set.CoversRegistry(registry) || !slices.Equal(set.ListOmitted(registry), []duty.ValidatorIndex{2}) {
 		t.Error("the set covers active validator 2, which has no attestation")
 	}
@@ -118,9 +117,7 @@ func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
 	set, err := buildSet(registry, dutyset.PTCEndpoint, newDefinition(2, 4), newDefinition(1, 4))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if registry, err = registry.ReplaceValidators([]duty.Validator{{Index: 2, Cluster: "b"}}); err != nil {
 		t.Fatal(err)
 	}
@@ -136,9 +133,7 @@ func TestBuildRowsUsesCurrentClusters(t *testing.T) {
 func TestQueriesDoNotAllocate(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1)
 	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	name := duty.Validator{PublicKey: getPublicKey(1)}
 	allocationCount := testing.AllocsPerRun(100, func() {
 		index, _ := registry.FindIndex(name)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 const allKeys = `{"clock_offset_ms":-499.5,"clock_rate_ppm":20,"early_wakeup_ms":2,"early_wakeup_probability":0.5,
@@ -39,15 +41,11 @@ func TestParseSettingsNamesInvalidInput(t *testing.T) {
 func TestReloadSignalsOnlyValidFiles(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "faults.json")
 	writeFile := func(content string) {
-		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	}
 	writeFile(`{"disk_full":true}`)
 	injector, err := Load(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	changed := injector.Changed()
 	writeFile(`{`)
 	if injector.Reload() == nil || !injector.GetSettings().DiskFull || injector.Changed() != changed {

@@ -15,6 +15,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // testTimeout turns a deadlock into a failure. It is not a latency target.
@@ -93,40 +95,24 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) startServer() *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.address = listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- f.serveListener(ctx, listener) }()
 	f.stopServer = sync.OnceFunc(func() {
 		cancel()
-		f.waitUntil("the server returns", func() bool { return len(result) == 1 })
+		harness.WaitUntil(f.t, "the server returns", func() bool { return len(result) == 1 })
 		f.httpClient.CloseIdleConnections()
-		f.requireNoError(<-result)
+		require.NoError(f.t, <-result)
 	})
 	f.t.Cleanup(f.stopServer)
 	return f
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
-func (f *fixture) waitUntil(description string, condition func() bool) {
-	f.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			f.t.Fatalf("timeout after %s waiting until %s", testTimeout, description)
-		}
-	}
-}
-
 func (f *fixture) newClient() *client.Client {
 	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.AuthToken, HTTPClient: f.httpClient})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return apiClient
 }
 
@@ -140,13 +126,13 @@ type testResponse struct {
 func (f *fixture) sendRequest(method, target string, headers ...string) testResponse {
 	f.t.Helper()
 	request, err := http.NewRequest(method, "http://"+f.address+target, nil)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	for index := 0; index < len(headers); index += 2 {
 		request.Header.Set(headers[index], headers[index+1])
 	}
 	request.Host = request.Header.Get("Host")
 	response, err := f.httpClient.Do(request)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { response.Body.Close() })
 	return testResponse{response.StatusCode, response.Header, response.Body}
 }
@@ -154,16 +140,16 @@ func (f *fixture) sendRequest(method, target string, headers ...string) testResp
 func (f *fixture) readText(reader io.Reader) string {
 	f.t.Helper()
 	body, err := io.ReadAll(reader)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return string(body)
 }
 
 func (f *fixture) openConnection(request string) net.Conn {
 	connection, err := net.Dial("tcp", f.address)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { connection.Close() })
-	f.requireNoError(connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(f.t, connection.SetDeadline(time.Now().Add(testTimeout)))
 	_, err = io.WriteString(connection, request)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return connection
 }

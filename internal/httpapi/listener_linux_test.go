@@ -5,21 +5,17 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestListenerQueuesAtMost511Connections(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer listener.Close()
-	if err := prepareListener(listener); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, prepareListener(listener))
 	file, err := listener.File()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer file.Close()
 	// For a listening socket, the kernel reports the backlog in tcpi_sacked.
 	if info, err := unix.GetsockoptTCPInfo(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || info.Sacked != 511 {

@@ -18,13 +18,14 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // loadDocument forbids undocumented properties. The file allows them, so that clients accept later additions.
 func (f *fixture) loadDocument() *openapi3.T {
 	document, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml")
-	f.requireNoError(err)
-	f.requireNoError(document.Validate(f.t.Context()))
+	require.NoError(f.t, err)
+	require.NoError(f.t, document.Validate(f.t.Context()))
 	for _, schema := range document.Components.Schemas {
 		schema.Value.WithoutAdditionalProperties()
 	}
@@ -34,7 +35,7 @@ func (f *fixture) loadDocument() *openapi3.T {
 func (f *fixture) expectSchema(schema *openapi3.SchemaRef, text string) {
 	f.t.Helper()
 	var value any
-	f.requireNoError(json.Unmarshal([]byte(text), &value))
+	require.NoError(f.t, json.Unmarshal([]byte(text), &value))
 	if err := schema.Value.VisitJSON(value); err != nil {
 		f.t.Errorf("%s does not match its schema: %v", text, err)
 	}
@@ -98,7 +99,7 @@ func TestOpenAPIDescribesEvents(t *testing.T) {
 	lastID := f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(101, 2, 1))
 	var ids []string
 	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100").body, nil) {
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		f.expectSchema(schemas[map[string]string{"slot": "SlotEvent", "duty": "DutyEvent"}[event.Type]], event.Data)
 		if ids = append(ids, event.LastEventID); event.LastEventID == lastID.String() {
 			break

@@ -13,12 +13,14 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func (f *fixture) expectError(response testResponse, code int, messagePart string) {
 	f.t.Helper()
 	var body apiError
-	f.requireNoError(json.NewDecoder(response.body).Decode(&body))
+	require.NoError(f.t, json.NewDecoder(response.body).Decode(&body))
 	if response.code != code || body.Code != code || !strings.Contains(body.Message, messagePart) {
 		f.t.Errorf("response %d %+v, expected %d with %q", response.code, body, code, messagePart)
 	}
@@ -152,14 +154,14 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 	f.expectEvent(subscription, 100, duty.OnTime)
 	f.expectError(f.sendRequest(http.MethodGet, "/v1/events", "Connection", "close"), http.StatusServiceUnavailable, "limit of 1 subscribers")
 
-	f.waitUntil("one connection is open", func() bool { return f.connectionCount.Load() == 1 })
+	harness.WaitUntil(f.t, "one connection is open", func() bool { return f.connectionCount.Load() == 1 })
 	f.openConnection("")
 	f.expectError(f.sendRequest(http.MethodGet, "/v1/status"), http.StatusServiceUnavailable, "limit of 2 connections")
 	f.node.PublishSlot(101)
 	f.expectEvent(subscription, 101, duty.OnTime)
 
 	subscription.Close()
-	f.waitUntil("the subscriber is removed", func() bool { return f.connectionCount.Load() == 1 && len(f.node.Log.GetSubscribers()) == 0 })
+	harness.WaitUntil(f.t, "the subscriber is removed", func() bool { return f.connectionCount.Load() == 1 && len(f.node.Log.GetSubscribers()) == 0 })
 	f.streams.waitGroup.Wait()
 	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 101, duty.OnTime)
 }

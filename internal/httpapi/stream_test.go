@@ -16,6 +16,8 @@ import (
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // largeRowCount is one slot's share of 1,000,000 validators.
@@ -24,7 +26,7 @@ const largeRowCount = 31_250
 func (f *fixture) openSubscription(options duty.SubscribeOptions) *client.Subscription {
 	f.t.Helper()
 	subscription, err := f.newClient().Subscribe(f.t.Context(), options)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	watchdog := time.AfterFunc(testTimeout, subscription.Close)
 	f.t.Cleanup(func() { watchdog.Stop() })
 	return subscription
@@ -70,7 +72,7 @@ func TestBlockedSubscribersDelayNeitherOthersNorShutdown(t *testing.T) {
 	for range 3 {
 		f.openConnection("GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")
 	}
-	f.waitUntil("three subscribers are connected", func() bool { return len(f.node.Log.GetSubscribers()) == 3 })
+	harness.WaitUntil(f.t, "three subscribers are connected", func() bool { return len(f.node.Log.GetSubscribers()) == 3 })
 	subscription, rows := f.openSubscription(duty.SubscribeOptions{}), eventlogtest.NewRows(100, largeRowCount, 1)
 	f.expectEvent(subscription, 100, duty.OnTime)
 	for range 3 { // 24 MB exceeds the socket buffers.
@@ -97,14 +99,14 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{FromSlot: new(duty.Slot(101)), ToSlot: new(duty.Slot(1100))})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		serverConnection, clientConnection := net.Pipe()
 		result := make(chan error, 1)
 		go func() {
 			result <- (&stream{connection: serverConnection, cursor: cursor, isChunked: true}).serveSubscriber()
 		}()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		defer response.Body.Close()
 
 		start, expected := time.Now(), retryField+heartbeatComment+heartbeatComment
@@ -118,6 +120,6 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		if count := strings.Count(f.readText(response.Body), "event: slot\n"); count != 1000 {
 			t.Errorf("received %d slot events, expected 1000", count)
 		}
-		f.requireNoError(<-result)
+		require.NoError(f.t, <-result)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var (
@@ -27,13 +28,13 @@ func BenchmarkRead(b *testing.B) {
 		rows := &record.Rows{Validators: template.Validators, Clusters: template.Clusters, Definitions: template.Definitions}
 		n.fireRecord(newRecord(slot, duty.Attester, rows))
 		n.fireRecord(newRecord(slot, duty.Aggregator, rows))
-		requireNoError(b, n.Maintain(0))
+		require.NoError(b, n.Maintain(0))
 	}
 	b.Run("OpenAndLoadHistory", func(b *testing.B) {
 		for b.Loop() {
 			n.reopenStore()
 			history, err := n.LoadHistory(record.HistoryRequest{FromSlot: slotCount - 64, DefinitionsFromSlot: slotCount - 1})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			requireEqual(b, "number of records", len(history.Records), 128)
 		}
 		b.ReportMetric(float64(n.GetSize())/(1<<20), "store-MiB")

@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var crashSeedCount = flag.Uint64("crash-seeds", 40, "number of seeds of TestRandomCrashes")
@@ -107,7 +108,7 @@ func (m *crashModel) restartProcess() {
 	m.openStore()
 	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot(), FromEpoch: duty.Epoch(m.getFromSlot() / testSlotsPerEpoch)})
 	if m.options.TrustStore {
-		requireNoError(m.t, err)
+		require.NoError(m.t, err)
 	}
 	m.needsFence = err != nil || m.GetHistoryLoss() != ""
 	m.counts[fmt.Sprintf("starts with loss %.24q", m.GetHistoryLoss())]++

@@ -15,17 +15,18 @@ import (
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // attachFaultFile gives n a fault file for its next Open, and returns a function that replaces the file's content.
 func attachFaultFile(n *testNode) (setFaults func(content string)) {
 	path := filepath.Join(n.t.TempDir(), "faults.json")
-	requireNoError(n.t, os.WriteFile(path, []byte("{}"), 0o600))
+	require.NoError(n.t, os.WriteFile(path, []byte("{}"), 0o600))
 	injector, err := fault.Load(path)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.options.Faults = injector
 	return func(content string) {
-		requireNoError(n.t, errors.Join(os.WriteFile(path, []byte(content), 0o600), injector.Reload()))
+		require.NoError(n.t, errors.Join(os.WriteFile(path, []byte(content), 0o600), injector.Reload()))
 	}
 }
 
@@ -43,11 +44,11 @@ func TestStalledSyncBlocksOnlyCommit(t *testing.T) {
 		requireEqual(t, "number of finished commits", len(result), 0)
 		for slot, expectedCount := range []int{0, 1, 0} {
 			records, err := n.ReadSlot(duty.Slot(slot))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "number of records", len(records), expectedCount)
 		}
 		setFaults(`{"sync_latency_ms":250}`)
-		requireNoError(t, <-result)
+		require.NoError(t, <-result)
 		start := time.Now()
 		n.fireSlots(3, 3)
 		requireEqual(t, "commit duration", time.Since(start), 250*time.Millisecond)
@@ -58,12 +59,12 @@ func TestCancellationEndsAnInjectedDelay(t *testing.T) {
 	for _, faults := range []string{`{"sync_stalled":true}`, `{"sync_latency_ms":5000}`} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newMemoryNode(t, 1)
-			requireNoError(t, n.Close())
+			require.NoError(t, n.Close())
 			attachFaultFile(n)(faults)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			opened, err := Open(ctx, n.options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			defer opened.Close()
 			if err := opened.Commit(newCommit()); !errors.Is(err, context.DeadlineExceeded) {
 				t.Fatalf("Commit with %s = %v, expected the context's error", faults, err)
@@ -115,7 +116,7 @@ func TestOpenDefersCreatingTheDirectoryOnAFullDisk(t *testing.T) {
 	requireEqual(t, "history loss", n.GetHistoryLoss(), lossWiped)
 	requireErrorText(t, n.Commit(newFenceCommit(1)), "no space left")
 	n.disk.SetHook(nil)
-	requireNoError(t, n.Commit(newFenceCommit(1)))
+	require.NoError(t, n.Commit(newFenceCommit(1)))
 	requireErrorText(t, Init(n.options), "locked")
 }
 
@@ -141,7 +142,7 @@ func TestCommitsAfterAFailedSyncSurvivePowerLoss(t *testing.T) {
 func TestDirectoryDeletedWhileRunningIsCreatedAgain(t *testing.T) {
 	n := newDiskNode(t)
 	n.fireSlots(1, 2)
-	requireNoError(t, errors.Join(os.RemoveAll(n.options.DataDir), n.Maintain(0)))
+	require.NoError(t, errors.Join(os.RemoveAll(n.options.DataDir), n.Maintain(0)))
 	expected := n.fireSlots(3, 3)
 	requireErrorText(t, Init(n.options), "locked")
 	n.reopenStore()
@@ -199,7 +200,7 @@ func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	expected := n.fireSlots(1, 1)
 	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.durableLength)
-	requireNoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
+	require.NoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
 	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.number, logFile}.getName()
 	n.options.TrustStore = true
 	for length := len(snapshot[logName]) - 1; length > start; length-- {

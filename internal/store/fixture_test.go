@@ -13,6 +13,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const (
@@ -22,13 +23,6 @@ const (
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireEqual[T any](t testing.TB, name string, actual, expected T) {
 	t.Helper()
@@ -129,22 +123,22 @@ func newDiskNode(t testing.TB) *testNode {
 }
 
 func startNode(n *testNode) *testNode {
-	requireNoError(n.t, Init(n.options))
+	require.NoError(n.t, Init(n.options))
 	n.openStore()
-	n.t.Cleanup(func() { requireNoError(n.t, n.Close()) })
+	n.t.Cleanup(func() { require.NoError(n.t, n.Close()) })
 	return n
 }
 
 func (n *testNode) openStore() {
 	n.t.Helper()
 	opened, err := Open(n.t.Context(), n.options)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.Store = opened
 }
 
 func (n *testNode) reopenStore() {
 	n.t.Helper()
-	requireNoError(n.t, n.Close())
+	require.NoError(n.t, n.Close())
 	n.openStore()
 }
 
@@ -152,8 +146,8 @@ func (n *testNode) reopenStore() {
 func (n *testNode) fireRecord(committed record.Record) duty.Event {
 	n.t.Helper()
 	outcome := newFiredOutcome(committed)
-	requireNoError(n.t, n.Commit(newCommit(committed)))
-	requireNoError(n.t, n.AppendOutcomes([]record.Record{outcome}))
+	require.NoError(n.t, n.Commit(newCommit(committed)))
+	require.NoError(n.t, n.AppendOutcomes([]record.Record{outcome}))
 	return convertToEvent(outcome.Header, committed.Rows)
 }
 
@@ -176,7 +170,7 @@ func (n *testNode) loadEvents(fromSlot duty.Slot) (events []duty.Event, err erro
 func (n *testNode) requireCompleteHistory(expected []duty.Event) {
 	n.t.Helper()
 	events, err := n.loadEvents(0)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	requireEqual(n.t, "history loss", n.GetHistoryLoss(), "")
 	requireEqual(n.t, "history", events, expected)
 }

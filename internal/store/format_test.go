@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const goldenDirectory = "testdata/format-1"
@@ -21,17 +22,17 @@ var rewriteGolden = flag.Bool("rewrite", false, "write "+goldenDirectory+", whic
 func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) {
 	fences = slices.Concat(newFenceCommit(1).Fences, newFenceCommit(2, 4, 70000).Fences)
 	fences[1].PublicKeys = []duty.PublicKey{{0xaa}}
-	requireNoError(n.t, n.Commit(record.Commit{Fences: fences}))
+	require.NoError(n.t, n.Commit(record.Commit{Fences: fences}))
 	sharedRows, syncRows := newRows(3, 4), newRows(3, 1)
 	syncRows.Definitions[0] = duty.Definition{PublicKey: syncRows.Definitions[0].PublicKey, SyncCommitteeIndices: []duty.SyncCommitteeIndex{5, 511}}
 	events = append(events, n.fireRecord(newRecord(3, duty.Attester, sharedRows)), n.fireRecord(newRecord(3, duty.Aggregator, sharedRows)),
 		n.fireRecord(newRecord(3, duty.SyncMessage, syncRows)))
 	unconfirmed, voided := newRecord(4, duty.Proposer, newRows(4, 1)), newRecord(4, duty.Attester, newRows(4, 2))
-	requireNoError(n.t, n.Commit(newCommit(unconfirmed, voided)))
+	require.NoError(n.t, n.Commit(newCommit(unconfirmed, voided)))
 	n.reopenStore()
 	voided.Header.Status, voided.Header.Reason, voided.Header.Voided, voided.Header.Late = duty.Missed, duty.ReasonReorg, true, true
 	unresolved, missed := newMissedRecord(5, duty.Proposer, nil), newMissedRecord(5, duty.Attester, newRows(5, 4))
-	requireNoError(n.t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes([]record.Record{{Header: voided.Header}, unresolved, missed})))
+	require.NoError(n.t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes([]record.Record{{Header: voided.Header}, unresolved, missed})))
 	for _, stored := range []record.Record{unconfirmed, voided, unresolved, missed} {
 		events = append(events, convertToEvent(stored.Header, stored.Rows))
 	}
@@ -42,24 +43,24 @@ func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
 	n := newDiskNode(t)
 	expectedEvents, expectedFences := writeSampleStore(n)
 	if *rewriteGolden {
-		requireNoError(t, os.CopyFS(goldenDirectory, os.DirFS(n.options.DataDir)))
+		require.NoError(t, os.CopyFS(goldenDirectory, os.DirFS(n.options.DataDir)))
 	}
 	n.options.DataDir, n.options.TrustStore = t.TempDir(), true
-	requireNoError(t, os.CopyFS(n.options.DataDir, os.DirFS(goldenDirectory)))
+	require.NoError(t, os.CopyFS(n.options.DataDir, os.DirFS(goldenDirectory)))
 	n.reopenStore()
 	n.requireCompleteHistory(expectedEvents)
 	requireEqual(t, "chain", n.GetChain(), newTestChain())
 	history, err := n.LoadHistory(record.HistoryRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "fences", history.Fences, expectedFences)
 	events, err := collectEvents(ReadRecords(goldenDirectory, Filter{}))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "ReadRecords", events, expectedEvents)
 }
 
 func TestNewerFormatVersionIsRefused(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	requireNoError(t, n.Close())
+	require.NoError(t, n.Close())
 	header := appendFrameHeader(nil, &frameHeader{})
 	header[len(frameMagic)]++
 	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": appendChecksum(header[:frameHeaderSize-checksumSize], 0)})
@@ -81,7 +82,7 @@ func FuzzDecodeBlock(f *testing.F) {
 		block := appendChecksum(slices.Clone(content), 0)
 		if metadata, err := decodeMetadata(block); err == nil {
 			decoded, err := decodeMetadata(appendMetadata(nil, &metadata))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "metadata", decoded, metadata)
 		}
 		rows, err := decodeValidatorBlock(block)
@@ -93,9 +94,9 @@ func FuzzDecodeBlock(f *testing.F) {
 		}
 		validatorBlock, definitionBlock := getRowBlocks(rows)
 		decoded, err := decodeValidatorBlock(validatorBlock)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		decoded.Definitions, err = decodeDefinitionBlock(definitionBlock, decoded.Validators)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "rows", []any{decoded.Validators, decoded.Clusters, decoded.Definitions}, []any{rows.Validators, rows.Clusters, rows.Definitions})
 	})
 }
@@ -103,10 +104,10 @@ func FuzzDecodeBlock(f *testing.F) {
 // FuzzOpenSegment checks that no content of a segment prevents a node from starting and committing.
 func FuzzOpenSegment(f *testing.F) {
 	paths, err := filepath.Glob(filepath.Join(goldenDirectory, "*"))
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(content, content)
 	}
 	f.Fuzz(func(t *testing.T, log, outcomes []byte) {
@@ -116,9 +117,9 @@ func FuzzOpenSegment(f *testing.F) {
 		if errors.Is(err, ErrNewerFormat) {
 			return
 		}
-		requireNoError(t, err)
-		requireNoError(t, opened.Commit(newFenceCommit(1)))
+		require.NoError(t, err)
+		require.NoError(t, opened.Commit(newFenceCommit(1)))
 		_, err = opened.LoadHistory(record.HistoryRequest{})
-		requireNoError(t, errors.Join(err, opened.Close()))
+		require.NoError(t, errors.Join(err, opened.Close()))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // markerCase modifies a node that has fired slots 1 and 2.
@@ -33,7 +34,7 @@ func restoreDivergedBackup(n *testNode) {
 	longerBackup := n.disk.TakeSnapshot(testDataDir)
 	n.disk.RestoreSnapshot(testDataDir, olderBackup)
 	n.reopenStore()
-	requireNoError(n.t, n.Commit(newFenceCommit(21)))
+	require.NoError(n.t, n.Commit(newFenceCommit(21)))
 	n.fireSlots(21, 21)
 	n.disk.RestoreSnapshot(testDataDir, longerBackup)
 }
@@ -42,7 +43,7 @@ func revertMarkerToPrunedSegment(n *testNode) {
 	oldMarker := n.disk.TakeSnapshot(testRuntimeDir)
 	for range 2 {
 		n.reopenStore()
-		requireNoError(n.t, n.Maintain(10))
+		require.NoError(n.t, n.Maintain(10))
 	}
 	n.disk.RestoreSnapshot(testRuntimeDir, oldMarker)
 	n.disk.SetBootID("second boot")
@@ -66,7 +67,7 @@ func listMarkerCases() map[string]markerCase {
 		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted, ""},
 		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted, ""},
 		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker, ""},
-		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); requireNoError(n.t, n.Maintain(0)) }, "", ""},
+		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, "", ""},
 		"marker torn":         {tearMarker, lossNoMarker, ""},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
@@ -96,7 +97,7 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 		return
 	}
 	markerFiles := n.disk.TakeSnapshot(testRuntimeDir)
-	requireNoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7))))
+	require.NoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7))))
 	requireEqual(t, "error of a record before the fence", n.Commit(newCommit(newRecord(30, duty.Proposer, nil))), errUnfenced)
 	requireEqual(t, "marker before the global fence", n.disk.TakeSnapshot(testRuntimeDir), markerFiles)
 
@@ -106,12 +107,12 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 	n.reopenStore()
 	requireEqual(t, "history loss after a reboot", n.GetHistoryLoss(), lossUnfenced)
 
-	requireNoError(t, n.Commit(newFenceCommit(31)))
+	require.NoError(t, n.Commit(newFenceCommit(31)))
 	n.options.TrustStore = false
 	n.reopenStore()
 	requireEqual(t, "history loss after the global fence", n.GetHistoryLoss(), "")
 	history, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "last fence", history.Fences[len(history.Fences)-1:], newFenceCommit(31).Fences)
 }
 
@@ -129,10 +130,10 @@ func TestBackupCopiedOverNewerFilesIsDetected(t *testing.T) {
 	if events, err := n.loadEvents(0); !errors.Is(err, errCorrupt) || len(events) != 3 {
 		t.Fatalf("history has %d events and error %v, expected 3 and errCorrupt", len(events), err)
 	}
-	requireNoError(t, n.Commit(newFenceCommit(5)))
+	require.NoError(t, n.Commit(newFenceCommit(5)))
 	n.reopenStore()
 	_, err := n.loadEvents(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestCommitFailsIfTheMarkerCannotBeWritten(t *testing.T) {
@@ -152,7 +153,7 @@ func requireErrorText(t *testing.T, err error, expected string) {
 
 func TestInitRefusesAStoreOrAMarker(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	requireNoError(t, n.Close())
+	require.NoError(t, n.Close())
 	requireErrorText(t, Init(n.options), "already has a store")
 	n.disk.RestoreSnapshot(testDataDir, nil)
 	requireErrorText(t, Init(n.options), "already has the rollback marker")
@@ -172,7 +173,7 @@ func TestFailedInitCanBeRepeated(t *testing.T) {
 		})
 		requireErrorText(t, Init(options), "no space left")
 		disk.SetHook(nil)
-		requireNoError(t, Init(options))
+		require.NoError(t, Init(options))
 	}
 }
 
@@ -186,7 +187,7 @@ func TestEveryPathToADataDirectoryHasTheSameMarker(t *testing.T) {
 	n := newDiskNode(t)
 	expected := n.fireSlots(1, 1)
 	t.Chdir(t.TempDir())
-	requireNoError(t, os.Symlink(n.options.DataDir, "link"))
+	require.NoError(t, os.Symlink(n.options.DataDir, "link"))
 	n.options.DataDir = "./link/"
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
@@ -196,16 +197,16 @@ func TestDefaultRuntimeDirectory(t *testing.T) {
 	serviceDirectory, temporaryDirectory := t.TempDir(), t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
 	t.Setenv("RUNTIME_DIRECTORY", serviceDirectory+":/unused")
-	requireNoError(t, Init(Options{DataDir: t.TempDir()}))
+	require.NoError(t, Init(Options{DataDir: t.TempDir()}))
 	markers, _ := filepath.Glob(filepath.Join(serviceDirectory, "*.marker"))
 	requireEqual(t, "number of markers in RUNTIME_DIRECTORY", len(markers), 1)
 
 	t.Setenv("RUNTIME_DIRECTORY", "")
 	options := Options{DataDir: t.TempDir()}
-	requireNoError(t, Init(options))
+	require.NoError(t, Init(options))
 	markers, _ = filepath.Glob(filepath.Join(temporaryDirectory, "dutyd-*", "*.marker"))
 	requireEqual(t, "number of markers in TMPDIR", len(markers), 1)
-	requireNoError(t, os.Chmod(filepath.Dir(markers[0]), 0o777))
+	require.NoError(t, os.Chmod(filepath.Dir(markers[0]), 0o777))
 	_, err := Open(t.Context(), options)
 	requireErrorText(t, err, "expected a directory with mode 0700")
 }
@@ -213,7 +214,7 @@ func TestDefaultRuntimeDirectory(t *testing.T) {
 func TestTrustedStartMakesAnUnsyncedLastCommitDurable(t *testing.T) {
 	for seed := range uint64(20) {
 		n := newMemoryNode(t, seed)
-		requireNoError(t, n.Commit(newCommit()))
+		require.NoError(t, n.Commit(newCommit()))
 		unsynced := newRecord(2, duty.Attester, newRows(2, 2))
 		n.failOperation(memfs.Sync, syscall.EIO)
 		requireErrorText(t, n.Commit(newCommit(unsynced)), "input/output error")
@@ -221,7 +222,7 @@ func TestTrustedStartMakesAnUnsyncedLastCommitDurable(t *testing.T) {
 		n.disk.RestoreSnapshot(testRuntimeDir, nil)
 		n.options.TrustStore = true
 		n.reopenStore()
-		requireNoError(t, n.Commit(newCommit()))
+		require.NoError(t, n.Commit(newCommit()))
 		n.disk.LosePower()
 		n.reopenStore()
 		n.requireCompleteHistory([]duty.Event{convertToEvent(unsynced.Header, unsynced.Rows)})

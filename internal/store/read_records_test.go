@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
@@ -27,7 +28,7 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 	} {
 		var summaries []string
 		for event, err := range readDirectory(n.disk, testDataDir, test.filter) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			summaries = append(summaries, fmt.Sprint(event.Slot, event.Type, event.Validators))
 			for index, definition := range event.Definitions {
 				requireEqual(t, "validator of a definition", definition.ValidatorIndex, event.Validators[index])

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestDirectoryIsLockedUntilClose(t *testing.T) {
@@ -28,10 +29,10 @@ func TestDirectoryIsLockedUntilClose(t *testing.T) {
 
 func TestStoreIsBoundToOneChain(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	requireNoError(t, n.Maintain(0))
+	require.NoError(t, n.Maintain(0))
 	requireEqual(t, "chain of a new store", n.GetChain(), record.ChainID{})
-	requireNoError(t, n.Commit(newCommit()))
-	requireNoError(t, n.Commit(record.Commit{}))
+	require.NoError(t, n.Commit(newCommit()))
+	require.NoError(t, n.Commit(record.Commit{}))
 	n.reopenStore()
 	requireEqual(t, "chain", n.GetChain(), newTestChain())
 	if err := n.Commit(record.Commit{Chain: record.ChainID{GenesisUnixSeconds: 5}}); !errors.Is(err, ErrOtherChain) {
@@ -51,15 +52,15 @@ func TestCommitIsOneWriteAndOneSyncIntoPreallocatedSpace(t *testing.T) {
 	})
 	for slot := duty.Slot(1); slot < 60; slot++ {
 		calls = nil
-		requireNoError(t, n.Maintain(0))
+		require.NoError(t, n.Maintain(0))
 		if syncs := slices.DeleteFunc(calls, func(call string) bool { return call[0] == 'w' }); len(syncs) > 1 {
 			t.Fatalf("Maintain issued %v, expected at most one sync", syncs)
 		}
 		calls = nil
 		size, committed := n.GetSize(), newRecord(slot, duty.Attester, newRows(slot, 1250))
-		requireNoError(t, n.Commit(newCommit(committed)))
+		require.NoError(t, n.Commit(newCommit(committed)))
 		requireEqual(t, "size after Commit", n.GetSize(), size)
-		requireNoError(t, n.AppendOutcomes([]record.Record{newFiredOutcome(committed)}))
+		require.NoError(t, n.AppendOutcomes([]record.Record{newFiredOutcome(committed)}))
 		requireEqual(t, "calls", calls, []string{"write.log", "sync.log", "write.marker", "write.outcomes"})
 	}
 }
@@ -79,23 +80,23 @@ func TestSharedRowsAreStoredOnce(t *testing.T) {
 func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	attester, aggregator := newRecord(5, duty.Attester, newRows(5, 3)), newRecord(5, duty.Aggregator, newRows(5, 2))
-	requireNoError(t, n.Commit(newCommit(aggregator, attester)))
+	require.NoError(t, n.Commit(newCommit(aggregator, attester)))
 	n.reopenStore()
-	requireNoError(t, n.Commit(newCommit(attester)))
+	require.NoError(t, n.Commit(newCommit(attester)))
 	n.reopenStore()
 	missed, fired := newMissedRecord(5, duty.Proposer, nil), newFiredOutcome(attester)
 	for range 2 {
-		requireNoError(t, n.AppendOutcomes([]record.Record{fired, missed}))
+		require.NoError(t, n.AppendOutcomes([]record.Record{fired, missed}))
 	}
 	expected := []record.Record{missed,
 		{Header: fired.Header, Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters}},
 		{Header: aggregator.Header, Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters}}}
 	for range 2 {
 		records, err := n.ReadSlot(5)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "ReadSlot", records, expected)
 		history, err := n.LoadHistory(record.HistoryRequest{DefinitionsFromSlot: 6})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "history without definitions", history.Records, expected)
 		n.reopenStore()
 	}
@@ -104,14 +105,14 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
 	n, commit := newMemoryNode(t, 1), newFenceCommit(40, 3, 9)
 	commit.Fences[0].PublicKeys = []duty.PublicKey{{1}, {2}}
-	requireNoError(t, n.Commit(commit))
+	require.NoError(t, n.Commit(commit))
 	for epoch := duty.Epoch(1); epoch <= 4; epoch++ {
 		request := record.HistoryRequest{FromSlot: duty.Slot(epoch-1) * testSlotsPerEpoch, FromEpoch: epoch - 1}
 		n.fireSlots(request.FromSlot+63, request.FromSlot+63)
 		n.reopenStore()
-		requireNoError(t, errors.Join(n.Maintain(request.FromSlot), n.Maintain(request.FromSlot)))
+		require.NoError(t, errors.Join(n.Maintain(request.FromSlot), n.Maintain(request.FromSlot)))
 		history, err := n.LoadHistory(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if epoch < 4 {
 			requireEqual(t, "fences", history.Fences, commit.Fences)
 		}
@@ -130,7 +131,7 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 		for slot := range test.slotCount {
 			n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, test.rowCount)))
 			pruneBefore := slot - min(slot, test.retentionSlots)
-			requireNoError(t, n.Maintain(pruneBefore))
+			require.NoError(t, n.Maintain(pruneBefore))
 			if size := n.GetSize(); size > test.maxSize {
 				t.Fatalf("%+v: size at slot %d = %d", test, slot, size)
 			}
@@ -144,7 +145,7 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 		}
 		requireEqual(t, "GetSize", n.GetSize(), size)
 		events, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{}))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if count := duty.Slot(len(events)); count < test.retentionSlots || count > test.retentionSlots*5/4 {
 			t.Fatalf("%+v: the store holds %d slots", test, count)
 		}
@@ -155,7 +156,7 @@ func TestIdleStoreIsPrunedAndReportsPrunedHistory(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	n.fireSlots(1, 3)
 	for range 4 {
-		requireNoError(t, n.Maintain(100))
+		require.NoError(t, n.Maintain(100))
 	}
 	for range 3 {
 		n.reopenStore()
@@ -164,7 +165,7 @@ func TestIdleStoreIsPrunedAndReportsPrunedHistory(t *testing.T) {
 			t.Fatalf("history from a pruned slot = %v, %v; expected only an error", events, err)
 		}
 		_, err := n.loadEvents(100)
-		requireNoError(t, errors.Join(err, n.Maintain(100)))
+		require.NoError(t, errors.Join(err, n.Maintain(100)))
 	}
 }
 
@@ -203,6 +204,6 @@ func TestReadersSeeEveryCommitWhileTheWriterRotates(t *testing.T) {
 	for slot := range duty.Slot(slotCount) {
 		n.fireSlots(slot, slot)
 		firedSlots <- slot
-		requireNoError(t, n.Maintain(0))
+		require.NoError(t, n.Maintain(0))
 	}
 }

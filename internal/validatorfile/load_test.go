@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // expandKeys replaces the placeholders $a and $b with public keys, and $A with $a in upper case.
@@ -31,12 +32,8 @@ func formatValidators(validators []duty.Validator) string {
 func writeFile(t testing.TB, directory, name, content string) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	if err := os.WriteFile(path, []byte(expandKeys(content)), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, os.WriteFile(path, []byte(expandKeys(content)), 0o600))
 	return path
 }
 
@@ -150,9 +147,7 @@ func TestLoadDirectory(t *testing.T) {
 	assertError(t, directory, "no validator file")
 	writeFile(t, directory, "a.json", `[{"pubkey":"$a"}]`)
 	writeFile(t, directory, "b.json", `{"lock_hash":"0x01","distributed_validators":[{"distributed_public_key":"0x$a"}]}`)
-	if err := os.Symlink(writeFile(t, t.TempDir(), "target", "5,x\n"), filepath.Join(directory, "c.txt")); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Symlink(writeFile(t, t.TempDir(), "target", "5,x\n"), filepath.Join(directory, "c.txt")))
 	assertValidators(t, directory, "0x$a=0x01|5=x")
 	writeFile(t, directory, "d.txt", "\n5,y\n")
 	assertError(t, directory, "d.txt:2:", "c.txt:1")
@@ -160,9 +155,7 @@ func TestLoadDirectory(t *testing.T) {
 
 func TestPipeIsRefused(t *testing.T) {
 	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer reader.Close()
 	fmt.Fprint(writer, "1,a\n2\n")
 	writer.Close()
@@ -171,9 +164,7 @@ func TestPipeIsRefused(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	path := writeFile(t, t.TempDir(), "list", "")
-	if err := os.Truncate(path, maxFileSize+1); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.Truncate(path, maxFileSize+1))
 	assertError(t, path, "limit of 256 MiB")
 
 	list := newValidatorList(0)
@@ -188,9 +179,7 @@ func TestCollidingNamesAreMergedExactly(t *testing.T) {
 	const count = 300_000
 	list := newValidatorList(count)
 	for index := range duty.ValidatorIndex(2 * count) {
-		if err := list.addValidator(duty.Validator{Index: index % count}, 1); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, list.addValidator(duty.Validator{Index: index % count}, 1))
 	}
 	if len(list.validators) != count {
 		t.Errorf("%d validators, expected %d", len(list.validators), count)

@@ -19,6 +19,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var (
@@ -29,11 +30,11 @@ var (
 // startChronyd starts a server without upstream sources or command sockets, and returns its URL.
 func startChronyd(t *testing.T, directives ...string) string {
 	connection, err := net.ListenPacket("udp", "127.0.0.1:0")
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 	address := connection.LocalAddr().(*net.UDPAddr)
-	harness.CheckError(t, connection.Close())
+	require.NoError(t, connection.Close())
 	currentUser, err := user.Current()
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 	directory := t.TempDir()
 	configPath := harness.WriteFile(t, directory, "chrony.conf", strings.Join(append(directives,
 		fmt.Sprint("port ", address.Port), "bindaddress 127.0.0.1", "allow 127.0.0.1",
@@ -70,7 +71,7 @@ func waitForClock(t *testing.T, url, description string, condition func(duty.Clo
 func readFiredProposals(t *testing.T, dataDirectory string, minSlotStart time.Time) (proposals []duty.Event) {
 	for line := range strings.Lines(harness.RunCommand(t, "", *dutydPath, "records", "--data-dir", dataDirectory, "--type", "proposer")) {
 		var event duty.Event
-		harness.CheckError(t, json.Unmarshal([]byte(line), &event))
+		require.NoError(t, json.Unmarshal([]byte(line), &event))
 		if event.Status == duty.Fired && event.SlotStart.After(minSlotStart) {
 			proposals = append(proposals, event)
 		}

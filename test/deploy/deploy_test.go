@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const repositoryRoot = "../.."
@@ -91,7 +92,7 @@ func listDashboardQueries(t *testing.T, target string) (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	harness.CheckError(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/grafana/dashboard.json")), &dashboard))
+	require.NoError(t, json.Unmarshal([]byte(readRepositoryFile(t, "deploy/grafana/dashboard.json")), &dashboard))
 	variables := strings.NewReplacer("$instance", target, "$__rate_interval", "1m", "$__range", "3h")
 	for _, panel := range dashboard.Panels {
 		for _, query := range panel.Targets {

@@ -15,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // ValidatorList holds all validators of NewBeaconNode's chain, in two clusters. One of them proposes in every slot.
@@ -28,7 +29,7 @@ func NewBeaconNode(t testing.TB) *beaconnode.Node {
 	config := chain.NewConfig(1, time.Now().Add(-200*time.Second).Truncate(time.Second), 4)
 	config.SlotDuration, config.SlotsPerEpoch = 2*time.Second, 4
 	node, err := beaconnode.New(beaconnode.Config{Chain: config})
-	CheckError(t, err)
+	require.NoError(t, err)
 	return node
 }
 
@@ -42,17 +43,9 @@ func ServeHandler(t testing.TB, handler http.Handler) string {
 // FindFreeAddress returns a loopback address at which nothing listens.
 func FindFreeAddress(t testing.TB) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	CheckError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
-}
-
-// CheckError ends the test if err is set.
-func CheckError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // AssertContains checks that text contains each of expectedParts.
@@ -69,7 +62,7 @@ func AssertContains(t testing.TB, text string, expectedParts ...string) {
 func WriteFile(t testing.TB, directory, name, content string) string {
 	t.Helper()
 	path := filepath.Join(directory, name)
-	CheckError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -77,7 +70,7 @@ func WriteFile(t testing.TB, directory, name, content string) string {
 func ReadFile(t testing.TB, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	CheckError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -100,7 +93,7 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s waiting for %s", waitTimeout, description)
+			t.Fatalf("timeout after %s waiting for: %s", waitTimeout, description)
 		}
 	}
 }

@@ -10,13 +10,20 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/require"
 )
+
+const maxLoggedBytes = 64 << 10
 
 // Process is a running command. It is killed when the test ends.
 type Process struct {
 	t          testing.TB
 	command    *exec.Cmd
 	outputPath string
+	// exitErr is set before exited is closed.
+	exitErr error
+	exited  chan struct{}
 }
 
 // RunCommand runs a command in directory, requires exit status 0, and returns its stdout and stderr.
@@ -31,22 +38,36 @@ func RunCommand(t testing.TB, directory, name string, arguments ...string) strin
 	return string(output)
 }
 
-// StartProcess starts command. It records stdout, and stderr unless command sets it.
+// StartProcess starts command. It records each of stdout and stderr unless command sets it.
 func StartProcess(t testing.TB, command *exec.Cmd) *Process {
 	t.Helper()
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	CheckError(t, err)
+	require.NoError(t, err)
 	defer output.Close()
-	command.Stdout, command.Stderr = output, cmp.Or[io.Writer](command.Stderr, output)
-	CheckError(t, command.Start())
-	process := &Process{t, command, output.Name()}
+	command.Stdout, command.Stderr = cmp.Or[io.Writer](command.Stdout, output), cmp.Or[io.Writer](command.Stderr, output)
+	require.NoError(t, command.Start())
+	process := &Process{t: t, command: command, outputPath: output.Name(), exited: make(chan struct{})}
+	go func() {
+		defer close(process.exited)
+		process.exitErr = command.Wait()
+	}()
 	t.Cleanup(func() {
-		_, _ = command.Process.Kill(), command.Wait() // Both fail if the test has stopped the process.
+		process.Kill()
 		if t.Failed() {
-			t.Logf("output of %s:\n%s", command, process.ReadOutput())
+			text := process.ReadOutput()
+			t.Logf("output of %s ends with:\n%s", command, text[max(len(text)-maxLoggedBytes, 0):])
 		}
 	})
 	return process
+}
+
+// Done returns a channel that is closed when the process has exited.
+func (p *Process) Done() <-chan struct{} { return p.exited }
+
+// Kill sends SIGKILL and waits for the exit.
+func (p *Process) Kill() {
+	_ = p.command.Process.Kill() // The process can have exited already.
+	<-p.exited
 }
 
 // ReadOutput returns the output so far.
@@ -72,15 +93,15 @@ func (p *Process) WaitForURL() string {
 // SendSignal sends signal to the process.
 func (p *Process) SendSignal(signal syscall.Signal) {
 	p.t.Helper()
-	CheckError(p.t, p.command.Process.Signal(signal))
+	require.NoError(p.t, p.command.Process.Signal(signal))
 }
 
 // Stop sends signal and requires exit status 0.
 func (p *Process) Stop(signal syscall.Signal) {
 	p.t.Helper()
 	p.SendSignal(signal)
-	defer time.AfterFunc(waitTimeout, func() { _ = p.command.Process.Kill() }).Stop()
-	if err := p.command.Wait(); err != nil {
-		p.t.Fatalf("exit after signal %q: %v, expected status 0", signal, err)
+	defer time.AfterFunc(waitTimeout, p.Kill).Stop()
+	if <-p.exited; p.exitErr != nil {
+		p.t.Fatalf("exit after signal %q: %v, expected status 0", signal, p.exitErr)
 	}
 }

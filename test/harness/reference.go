@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 // CheckGeneratedSection checks that the Markdown file at path has expected between its generation markers.
@@ -16,7 +18,7 @@ func CheckGeneratedSection(t testing.TB, path, expected string) {
 	case !found:
 		t.Fatalf("%s has no generated section", path)
 	case os.Getenv("UPDATE_DOCS") != "":
-		CheckError(t, os.WriteFile(path, []byte(prefix+startMarker+expected+endMarker+suffix), 0o644))
+		require.NoError(t, os.WriteFile(path, []byte(prefix+startMarker+expected+endMarker+suffix), 0o644))
 	case actual != expected:
 		t.Errorf("%s differs from the code; run this test with UPDATE_DOCS=1. Expected:\n%s", path, expected)
 	}

@@ -16,11 +16,12 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func cloneRepository(t *testing.T) string {
 	root, err := filepath.Abs("../..")
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 	clone := t.TempDir()
 	harness.RunCommand(t, clone, "git", "clone", "file://"+root, ".")
 	return clone
@@ -34,7 +35,7 @@ func runSimulation(t *testing.T, binaryDirectory string) {
 		DutyCount           int `json:"duty_count"`
 		DutiesWithoutQuorum int `json:"duties_without_quorum"`
 	}
-	harness.CheckError(t, json.Unmarshal([]byte(harness.ReadFile(t, filepath.Join(directory, "output/report.json"))), &report))
+	require.NoError(t, json.Unmarshal([]byte(harness.ReadFile(t, filepath.Join(directory, "output/report.json"))), &report))
 	if report.DutyCount == 0 || report.DutiesWithoutQuorum > 0 {
 		t.Errorf("report %+v, expected duties that all have a quorum", report)
 	}
@@ -51,12 +52,12 @@ func TestArchives(t *testing.T) {
 			harness.RunCommand(t, installation, "tar", "-xzf", filepath.Join(clone, "dist", name+".tar.gz"))
 			for _, command := range []string{"dutyd", "dutysim"} {
 				info, err := buildinfo.ReadFile(filepath.Join(installation, name, command))
-				harness.CheckError(t, err)
+				require.NoError(t, err)
 				harness.AssertContains(t, info.String(), "CGO_ENABLED=0", "GOOS="+system, "GOARCH="+architecture)
 			}
 		}
 	}
-	harness.CheckError(t, os.RemoveAll(clone))
+	require.NoError(t, os.RemoveAll(clone))
 	binaryDirectory := filepath.Join(installation, fmt.Sprintf("dutyd-%s-%s", runtime.GOOS, runtime.GOARCH))
 	harness.AssertContains(t, harness.RunCommand(t, binaryDirectory, "./dutyd", "version"), "dutyd v")
 	runSimulation(t, binaryDirectory)
@@ -66,13 +67,13 @@ func TestGoInstall(t *testing.T) {
 	clone, binaryDirectory := cloneRepository(t), t.TempDir()
 	t.Setenv("GOBIN", binaryDirectory)
 	harness.RunCommand(t, clone, "go", "install", "./cmd/...")
-	harness.CheckError(t, os.RemoveAll(clone))
+	require.NoError(t, os.RemoveAll(clone))
 	runSimulation(t, binaryDirectory)
 }
 
 func TestSeparateModuleReceivesDuties(t *testing.T) {
 	module := t.TempDir()
-	harness.CheckError(t, os.CopyFS(module, os.DirFS("testdata/host")))
+	require.NoError(t, os.CopyFS(module, os.DirFS("testdata/host")))
 	harness.RunCommand(t, module, "go", "mod", "init", "example.com/host")
 	harness.RunCommand(t, module, "go", "mod", "edit", "-require=bifrost.internal/dutyd@v0.0.0", "-replace=bifrost.internal/dutyd="+cloneRepository(t))
 	harness.RunCommand(t, module, "go", "build", "-mod=mod", ".")
@@ -82,7 +83,7 @@ func TestSeparateModuleReceivesDuties(t *testing.T) {
 	var slot duty.Slot
 	var publicKey string
 	_, err := fmt.Sscan(output, &slot, &publicKey)
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 	truth := node.GetChain()
 	epoch := truth.GetEpoch(slot)
 	duties := truth.GetDuties(duty.Attester, epoch, truth.GetCanonicalRoot(duty.Attester, epoch, time.Now()))

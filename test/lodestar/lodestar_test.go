@@ -20,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 	"github.com/tmaxmax/go-sse"
 	"golang.org/x/sync/errgroup"
 )
@@ -76,9 +78,7 @@ func TestFiredDutiesEqualListedDuties(t *testing.T) {
 		return err
 	})
 	expected := listExpectedDuties(ctx, t, node, indices, firstSlot)
-	if err := subscriber.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, subscriber.Wait())
 	compareDuties(t, "event stream", received, expected)
 	compareDuties(t, "records", readRecords(t, dataDirectory, firstSlot), expected)
 }
@@ -92,21 +92,15 @@ func writeValidatorList(t *testing.T, publicKeys map[string]string) (path string
 		index := strconv.Itoa(number)
 		indices, lines = append(indices, index), append(lines, [...]string{index, publicKeys[index]}[number%2])
 	}
-	path = filepath.Join(t.TempDir(), "validators.txt")
-	if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	return path, indices
+	return harness.WriteFile(t, t.TempDir(), "validators.txt", strings.Join(lines, "\n")), indices
 }
 
 func startDaemon(t *testing.T, dataDirectory string, cancel context.CancelCauseFunc, arguments ...string) (url string) {
 	t.Helper()
 	directories := []string{"--data-dir", dataDirectory, "--runtime-dir", filepath.Join(t.TempDir(), "runtime")}
-	if output, err := exec.Command(*dutydPath, append([]string{"init"}, directories...)...).CombinedOutput(); err != nil {
-		t.Fatalf("dutyd init: %v: %s", err, output)
-	}
-	address := "127.0.0.1:" + findFreePort(t)
-	startProcess(t, exec.Command(*dutydPath, slices.Concat([]string{"run", "--listen", address}, directories, arguments)...), cancel)
+	harness.RunCommand(t, "", *dutydPath, append([]string{"init"}, directories...)...)
+	address := harness.FindFreeAddress(t)
+	startMonitoredProcess(t, exec.Command(*dutydPath, slices.Concat([]string{"run", "--listen", address}, directories, arguments)...), cancel)
 	return "http://" + address
 }
 
@@ -150,9 +144,7 @@ func readRecords(t *testing.T, dataDirectory string, firstSlot int) []event {
 	var events []event
 	for line := range bytes.Lines(output) {
 		var stored event
-		if err := json.Unmarshal(line, &stored); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, json.Unmarshal(line, &stored))
 		if stored.Slot >= firstSlot && stored.Slot < firstSlot+slotCount {
 			events = append(events, stored)
 		}

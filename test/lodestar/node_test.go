@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 const (
@@ -44,7 +46,7 @@ func startBeaconNode(t *testing.T, cancel context.CancelCauseFunc) beaconNode {
 		"--listenAddress", "127.0.0.1", "--port", findFreePort(t), "--discv5", "false", "--targetPeers", "0")
 	command.Dir = t.TempDir() // Lodestar writes genesis.ssz into its working directory.
 	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
-	startProcess(t, command, cancel)
+	startMonitoredProcess(t, command, cancel)
 	return node
 }
 
@@ -84,9 +86,7 @@ func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, in
 	duties := map[string][]dutyObject{}
 	for endpoint, body := range map[string][]string{"proposer": nil, "attester": indices, "sync": indices} {
 		var response struct{ Data []dutyObject }
-		if err := fetchJSON(ctx, fmt.Sprintf("%s/eth/v1/validator/duties/%s/%d", n.url, endpoint, epoch), body, &response); err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, fetchJSON(ctx, fmt.Sprintf("%s/eth/v1/validator/duties/%s/%d", n.url, endpoint, epoch), body, &response))
 		duties[endpoint] = response.Data
 	}
 	return duties

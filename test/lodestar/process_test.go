@@ -3,50 +3,29 @@
 package lodestar
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"net"
 	"os/exec"
-	"strconv"
+	"strings"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/harness"
 )
 
-const maxLogBytes = 16 << 10
-
-// startProcess runs command until the test ends, and logs the end of its output if the test fails. It uses SIGKILL,
-// because Lodestar hangs on SIGTERM. An earlier exit calls cancel.
-func startProcess(t *testing.T, command *exec.Cmd, cancel context.CancelCauseFunc) {
+// startMonitoredProcess runs command until the test ends. An earlier exit calls cancel.
+func startMonitoredProcess(t *testing.T, command *exec.Cmd, cancel context.CancelCauseFunc) {
 	t.Helper()
-	var output bytes.Buffer
-	command.Stdout, command.Stderr, command.WaitDelay = &output, &output, time.Second
-	if err := command.Start(); err != nil {
-		t.Fatal(err)
-	}
-	exited := make(chan struct{})
+	process := harness.StartProcess(t, command)
 	go func() {
-		defer close(exited)
-		_ = command.Wait()
+		<-process.Done()
 		cancel(fmt.Errorf("%s ended: %s", command.Path, command.ProcessState))
 	}()
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		<-exited
-		if t.Failed() {
-			t.Logf("output of %s:\n%s", command.Path, output.Bytes()[max(output.Len()-maxLogBytes, 0):])
-		}
-	})
 }
 
 func findFreePort(t *testing.T) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	_, port, _ := strings.Cut(harness.FindFreeAddress(t), ":")
+	return port
 }
 
 // waitUntil polls check until it returns nil.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/sim/report"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var runMutants = flag.Bool("mutants", false, "build and run every mutant, which takes several minutes")
@@ -88,7 +89,7 @@ func runScenario(t *testing.T, simulatorPath, buildDirectory, scenario string) (
 	if err != nil {
 		t.Fatalf("dutysim wrote no report: %v\n%s", runErr, output)
 	}
-	requireNoError(t, json.Unmarshal(document, &result))
+	require.NoError(t, json.Unmarshal(document, &result))
 	if (runErr == nil) != (result.ViolationCount == 0) {
 		t.Errorf("dutysim reported %d violations, but its exit error is %v", result.ViolationCount, runErr)
 	}

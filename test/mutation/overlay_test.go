@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 const moduleDirectory = "../.."
@@ -34,24 +36,17 @@ func applyReplacements(replacements []replacement) (map[string]string, error) {
 func writeOverlay(t *testing.T, directory string, replacements []replacement) string {
 	t.Helper()
 	sources, err := applyReplacements(replacements)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	paths := map[string]string{}
 	for path, content := range sources {
 		paths[path] = filepath.Join(directory, strings.ReplaceAll(path, "/", "_"))
-		requireNoError(t, os.WriteFile(paths[path], []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(paths[path], []byte(content), 0o600))
 	}
 	document, err := json.Marshal(map[string]any{"Replace": paths})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	overlayPath := filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(overlayPath, document, 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, document, 0o600))
 	return overlayPath
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestEveryReplacementMatchesItsSource(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // eventSourceScript uses npm's eventsource. The experimental one of Node.js 20 stops after one refused connection.
@@ -28,7 +30,7 @@ func TestCurlReadsSlotRange(t *testing.T) {
 	node := newDaemon(t)
 	slot := node.getSlot() + 2
 	url := fmt.Sprintf("http://%s/v1/events?from_slot=%d&to_slot=%d", node.address, slot-50, slot)
-	output := runCommand(t, "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1", "--max-time", fmt.Sprint(testTimeout.Seconds()), url)
+	output := harness.RunCommand(t, "", "curl", "--silent", "--show-error", "--fail", "--noproxy", "127.0.0.1", "--max-time", fmt.Sprint(testTimeout.Seconds()), url)
 	if strings.Count(output, "event: slot\n") != 51 || !strings.Contains(output, `"status":"fired"`) {
 		t.Errorf("output %s, expected 51 slot events and a fired duty", output)
 	}
@@ -44,8 +46,8 @@ func TestEventSourceResumesAcrossRestart(t *testing.T) {
 	defer cancel()
 	command := exec.CommandContext(ctx, "node", "--eval", eventSourceScript, "http://"+node.address+"/v1/events")
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	startProcess(t, command)
+	require.NoError(t, err)
+	harness.StartProcess(t, command)
 	decoder := json.NewDecoder(output)
 	checkResumption(t, node, func() (event duty.Event, err error) {
 		err = decoder.Decode(&event)
@@ -59,9 +61,9 @@ func TestClientResumesAcrossRestart(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	apiClient, err := client.New("http://"+node.address, client.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	subscription, err := apiClient.Subscribe(ctx, duty.SubscribeOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer subscription.Close()
 	checkResumption(t, node, func() (duty.Event, error) { return subscription.Next(ctx) })
 }
@@ -70,10 +72,10 @@ func TestClientResumesAcrossRestart(t *testing.T) {
 func checkResumption(t *testing.T, node *daemon, readEvent func() (duty.Event, error)) {
 	var killedAt duty.EventID
 	previous, err := readEvent()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for {
 		event, err := readEvent()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expectedSlot := previous.Slot
 		if event.Kind == duty.SlotEvent {
 			expectedSlot++
@@ -85,8 +87,8 @@ func checkResumption(t *testing.T, node *daemon, readEvent func() (duty.Event, e
 		case event.Status != duty.Fired:
 		case killedAt.IsZero():
 			killedAt = event.ID
-			killProcess(node.process)
-			waitUntil(t, "a whole slot has passed", func() bool { return node.getSlot() > killedAt.Slot+1 })
+			node.process.Kill()
+			harness.WaitUntil(t, "a whole slot of downtime", func() bool { return node.getSlot() > killedAt.Slot+1 })
 			node.startProcess()
 		case event.ID.Incarnation != killedAt.Incarnation:
 			return

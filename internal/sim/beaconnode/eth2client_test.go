@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // connectEth2Client serves a Gloas chain of 64 validators on a socket and connects go-eth2-client to it.
@@ -24,7 +25,7 @@ func connectEth2Client(t *testing.T) (*beaconnode.Node, *eth2http.Service) {
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
 	service, err := eth2http.New(t.Context(), eth2http.WithAddress(server.URL), eth2http.WithTimeout(time.Minute), eth2http.WithLogLevel(zerolog.Disabled))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return node, service.(*eth2http.Service)
 }
 
@@ -32,23 +33,23 @@ func TestEth2ClientDecodesMetadata(t *testing.T) {
 	node, client := connectEth2Client(t)
 	truth := node.GetChain()
 	genesis, err := client.Genesis(t.Context(), &api.GenesisOpts{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !genesis.Data.GenesisTime.Equal(truth.GetSlotStart(0)) || duty.Root(genesis.Data.GenesisValidatorsRoot) != truth.GetGenesisValidatorsRoot() {
 		t.Errorf("genesis %v", genesis.Data)
 	}
 	spec, err := client.Spec(t.Context(), &api.SpecOpts{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if spec.Data["SECONDS_PER_SLOT"] != slotDuration || spec.Data["AGGREGATE_DUE_BPS_GLOAS"] != uint64(5000) {
 		t.Errorf("spec %v", spec.Data)
 	}
 	header, err := client.BeaconBlockHeader(t.Context(), &api.BeaconBlockHeaderOpts{Block: "head"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if block, ok := truth.FindBlock(duty.Root(header.Data.Root)); !ok || block.Slot != duty.Slot(header.Data.Header.Message.Slot) {
 		t.Errorf("header %v", header.Data)
 	}
 	key := phase0.BLSPubKey(chain.GetPublicKey(7))
 	validators, err := client.Validators(t.Context(), &api.ValidatorsOpts{State: "head", PubKeys: []phase0.BLSPubKey{key, {1}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(validators.Data) != 1 || validators.Data[7].Validator.PublicKey != key || validators.Data[7].Status != apiv1.ValidatorStateActiveOngoing {
 		t.Errorf("validators %v", validators.Data)
 	}
@@ -65,21 +66,21 @@ func TestEth2ClientDecodesDuties(t *testing.T) {
 		}
 	}
 	attesters, err := client.AttesterDuties(t.Context(), &api.AttesterDutiesOpts{Epoch: 3, Indices: indices})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	assertAssigned(duty.Attester, attesters.Metadata, attesters.Data[0].Slot, 7)
 	payloadAttesters, err := client.PTCDuties(t.Context(), &api.PTCDutiesOpts{Epoch: 3, Indices: indices})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	assertAssigned(duty.PayloadAttester, payloadAttesters.Metadata, payloadAttesters.Data[0].Slot, 7)
 	proposersV1, err := client.ProposerDuties(t.Context(), &api.ProposerDutiesOpts{Epoch: 3})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	proposersV2, err := client.ProposerDutiesV2(t.Context(), &api.ProposerDutiesOpts{Epoch: 3})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range 32 {
 		assertAssigned(duty.Proposer, proposersV1.Metadata, proposersV1.Data[index].Slot, proposersV1.Data[index].ValidatorIndex)
 		assertAssigned(duty.Proposer, proposersV2.Metadata, proposersV2.Data[index].Slot, proposersV2.Data[index].ValidatorIndex)
 	}
 	members, err := client.SyncCommitteeDuties(t.Context(), &api.SyncCommitteeDutiesOpts{Epoch: 3, Indices: indices})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if expected, _ := node.GetChain().GetSyncCommitteeIndex(3, 7); uint64(members.Data[0].ValidatorSyncCommitteeIndices[0]) != expected {
 		t.Errorf("sync duties %v, expected committee index %d", members.Data, expected)
 	}
@@ -88,7 +89,7 @@ func TestEth2ClientDecodesDuties(t *testing.T) {
 func TestEth2ClientDecodesEvents(t *testing.T) {
 	node, client := connectEth2Client(t)
 	events := make(chan *apiv1.Event)
-	requireNoError(t, client.Events(t.Context(), &api.EventsOpts{Topics: []string{"head", "head_v2", "chain_reorg"}, Handler: func(event *apiv1.Event) {
+	require.NoError(t, client.Events(t.Context(), &api.EventsOpts{Topics: []string{"head", "head_v2", "chain_reorg"}, Handler: func(event *apiv1.Event) {
 		select {
 		case events <- event:
 		case <-t.Context().Done():
@@ -100,7 +101,7 @@ func TestEth2ClientDecodesEvents(t *testing.T) {
 	for len(roots) < 3 {
 		select {
 		case <-ticks:
-			requireNoError(t, node.InjectReorg(chain.Reorg{Depth: 70}))
+			require.NoError(t, node.InjectReorg(chain.Reorg{Depth: 70}))
 		case <-timeout:
 			t.Fatalf("received only %v", roots)
 		case event := <-events:

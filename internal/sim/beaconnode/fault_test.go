@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestRequestFaultsApplyUntilTheirEnd(t *testing.T) {
@@ -36,7 +37,7 @@ func TestRequestFaultsApplyUntilTheirEnd(t *testing.T) {
 		t.Run(string(test.kind), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				node, healthyNode := newNode(t, newConfig()), newNode(t, newConfig())
-				requireNoError(t, node.AddFault(beaconnode.Fault{Kind: test.kind, End: time.Now().Add(3 * slotDuration)}))
+				require.NoError(t, node.AddFault(beaconnode.Fault{Kind: test.kind, End: time.Now().Add(3 * slotDuration)}))
 				time.Sleep(2 * slotDuration)
 				healthy, actual := sendRequest(healthyNode, test.path, test.body, time.Second), sendRequest(node, test.path, test.body, time.Second)
 				if actual == healthy || actual.statusCode != test.statusCode || !strings.Contains(actual.body, test.text) || json.Valid([]byte(actual.body)) != test.isJSON {
@@ -52,7 +53,7 @@ func TestRequestFaultsApplyUntilTheirEnd(t *testing.T) {
 func TestClearFaultsReleasesHungRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, start := newNode(t, newConfig()), time.Now()
-		requireNoError(t, node.AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang}))
+		require.NoError(t, node.AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang}))
 		time.AfterFunc(30*time.Second, node.ClearFaults)
 		assertResponse(t, node, syncingPath, "", 200, `"head_slot":"102"`)
 		if elapsed := time.Since(start); elapsed != 30*time.Second {
@@ -64,7 +65,7 @@ func TestClearFaultsReleasesHungRequest(t *testing.T) {
 func TestOldBranchIsServedForDelayAfterReorg(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode(t, newConfig())
-		requireNoError(t, node.AddFault(beaconnode.Fault{Kind: beaconnode.FaultOldBranch, Delay: time.Second}))
+		require.NoError(t, node.AddFault(beaconnode.Fault{Kind: beaconnode.FaultOldBranch, Delay: time.Second}))
 		oldRoot := node.GetChain().GetCanonicalRoot(duty.Attester, 3, time.Now())
 		assertResponse(t, node, "/admin/reorgs", `{"depth":70}`, 200, "time")
 		assertResponse(t, node, attesterPath, `["1"]`, 200, oldRoot.String())
@@ -94,7 +95,7 @@ func TestStreamFaults(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node, start := newNode(t, newConfig()), time.Now()
-			requireNoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: start.Add(slotDuration), End: start.Add(2 * slotDuration), Probability: 1}))
+			require.NoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: start.Add(slotDuration), End: start.Add(2 * slotDuration), Probability: 1}))
 			time.AfterFunc(18*time.Second, func() {
 				if err := node.InjectReorg(chain.Reorg{Depth: 3}); err != nil {
 					t.Error(err)

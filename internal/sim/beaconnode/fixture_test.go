@@ -12,6 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const (
@@ -30,17 +31,10 @@ func newConfig() beaconnode.Config {
 	return beaconnode.Config{Chain: chain.NewConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000)}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newNode(t testing.TB, config beaconnode.Config) *beaconnode.Node {
 	t.Helper()
 	node, err := beaconnode.New(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return node
 }
 

@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestResponses(t *testing.T) {
@@ -86,7 +87,7 @@ func TestLatencyQuantiles(t *testing.T) {
 		latenciesMs := make([]int64, 10_000)
 		for index := range latenciesMs {
 			start := time.Now()
-			requireNoError(t, sendRequest(node, syncingPath, "", time.Hour).err)
+			require.NoError(t, sendRequest(node, syncingPath, "", time.Hour).err)
 			latenciesMs[index] = time.Since(start).Milliseconds()
 		}
 		slices.Sort(latenciesMs)
@@ -156,7 +157,7 @@ func BenchmarkRequestFor40000Validators(b *testing.B) {
 	}{{"attester", attesterPath, indices}, {"lookup", lookupPath, map[string]any{"ids": keys}}} {
 		b.Run(test.name, func(b *testing.B) {
 			data, err := json.Marshal(test.body)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			body := string(data)
 			for b.Loop() {
 				recorder := &httptest.ResponseRecorder{}

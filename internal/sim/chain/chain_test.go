@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 var genesisTime = time.Unix(1_600_000_000, 0)
@@ -106,9 +107,7 @@ func TestMinorityForkDiffersFromCanonicalReorg(t *testing.T) {
 	instant := genesisTime.Add(time.Hour)
 	c := addReorg(t, newChain(t, chain.NewConfig(1, genesisTime, 64)), chain.Reorg{Time: instant, Depth: 5})
 	minority, err := c.CreateMinorityFork(instant, 5)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, ok := c.FindBlock(minority.GetHead(instant).Root); ok {
 		t.Error("the minority head is on a canonical branch")
 	}

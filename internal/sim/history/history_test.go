@@ -13,6 +13,7 @@ import (
 	"go.uber.org/goleak"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -43,13 +44,9 @@ func writeFile(t *testing.T, write func(*Writer)) File {
 	directory := t.TempDir()
 	manifest := Manifest{Scenario: "name: test", Seed: 1<<64 - 1, GenesisTime: time.Unix(1e9, 0).UTC(), Shard: "a/b", StartedAt: 3}
 	writer, err := Create(directory, manifest)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	write(writer)
-	if err := writer.Close(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, writer.Close())
 	files, err := FindFiles(directory)
 	if err != nil || len(files) != 1 || files[0].Manifest != manifest {
 		t.Fatalf("FindFiles returned %+v, %v; expected one file with manifest %+v", files, err, manifest)
@@ -91,15 +88,11 @@ func TestTruncatedFileYieldsPrefix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		file, expected := writeBlocks(t)
 		content, err := os.ReadFile(file.Path)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		prefixLengths := map[int]bool{}
 		for size := 0; size < len(content)-20; size += 13 {
 			for _, tail := range [][]byte{nil, make([]byte, 4096)} {
-				if err := os.WriteFile(file.Path, slices.Concat(content[:size], tail), 0o600); err != nil {
-					t.Fatal(err)
-				}
+				require.NoError(t, os.WriteFile(file.Path, slices.Concat(content[:size], tail), 0o600))
 				actual, err := formatRecords(file)
 				if !slices.Equal(actual, expected[:len(actual)]) || len(actual) < len(expected) && !errors.Is(err, ErrTruncated) {
 					t.Fatalf("size %d, %d trailing zeros: read %q, %v; expected a prefix and ErrTruncated", size, len(tail), actual, err)

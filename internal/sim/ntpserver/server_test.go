@@ -10,6 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"bifrost.internal/dutyd/internal/sim/ntpserver"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -17,15 +18,11 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func TestServerIgnoresInvalidPacketsAndServesTheInjectedTime(t *testing.T) {
 	trueTime := time.Unix(1_800_000_000, 250e6)
 	server, err := ntpserver.Start(ntpserver.Config{Now: func() time.Time { return trueTime }, Behavior: ntpserver.Behavior{Error: time.Hour}})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer server.Close()
 	address := strings.TrimPrefix(server.GetURL(), "ntp://")
 	connection, err := net.Dial("udp", address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer connection.Close()
 	for _, invalid := range [][]byte{{0x23}, make([]byte, 48)} {
 		if _, err := connection.Write(invalid); err != nil {
@@ -33,9 +30,7 @@ func TestServerIgnoresInvalidPacketsAndServesTheInjectedTime(t *testing.T) {
 		}
 	}
 	response, err := ntp.Query(address)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if err := response.Validate(); err != nil || response.Timestamps.ServerXmit.Sub(trueTime) != time.Hour || server.GetRequestCount() != 1 {
 		t.Fatalf("response %+v (%v) after %d requests, expected an error of 1h after 1", response, err, server.GetRequestCount())
 	}

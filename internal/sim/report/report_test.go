@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 const markup = `<script>alert("x")</script>`
@@ -29,13 +30,9 @@ func newSampleReport() *Report {
 func readWrittenFile(t *testing.T, r *Report, name string) string {
 	t.Helper()
 	outputDirectory := filepath.Join(t.TempDir(), "new")
-	if err := r.WriteFiles(outputDirectory); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, r.WriteFiles(outputDirectory))
 	content, err := os.ReadFile(filepath.Join(outputDirectory, name))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return string(content)
 }
 

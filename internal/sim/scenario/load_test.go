@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/scenarios"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestParseNamesTheInvalidValue(t *testing.T) {
@@ -39,13 +40,9 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 
 func TestLoadMergesBaseFileAndOverrides(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "custom.yaml")
-	if err := os.WriteFile(path, []byte("base: aligned\ntopology: {operator_count: 8}\nwarmup: 3s\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, os.WriteFile(path, []byte("base: aligned\ntopology: {operator_count: 8}\nwarmup: 3s\n"), 0o600))
 	loaded, err := Load(path, "warmup=4s", "faults=[]", "upstreams.count=5")
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if loaded.Name != "custom" || loaded.Topology.OperatorCount != 8 || loaded.Topology.ValidatorCount != 40_000 ||
 		len(loaded.TimeServers) != 4 || loaded.Warmup != 4*time.Second || len(loaded.Faults) != 0 || loaded.Upstreams.Count != 5 {
 		t.Fatalf("unexpected scenario %+v", loaded)

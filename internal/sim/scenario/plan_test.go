@@ -10,18 +10,15 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scenarios"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func expandBuiltIn(t *testing.T, name string, seed uint64, overrides ...string) *Plan {
 	t.Helper()
 	loaded, err := Load(name, overrides...)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	plan, err := Expand(loaded, seed)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return plan
 }
 
@@ -30,13 +27,9 @@ func TestMarshalledScenarioExpandsToTheSamePlan(t *testing.T) {
 		expected := expandBuiltIn(t, name, 7)
 		document, _ := expected.Scenario.Marshal()
 		parsed, err := Parse(document)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual, err := Expand(parsed, 7)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		actual.Scenario = expected.Scenario // Marshal turns nil lists into empty ones.
 		if !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: the plans differ", name)
@@ -101,9 +94,7 @@ func TestTriggersFollowTheTargetClock(t *testing.T) {
 
 func TestExpandRejectsATriggerThatNeverOccurs(t *testing.T) {
 	parsed, err := Parse([]byte("faults: [{kind: kill, targets: [0], slot: 125, trigger: refetch}]"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	if _, err := Expand(parsed, 1); err == nil || !strings.Contains(err.Error(), "does not occur") {
 		t.Fatalf("Expand returned %v", err)
 	}
@@ -141,9 +132,7 @@ func TestDemoReorgChangesTheCurrentDuties(t *testing.T) {
 	for seed := range uint64(10) {
 		config := expandBuiltIn(t, "demo", seed).NewChainConfig(time.Unix(1_000_000, 0))
 		groundTruth, err := chain.New(config)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		reorgTime := config.Reorgs[0].Time
 		epoch := groundTruth.GetEpoch(groundTruth.GetSlot(reorgTime))
 		if groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime.Add(-1)) == groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime) {

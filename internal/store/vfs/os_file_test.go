@@ -6,21 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestWriteBuffersExceedsTheLimitOfOneSystemCall(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	writer, err := OS{}.OpenWriter(path)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	var buffers [][]byte
 	for index := range 3 * maxBufferCount {
 		buffers = append(buffers, bytes.Repeat([]byte{byte(index)}, index%5))
 	}
-	if err := errors.Join(writer.WriteBuffers(7, buffers...), writer.Sync(), writer.Close()); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, errors.Join(writer.WriteBuffers(7, buffers...), writer.Sync(), writer.Close()))
 	if content, err := os.ReadFile(path); err != nil || !bytes.Equal(content[7:], bytes.Join(buffers, nil)) {
 		t.Fatalf("the file differs from the buffers, error %v", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // collectResults overwrites a synced "..." with "abc", runs finish, loses power, and returns the contents seen.
@@ -17,9 +18,7 @@ func collectResults(t *testing.T, finish func(*FileSystem, vfs.Writer) error) ma
 		if err == nil {
 			err = errors.Join(writer.WriteBuffers(0, []byte("...")), writer.Sync(), writer.WriteBuffers(0, []byte("abc")), finish(disk, writer))
 		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		disk.LosePower()
 		if writer.Sync() == nil {
 			t.Fatal("a writer from before the power loss still works")
