@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/internal/settings"
@@ -56,20 +54,4 @@ func explainRequestError(err error, url string) error {
 		return fmt.Errorf("%w; set --auth-token-file to the daemon's token file", err)
 	}
 	return err
-}
-
-// printResult prints result as JSON or through format, unless err is set.
-func printResult[T any](session *clientSession, format func(T) string, result T, err error) error {
-	if err != nil {
-		return err
-	}
-	if session.isJSON {
-		return json.NewEncoder(session.output).Encode(result)
-	}
-	_, err = io.WriteString(session.output, format(result))
-	return err
-}
-
-func addClusterFlag(flags *pflag.FlagSet, cluster *string) {
-	flags.StringVar(cluster, "cluster", "", "only the duties of the cluster with this `ID`")
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -29,14 +28,4 @@ After a lost disk or a move to a new host, skip it: "dutyd run" then waits until
 	}
 	addStoreFlags(command.Flags(), &config)
 	return command
-}
-
-func addStoreFlags(flags *pflag.FlagSet, config *scheduler.Config) {
-	addDataDirFlag(flags, &config.DataDir)
-	flags.StringVar(&config.RuntimeDir, "runtime-dir", "",
-		"`DIR` of the rollback marker; if unset, $RUNTIME_DIRECTORY or a per-user temporary directory")
-}
-
-func addDataDirFlag(flags *pflag.FlagSet, dataDir *string) {
-	flags.StringVar(dataDir, "data-dir", scheduler.DefaultDataDir, "`DIR` of the durable records")
 }

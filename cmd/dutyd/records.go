@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/display"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/validatorfile"
@@ -50,18 +49,4 @@ func printRecords(output io.Writer, dataDir string, filter store.Filter, isJSON 
 		}
 	}
 	return errors.Join(errs...)
-}
-
-func printEvent(output io.Writer, event *duty.Event, isJSON bool) (err error) {
-	if isJSON {
-		_, err = output.Write(append(event.AppendJSON(nil), '\n'))
-	} else {
-		_, err = io.WriteString(output, display.FormatEvent(*event))
-	}
-	return err
-}
-
-func parseSlot(text string) (slot duty.Slot, err error) {
-	err = slot.UnmarshalText([]byte(text))
-	return slot, err
 }

@@ -55,14 +55,6 @@ func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	flags.StringVar(&config.FaultFile, "fault-file", "", "JSON `FILE` of clock and disk faults to inject; for tests only")
 }
 
-func addAuthTokenFlag(flags *pflag.FlagSet, path *string) {
-	flags.StringVar(path, "auth-token-file", "", "`FILE` that holds the bearer token of the HTTP API")
-}
-
-func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
-	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
-}
-
 func isJSONFormat(text string) (bool, error) {
 	if text != "text" && text != "json" {
 		return false, fmt.Errorf("unknown log format %.40q, expected text or json", text)

@@ -14,7 +14,7 @@ import (
 type engine interface {
 	io.Closer
 	prepareCommit()
-	commit() error
+	commitBatch() error
 	verifyLastCommit() error
 }
 
@@ -64,7 +64,7 @@ func newByteCandidate(name string, open func(directory string, capacity int) (by
 
 func (e *randomPayloadEngine) prepareCommit() { copy(e.payload, rand.Text()) }
 
-func (e *randomPayloadEngine) commit() error { return e.appendPayload(e.payload) }
+func (e *randomPayloadEngine) commitBatch() error { return e.appendPayload(e.payload) }
 
 func (e *randomPayloadEngine) verifyLastCommit() error {
 	stored, err := e.readLastPayload()

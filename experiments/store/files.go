@@ -43,7 +43,7 @@ func newFileOpener(mode preallocation, flags int) func(string, int) (byteEngine,
 			return nil, err
 		}
 		e := &fileEngine{file: file, flags: flags, alignedBuffer: buffer}
-		err = errors.Join(e.preallocate(mode, roundUpToBlock(capacity)), file.Sync())
+		err = errors.Join(e.preallocateFile(mode, roundUpToBlock(capacity)), file.Sync())
 		if err == nil && mode == zeroFillUncached {
 			err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 		}
@@ -53,7 +53,7 @@ func newFileOpener(mode preallocation, flags int) func(string, int) (byteEngine,
 
 func roundUpToBlock(size int) int { return (size + blockSize - 1) / blockSize * blockSize }
 
-func (e *fileEngine) preallocate(mode preallocation, capacity int) error {
+func (e *fileEngine) preallocateFile(mode preallocation, capacity int) error {
 	if mode == fallocate {
 		return syscall.Fallocate(int(e.file.Fd()), 0, 0, int64(capacity))
 	}

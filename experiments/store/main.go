@@ -114,7 +114,7 @@ func (m *measurement) measureRound(idleGap time.Duration) error {
 	var group sync.WaitGroup
 	for index, e := range m.engines {
 		group.Go(func() {
-			errs[index] = e.commit()
+			errs[index] = e.commitBatch()
 			latencies[index] = time.Since(start)
 		})
 	}

@@ -52,7 +52,7 @@ func (e *shippedEngine) prepareCommit() {
 	e.maintenanceError = e.Maintain(0)
 }
 
-func (e *shippedEngine) commit() error {
+func (e *shippedEngine) commitBatch() error {
 	return errors.Join(e.maintenanceError, e.Commit(record.Commit{Records: []record.Record{e.nextRecord}}))
 }
 

@@ -43,7 +43,7 @@ func Run(ctx context.Context, options Options) error {
 
 	// Start-up can take a second with a large list. Abandoning it is a crash, from which the store recovers.
 	started := make(chan error, 1)
-	go func() { started <- d.start() }()
+	go func() { started <- d.createComponents() }()
 	select {
 	case <-ctx.Done():
 		return nil
@@ -52,7 +52,7 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 	}
-	return d.serve(ctx, signals)
+	return d.runComponents(ctx, signals)
 }
 
 type daemon struct {
@@ -66,15 +66,7 @@ type daemon struct {
 	api       httpapi.Options
 }
 
-func newLogger(output io.Writer, options *Options) *slog.Logger {
-	handlerOptions := &slog.HandlerOptions{Level: options.LogLevel}
-	if options.LogJSON {
-		return slog.New(slog.NewJSONHandler(output, handlerOptions))
-	}
-	return slog.New(slog.NewTextHandler(output, handlerOptions))
-}
-
-func (d *daemon) start() error {
+func (d *daemon) createComponents() error {
 	token, err := settings.ReadToken(d.options.AuthTokenFile)
 	if err != nil {
 		return fmt.Errorf("--auth-token-file: %w", err)
@@ -82,7 +74,7 @@ func (d *daemon) start() error {
 	if d.listener, err = openListener(d.options.ListenAddress, token != ""); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	registry := newRegistry(d.options.Version, d.logs)
+	registry := newMetricsRegistry(d.options.Version, d.logs)
 	config := d.options.Scheduler
 	config.Logger, config.Registerer = d.logger, registry
 	if d.scheduler, err = d.newScheduler(config); err != nil {
@@ -120,7 +112,7 @@ func openListener(hostPort string, hasToken bool) (net.Listener, error) {
 	return net.ListenTCP("tcp", address)
 }
 
-func (d *daemon) serve(ctx context.Context, signals reloadSignals) error {
+func (d *daemon) runComponents(ctx context.Context, signals reloadSignals) error {
 	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", "http://"+d.listener.Addr().String(),
 		"data_dir", d.options.Scheduler.DataDir)
 	group, groupContext := errgroup.WithContext(ctx)

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +20,14 @@ type logWriter struct {
 	lines         chan []byte
 	stop, stopped chan struct{}
 	droppedCount  atomic.Uint64
+}
+
+func newLogger(output io.Writer, options *Options) *slog.Logger {
+	handlerOptions := &slog.HandlerOptions{Level: options.LogLevel}
+	if options.LogJSON {
+		return slog.New(slog.NewJSONHandler(output, handlerOptions))
+	}
+	return slog.New(slog.NewTextHandler(output, handlerOptions))
 }
 
 func startLogWriter(output io.Writer) *logWriter {

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// newRegistry returns a registry with the metrics of the process. The scheduler adds its own.
-func newRegistry(version string, logs *logWriter) *prometheus.Registry {
+// newMetricsRegistry returns a registry with the metrics of the process. The scheduler adds its own.
+func newMetricsRegistry(version string, logs *logWriter) *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(),

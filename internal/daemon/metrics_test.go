@@ -12,20 +12,21 @@ import (
 	"bifrost.internal/dutyd/internal/telemetry"
 	"bifrost.internal/dutyd/internal/upstream"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMetricReference(t *testing.T) {
-	registry := newRegistry("version", &logWriter{})
+	registry := newMetricsRegistry("version", &logWriter{})
 	observer, err := telemetry.New(slog.New(slog.DiscardHandler), registry, func() duty.NodeStatus {
 		return duty.NodeStatus{
 			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{}},
 			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
 		}
 	})
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 	observer.ObserveRequest("upstream", upstream.Request{}, upstream.Response{}, 0)
 	families, err := registry.Gather()
-	harness.CheckError(t, err)
+	require.NoError(t, err)
 
 	table := "| Metric | Type | Labels | Meaning |\n|-|-|-|-|\n"
 	for _, family := range families {

@@ -108,11 +108,11 @@ func (r *Registry) GetLookupIDs(recheck []duty.ValidatorIndex) iter.Seq[duty.Val
 
 // ListChanges compares r with the registry whose ReplaceValidators returned it.
 func (r *Registry) ListChanges(previous *Registry) duty.ValidatorChanges {
-	return duty.ValidatorChanges{Added: r.subtract(previous), Removed: previous.subtract(r), Pending: slices.Collect(r.GetLookupIDs(nil))}
+	return duty.ValidatorChanges{Added: r.listDifference(previous), Removed: previous.listDifference(r), Pending: slices.Collect(r.GetLookupIDs(nil))}
 }
 
-// subtract returns the validators that r manages and other does not.
-func (r *Registry) subtract(other *Registry) []duty.Validator {
+// listDifference returns the validators that r manages and other does not.
+func (r *Registry) listDifference(other *Registry) []duty.Validator {
 	var difference []duty.Validator
 	for position, index := range r.indices {
 		if _, found := slices.BinarySearch(other.indices, index); !found {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
@@ -29,29 +28,6 @@ type Cursor struct {
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot    atomic.Uint64
 	encoded, closed atomic.Bool
-}
-
-// Delivery is an event as one subscriber receives it.
-type Delivery struct {
-	Event duty.Event
-	// sharedRows is set if Event has all of its validators and definitions.
-	sharedRows *record.Rows
-}
-
-// GetSharedJSONSuffix returns the immutable output of Event.AppendJSONSuffix that all subscribers share, or nil if
-// the event was filtered or has no definitions.
-func (d *Delivery) GetSharedJSONSuffix() []byte {
-	if d.sharedRows == nil {
-		return nil
-	}
-	return getJSONSuffix(d.sharedRows)
-}
-
-func getJSONSuffix(rows *record.Rows) []byte {
-	return rows.JSONEncoding.Get(func() []byte {
-		event := duty.Event{Kind: duty.DutyEvent, Validators: rows.Validators, Definitions: rows.Definitions}
-		return event.AppendJSONSuffix(nil)
-	})
 }
 
 // Subscribe opens a cursor, also before Start. The caller must close it.

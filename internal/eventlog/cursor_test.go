@@ -278,7 +278,7 @@ func TestSubscribersShareOneEncoding(t *testing.T) {
 	isPrepared := func() bool {
 		rows := eventlogtest.NewRows(1, 4, 1)
 		node.Log.PrepareRows(rows)
-		return rows.JSONEncoding.Get(func() []byte { return nil }) != nil
+		return rows.JSONEncoding.GetBytes(func() []byte { return nil }) != nil
 	}
 	cursors := []*eventlog.Cursor{openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node, duty.SubscribeOptions{})}
 	publishSlots(node, 1, 1)

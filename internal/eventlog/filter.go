@@ -32,7 +32,7 @@ func (f *filter) matchesType(dutyType duty.Type) bool {
 // selectRows sets the event's Validators and Definitions. It returns false if no row is in the filter's cluster.
 // An event whose validators are unknown can concern any cluster, so it is kept.
 func (f *filter) selectRows(event *duty.Event, rows *record.Rows) bool {
-	if countRows(rows) == 0 {
+	if rows.Len() == 0 {
 		return true
 	}
 	definitions := rows.Definitions
@@ -44,12 +44,8 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows) bool {
 		return true
 	}
 	for index, key := range rows.Clusters {
-		if key != f.cluster {
-			continue
-		}
-		event.Validators = append(event.Validators, rows.Validators[index])
-		if len(definitions) > 0 {
-			event.Definitions = append(event.Definitions, definitions[index])
+		if key == f.cluster {
+			rows.AppendToEvent(event, index, len(definitions) > 0)
 		}
 	}
 	return len(event.Validators) > 0

@@ -89,7 +89,7 @@ func (n *notifier) notifyAll() {
 
 // enqueueRows restarts the broadcast for an event without rows, because every cluster filter keeps it.
 func (n *notifier) enqueueRows(rows *record.Rows) {
-	if countRows(rows) == 0 {
+	if rows.Len() == 0 {
 		n.broadcastCount = len(n.cursors)
 		return
 	}

@@ -77,10 +77,7 @@ func (s *snapshot) trimSlots(storedID duty.EventID) {
 func copyWithoutDefinitions(records []record.Record) []record.Record {
 	copies := make([]record.Record, len(records))
 	for index := range records {
-		copies[index].Header = records[index].Header
-		if rows := records[index].Rows; rows != nil {
-			copies[index].Rows = &record.Rows{Validators: rows.Validators, Clusters: rows.Clusters}
-		}
+		copies[index].Header, copies[index].Rows = records[index].Header, records[index].Rows.StripDefinitions()
 	}
 	return copies
 }
@@ -88,14 +85,7 @@ func copyWithoutDefinitions(records []record.Record) []record.Record {
 func estimateBytes(records []record.Record) int {
 	size := slotBytes + len(records)*recordBytes
 	for index := range records {
-		size += countRows(records[index].Rows) * rowBytes
+		size += records[index].Rows.Len() * rowBytes
 	}
 	return size
-}
-
-func countRows(rows *record.Rows) int {
-	if rows == nil {
-		return 0
-	}
-	return len(rows.Validators)
 }

@@ -41,7 +41,7 @@ func NewFence(validators []duty.Validator) Fence {
 		}
 	}
 	slices.Sort(fence.Indices)
-	slices.SortFunc(fence.PublicKeys, ComparePublicKeys)
+	slices.SortFunc(fence.PublicKeys, comparePublicKeys)
 	return fence
 }
 
@@ -51,12 +51,12 @@ func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys
 // CoversValidator reports whether the fence names the validator by index or by public key.
 func (f *Fence) CoversValidator(index duty.ValidatorIndex, publicKey duty.PublicKey) bool {
 	_, hasIndex := slices.BinarySearch(f.Indices, index)
-	_, hasKey := slices.BinarySearchFunc(f.PublicKeys, publicKey, ComparePublicKeys)
+	_, hasKey := slices.BinarySearchFunc(f.PublicKeys, publicKey, comparePublicKeys)
 	return f.IsGlobal() || hasIndex || hasKey
 }
 
-// ComparePublicKeys is the order of Fence.PublicKeys.
-func ComparePublicKeys(a, b duty.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+// comparePublicKeys is the order of Fence.PublicKeys.
+func comparePublicKeys(a, b duty.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 // Commit is the content of one write and one sync. An empty commit tests the disk.
 type Commit struct {

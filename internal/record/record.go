@@ -29,6 +29,22 @@ type Rows struct {
 	StoreEncoding, JSONEncoding Encoding
 }
 
+// Len returns the number of rows. It is valid on a nil receiver.
+func (r *Rows) Len() int {
+	if r == nil {
+		return 0
+	}
+	return len(r.Validators)
+}
+
+// AppendToEvent appends a row's validator to event, and its definition if withDefinition is true.
+func (r *Rows) AppendToEvent(event *duty.Event, rowIndex int, withDefinition bool) {
+	event.Validators = append(event.Validators, r.Validators[rowIndex])
+	if withDefinition {
+		event.Definitions = append(event.Definitions, r.Definitions[rowIndex])
+	}
+}
+
 // SelectRows copies the rows for which keep returns true. It returns nil if there is none.
 func (r *Rows) SelectRows(keep func(rowIndex int) bool, withDefinitions bool) *Rows {
 	selected := &Rows{}
@@ -63,8 +79,8 @@ type Encoding struct {
 	bytes []byte
 }
 
-// Get returns the cached bytes. The first call obtains them from build.
-func (e *Encoding) Get(build func() []byte) []byte {
+// GetBytes returns the cached bytes. The first call obtains them from build.
+func (e *Encoding) GetBytes(build func() []byte) []byte {
 	e.once.Do(func() { e.bytes = build() })
 	return e.bytes
 }

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestClockRecordIsValidUntilInvalidatedOrRebooted(t *testing.T) {
@@ -16,7 +18,7 @@ func TestClockRecordIsValidUntilInvalidatedOrRebooted(t *testing.T) {
 	}
 	assertBootTime(time.Time{})
 	for _, written := range []time.Time{bootTime, {}, bootTime} {
-		requireNoError(t, n.WriteBootTime(written))
+		require.NoError(t, n.WriteBootTime(written))
 		assertBootTime(written)
 	}
 	n.disk.SetBootID("second boot")

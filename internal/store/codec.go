@@ -56,15 +56,15 @@ func newDecoder(block []byte) *decoder {
 	return &decoder{remaining: block[:length]}
 }
 
-func (d *decoder) finish() error {
+func (d *decoder) checkComplete() error {
 	if d.failed || len(d.remaining) > 0 {
 		return errCorrupt
 	}
 	return nil
 }
 
-// require fails the decoder unless condition holds, and returns condition.
-func (d *decoder) require(condition bool) bool {
+// requireCondition fails the decoder unless condition holds, and returns condition.
+func (d *decoder) requireCondition(condition bool) bool {
 	if !condition {
 		d.remaining, d.failed = nil, true
 	}
@@ -72,7 +72,7 @@ func (d *decoder) require(condition bool) bool {
 }
 
 func (d *decoder) readBytes(target []byte) {
-	if d.require(len(target) <= len(d.remaining)) {
+	if d.requireCondition(len(target) <= len(d.remaining)) {
 		d.remaining = d.remaining[copy(target, d.remaining):]
 	}
 }
@@ -91,7 +91,7 @@ func (d *decoder) readUint64() uint64 {
 
 func (d *decoder) readUvarint() uint64 {
 	value, length := binary.Uvarint(d.remaining)
-	if d.require(length > 0) {
+	if d.requireCondition(length > 0) {
 		d.remaining = d.remaining[length:]
 	}
 	return value
@@ -105,7 +105,7 @@ func (d *decoder) readVarint() int64 {
 // readCount reads the length of a list whose elements take at least elementSize bytes, which bounds allocations.
 func (d *decoder) readCount(elementSize int) int {
 	count := d.readUvarint()
-	if !d.require(count <= uint64(len(d.remaining)/elementSize)) {
+	if !d.requireCondition(count <= uint64(len(d.remaining)/elementSize)) {
 		return 0
 	}
 	return int(count)

@@ -46,7 +46,7 @@ func appendEvent(buffer []byte, event *duty.Event) []byte {
 func (d *decoder) readEvent(event *duty.Event) {
 	event.ID = duty.EventID{Slot: duty.Slot(d.readUvarint()), Incarnation: d.readUvarint(), Sequence: uint32(d.readUvarint())}
 	event.Slot, event.Epoch, event.Type = event.ID.Slot, duty.Epoch(d.readUvarint()), duty.Type(d.readUvarint())
-	d.require(event.Type < duty.TypeCount)
+	d.requireCondition(event.Type < duty.TypeCount)
 	var isSlotEvent bool
 	d.readFlags(&isSlotEvent, &event.Late, &event.Verified, &event.Voided)
 	event.Kind = duty.DutyEvent

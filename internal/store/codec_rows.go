@@ -23,7 +23,7 @@ func PrepareRows(rows *record.Rows) {
 
 // getRowBlocks returns the two blocks of rows. They have separate checksums, so that replay reads no definitions.
 func getRowBlocks(rows *record.Rows) (validatorBlock, definitionBlock []byte) {
-	encoding := rows.StoreEncoding.Get(func() []byte { return encodeRows(rows) })
+	encoding := rows.StoreEncoding.GetBytes(func() []byte { return encodeRows(rows) })
 	boundary := rowsPrefixSize + binary.LittleEndian.Uint32(encoding)
 	return encoding[rowsPrefixSize:boundary], encoding[boundary:]
 }
@@ -61,8 +61,8 @@ func decodeValidatorBlock(block []byte) (*record.Rows, error) {
 	d := newDecoder(block)
 	rows := &record.Rows{Validators: d.readIndices()}
 	rows.Clusters = readList(d, 8, func(cluster *record.ClusterKey) { *cluster = record.ClusterKey(d.readUint64()) })
-	d.require(len(rows.Clusters) == len(rows.Validators))
-	return rows, d.finish()
+	d.requireCondition(len(rows.Clusters) == len(rows.Validators))
+	return rows, d.checkComplete()
 }
 
 func decodeDefinitionBlock(block []byte, validators []duty.ValidatorIndex) ([]duty.Definition, error) {
@@ -77,10 +77,10 @@ func decodeDefinitionBlock(block []byte, validators []duty.ValidatorIndex) ([]du
 			*index = duty.SyncCommitteeIndex(d.readUvarint())
 		})
 	})
-	if d.require(definitions == nil || len(definitions) == len(validators)) {
+	if d.requireCondition(definitions == nil || len(definitions) == len(validators)) {
 		for index := range definitions {
 			definitions[index].ValidatorIndex = validators[index]
 		}
 	}
-	return definitions, d.finish()
+	return definitions, d.checkComplete()
 }

@@ -65,15 +65,15 @@ func decodeFrameHeader(block []byte, offset int64) (frameHeader, error) {
 	d := newDecoder(block)
 	var magic [len(frameMagic)]byte
 	d.readBytes(magic[:])
-	d.require(string(magic[:]) == frameMagic)
+	d.requireCondition(string(magic[:]) == frameMagic)
 	version := d.readUint32()
 	if version > FormatVersion && offset == 0 {
 		return frameHeader{}, fmt.Errorf("%w: its format version is %d, this release reads version %d", ErrNewerFormat, version, FormatVersion)
 	}
 	header := frameHeader{d.readUint64(), int64(d.readUint64()),
 		slotRange{duty.Slot(d.readUint64()), duty.Slot(d.readUint64())}, d.readUint32(), d.readUint32()}
-	d.require(version == FormatVersion && header.offset == offset)
-	return header, d.finish()
+	d.requireCondition(version == FormatVersion && header.offset == offset)
+	return header, d.checkComplete()
 }
 
 // rowsLocation locates a validator block and the definition block after it. The zero value means no rows.
@@ -124,5 +124,5 @@ func decodeMetadata(block []byte) (frameMetadata, error) {
 		d.readEvent(&event.header)
 		event.rows = rowsLocation{int64(d.readUint64()), int64(d.readUvarint()), int64(d.readUvarint())}
 	})
-	return metadata, d.finish()
+	return metadata, d.checkComplete()
 }

@@ -112,10 +112,7 @@ func (r *recordReader) selectEvent(located *locatedEvent, filter *Filter) (event
 		return event, true, nil
 	}
 	for _, index := range rowIndexes {
-		event.Validators = append(event.Validators, rows.Validators[index])
-		if rows.Definitions != nil {
-			event.Definitions = append(event.Definitions, rows.Definitions[index])
-		}
+		rows.AppendToEvent(&event, index, rows.Definitions != nil)
 	}
 	return event, len(rowIndexes) > 0, nil
 }

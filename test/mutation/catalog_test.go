@@ -37,21 +37,21 @@ func listMutants() []mutant {
 		{
 			name: "subscriber 100 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot+100 < current.headSlot { return ErrClosed } else if c.position.slot > current.headSlot {",
+				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot+100 < current.headSlot { return ErrClosed } else if c.position.slot > current.headSlot {",
 			}},
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
 		{
 			name: "subscriber 3 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/position.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+2 < current.headSlot {",
+				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+2 < current.headSlot {",
 			}},
 			scenario: "timing", rule: "P1 stream_ended",
 		},
 		{
 			name: "slots of a downtime are not reported",
 			replacements: []replacement{{
-				"internal/eventlog/position.go", "if c.position.lastID.IsZero() {", "if c.position.lastID.IsZero() && c.position.archivedReason != duty.ReasonNoRecord {",
+				"internal/eventlog/read.go", "if c.position.lastID.IsZero() {", "if c.position.lastID.IsZero() && c.position.archivedReason != duty.ReasonNoRecord {",
 			}},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},
@@ -62,7 +62,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "late slot is not flagged",
-			replacements: []replacement{{"internal/eventlog/status.go", `= duty.Late, ""`, `= duty.OnTime, ""`}},
+			replacements: []replacement{{"internal/eventlog/delivery.go", `= duty.Late, ""`, `= duty.OnTime, ""`}},
 			scenario:     "timing", rule: "P1 slot_status",
 		},
 

@@ -131,6 +131,21 @@ func (d Duties) GetValidators(slot duty.Slot) iter.Seq[duty.ValidatorIndex] {
 	}
 }
 
+// GetDefinition returns the definition of a duty for which IsAssigned is true.
+func (d Duties) GetDefinition(slot duty.Slot, index duty.ValidatorIndex) duty.Definition {
+	definition := duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, Slot: slot}
+	switch d.domain {
+	case domainAttester:
+		committee, _ := d.GetCommittee(index)
+		definition.CommitteeIndex, definition.CommitteeLength = committee.Index, committee.Length
+		definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = committee.CommitteesAtSlot, committee.MemberIndex
+	case domainSync:
+		committeeIndex, _ := d.chain.GetSyncCommitteeIndex(d.chain.GetEpoch(slot+1), index)
+		definition.Slot, definition.SyncCommitteeIndices = 0, []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(committeeIndex)}
+	}
+	return definition
+}
+
 // GetProposer returns the proposer of slot. It reports false for another duty type, for a slot of another epoch, and
 // if no validator is active.
 func (d Duties) GetProposer(slot duty.Slot) (duty.ValidatorIndex, bool) {

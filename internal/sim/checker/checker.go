@@ -138,7 +138,7 @@ func newReport(plan *scenario.Plan) *report.Report {
 	return &report.Report{
 		Scenario: config.Name, Description: config.Description, Seed: plan.Seed,
 		FirstSlot: config.FirstSlot, SlotCount: config.SlotCount, SlotsPerEpoch: config.Chain.SlotsPerEpoch,
-		SlotDurationMS: report.ToMilliseconds(config.Chain.SlotDuration),
+		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration),
 		OperatorCount:  len(plan.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(plan.Clusters),
 		ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}, Faults: []report.Fault{},
 		ExemptDuties: map[string]int{}, ExemptFirings: map[string]int{},

@@ -15,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/report"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -78,9 +79,9 @@ func TestBatchSizeDoesNotChangeTheReport(t *testing.T) {
 	r.removeFirings(duty.Attester, 129, 1, 2)
 	directories := []string{r.writeFiles(r.records)}
 	expected, err := checkInBatches(directories, defaultBatchBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	actual, err := checkInBatches(directories, 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("one epoch per batch gives%s\nexpected%s", actual.FormatSummary(), expected.FormatSummary())
 	}
@@ -92,10 +93,10 @@ func TestRestartedRunnerNeedsAnExternalFault(t *testing.T) {
 		firstRecords := slices.DeleteFunc(slices.Clone(r.records[:len(r.records)/2]), convertPredicate(func(*history.Stored) bool { return true }))
 		directory := r.writeFiles(firstRecords, r.records)
 		files, err := history.FindFiles(directory)
-		requireNoError(t, err)
-		requireNoError(t, os.Truncate(files[0].Path, getFileSize(t, files[0])-12))
+		require.NoError(t, err)
+		require.NoError(t, os.Truncate(files[0].Path, getFileSize(t, files[0])-12))
 		result, err := Check(directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return result
 	}
 	requireRules(t, checkRestart(), ruleIncompleteHistory)
@@ -104,7 +105,7 @@ func TestRestartedRunnerNeedsAnExternalFault(t *testing.T) {
 
 func getFileSize(tb testing.TB, file history.File) int64 {
 	info, err := os.Stat(file.Path)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	return info.Size()
 }
 
@@ -138,15 +139,15 @@ func BenchmarkCheck(b *testing.B) {
 			}
 			r.generateRecords(func(operator int, record history.Record) { writers[r.plan.Operators[operator].Machine].Append(record) })
 			for _, writer := range writers {
-				requireNoError(b, writer.Close())
+				require.NoError(b, writer.Close())
 			}
 			for b.Loop() {
 				result, err := Check(directory)
-				requireNoError(b, err)
+				require.NoError(b, err)
 				requireRules(b, result)
 			}
 			files, err := history.FindFiles(directory)
-			requireNoError(b, err)
+			require.NoError(b, err)
 			var size int64
 			for _, file := range files {
 				size += getFileSize(b, file)

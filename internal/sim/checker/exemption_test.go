@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // TestExemptionsEndWithTheirCause asserts the whole list of operator 0's exempt slots. Its clock is 500 ms behind, so
@@ -53,7 +54,7 @@ func TestExemptionsEndWithTheirCause(t *testing.T) {
 				overrides = append(overrides, strings.Split(test.override, "; ")...)
 			}
 			m, err := newModel(newSyntheticRun(t, baseScenario, overrides...).manifest)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			m.buildTimelines()
 			actual := causes{}
 			for slot := duty.Slot(m.scenario.FirstSlot); slot <= m.scenario.GetLastSlot(); slot++ {

@@ -68,7 +68,7 @@ func (c *checker) checkDefinitions(event *observation, cache digestCache) {
 	for _, validator := range event.Validators {
 		digest, isAssigned := digests[validator]
 		if !isAssigned {
-			if digest, isAssigned = c.truth.computeDigest(duties, event.Type, event.Slot, validator); isAssigned {
+			if digest, isAssigned = computeDigest(duties, event.Slot, validator); isAssigned {
 				digests[validator] = digest
 			}
 		}

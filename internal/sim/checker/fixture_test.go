@@ -13,6 +13,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/report"
 	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // baseScenario has the slots 124 to 131, and so the boundary between epochs 3 and 4. Every operator is in every cluster.
@@ -48,14 +49,14 @@ type syntheticRun struct {
 func newSyntheticRun(tb testing.TB, document string, overrides ...string) *syntheticRun {
 	tb.Helper()
 	config, err := scenario.Parse([]byte(document), overrides...)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	plan, err := scenario.Expand(config, 1)
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	resolved, err := config.Marshal()
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	manifest := history.Manifest{Scenario: string(resolved), Seed: plan.Seed, GenesisTime: time.Unix(1e9, 0)}
 	blockTree, err := chain.New(plan.NewChainConfig(manifest.GenesisTime))
-	requireNoError(tb, err)
+	require.NoError(tb, err)
 	return &syntheticRun{
 		tb: tb, plan: plan, config: config, chain: blockTree, manifest: manifest, random: rand.New(rand.NewPCG(1, 2)),
 		attestedEpochs: make([]duty.Epoch, config.Topology.ValidatorCount),
@@ -67,13 +68,6 @@ func generateRun(tb testing.TB, overrides ...string) *syntheticRun {
 	r := newSyntheticRun(tb, baseScenario, overrides...)
 	r.generateRecords(func(_ int, record history.Record) { r.records = append(r.records, record) })
 	return r
-}
-
-func requireNoError(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
 }
 
 type emitFunc func(operator int, record history.Record)
@@ -163,7 +157,7 @@ func (r *syntheticRun) buildDutyEvents(dutyType duty.Type, slot duty.Slot) map[i
 }
 
 func (r *syntheticRun) computeDigest(dutyType duty.Type, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex) history.Digest {
-	digest, _ := (&groundTruth{Chain: r.chain}).computeDigest(r.chain.GetDuties(dutyType, r.chain.GetEpoch(slot), root), dutyType, slot, validator)
+	digest, _ := computeDigest(r.chain.GetDuties(dutyType, r.chain.GetEpoch(slot), root), slot, validator)
 	return digest
 }
 
@@ -257,7 +251,7 @@ func (r *syntheticRun) createWriter(directory, shard string, startedAt time.Dura
 	manifest := r.manifest
 	manifest.Shard, manifest.StartedAt = shard, startedAt
 	writer, err := history.Create(directory, manifest)
-	requireNoError(r.tb, err)
+	require.NoError(r.tb, err)
 	return writer
 }
 
@@ -269,14 +263,14 @@ func (r *syntheticRun) writeFiles(recordLists ...[]history.Record) string {
 		for _, record := range records {
 			writer.Append(record)
 		}
-		requireNoError(r.tb, writer.Close())
+		require.NoError(r.tb, writer.Close())
 	}
 	return directory
 }
 
 func (r *syntheticRun) checkRecords() *report.Report {
 	result, err := Check(r.writeFiles(r.records))
-	requireNoError(r.tb, err)
+	require.NoError(r.tb, err)
 	return result
 }
 

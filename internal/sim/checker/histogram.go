@@ -32,7 +32,9 @@ func (h *histogram) addValue(value float64) {
 }
 
 // addDuration adds a sample in milliseconds.
-func (h *histogram) addDuration(duration time.Duration) { h.addValue(report.ToMilliseconds(duration)) }
+func (h *histogram) addDuration(duration time.Duration) {
+	h.addValue(report.ConvertToMilliseconds(duration))
+}
 
 func (h *histogram) getDistribution() report.Distribution {
 	if h.count == 0 {

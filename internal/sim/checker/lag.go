@@ -58,7 +58,7 @@ func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[scenario.S
 		statistics.undisturbedExcess.addDuration(undisturbed.computeExcessLag())
 	}
 	summary := c.getSlotSummary(slot)
-	summary.MaxExcessLagMS = max(summary.MaxExcessLagMS, report.ToMilliseconds(excessLag))
+	summary.MaxExcessLagMS = max(summary.MaxExcessLagMS, report.ConvertToMilliseconds(excessLag))
 }
 
 func (c *checker) summarizeLags() {
@@ -85,7 +85,7 @@ func (c *checker) assignFiringRows() {
 	c.report.FiringRows = make([]report.FiringRow, min(len(order), maxFiringRowCount))
 	for rank, index := range order {
 		row := &c.report.FiringRows[rank*len(c.report.FiringRows)/len(order)]
-		row.MinClockErrorMS = report.ToMilliseconds(operators[index].Clock.Error)
+		row.MinClockErrorMS = report.ConvertToMilliseconds(operators[index].Clock.Error)
 		if row.OperatorCount++; row.OperatorCount == 1 {
 			row.FirstOperator, row.MaxClockErrorMS = operators[index].Name, row.MinClockErrorMS
 		}

@@ -86,7 +86,7 @@ func (c *checker) computeAnswer(key setKey, query *history.Query) (duty.Status, 
 	duties := c.truth.GetDuties(key.dutyType, key.epoch, query.DependentRoot)
 	status, sum := duty.NotAssigned, history.Digest(0)
 	for offset := range duty.ValidatorIndex(count) {
-		if digest, isAssigned := c.truth.computeDigest(duties, query.Type, query.Slot, first+offset); isAssigned {
+		if digest, isAssigned := computeDigest(duties, query.Slot, first+offset); isAssigned {
 			status, sum = duty.Assigned, sum+digest
 		}
 	}

@@ -40,7 +40,7 @@ func (c *checker) summarizeFaults() {
 				recoveryTime = max(recoveryTime, c.findRecoveryTime(operator, max(fault.End, misses.lastDueTime+firingAllowance)))
 			}
 			if recoveryTime != infinity {
-				summary.FullFiringMS = new(report.ToMilliseconds(recoveryTime - fault.End))
+				summary.FullFiringMS = new(report.ConvertToMilliseconds(recoveryTime - fault.End))
 			}
 		}
 		c.report.Faults = append(c.report.Faults, summary)

@@ -23,7 +23,7 @@ func (c *checker) listFleetResolves() {
 		}
 		if setCount > 0 {
 			c.report.FleetResolves = append(c.report.FleetResolves, report.FleetResolve{
-				Cause: description, StartS: c.getRunSeconds(start), CapacityFloorMS: report.ToMilliseconds(c.getQueueTime(float64(setCount + otherRequestCount))),
+				Cause: description, StartS: c.getRunSeconds(start), CapacityFloorMS: report.ConvertToMilliseconds(c.getQueueTime(float64(setCount + otherRequestCount))),
 			})
 		}
 	}
@@ -51,7 +51,7 @@ func (c *checker) addResolveSample(query *history.Query) {
 	}
 	resolve.QueryCount++
 	if query.Status == duty.Unresolved && query.Reason != duty.ReasonPruned && query.Reason != duty.ReasonBeyondLookahead {
-		resolve.LastUnresolvedMS = max(resolve.LastUnresolvedMS, report.ToMilliseconds(period.getLength()))
+		resolve.LastUnresolvedMS = max(resolve.LastUnresolvedMS, report.ConvertToMilliseconds(period.getLength()))
 	}
 }
 

@@ -39,7 +39,7 @@ func (c *checker) scanFiles() error {
 		}
 	}
 	c.report.Harness.FileCount, c.report.Harness.LatenessMS = len(c.files), c.lateness.getDistribution()
-	c.report.Harness.ClockUncertaintyMS = report.ToMilliseconds(c.tolerance)
+	c.report.Harness.ClockUncertaintyMS = report.ConvertToMilliseconds(c.tolerance)
 	c.tolerance += baseTolerance + scenario.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
 	c.buildTimelines()
 	return nil
@@ -80,7 +80,7 @@ func (c *checker) scanRecord(file *historyFile, record history.Record, isApplied
 		file.stalls = append(file.stalls, interval{record.At, record.At + record.Delay})
 	case *history.ClockOffset:
 		c.tolerance = max(c.tolerance, record.Uncertainty)
-		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS, report.ToMilliseconds(record.Offset.Abs()))
+		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS, report.ConvertToMilliseconds(record.Offset.Abs()))
 	}
 }
 

@@ -86,19 +86,9 @@ func (g *groundTruth) findRootPeriod(key setKey, root duty.Root, instant time.Du
 }
 
 // computeDigest returns the digest of a validator's definition in slot, and reports whether it has that duty.
-func (g *groundTruth) computeDigest(duties chain.Duties, dutyType duty.Type, slot duty.Slot, validator duty.ValidatorIndex) (history.Digest, bool) {
+func computeDigest(duties chain.Duties, slot duty.Slot, validator duty.ValidatorIndex) (history.Digest, bool) {
 	if !duties.IsAssigned(slot, validator) {
 		return 0, false
 	}
-	definition := duty.Definition{PublicKey: chain.GetPublicKey(validator), ValidatorIndex: validator, Slot: slot}
-	switch dutyType {
-	case duty.Attester, duty.Aggregator:
-		committee, _ := duties.GetCommittee(validator)
-		definition.CommitteeIndex, definition.CommitteeLength = committee.Index, committee.Length
-		definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = committee.CommitteesAtSlot, committee.MemberIndex
-	case duty.SyncMessage, duty.SyncContribution:
-		index, _ := g.GetSyncCommitteeIndex(g.GetEpoch(slot+1), validator)
-		definition.Slot, definition.SyncCommitteeIndices = 0, []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(index)}
-	}
-	return history.ComputeDigest(definition), true
+	return history.ComputeDigest(duties.GetDefinition(slot, validator)), true
 }

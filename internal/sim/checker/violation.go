@@ -80,7 +80,7 @@ func (c *checker) sortViolations() {
 
 // formatOffset formats a time relative to the start of slot.
 func (c *checker) formatOffset(slot duty.Slot, instant time.Duration) string {
-	return fmt.Sprintf("%+.3f ms", report.ToMilliseconds(instant-c.scenario.GetSlotStart(slot)))
+	return fmt.Sprintf("%+.3f ms", report.ConvertToMilliseconds(instant-c.scenario.GetSlotStart(slot)))
 }
 
 func formatStatus(status duty.Status, reason duty.Reason) string {

@@ -23,8 +23,8 @@ type column struct {
 	dictionaryIndices map[string]int64
 }
 
-// codec encodes or decodes records. Each transcode function does both, so that a record's layout is written once.
-// When encoding, no transcode function modifies its argument.
+// codec encodes or decodes records. Each transcodeFields function does both, so that a record's layout is written once.
+// When encoding, no transcodeFields function modifies its argument.
 type codec struct {
 	isDecoding bool
 	// isMalformed is set when decoding reads invalid data.
@@ -46,7 +46,7 @@ func newCodec(isDecoding bool) *codec {
 
 func (c *codec) transcodeRecord(record Record) {
 	c.fieldIndex = int(record.getKind()) * maxFieldCount
-	record.transcode(c)
+	record.transcodeFields(c)
 }
 
 func (c *codec) advanceColumn() *column {

@@ -35,7 +35,7 @@ func newRecords() [kindCount]Record {
 	}
 }
 
-func (o *Outcome) transcode(c *codec) {
+func (o *Outcome) transcodeFields(c *codec) {
 	transcodeDelta(c, &o.Slot)
 	transcodeInteger(c, &o.Type, 0)
 	transcodeString(c, &o.Status)
@@ -47,32 +47,32 @@ func (o *Outcome) transcode(c *codec) {
 	c.transcodeTime(&o.NodeFiredAt)
 }
 
-func (e *Event) transcode(c *codec) {
+func (e *Event) transcodeFields(c *codec) {
 	transcodeDelta(c, &e.Subscriber)
 	c.transcodeTime(&e.ReceivedAt)
 	transcodeString(c, &e.Kind)
 	c.transcodeFlag(&e.Late)
 	c.transcodeFlag(&e.Verified)
-	e.Outcome.transcode(c)
+	e.Outcome.transcodeFields(c)
 	transcodeInteger(c, &e.ID.Slot, e.Slot)
 	transcodeInteger(c, &e.ID.Incarnation, c.incarnations[e.Subscriber])
 	c.incarnations[e.Subscriber] = e.ID.Incarnation
 	transcodeInteger(c, &e.ID.Sequence, 0)
 }
 
-func (r *StoreRead) transcode(c *codec) {
+func (r *StoreRead) transcodeFields(c *codec) {
 	transcodeDelta(c, &r.Operator)
 	c.transcodeTime(&r.ReadAt)
 	transcodeDelta(c, &r.FirstSlot)
 }
 
-func (s *Stored) transcode(c *codec) {
+func (s *Stored) transcodeFields(c *codec) {
 	transcodeDelta(c, &s.Operator)
 	c.transcodeTime(&s.ReadAt)
-	s.Outcome.transcode(c)
+	s.Outcome.transcodeFields(c)
 }
 
-func (q *Query) transcode(c *codec) {
+func (q *Query) transcodeFields(c *codec) {
 	transcodeInteger(c, &q.Operator, 0)
 	transcodeInteger(c, &q.Type, 0)
 	transcodeDelta(c, &q.Slot)
@@ -88,20 +88,20 @@ func (q *Query) transcode(c *codec) {
 	transcodeInteger(c, &q.Digest, 0)
 }
 
-func (p *Process) transcode(c *codec) {
+func (p *Process) transcodeFields(c *codec) {
 	transcodeDelta(c, &p.Operator)
 	c.transcodeTime(&p.At)
 	transcodeString(c, &p.Action)
 	transcodeInteger(c, &p.ExitCode, 0)
 }
 
-func (f *Fault) transcode(c *codec) {
+func (f *Fault) transcodeFields(c *codec) {
 	transcodeDelta(c, &f.Index)
 	c.transcodeTime(&f.At)
 	c.transcodeFlag(&f.IsEnd)
 }
 
-func (r *Resources) transcode(c *codec) {
+func (r *Resources) transcodeFields(c *codec) {
 	transcodeDelta(c, &r.Operator)
 	c.transcodeTime(&r.At)
 	c.transcodeTime(&r.CPUTime)
@@ -110,19 +110,19 @@ func (r *Resources) transcode(c *codec) {
 	}
 }
 
-func (u *UpstreamRequests) transcode(c *codec) {
+func (u *UpstreamRequests) transcodeFields(c *codec) {
 	transcodeDelta(c, &u.Upstream)
 	c.transcodeTime(&u.At)
 	transcodeInteger(c, &u.RequestCount, 0)
 	transcodeInteger(c, &u.RejectedCount, 0)
 }
 
-func (l *Lateness) transcode(c *codec) {
+func (l *Lateness) transcodeFields(c *codec) {
 	c.transcodeTime(&l.At)
 	c.transcodeDuration(&l.Delay, 0)
 }
 
-func (o *ClockOffset) transcode(c *codec) {
+func (o *ClockOffset) transcodeFields(c *codec) {
 	c.transcodeTime(&o.At)
 	c.transcodeDuration(&o.Offset, 0)
 	c.transcodeDuration(&o.Uncertainty, 0)

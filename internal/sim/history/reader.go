@@ -42,7 +42,7 @@ func FindFiles(directories ...string) ([]File, error) {
 			} else if err != nil {
 				return err
 			}
-			reader.close()
+			reader.closeFile()
 			files = append(files, File{Path: path, Manifest: reader.manifest})
 			return nil
 		})
@@ -64,7 +64,7 @@ func (f File) ReadRecords(visit func(Record) error) error {
 	if err != nil {
 		return err
 	}
-	defer reader.close()
+	defer reader.closeFile()
 	decoder, records := newCodec(true), newRecords()
 	for {
 		payload, err := reader.readBlock()
@@ -115,7 +115,7 @@ func openBlocks(path string) (*blockReader, error) {
 	}
 	reader := &blockReader{file: file, decompressor: decompressor}
 	if err := reader.readManifest(); err != nil {
-		reader.close()
+		reader.closeFile()
 		return nil, err
 	}
 	return reader, nil
@@ -153,7 +153,7 @@ func (r *blockReader) readBlock() ([]byte, error) {
 	return r.buffer.Bytes(), nil
 }
 
-func (r *blockReader) close() {
+func (r *blockReader) closeFile() {
 	r.decompressor.Close()
 	r.file.Close()
 }

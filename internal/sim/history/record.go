@@ -24,7 +24,7 @@ type Manifest struct {
 // Record is a pointer to one of the record types in this file.
 type Record interface {
 	getKind() recordKind
-	transcode(c *codec)
+	transcodeFields(c *codec)
 }
 
 // Outcome is the part of an event that both subscribers and the store report.

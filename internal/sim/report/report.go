@@ -206,8 +206,10 @@ type FiringRow struct {
 	Bins                             [duty.TypeCount][FiringBinCount]int
 }
 
-// ToMilliseconds converts a duration to the unit of the report's _ms fields.
-func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1e3 }
+// ConvertToMilliseconds converts a duration to the unit of the report's _ms fields.
+func ConvertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1e3
+}
 
 // The names of the files that WriteFiles creates.
 const (

@@ -3,7 +3,31 @@ package eventlog
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record"
 )
+
+// Delivery is an event as one subscriber receives it.
+type Delivery struct {
+	Event duty.Event
+	// sharedRows is set if Event has all of its validators and definitions.
+	sharedRows *record.Rows
+}
+
+// GetSharedJSONSuffix returns the immutable output of Event.AppendJSONSuffix that all subscribers share, or nil if
+// the event was filtered or has no definitions.
+func (d *Delivery) GetSharedJSONSuffix() []byte {
+	if d.sharedRows == nil {
+		return nil
+	}
+	return getJSONSuffix(d.sharedRows)
+}
+
+func getJSONSuffix(rows *record.Rows) []byte {
+	return rows.JSONEncoding.GetBytes(func() []byte {
+		event := duty.Event{Kind: duty.DutyEvent, Validators: rows.Validators, Definitions: rows.Definitions}
+		return event.AppendJSONSuffix(nil)
+	})
+}
 
 // setDeliveryStatus sets the event's Deadline and Status as of reading. A slot event arrives with status Missed.
 // A slot before the head slot has ended whatever the clock says, so a backward step cannot revive its duties.

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+func addStoreFlags(flags *pflag.FlagSet, config *scheduler.Config) {
+	addDataDirFlag(flags, &config.DataDir)
+	flags.StringVar(&config.RuntimeDir, "runtime-dir", "",
+		"`DIR` of the rollback marker; if unset, $RUNTIME_DIRECTORY or a per-user temporary directory")
+}
+
+func addDataDirFlag(flags *pflag.FlagSet, dataDir *string) {
+	flags.StringVar(dataDir, "data-dir", scheduler.DefaultDataDir, "`DIR` of the durable records")
+}
+
+func addAuthTokenFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "auth-token-file", "", "`FILE` that holds the bearer token of the HTTP API")
+}
+
+func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
+	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
+}
+
+func addClusterFlag(flags *pflag.FlagSet, cluster *string) {
+	flags.StringVar(cluster, "cluster", "", "only the duties of the cluster with this `ID`")
+}
+
+func parseSlot(text string) (slot duty.Slot, err error) {
+	err = slot.UnmarshalText([]byte(text))
+	return slot, err
+}
