@@ -60,6 +60,26 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 	})
 }
 
+func TestValidatorsAreAddedOnlyWithADurableFence(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:400]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.setFaults(`{"disk_full": true}`)
+		if _, err := f.scheduler.SetValidators(all); err == nil || !strings.Contains(err.Error(), "store_error") {
+			t.Errorf("error %v, expected one that names the store error", err)
+		}
+		if total := f.scheduler.GetStatus().Validators.Total; total != 400 {
+			t.Errorf("%d validators after the error, expected 400", total)
+		}
+		f.setFaults(`{}`)
+		if changes, err := f.scheduler.SetValidators(all); err != nil || len(changes.Added) != 240 {
+			t.Errorf("added %d validators with error %v, expected 240", len(changes.Added), err)
+		}
+	})
+}
+
 func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.config.Validators = []duty.Validator{{PublicKey: duty.PublicKey{1}}, {PublicKey: duty.PublicKey{2}}}

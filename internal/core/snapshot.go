@@ -24,6 +24,8 @@ type content struct {
 	// Spec is nil until the chain is known.
 	Spec     *duty.ChainSpec
 	Registry *dutyset.Registry
+	// HasUnsavedFence is true while a restart would lose a fence.
+	HasUnsavedFence bool
 
 	isStarted       bool
 	isLookupCurrent bool
@@ -48,6 +50,7 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.validators.registry, isStarted: m.cursor.isStarted}}
 	if m.cursor.isStarted {
+		next.HasUnsavedFence = len(m.fences.requested)+len(m.fences.unsaved) > 0
 		next.epoch, next.isLookupCurrent = m.boundaries[len(m.boundaries)-1].epoch, m.isLookupCurrent()
 	}
 	for _, t := range m.tracks {
