@@ -24,7 +24,7 @@ func (m *Machine) fetchDuties() {
 			// The response overtook the probes that will tell whether it is canonical.
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
-			isUrgent := t.hasBeenUsable || m.isDueSoon(t)
+			isUrgent := t.hasBeenUsable || m.isDueSoon(t) || m.isPrefetchOverdue()
 			m.pursueJob(&t.fetchJob, upstream.Request{Kind: upstream.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
 		}
 	}
@@ -32,6 +32,11 @@ func (m *Machine) fetchDuties() {
 
 // isDueSoon reports whether the track's epoch has started or starts within four slots.
 func (m *Machine) isDueSoon(t *track) bool { return m.spec.FirstSlot(t.epoch) <= m.cursor.slot+4 }
+
+// isPrefetchOverdue reports whether the half of the epoch in which prefetches are sent is over.
+func (m *Machine) isPrefetchOverdue() bool {
+	return uint64(m.cursor.slot)%m.spec.SlotsPerEpoch >= m.spec.SlotsPerEpoch/2
+}
 
 // isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the same
 // endpoint's current epoch is being fetched, unless the next epoch is about to start.

@@ -94,6 +94,9 @@ func areOnOneBranch(earlier, later *report) bool {
 }
 
 func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) {
+	if node.needsSpec {
+		return // The stream has closed since the probe was sent, so the answer can be from another chain.
+	}
 	b := m.findBoundary(sent.Epoch - 1)
 	r := &b.reports[node.index]
 	leaseEnd := m.renewLeaseByResponse(node, sent)
