@@ -27,6 +27,7 @@ func (s syncStatus) buildHealth() (upstream.Health, error) {
 		return upstream.Health{}, errors.New("head_slot, sync_distance or is_syncing is missing")
 	}
 	health := upstream.Health{HeadSlot: *s.HeadSlot, CurrentSlot: *s.HeadSlot + *s.SyncDistance, Syncing: *s.IsSyncing || s.IsOptimistic}
+	health.ExecutionOffline = s.IsExecutionOffline
 	switch {
 	case *s.SyncDistance == math.MaxUint64 && health.HeadSlot > 0:
 		// This is Prysm's encoding of -1, for a head that is one slot ahead of its clock. The wrapped sum is correct.

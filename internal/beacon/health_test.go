@@ -28,7 +28,7 @@ func TestLaggingNodeWithoutExecutionClientIsSyncing(t *testing.T) {
 // Prysm subtracts unsigned slots, so a head that is ahead of its clock has a distance of 2^64-1.
 func TestWrappedSyncDistanceIsNegative(t *testing.T) {
 	for _, isExecutionOffline := range []bool{false, true} {
-		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (upstream.Health{HeadSlot: 71, CurrentSlot: 70}); health != expected {
+		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (upstream.Health{HeadSlot: 71, CurrentSlot: 70, ExecutionOffline: isExecutionOffline}); health != expected {
 			t.Errorf("health = %+v, expected %+v", health, expected)
 		}
 	}

@@ -73,6 +73,9 @@ func (m *Machine) adoptForkSchedule() {
 	}
 	if best != nil && (best.FuluForkEpoch != m.spec.FuluForkEpoch || best.GloasForkEpoch != m.spec.GloasForkEpoch) {
 		m.spec = m.applyOffsetOverrides(best)
+		if count := len(m.boundaries); count > 0 {
+			m.addTracks(m.boundaries[count-1].epoch)
+		}
 	}
 }
 

@@ -20,8 +20,11 @@ func (m *Machine) fetchDuties() {
 		case t.isUsable() && t.isComplete:
 			m.resetJob(&t.fetchJob)
 		case t.epoch < epoch:
+		case t.heldSet != nil && (len(m.upstreams) == 1 || !m.waitUntil(t.heldSet.receivedAt+stallDelay)):
 		case t.set != nil && !t.isUsable() && b.root.IsZero():
 			// The response overtook the probes that will tell whether it is canonical.
+		case t.isRootless && t.epoch > 0 && t.epoch == m.spec.AltairForkEpoch && !m.waitFor(m.getUpstreamEpochDelay(t.epoch)):
+			// Before the fork, some servers return an empty committee.
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
 			isUrgent := t.hasBeenUsable || m.isDueSoon(t) || m.isPrefetchOverdue()
@@ -76,12 +79,13 @@ func (m *Machine) listSources(b *boundary) []*upstreamNode {
 func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstream.Response) {
 	m.renewLeaseByResponse(node, sent)
 	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
-	if t.isRootless && !m.canServe(node) {
-		// No root ties these duties to the chain, and the address may have led to another chain's node.
-		m.delayRetry(&t.fetchJob)
+	if t.isRootless {
+		m.holdRootlessSet(t, node, sent, set)
 		return
 	}
-	root := m.findBoundary(t.boundary).root
+	b := m.findBoundary(t.boundary)
+	root, r := b.root, &b.reports[node.index]
+	r.isServed = r.isServed || (set.DependentRoot == r.root && sent.ID > r.knownOrder)
 	received := *t
 	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
 	received.v1Source, received.coveredRegistry = nil, nil
@@ -89,7 +93,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 		received.v1Source = node
 		m.keyV1Set(&received)
 	}
-	isCanonical := t.isRootless || received.keyRoot == root
+	isCanonical := received.keyRoot == root
 	if isCanonical || (!t.isUsable() && !m.isPrediction(t, set)) {
 		*t = received
 		m.recheckValidators(set.ListOmitted(m.validators.registry))

@@ -7,9 +7,6 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// writeAllowance is the time before the deadline at which a write no longer waits for a vote.
-const writeAllowance = 100 * time.Millisecond
-
 // pendingWrite holds the records that are on their way to the disk. While it exists the slot gets no other event,
 // so events are published in the order of their IDs.
 type pendingWrite struct {
@@ -51,11 +48,11 @@ func (m *Machine) startWrite() {
 	}
 }
 
-// awaitsVote holds due duties back, until shortly before their deadline, while the first vote on their root is open.
+// awaitsVote holds due duties back while the first vote on their root is open.
 // The fastest upstream may be on a minority fork, and a record under its root would spend the identities.
 func (m *Machine) awaitsVote(dutyType duty.Type) bool {
 	t := m.findDutyTrack(dutyType, m.cursor.slot)
-	return !t.isRootless && m.findBoundary(t.boundary).awaitsFirstReports && !m.waitFor(m.getDeadlineDelay()-writeAllowance)
+	return !t.isRootless && m.findBoundary(t.boundary).awaitsFirstReports
 }
 
 // takeBatch enters the batch of the cursor's slot in the ledger, reports its excluded duties as missed, and returns

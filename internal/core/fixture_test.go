@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -37,10 +38,11 @@ type fixture struct {
 
 // testNode is an upstream's view. R(e) is named by e and a branch, which is 0 before forkEpoch.
 type testNode struct {
-	forkEpoch duty.Epoch
-	isSyncing bool
-	headSlot  duty.Slot
-	branch    byte
+	isExecutionOffline bool
+	forkEpoch          duty.Epoch
+	isSyncing          bool
+	headSlot           duty.Slot
+	branch             byte
 }
 
 func (n testNode) getRoot(boundary duty.Epoch) duty.Root {
@@ -117,11 +119,14 @@ func (f *fixture) announceHead(index int, node testNode) {
 
 func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
 	response, node := upstream.Response{RequestID: request.ID}, f.nodes[request.Upstream]
+	if request.Kind != upstream.FetchSpec && f.sample.Wall.Before(f.spec.GenesisTime) {
+		return upstream.Response{RequestID: request.ID, Err: errors.New("before genesis"), StatusCode: statusServiceUnavailable}
+	}
 	switch request.Kind {
 	case upstream.FetchSpec:
 		response.Spec = new(f.spec)
 	case upstream.FetchHealth:
-		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing}
+		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
 	case upstream.ProbeRoot:
 		response.Root = node.getRoot(request.Epoch - 1)
 	case upstream.LookUpValidators:

@@ -148,7 +148,7 @@ func (m *Machine) applyResponse(response upstream.Response) {
 	}
 	switch sent.Kind {
 	case upstream.FetchSpec:
-		m.applySpec(node, response.Spec)
+		m.applySpec(node, sent, response.Spec)
 	case upstream.FetchHealth:
 		m.applyHealth(node, sent, response.Health)
 	case upstream.ProbeRoot:
@@ -166,8 +166,14 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstr
 		m.retrySoon(sent.job)
 		return
 	}
-	m.delayRetry(sent.job)
 	node.recordFailure(response.Err, response.StatusCode == 0)
+	if m.spec != nil && m.getUpstreamEpochDelay(0) > 0 {
+		// Upstreams refuse requests before genesis. No backoff may outlast that.
+		untilGenesis := m.spec.GenesisTime.Sub(m.now.Latest) - m.config.MaxDrift
+		sent.job.retryAt = m.now.Monotonic + max(min(untilGenesis, m.addJitter(maxBackoff)), m.addJitter(2*minBackoff))
+		return
+	}
+	m.delayRetry(sent.job)
 	if isOverloaded {
 		delay := max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
 		node.throttleRoute(getRoute(&sent.Request), m.now.Monotonic+m.addJitter(delay))

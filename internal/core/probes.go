@@ -118,7 +118,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	}
 	m.completeAttempt(sent)
 	m.setRoot(node, b, root, sent.ID)
-	r.leaseEnd = max(r.leaseEnd, leaseEnd)
+	r.leaseEnd, r.isServed = max(r.leaseEnd, leaseEnd), true
 	if previous := m.findBoundary(b.epoch - 1); previous != nil {
 		if implied := &previous.reports[node.index]; isImpliedBy(implied, r) {
 			m.setRoot(node, previous, implied.root, sent.ID)
@@ -148,6 +148,12 @@ func (m *Machine) doubtOtherRoots(node *upstreamNode, probed *boundary, sent *re
 func (m *Machine) mayBeOldBranch(node *upstreamNode, r *report, sent *request, root duty.Root) bool {
 	eventAge := sent.sentAt - r.eventAt
 	if (r.reorgCount > 1 || r.root.IsZero()) && sent.sentAt < r.settleAfter {
+		return true
+	}
+	if r.reorgCount == 1 && r.isServed {
+		return false
+	}
+	if r.eventAt != 0 && !r.isServed && eventAge < m.spec.SlotDuration {
 		return true
 	}
 	if r.hasAbandoned(root) {

@@ -32,6 +32,8 @@ type report struct {
 	eventAt    time.Duration
 	// isAheadOfStream is true if only a probe has shown the switch to root.
 	isAheadOfStream bool
+	// isServed is true once a duty endpoint has returned root, and so has left every earlier branch.
+	isServed bool
 
 	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
 	isUnsettled bool
@@ -148,7 +150,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		r.isAheadOfStream = r.reorgCount == 0
 	}
 	if root != r.root {
-		r.knownOrder = m.order
+		r.knownOrder, r.isServed = m.order, false
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }

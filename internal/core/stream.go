@@ -49,7 +49,11 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 	node := m.upstreams[event.Upstream]
 	switch {
 	case event.Kind == upstream.StreamOpened:
+		isReconnect := node.stream.openedOrder != 0
 		node.stream.phase, node.stream.openedOrder = streamOpen, m.advanceOrder()
+		if isReconnect {
+			m.recheckSpec(node, node.stream.openedOrder)
+		}
 		m.recheckRoots(node)
 	case event.Kind == upstream.StreamClosed:
 		m.applyStreamClosed(node, event)

@@ -22,6 +22,8 @@ type track struct {
 	setID uint64
 	// v1Source is the upstream whose v1 proposer response has yet to be keyed by the v2 dependent root.
 	v1Source *upstreamNode
+	// heldSet is a response that waits to replace set. It can be nil.
+	heldSet *heldSet
 	// coveredRegistry is the registry for which isComplete was computed.
 	coveredRegistry *dutyset.Registry
 	isComplete      bool
@@ -79,6 +81,11 @@ func (m *Machine) updateEpochRange() {
 			}
 		}
 	}
+	m.addTracks(epoch)
+}
+
+// addTracks adds the missing tracks of epoch and of the next one.
+func (m *Machine) addTracks(epoch duty.Epoch) {
 	for _, trackEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
 			if d := getDependency(m.spec, endpoint, trackEpoch); d.exists && d.boundary <= epoch && m.findTrack(endpoint, trackEpoch) == nil {
@@ -113,6 +120,7 @@ func (m *Machine) updateTracks() {
 			m.resetJob(&t.fetchJob)
 		}
 		t.fetchRoot = root
+		m.releaseHeldSet(t)
 		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}

@@ -29,7 +29,9 @@ type upstreamNode struct {
 	spec *duty.ChainSpec
 	// needsSpec is true until the chain's identity has been read since the node was last disconnected.
 	needsSpec bool
-	specJob   job
+	// specOrder is the order of the last answered spec request. One after recheckSpecOrder is needed.
+	specOrder, recheckSpecOrder uint64
+	specJob                     job
 
 	isSyncing bool
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
@@ -87,7 +89,14 @@ func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
 
 // isEligible reports whether nothing is known that disqualifies the node's view of the chain.
 func (m *Machine) isEligible(node *upstreamNode) bool {
-	return isSameChain(node.spec, m.spec) && !node.isSyncing && !node.head.isFrozen
+	return isSameChain(node.spec, m.spec) && !node.isSyncing && !node.head.isFrozen && !m.hasMissedFork(node)
+}
+
+// hasMissedFork reports whether the node does not know a fork that has started, and so follows an obsolete chain.
+func (m *Machine) hasMissedFork(node *upstreamNode) bool {
+	epoch := m.getEpoch()
+	return (epoch >= m.spec.FuluForkEpoch && node.spec.FuluForkEpoch == duty.FarFutureEpoch) ||
+		(epoch >= m.spec.GloasForkEpoch && node.spec.GloasForkEpoch == duty.FarFutureEpoch)
 }
 
 // canServe reports whether the node can be asked for validators, roots and duties.
@@ -100,6 +109,9 @@ func (m *Machine) connectUpstreams() {
 		case node.needsSpec:
 			m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], node.specJob.failureCount == 0)
 		case isSameChain(node.spec, m.spec):
+			if node.specOrder < node.recheckSpecOrder {
+				m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], !m.isOverloaded(node))
+			}
 			m.maintainStream(node)
 			m.checkHealth(node)
 		case m.waitUntil(node.nextHealthAt):
@@ -108,10 +120,12 @@ func (m *Machine) connectUpstreams() {
 	}
 }
 
-func (m *Machine) applySpec(node *upstreamNode, spec *duty.ChainSpec) {
+func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainSpec) {
 	m.resetJob(&node.specJob)
-	node.spec, node.needsSpec, node.lastError = spec, false, nil
-	node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
+	if node.needsSpec || !isSameChain(node.spec, spec) || !isSameChain(spec, m.spec) {
+		node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
+	}
+	node.spec, node.specOrder, node.needsSpec, node.lastError = spec, sent.ID, false, nil
 	m.adoptForkSchedule()
 }
 
@@ -151,6 +165,8 @@ func (m *Machine) hasMajorityHead(node *upstreamNode) bool {
 
 func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream.Health) {
 	m.completeAttempt(sent)
+	// Without its execution client a node imports no block, and some still report a sync distance of 0.
+	health.Syncing = health.Syncing || (health.ExecutionOffline && health.HeadSlot+2 < m.spec.SlotAt(m.now.Earliest))
 	if m.validators.uncheckedSource == node && !node.isSyncing && !health.Syncing {
 		m.validators.uncheckedSource = nil
 	}

@@ -89,19 +89,23 @@ func TestV1ProposersAreNotKeyedByARootFromBeforeAReorg(t *testing.T) {
 		t.Fatal("the proposers of branch 2 can fire under the root of branch 1")
 	}
 	f.isHeld = selectFetches(dutyset.ProposerEndpoint, testEpoch)
-	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot+1, 7*time.Second) // The head event is trusted over the probes for one slot.
 	f.assertVerifiedRoot(duty.Proposer, testEpoch, duty.Root{9, 2})
 }
 
-func TestSyncDutiesAreDiscardedUntilTheChainIsVerifiedAgain(t *testing.T) {
-	f := newFixture(t, 1, 0)
-	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch+2)
-	f.advanceTo(testSlot+32, 0)
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
-	f.answerFetch(dutyset.SyncEndpoint, testEpoch+2, duty.Root{})
-	if f.machine.findTrack(dutyset.SyncEndpoint, testEpoch+2).isUsable() {
-		t.Error("the response of a disconnected upstream is in use")
+func TestSyncDutiesAreUsedOnlyAfterTheChainIsVerifiedAgain(t *testing.T) {
+	for chainRoot, expected := range map[duty.Root]bool{{1}: true, {2}: false} {
+		f := newFixture(t, 1, 0)
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil } // All but the first.
+		f.startMachine()
+		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
+		if syncTrack.isUsable() {
+			t.Fatal("the response is in use before the identity was read again")
+		}
+		f.spec.GenesisValidatorsRoot, f.isHeld = chainRoot, nil
+		if f.sendInput(Wakeup{}); syncTrack.isUsable() != expected {
+			t.Errorf("chain %d: usable is %t, expected %t", chainRoot[0], !expected, expected)
+		}
 	}
 }
 
@@ -140,8 +144,8 @@ func TestRejoiningUpstreamDoesNotInterruptAVerifiedRoot(t *testing.T) {
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 
-func TestFirstFiringWaitsForTheVoteUntilShortlyBeforeTheDeadline(t *testing.T) {
-	for majorityDelay, expected := range map[time.Duration]duty.Root{time.Second: {9}, 2 * time.Second: {9, 1}} {
+func TestFirstFiringWaitsForTheVote(t *testing.T) {
+	for majorityDelay, expected := range map[time.Duration][]duty.Root{time.Second: {{9}}, 2 * time.Second: nil} {
 		f := newFixture(t, 3, 0)
 		f.advanceTo(testSlot, 10*time.Second)
 		f.nodes[0].branch, f.firedRoots = 1, nil
@@ -150,7 +154,7 @@ func TestFirstFiringWaitsForTheVoteUntilShortlyBeforeTheDeadline(t *testing.T) {
 		f.advanceTo(testSlot, 10*time.Second+majorityDelay)
 		f.isHeld = nil
 		f.sendInput(Wakeup{})
-		if f.advanceTo(testSlot+1, 0); !slices.Equal(f.firedRoots, []duty.Root{expected}) {
+		if f.advanceTo(testSlot+1, 0); !slices.Equal(f.firedRoots, expected) {
 			t.Errorf("majority after %s: fired under %v, expected %s", majorityDelay, f.firedRoots, expected)
 		}
 	}
@@ -288,4 +292,62 @@ func TestLookupFromASyncingUpstreamIsIgnored(t *testing.T) {
 	if f.sendInput(Wakeup{}); f.machine.validators.lookupEpoch != testEpoch || !f.machine.isLookupCurrent() {
 		t.Error("the response replaced the previous lookup")
 	}
+}
+
+func TestRevertThatOnlyChainReorgAnnouncesIsFollowedAtOnce(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot})
+	for index, branch := range []byte{1, 0} {
+		f.nodes[0].branch = branch
+		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+		f.advanceTo(testSlot, time.Duration(3100+100*index)*time.Millisecond)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, branch})
+	}
+}
+
+func TestRootThatWasNeverServedIsNotReplacedAfterAReconnect(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.advanceTo(lastSlot, 9*time.Second)
+	f.announceHead(0, testNode{headSlot: lastSlot}) // Its block is R(11), which the probes then contradict.
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.advanceTo(lastSlot+1, time.Second)
+	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
+}
+
+func TestForkAdoptedDuringItsEpochAddsItsDutiesAndExcludesObsoleteUpstreams(t *testing.T) {
+	f := newFixture(t, 2, 0)
+	f.spec.GloasForkEpoch = testEpoch
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.advanceTo(testSlot, 4*time.Second)
+	f.assertVerifiedRoot(duty.PayloadAttester, testEpoch, duty.Root{10})
+	if f.machine.isVoter(f.machine.upstreams[1]) {
+		t.Error("an upstream that does not know the fork votes")
+	}
+}
+
+func TestUpstreamWithoutExecutionClientLosesItsVoteWhenItsHeadIsOld(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].isExecutionOffline = true
+	f.advanceTo(testSlot+8, 0)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
+
+func TestSyncDutiesOfTheAltairEpochAreNotPrefetched(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.spec.AltairForkEpoch, f.isHeld = testEpoch+1, selectFetches(dutyset.SyncEndpoint, testEpoch+1)
+	f.startMachine()
+	if f.advanceTo(lastSlot+1, 0); len(f.pending) != 0 {
+		t.Fatalf("%d requests before the fork", len(f.pending))
+	}
+	f.advanceTo(lastSlot+1, time.Second)
+	f.answerFetch(dutyset.SyncEndpoint, testEpoch+1, duty.Root{})
+}
+
+func TestBackoffEndsAtGenesis(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.spec.GenesisTime, f.nodes[0].headSlot = f.sample.Wall.Add(11*time.Second), 0
+	f.nodes[0].branch = 1
+	f.startMachine()
+	f.advanceTo(0, 500*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, 0, duty.Root{0, 1})
 }

@@ -71,6 +71,8 @@ type Health struct {
 	CurrentSlot duty.Slot
 	// Syncing is true if the upstream is syncing or its head is optimistic.
 	Syncing bool
+	// ExecutionOffline is true if the upstream has lost its execution client.
+	ExecutionOffline bool
 }
 
 // EventKind is a kind of stream event.

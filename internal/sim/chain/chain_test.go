@@ -172,7 +172,7 @@ func TestForksSetDutyCountsRootsAndOffsets(t *testing.T) {
 		{duty.Proposer, 4, 4, 0, 1}, {duty.Proposer, 5, 4, 0, 1},
 		{duty.Attester, 0, 0, 667, 1000}, {duty.Attester, 6, 5, 500, 1000},
 		{duty.Aggregator, 5, 4, 1333, 1000}, {duty.Aggregator, 6, 5, 1000, 1000},
-		{duty.SyncMessage, 1, 0, 667, 0}, {duty.SyncContribution, 2, 1, 1333, 512},
+		{duty.SyncMessage, 1, 0, 667, 0}, {duty.SyncContribution, 2, 2, 1333, 512},
 		{duty.PayloadAttester, 5, 4, 1500, 0}, {duty.PayloadAttester, 6, 6, 1500, 512}, {duty.PayloadAttester, 7, 6, 1500, 512},
 	} {
 		actual := expected

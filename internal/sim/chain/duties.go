@@ -36,7 +36,8 @@ func (c *Chain) IsEnabled(dutyType duty.Type, epoch duty.Epoch) bool {
 
 // GetDependentEpoch returns the epoch d for which R(d) determines the duties of dutyType in epoch.
 func (c *Chain) GetDependentEpoch(dutyType duty.Type, epoch duty.Epoch) duty.Epoch {
-	if epoch == 0 || dutyType == duty.Proposer && epoch <= c.config.FuluEpoch || dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch {
+	if epoch == 0 || dutyType == duty.Proposer && epoch <= c.config.FuluEpoch || dutyType == duty.PayloadAttester && epoch == c.config.GloasEpoch ||
+		dutyDomains[dutyType] == domainSync && epoch == c.config.AltairEpoch {
 		return epoch
 	}
 	return epoch - 1

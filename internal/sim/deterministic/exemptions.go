@@ -151,7 +151,8 @@ func (s *simulation) hadUpstreamFault(since time.Time, kinds ...beaconnode.Fault
 // canonical root has not changed after it.
 func (s *simulation) isRootStable(dutyType duty.Type, epoch duty.Epoch, since time.Time) bool {
 	switch boundaryAge := since.Sub(s.chain.GetSlotStart(s.chain.GetFirstSlot(s.chain.GetDependentEpoch(dutyType, epoch)))); {
-	case boundaryAge < MaxDrift:
+	case boundaryAge < MaxDrift, epoch == s.scenario.Chain.AltairEpoch && epoch > 0 && boundaryAge < 3*MaxDrift:
+		// The first sync committee is requested only when every upstream has certainly reached the fork.
 		return false
 	case boundaryAge > s.getSlotDuration() && !s.hadReorg(since):
 		return true

@@ -90,8 +90,9 @@ func (f *faultGenerator) addUpstreamFault(start time.Time, duration time.Duratio
 	var faults []beaconnode.Fault
 	switch fault.Kind {
 	case beaconnode.FaultOtherChain:
-		// A node changes its chain in a restart. Without a failed request or a closed stream, nothing reveals that.
-		faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(s.Chain.SlotDuration + leaseMargin)})
+		// A node changes its chain in a restart. Its streams close before the new process answers.
+		faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(maxEventDelay)})
+		fault.End = fault.End.Add(processRecoveryTime)
 	case beaconnode.FaultError, beaconnode.FaultHang:
 		fault.StatusCode = drawElement(f.generator, 400, 429, 500, 503)
 		fault.Endpoint = drawElement(f.generator, "", drawElement(f.generator, beaconnode.ListEndpoints()...))

@@ -1,0 +1,49 @@
+package core
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// heldSet is a response without a dependent root. Nothing in it names its chain, and an address can start to lead to
+// another chain's node at any time, so it is used only after its upstream's identity has been read again.
+type heldSet struct {
+	set    *dutyset.Set
+	setID  uint64
+	source *upstreamNode
+	// minSpecOrder is the order after which the identity must be requested.
+	minSpecOrder uint64
+	// receivedAt is on the monotonic clock.
+	receivedAt time.Duration
+}
+
+func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, set *dutyset.Set) {
+	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: m.advanceOrder(), receivedAt: m.now.Monotonic}
+	if stream := &node.stream; stream.phase == streamOpen && stream.openedOrder < sent.ID {
+		// One connection leads to one node, so any identity that was read during it holds.
+		t.heldSet.minSpecOrder = stream.openedOrder
+	}
+	m.recheckSpec(node, t.heldSet.minSpecOrder)
+	m.cancelRequests(&t.fetchJob, 0, len(t.fetchJob.inFlight))
+	m.delayRetry(&t.fetchJob)
+}
+
+// releaseHeldSet installs or discards the track's held set once its upstream's chain is known.
+func (m *Machine) releaseHeldSet(t *track) {
+	held := t.heldSet
+	if held == nil || held.source.specOrder < held.minSpecOrder {
+		return
+	}
+	if t.heldSet = nil; isSameChain(held.source.spec, m.spec) {
+		t.set, t.setID, t.coveredRegistry = held.set, held.setID, nil
+	}
+}
+
+// recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.
+func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
+	if order > node.recheckSpecOrder && !node.needsSpec {
+		m.resetJob(&node.specJob)
+	}
+	node.recheckSpecOrder = max(node.recheckSpecOrder, order)
+}
