@@ -32,7 +32,6 @@ const (
 	CountExpiredDeliveries
 	CountStoreErrors
 	CountCancellations
-	CountMisdatedFences
 	// CountFiredDuties is the first of one counter per duty type.
 	CountFiredDuties
 
@@ -60,7 +59,6 @@ var counterNames = [...]string{
 	CountExpiredDeliveries:  "records delivered expired",
 	CountStoreErrors:        "failed store operations",
 	CountCancellations:      "cancellations",
-	CountMisdatedFences:     "starts exempt from P2 (no history and a wrong clock)",
 }
 
 func (c Counter) String() string {

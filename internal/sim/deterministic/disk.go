@@ -31,6 +31,8 @@ type disk struct {
 	faultCounts      map[FaultKind]int
 	stalledUntil     time.Time
 	hasBeenCorrupted bool
+	// recordedBootTime is the clock record, or zero.
+	recordedBootTime time.Time
 }
 
 func newDisk(s *simulation, trustStore bool) (*disk, error) {
@@ -89,6 +91,7 @@ func (d *disk) crashStore(openStore *store.Store, pending *record.Operation) {
 // losePower empties the runtime directory in half of the cases, as on a tmpfs.
 func (d *disk) losePower() {
 	d.fileSystem.LosePower()
+	d.recordedBootTime = time.Time{}
 	if d.random.drawBool(0.5) {
 		d.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
 	}

@@ -72,6 +72,9 @@ func (o *operator) beginExemption() (endExemption func(recoveryTime time.Duratio
 // exemptStart accepts a reported history loss only after a fault that can cause one.
 func (o *operator) exemptStart(historyLoss string) {
 	o.exemptFor(processRecoveryTime)
+	if o.needsSlotBoundary() {
+		o.exemptForClockRecovery()
+	}
 	if historyLoss != "" && o.liveness.mayLackHistory {
 		o.liveness.fenceTime = o.now
 	}

@@ -37,6 +37,7 @@ func newOperator(s *simulation, index int) (o *operator, err error) {
 	if o.disk, err = newDisk(s, config.TrustStore); err != nil {
 		return nil, err
 	}
+	o.disk.recordedBootTime = o.clock.readSample().Wall.Add(-o.clock.readUptime())
 	s.scheduleAfter(0, o.startProcess)
 	o.scheduleSlowRead()
 	o.scheduleQueries()

@@ -2,31 +2,18 @@ package deterministic
 
 import "time"
 
-// isClockGuaranteed reports whether the process has the information to bound true time. A slot check is coarse, so a
-// process that starts with a clock that is a few seconds wrong can confirm it. A suspend while the wall clock is wrong
-// or steps leaves the process no correct clock, unless the host has a boot clock.
+// isClockGuaranteed reports whether the process has the information to bound true time. A suspend while the wall clock
+// is wrong or steps leaves the process no correct clock, unless the host has a boot clock.
 func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
 
-// trackClockGuarantee withdraws the guarantee from a process that first confirms its clock while that is slightly
-// wrong, until the clock is right and the operator has recovered.
+// trackClockGuarantee restores the guarantee once the clock is right and the operator has recovered.
 func (p *process) trackClockGuarantee() {
-	if offset := p.clock.faultOffset; !p.hasConfirmedClock {
-		p.mayTrustWrongClock = offset != 0 && offset.Abs() < time.Hour
-		if p.mayTrustWrongClock && p.reading.Confirmed && p.liveness.mayLackHistory {
-			p.acceptMisdatedFence()
-		}
-	} else if p.mayTrustWrongClock && offset == 0 && p.now.After(p.liveness.exemptUntil) {
+	if !p.hasConfirmedClock {
+		p.mayTrustWrongClock = p.mayTrustWrongClock && p.clock.faultOffset != 0
+	} else if p.mayTrustWrongClock && p.clock.faultOffset == 0 && p.now.After(p.liveness.exemptUntil) {
 		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime()))
 	}
 	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed
-}
-
-// acceptMisdatedFence handles a start with neither history nor a correct clock. The fence is dated by that clock, so
-// it can end too early or too late.
-func (p *process) acceptMisdatedFence() {
-	p.counts[CountMisdatedFences]++
-	clear(p.firings.fired)
-	p.liveness.fenceTime = p.getFenceTime()
 }
 
 // getFenceTime returns the latest time by which the operator can date a fence that is requested now.

@@ -70,6 +70,7 @@ func (o *operator) startProcess() {
 		UpstreamNames: make([]string, len(o.upstreams)), TimeSourceNames: make([]string, len(o.scenario.TimeSources)),
 		MaxDrift: MaxDrift, Retention: retentionSlots * o.getSlotDuration(), Registry: registry,
 		StoreChain: p.writer.store.GetChain(), HistoryLoss: p.writer.store.GetHistoryLoss(), Seed: o.random.Uint64(),
+		ClockHistory: o.loadClockHistory(),
 	})
 	o.process = p
 	o.exemptStart(p.writer.store.GetHistoryLoss())
@@ -119,6 +120,7 @@ func (p *process) stepMachine(input core.Input) {
 	p.traceStep(input, effects)
 	p.reading = effects.Reading
 	p.checkReading()
+	p.updateClockRecord()
 	if snapshot := effects.Snapshot; snapshot != nil {
 		p.installSnapshot(snapshot)
 	}
