@@ -39,6 +39,8 @@ type Estimator struct {
 	sources    sourceSet
 	checkPhase float64
 	history    History
+	// hasStepped is true once the wall clock has stepped further than drift explains, also before the start.
+	hasStepped bool
 	// synchronized is true if the sources narrowed the last reading.
 	synchronized bool
 	// holdover is the last interval from the sources or from before a small forward step. It is initially empty.
@@ -89,12 +91,18 @@ func (e *Estimator) updateReading(sample Sample) {
 	acceptedCount := e.set.countAccepted()
 	e.reading.Confirmed = acceptedCount == 1 || acceptedCount > 1 && bounds.getWidth() < e.votes.slotDuration
 	e.reading.Contradicted = acceptedCount == 0 && e.votes.isContradicted(&e.set, sample.Monotonic)
-	e.reading.AwaitsSlotOne = acceptedCount == 0 && !e.reading.Contradicted &&
-		e.reading.Earliest.Before(e.votes.genesisTime.Add(e.votes.slotDuration))
-	if e.reading.AwaitsSlotOne {
-		// Nothing is due before genesis, so a fast clock has no effect until then.
-		e.reading.Confirmed = e.reading.Latest.Before(e.votes.genesisTime)
+	if acceptedCount == 0 && !e.reading.Contradicted {
+		e.reading.Confirmed = e.isExemptUntilSlotOne()
 	}
+}
+
+// isExemptUntilSlotOne reports whether the wall clock is used although no check has accepted it. Upstreams also report
+// slot 0 before genesis, so no check can detect a fast clock until slot 1. After a step the exemption ends at genesis.
+func (e *Estimator) isExemptUntilSlotOne() bool {
+	if e.hasStepped {
+		return e.reading.Latest.Before(e.votes.genesisTime)
+	}
+	return e.reading.Earliest.Before(e.votes.genesisTime.Add(e.votes.slotDuration))
 }
 
 // observeSample advances the reading to sample and handles a step of the wall clock.
@@ -105,8 +113,8 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.set.resetWall(current)
 		e.schedule.restart(sample.Monotonic, 0)
 		previous := e.history.Previous
-		stepped := !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic))
-		e.votes.setNeedsBoundary(stepped || e.history.IsLost)
+		e.hasStepped = !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic))
+		e.votes.setNeedsBoundary(e.hasStepped || e.history.IsLost)
 	}
 	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
 	e.reading = e.reading.Advance(sample)
@@ -114,6 +122,7 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.allowSuspend(forwardStep, knownStep)
 	}
 	if e.set.updateWall(current, knownStep) {
+		e.hasStepped = true
 		e.votes.discardBounds()
 		e.schedule.restart(sample.Monotonic, e.set.countAccepted())
 		e.discardChecksInFlight()

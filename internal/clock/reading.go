@@ -43,9 +43,6 @@ type Reading struct {
 	Confirmed bool
 	// Contradicted is true if the reading is unconfirmed because the upstreams contradict every known clock.
 	Contradicted bool
-	// AwaitsSlotOne is true while the clock and the upstreams agree that slot 1 has not started. Upstreams also report
-	// slot 0 before genesis, so no check can detect a fast clock, and the reading is unconfirmed during slot 0.
-	AwaitsSlotOne bool
 }
 
 // Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than

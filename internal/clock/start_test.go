@@ -67,28 +67,51 @@ func TestCorrectedUpstreamEndsItsContradiction(t *testing.T) {
 	}
 }
 
-func TestCorrectClockIsConfirmedBeforeGenesisAndFromSlotOne(t *testing.T) {
+func TestCorrectClockIsConfirmedInSlotZeroAndAgainInSlotOne(t *testing.T) {
 	for _, slotCount := range []time.Duration{1, 5, 100} {
 		runConfigurations(t, []int{1, 3}, func(s *simulation) {
 			s.trueTime = -slotCount * s.slotDuration
 			s.runFor(fixedLatency + 1)
-			s.requireInvariant(-s.trueTime-2*maxDrift, s.isPlainInterval)
-			s.runFor(2*maxDrift + s.slotDuration/2)
+			s.requireInvariant(s.slotDuration-s.trueTime, s.isPlainInterval)
 			s.requireProblem("")
-			s.runFor(s.slotDuration/2 + maxDrift + s.slotDuration/8 + 2*fixedLatency)
+			s.runFor(maxDrift + s.slotDuration/8 + 2*fixedLatency)
 			s.requireInvariant(40*s.slotDuration, s.isPlainInterval)
 		})
 	}
 }
 
-func TestWrongClockBeforeGenesisIsNeverConfirmedInASlot(t *testing.T) {
+func TestWrongClockBeforeGenesisIsNeverConfirmedAfterSlotZero(t *testing.T) {
 	for _, wallError := range listLargeErrors() {
 		for _, blockDelay := range []time.Duration{0, 1} {
 			runConfigurations(t, []int{1}, func(s *simulation) {
 				s.trueTime, s.wallError, s.upstreams[0].blockDelay = -5*s.slotDuration, wallError, blockDelay
-				s.requireInvariant(40*s.slotDuration, func() bool { return s.isUnconfirmed() || s.reading.Latest.Before(convertToTime(0)) })
+				s.requireInvariant(40*s.slotDuration, func() bool { return s.isUnconfirmed() || s.reading.Earliest.Before(convertToTime(s.slotDuration)) })
 				s.requireProblem("contradicts the wall clock")
 			})
+		}
+	}
+}
+
+func TestClockThatSteppedBeforeGenesisIsUnconfirmedInSlotZero(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		runConfigurations(t, []int{1}, func(s *simulation) {
+			s.trueTime = -5 * s.slotDuration
+			if previous := s.readClock().Sample; restarts {
+				s.setHistory(clock.History{Previous: previous})
+			}
+			s.wallError += 5 * time.Second
+			s.requireInvariant(5*s.slotDuration, func() bool { return s.isUnconfirmed() || s.reading.Latest.Before(convertToTime(0)) })
+		})
+	}
+}
+
+func TestFirstHeadOnlyCheckConfirmsARecordedClockAtTheDriftBounds(t *testing.T) {
+	for _, wallError := range []time.Duration{-maxDrift, maxDrift} {
+		for phase := time.Duration(0); phase < 12*time.Second; phase += 50 * time.Millisecond {
+			s := newSimulationAtPhase(t, phase, -wallError, 1)
+			s.setHistory(clock.History{Previous: s.readClock().Sample})
+			s.wallError, s.upstreams[0].clockError = wallError, -wallError
+			s.requireWithin(fixedLatency+1, s.isPlainInterval)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (m *Machine) getDeadlineDelay() time.Duration {
 // startCursor selects the first slot once the upstreams have confirmed the clock. No earlier process can have
 // published an event of a later slot, so the event log stays sorted across restarts.
 func (m *Machine) startCursor() {
-	if !m.cursor.isStarted && m.spec != nil && (m.now.Confirmed || m.now.AwaitsSlotOne) {
+	if !m.cursor.isStarted && m.spec != nil && m.now.Confirmed {
 		m.cursor = slotCursor{isStarted: true, slot: m.spec.SlotAt(m.now.Latest)}
 	}
 }
