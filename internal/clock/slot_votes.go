@@ -41,7 +41,7 @@ func (v *slotVotes) addCheck(check SlotCheck) {
 
 func (v *slotVotes) setNeedsBoundary(needsBoundary bool) {
 	for index := range v.upstreams {
-		v.upstreams[index].needsBoundary = needsBoundary
+		v.upstreams[index].needsBoundary, v.upstreams[index].needsSlotStart = needsBoundary, needsBoundary
 	}
 }
 

@@ -36,6 +36,8 @@ type upstreamClock struct {
 	hasRetained bool
 	// needsBoundary is true while the upstream supports a clock only by checks on both sides of a slot boundary.
 	needsBoundary bool
+	// needsSlotStart is true while it does so only by evidence from just after a boundary. Slot 0 gives no lower bound.
+	needsSlotStart bool
 	// reportsClock is true once a check was not HeadOnly. Until then each late block falsifies an upper bound.
 	reportsClock bool
 }
@@ -61,7 +63,7 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	}
 	u.bounds, u.lastUpper = u.bounds.intersect(bounds), bounds.upper
 	u.updateRetained(bounds)
-	u.needsBoundary = u.needsBoundary || check.SlotStart.IsZero()
+	u.needsSlotStart = u.needsSlotStart || check.SlotStart.IsZero()
 
 	frozen := !check.SlotStart.IsZero() && check.SentAt-u.slotSeenAt > check.SlotDuration+2*upstreamDrift
 	u.hasBounds = !frozen
@@ -97,7 +99,11 @@ func (u *upstreamClock) getSupportedBounds() interval {
 	if u.needsBoundary {
 		return u.getLocatedBounds()
 	}
-	return u.getRetainedBounds()
+	bounds := u.getRetainedBounds()
+	if u.needsSlotStart {
+		bounds.upper = u.getLocatedBounds().upper
+	}
+	return bounds
 }
 
 // getLocatedBounds returns the offsets that checks on both sides of a slot boundary support.

@@ -162,13 +162,15 @@ func TestOracleReportsBrokenAssumptions(t *testing.T) {
 		"P2 clock interval": func(s *deterministic.Scenario) { s.Operators[0].ClockOffset = 600 * time.Millisecond },
 		"P2 fired twice": func(s *deterministic.Scenario) {
 			s.Operators[0].TrustStore = true
+			// A rebooted node fires nothing until the next slot, so only an attestation that moves can fire again.
+			s.Chain.Reorgs = []chain.Reorg{{Time: getTime(s, 1005.65), Depth: 70}}
 			s.Faults = []deterministic.Fault{
-				{Kind: deterministic.FaultRestore, Start: getTime(s, 1005), Duration: 7500 * time.Millisecond},
+				{Kind: deterministic.FaultRestore, Start: getTime(s, 1001), Duration: 55500 * time.Millisecond},
 				{Kind: deterministic.FaultPowerLoss, Start: getTime(s, 1005.6), Duration: time.Second},
 			}
 		},
 	} {
-		s := deterministic.NewScenario(1, 12*time.Second, 10)
+		s := deterministic.NewScenario(1, 12*time.Second, 24)
 		modify(s)
 		_, err := deterministic.Run(s, nil)
 		if violation, ok := errors.AsType[*deterministic.Violation](err); !ok || violation.Rule != expectedRule {
