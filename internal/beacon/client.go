@@ -16,6 +16,8 @@ import (
 	"time"
 	"unicode"
 
+	"golang.org/x/net/http/httpguts"
+
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -122,11 +124,10 @@ func parseBaseURL(rawURL string) (*url.URL, string, error) {
 
 // copyHeaders validates headers and returns a copy with canonical names.
 func copyHeaders(headers http.Header) (http.Header, error) {
-	isInvalidInName := func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`"(),/:;<=>?@[\]{}`, r) }
 	copied := http.Header{}
 	for name, values := range headers {
 		// An invalid name is often a whole "Name: token" line, so the error does not quote it.
-		if name == "" || strings.ContainsFunc(name, isInvalidInName) {
+		if !httpguts.ValidHeaderFieldName(name) {
 			return nil, errors.New("a header name is empty or contains a space, a separator or a non-ASCII character")
 		}
 		for _, value := range values {

@@ -9,6 +9,7 @@ import (
 	"unicode"
 
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/net/http/httpguts"
 
 	"bifrost.internal/dutyd/internal/textfile"
 )
@@ -76,7 +77,7 @@ func decodeHeader(node *yaml.Node) (http.Header, error) {
 	header := http.Header{}
 	for index := 0; index < len(node.Content); index += 2 {
 		name, value := node.Content[index], strings.TrimSpace(resolveAlias(node.Content[index+1]).Value)
-		if !isVisibleASCII(name.Value) || strings.ContainsAny(name.Value, `"(),/:;<=>?@[\]{}`) {
+		if !httpguts.ValidHeaderFieldName(name.Value) {
 			return nil, fmt.Errorf("invalid header name on line %d", name.Line)
 		}
 		if value == "" || strings.ContainsFunc(value, unicode.IsControl) {
