@@ -11,10 +11,10 @@ import (
 )
 
 // A local run takes its ports from below the ephemeral range, where an outgoing connection could take
-// the port of an operator that is down.
+// the port of an operator that is down. Some hosts start that range at 16384.
 const (
-	minLocalBasePort     = 16384
-	localBasePortCount   = 12000
+	minLocalBasePort     = 10000
+	localBasePortCount   = 6000
 	maxLocalPortAttempts = 50
 )
 
