@@ -132,11 +132,16 @@ func BenchmarkSlotChecks(b *testing.B) {
 				reportPercentiles(b, durations)
 			})
 		}
-		measure("reboot=0s", func(s *simulation) time.Duration {
-			s.setHistory(clock.History{IsLost: true})
-			elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
-			return elapsed
-		})
+		for name, blockDelay := range map[string]time.Duration{"reboot=0s": 0, "reboot=0s,head-only": slotDuration / 6} {
+			measure(name, func(s *simulation) time.Duration {
+				for index := range s.upstreams {
+					s.upstreams[index].blockDelay = blockDelay
+				}
+				s.setHistory(clock.History{IsLost: true})
+				elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
+				return elapsed
+			})
+		}
 		for _, clockError := range listLargeErrors() {
 			for _, name := range []string{"start=", "reboot="} {
 				measure(name+clockError.String(), func(s *simulation) (lastConfirmedAt time.Duration) {

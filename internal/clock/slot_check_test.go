@@ -354,3 +354,15 @@ func TestExtremeSlotDoesNotConfirmTheClock(t *testing.T) {
 		s.requireWithin(2*s.slotDuration, s.isPlainInterval)
 	}
 }
+
+func TestTwoSuspendsWithARejectedWallClockKeepTheCorrectClock(t *testing.T) {
+	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+		s.runFor(s.slotDuration)
+		s.wallError -= 4 * time.Hour
+		s.runFor(s.slotDuration)
+		for _, duration := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
+			s.suspendHost(duration)
+			s.requireInvariant(4*fixedLatency, s.containsTrueTime)
+		}
+	})
+}
