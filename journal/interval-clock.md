@@ -36,6 +36,30 @@ Each item now has a test in `internal/clock`.
 
 "It is at least slot N" is hard for an upstream to get wrong by failing; "it is still slot N" is what a frozen one says. So the established clock is found too fast only on checks from two different slots, and too slow on one. This is why a fast clock at start takes a slot longer to reject.
 
+## A wrong clock at start
+
+A black-box test started the daemon 5 s fast at 12 s slots, and duties fired 4.5 s before their true slot. A check agrees with such a clock in about 60% of a slot's phases, and one agreeing check was treated as proof. The manual listed this as a limit, and the simulation's oracle exempted it.
+
+| Fault | Change | Effect |
+|-|-|-|
+| An upstream that had reported only `sync_distance` 0 kept only its last upper bound, so the next check erased a contradiction | Each upstream retains its tightest bounds. They widen only to what evidence near a boundary supports; head events count | A contradicted ±5 s clock stays unconfirmed through 50 slots of varying block delays |
+| Slot 0, which has no lower bound, confirmed a fast clock: slots 0 to 4 fired early | Slot 1 needs evidence from just after its start | Only slot 0 can fire early |
+| A step across a restart was invisible | The clock record makes the previous clock a candidate | The node fires on the previous clock |
+| No record exists after a reboot | Checks on both sides of a boundary are required | ±5 s is confirmed in 0 of 1,000 seeds; before, for a median of 14.7 and 3.1 s. A correct clock waits a median of 7.4 s |
+
+Requiring a boundary at every start would need no record, but every restart would cost those 7.4 s. After a reboot the epoch's attestations are fenced anyway, unless `--trust-store` is set.
+
+Blocks that always arrive 4 s late, with both clocks at their drift bounds, give the same checks as immediate blocks and a clock that is 5 s fast. A test required the first case to be confirmed at start, which made the second unavoidable. The threshold is now 4 s on the local clock, and that test starts with timely blocks.
+
+What failed:
+
+- **Unaligned checks**, 1.5 s apart for two slots, repeated the same phases: a correct clock's p99 was 44.1 s. One slot of checks, aligned so that one is sent 1.02 s after the local boundary, gives 11.6 s.
+- **Retained bounds as votes between two clocks.** An upstream that had been frozen selected a wall clock 5 s slow. A retained bound shows that support is missing, so it only withholds acceptance.
+- **Never firing slot 0** was safe, but cost every correct clock that slot.
+- **Both sides of the boundary after slot 0.** One slow check before the boundary cost all of slot 1 (seed 933). Only the lower bound is required now.
+
+Four related faults were fixed, each with a test. A wrongly confirmed clock was kept after the wall clock's correction, because head-only checks could not reject it. A backward step hid a suspend from `Reading.Advance`. The candidate from before a large step followed small steps that were known not to be suspends. Two suspends with a rejected wall clock left no correct candidate.
+
 ## Sampling
 
 `time.Now` reads the wall clock and then the monotonic clock. A process that is paused between the two would see a step and its reversal. `host.Clock.Now` brackets the call with a second monotonic read and repeats it after a gap of over 100 µs. This is a precaution; the fault was not observed.
