@@ -1,0 +1,77 @@
+# Deterministic simulation
+
+## Problem
+
+The state machine passed its scripted tests, but each of those had one fault at a time. The simulation drives it with overlapping faults from a seed. The first sweep failed 62 of 300 seeds of 200 slots. Some failures were oracle errors; the defects are below.
+
+## Design
+
+- **Upstreams reuse the simulated beacon node's fault model without HTTP**, so both kinds of run mean the same by a fault.
+- **The store is the production segment log** on an in-memory file system. A map-based model came first. It always reported a restored disk as a history loss, so the test that the oracle can see a double firing (`--trust-store` with a restore) could not pass on it.
+- **Each seed uses a random half of the fault kinds**, in episodes of 1 to 6 faults with quiet periods between them.
+- **Liveness needs a fairness assumption**: no two consecutive attempts at the same information both exceed 500 ms.
+- **Cost** is about 1.1 ms of CPU per slot for four operators (AMD EPYC). The profile is flat, with 46% in `Machine.Step`, so it was not tuned.
+
+## Defects in the state machine
+
+Each has a regression test in `internal/core/upstreams_test.go`.
+
+| Symptom | Cause | Fix |
+|-|-|-|
+| One minority fork outvoted three healthy upstreams | Two empty slots made the majority look frozen | A majority's shared head loses its vote after 8 slots. Until then a disagreement makes queries unresolved. |
+| Wrong proposers fired | A v1 response was keyed by an R(e−1) from before a reorg | Both roots must be shown to be on one branch |
+| Wrong proposers answered | A prediction named R(e−1), and a reorg that emptied the epoch made that equal R(e) | Predictions are not kept |
+| Stale answers for the past epoch | Its set was rekeyed to a root of another branch | The same one-branch test |
+| Stale root after two quick reorgs | Only the last abandoned root counted as an old branch | Four abandoned roots; no probe is trusted for 1 s after a second unsettled `chain_reorg` |
+| Stale root at an epoch boundary | A new boundary inherited neither a recent event of an old head nor a recent `chain_reorg` | It inherits both |
+| Stale root after a reconnect | A probe replaced a root that the duty endpoint had never served | The event wins for one slot |
+| Stale root after a forward clock step | Distrust was timed on the lease clock, which a step advances | It is timed on the monotonic clock |
+| Stale root after `chain_reorg` | A health response had already moved the head from which depth is counted | Depth counts from the last announced head |
+| Stale root after a suspend | A head beyond the cursor's epoch does not name the first boundary | That boundary is unsettled when the next changes |
+| Stale root after a revert | The head event was taken for a lagging one | Only a switch that no event announced allows that |
+| Unresolved with all upstreams healthy | An implied root's lease ended before the root that renews it was probed | The leases are compared |
+| Unresolved after a lost block | The change of a provisional root was taken for a lost reorg | Other roots are rechecked, not withdrawn |
+| Unresolved during empty slots | A healthy stream was closed for missing an older head, which ended the leases | Neither happens |
+| Unresolved when one upstream began to sync | Its earlier or late lookup invalidated the validator list | Only a lookup that precedes its first health response does |
+| First proposers of an epoch 2 s late | Answers from a slower upstream clock counted as failures, and the backoff doubled | Premature answers are retried without backoff |
+| About 10 rejected probes per second and upstream at each boundary | The cursor enters an epoch before the upstream does | The probe waits unless that epoch's duties need it |
+
+It also found these in the clock estimator: rate error during a suspend, slot checks that survive a short suspend, a window skipped when sources lose their majority, a wrong clock kept after a step and its reversal, two clocks too close to separate, a clock 4 h ahead confirmed by elimination, a step that hides a suspend from a lease, and a small step applied to the retained clock.
+
+## What the simulation missed
+
+Real-process runs, a black-box audit and a review of server source found these.
+
+| Defect | Why the oracle did not see it | Fix |
+|-|-|-|
+| A rejoining upstream made an uncontested root unverified, in two ways | Query liveness was exempt around every upstream fault | Upstreams without a current report abstain, and catching up contests nothing. The oracle now requires continuity. |
+| A restarted node fired a minority fork's duties | The first 5 s of a process are exempt from liveness, and an unverified firing is not checked against the canonical root | Nothing fires before the first vote |
+| An orphaned branch fired after a revert that only `chain_reorg` announced | The same gap for unverified firings | A root that the duty endpoint has served can be replaced at once |
+| Backoff outlasted genesis; obsolete forks, `el_offline`, the first sync committee | Not modelled | See the tests |
+
+## Wrong guesses
+
+- **Another chain's sync committee.** The simulation found it early. Discarding responses from a disconnected upstream was not enough. Dropping the set when its source turned out to be on another chain made it worse: the refetch went to the next switched upstream (3 failures in 600 seeds). I then lengthened the simulated restart until the failures vanished. That hid a real defect, and a real-process run fired wrong duties. The set is now held until the chain's identity has been read again, and the restart lasts 50 ms.
+- Reading the identity after every stream opening cost 13,515 requests in the fleet start test, against a limit of 12,000. It is now read for a held set and after a reconnect, unhedged under overload.
+- **Firing 100 ms before the deadline if the first vote is still open** looked like a fair compromise. It fired minority duties after restarts late in a slot, so it was removed. A restart with half of the upstreams hung now loses up to 3 s of duties.
+- Distrusting every abandoned root for 1 s after `chain_reorg` fixed stale answers but caused the orphaned firing above.
+- Requiring every rare path from 40 seeds was fragile: recovered records occurred 20 times in 300 seeds. Fixed scenarios reach those paths instead.
+
+## Can the oracle fail?
+
+Twelve one-line defects were planted, one at a time, under the 40 default seeds.
+
+| Defect | Failing seeds |
+|-|-|
+| Publish before the sync | 39 |
+| No wait for `earliest` | 37 |
+| An orphaned set stays usable | 37 |
+| Attestations keyed by slot | 31 |
+| A cursor resumes at its slot's start | 29 |
+| Deadline by the estimate | 15 |
+| No fence after a history loss | 15 |
+| `chain_reorg` ignored | 13 |
+| Hedge after 4 s | 7 |
+| Steps continue after cancellation | 4, by panic |
+| Recovered identities not spent | 3 |
+| Queries do not check the lease | 0; a fixed scenario with a reorg during a pause now catches it |
