@@ -30,6 +30,7 @@ Each has a regression test in `internal/core/upstreams_test.go`.
 | Stale root after a suspend | A head beyond the cursor's epoch does not name the first boundary | That boundary is unsettled when the next changes |
 | Stale root after a revert | The head event was taken for a lagging one | Only a switch that no event announced allows that |
 | Unresolved with all upstreams healthy | An implied root's lease ended before the root that renews it was probed | The leases are compared |
+| Unresolved for a slot after a long pause | The last buffered event of a closed stream overruled probes, a side effect of the reconnect fix | Such an event is forgotten |
 | Unresolved after a lost block | The change of a provisional root was taken for a lost reorg | Other roots are rechecked, not withdrawn |
 | Unresolved during empty slots | A healthy stream was closed for missing an older head, which ended the leases | Neither happens |
 | Unresolved when one upstream began to sync | Its earlier or late lookup invalidated the validator list | Only a lookup that precedes its first health response does |

@@ -169,3 +169,15 @@ func (m *Machine) recheckRoots(node *upstreamNode) {
 		b.reports[node.index].recheckOrder = m.advanceOrder()
 	}
 }
+
+// forgetEvents stops the node's events from overruling probes. The last events of a stream that closed during a pause
+// can be of any age, unless their slot is recent.
+func (m *Machine) forgetEvents(node *upstreamNode) {
+	if m.now.Earliest.Before(m.spec.SlotStart(node.lastHead.Slot + 2)) {
+		return
+	}
+	node.lastHead = headEvent{}
+	for _, b := range m.boundaries {
+		b.reports[node.index].eventOrder, b.reports[node.index].eventAt = 0, 0
+	}
+}

@@ -78,6 +78,9 @@ func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
 	}
 	node.needsSpec = true // The address may now lead to a different node.
 	m.recheckRoots(node)
+	if !node.lease.acceptsEvents {
+		m.forgetEvents(node)
+	}
 	if stream.isAbandoned {
 		return // Probes have been renewing the leases without this stream.
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
 )
@@ -350,4 +351,15 @@ func TestBackoffEndsAtGenesis(t *testing.T) {
 	f.startMachine()
 	f.advanceTo(0, 500*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, 0, duty.Root{0, 1})
+}
+
+func TestOldEventOfAStreamThatClosedDuringAPauseDoesNotOverruleProbes(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.sample = clock.Sample{Wall: f.sample.Wall.Add(time.Minute), Monotonic: f.sample.Monotonic + time.Minute}
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.announceHead(0, testNode{headSlot: testSlot + 1})
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.nodes[0].branch, f.isHeld = 1, nil
+	f.advanceTo(testSlot+5, 4*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
 }
