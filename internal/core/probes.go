@@ -13,8 +13,10 @@ const (
 	minProbeLead = 2 * time.Second
 	// probeHedgeLead is the time before the end of a lease from which its probe is hedged.
 	probeHedgeLead = 1500 * time.Millisecond
-	// reorgEventDelay is how long after a chain_reorg the head events that make probes unnecessary are awaited.
-	reorgEventDelay = 25 * time.Millisecond
+	// After a chain_reorg, an upstream's head event makes its probes unnecessary. It is awaited for that upstream's
+	// probe latency, within these limits.
+	minReorgEventDelay = 25 * time.Millisecond
+	maxReorgEventDelay = 100 * time.Millisecond
 )
 
 // sendProbes asks each upstream for the roots that are unknown, in doubt or near the end of their lease.
@@ -55,7 +57,7 @@ func (b *boundary) isInDoubt(r *report) bool { return r.isUnsettled || r.order <
 func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 	r := &b.reports[node.index]
 	if b.isInDoubt(r) {
-		return m.waitUntil(b.eventsAwaitedUntil)
+		return b.reorgAt == 0 || m.waitUntil(b.reorgAt+min(max(node.lease.probeLatency, minReorgEventDelay), maxReorgEventDelay))
 	}
 	if m.isRenewedByNextProbe(node, b) {
 		return false

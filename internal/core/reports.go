@@ -129,7 +129,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	for _, b := range m.boundaries {
 		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
 			if b.contestedOrder == 0 {
-				b.eventsAwaitedUntil = m.now.Monotonic + reorgEventDelay
+				b.reorgAt = m.now.Monotonic
 			}
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]

@@ -18,8 +18,8 @@ type boundary struct {
 	supportedOrder uint64
 	// contestedOrder is when root came into doubt. Only later reports confirm a root. Zero means no doubt.
 	contestedOrder uint64
-	// eventsAwaitedUntil holds back the probes of reports in doubt. It is on the monotonic clock.
-	eventsAwaitedUntil time.Duration
+	// reorgAt is when a chain_reorg last put root in doubt, on the monotonic clock. Zero means never.
+	reorgAt time.Duration
 	// leaseEnd is when root stops being verified, on the Elapsed clock.
 	leaseEnd time.Duration
 	// verifiedRoot is the last root that was verified, if any.
