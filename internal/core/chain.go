@@ -44,6 +44,7 @@ func (m *Machine) selectChain() {
 		spec := m.applyOffsetOverrides(best)
 		if m.effects.Fatal = m.checkWindows(spec); m.effects.Fatal == nil {
 			m.spec = spec
+			m.adoptForkSchedule()
 		}
 	}
 }
