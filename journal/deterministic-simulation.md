@@ -48,6 +48,7 @@ Real-process runs, a black-box audit and a review of server source found these.
 | A rejoining upstream made an uncontested root unverified, in two ways | Query liveness was exempt around every upstream fault | Upstreams without a current report abstain, and catching up contests nothing. The oracle now requires continuity. |
 | A restarted node fired a minority fork's duties | The first 5 s of a process are exempt from liveness, and an unverified firing is not checked against the canonical root | Nothing fires before the first vote |
 | An orphaned branch fired after a revert that only `chain_reorg` announced | The same gap for unverified firings | A root that the duty endpoint has served can be replaced at once |
+| The same after one such reorg with three upstreams, a side effect of the reconnect fix | A missing head event counts as an upstream fault, which exempts liveness | A root that is one slot old counts as served |
 | Backoff outlasted genesis; obsolete forks, `el_offline`, the first sync committee | Not modelled | See the tests |
 
 ## Wrong guesses

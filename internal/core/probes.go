@@ -152,10 +152,12 @@ func (m *Machine) mayBeOldBranch(node *upstreamNode, r *report, sent *request, r
 	if (r.reorgCount > 1 || r.root.IsZero()) && sent.sentAt < r.settleAfter {
 		return true
 	}
-	if r.reorgCount == 1 && r.isServed {
+	// An upstream that was never asked for root has also left the earlier branches after one slot.
+	hasSwitched := r.isServed || sent.sentAt-r.knownAt >= m.spec.SlotDuration
+	if r.reorgCount == 1 && hasSwitched {
 		return false
 	}
-	if r.eventAt != 0 && !r.isServed && eventAge < m.spec.SlotDuration {
+	if r.eventAt != 0 && !hasSwitched && eventAge < m.spec.SlotDuration {
 		return true
 	}
 	if r.hasAbandoned(root) {

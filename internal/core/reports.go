@@ -22,6 +22,8 @@ type report struct {
 	reportedAt time.Duration
 	// knownOrder is when root was first received.
 	knownOrder uint64
+	// knownAt is that time on the monotonic clock.
+	knownAt time.Duration
 	// adoptedOrder is when the upstream switched to root from another root. It breaks ties.
 	adoptedOrder uint64
 	leaseEnd     time.Duration
@@ -150,7 +152,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		r.isAheadOfStream = r.reorgCount == 0
 	}
 	if root != r.root {
-		r.knownOrder, r.isServed = m.order, false
+		r.knownOrder, r.knownAt, r.isServed = m.order, m.now.Monotonic, false
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }

@@ -363,3 +363,23 @@ func TestOldEventOfAStreamThatClosedDuringAPauseDoesNotOverruleProbes(t *testing
 	f.advanceTo(testSlot+5, 4*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
 }
+
+func TestReorgWithoutHeadIsFollowedOnUpstreamsThatWereNeverProbed(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	for slot := testSlot; slot <= testSlot+2; slot++ {
+		for _, offset := range []time.Duration{3 * time.Second, 9 * time.Second} { // Frequent events leave no lease to probe.
+			f.advanceTo(slot, offset)
+			f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+			for index := range f.nodes {
+				f.announceHead(index, testNode{headSlot: slot, branch: 1})
+			}
+		}
+	}
+	for index := range f.nodes {
+		f.nodes[index].branch = 2
+		f.sendInput(upstream.Event{Upstream: index, Kind: upstream.ChainReorg, Slot: testSlot + 2, Depth: 100})
+	}
+	f.isHeld = nil
+	f.advanceTo(testSlot+2, 9100*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
+}
