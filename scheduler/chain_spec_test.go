@@ -17,12 +17,14 @@ func TestFirstStartAdoptsAForkThatThePreferredUpstreamLacks(t *testing.T) {
 		require.NoError(t, err)
 		f.config.HTTPClient.Transport.(beaconnode.Transport)["beacon0.test"] = outdatedNode
 		f.startScheduler()
-		if _, isKnown := f.scheduler.GetChainSpec(); isKnown {
-			t.Error("GetChainSpec returned a spec before both upstreams answered")
+		// The first spec is checked, because a later spec request would correct it.
+		spec, isKnown := f.scheduler.GetChainSpec()
+		for version := uint64(0); !isKnown; spec, isKnown = f.scheduler.GetChainSpec() {
+			version, err = f.scheduler.WaitForChange(t.Context(), version)
+			require.NoError(t, err)
 		}
-		f.sleepUntil(boundarySlot+1, 0)
-		if spec, isKnown := f.scheduler.GetChainSpec(); !isKnown || spec.GloasForkEpoch != forkEpoch {
-			t.Errorf("GloasForkEpoch is %d (known: %t), expected %d", spec.GloasForkEpoch, isKnown, forkEpoch)
+		if spec.GloasForkEpoch != forkEpoch {
+			t.Errorf("GloasForkEpoch is %d, expected %d", spec.GloasForkEpoch, forkEpoch)
 		}
 	})
 }
