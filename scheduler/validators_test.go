@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestValidatorsActivateAndExitWithoutARestart(t *testing.T) {
@@ -88,5 +89,26 @@ func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
 		if status := f.scheduler.GetStatus(); status.Ready || !strings.Contains(strings.Join(status.NotReadyReasons, "\n"), "key shares") {
 			t.Errorf("ready %t with reasons %v, expected a reason that names key shares", status.Ready, status.NotReadyReasons)
 		}
+	})
+}
+
+func TestValidatorsAreNotAddedBeforeTheirFenceCanBeDated(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:1]
+		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff, End: f.getChain().GetSlotStart(startSlot + 3)}))
+		f.startScheduler()
+		f.sleepUntil(startSlot+1, 0)
+		if _, err := f.scheduler.SetValidators(all); err == nil || !strings.Contains(err.Error(), "no beacon node") {
+			t.Fatalf("error %v, expected one that names the missing beacon node", err)
+		}
+		f.sleepUntil(startSlot+8, 0)
+		_, err := f.scheduler.SetValidators(all)
+		require.NoError(t, err)
+		f.stopScheduler()
+		f.config.Validators = all
+		f.startScheduler()
+		f.sleepUntil(startSlot+11, 0)
+		f.assertMissed(duty.Attester, startSlot+10, duty.ReasonHistoryUnknown, false)
 	})
 }

@@ -49,8 +49,8 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.validators.registry, isStarted: m.cursor.isStarted}}
+	next.HasUnsavedFence = len(m.fences.requested)+len(m.fences.unsaved) > 0
 	if m.cursor.isStarted {
-		next.HasUnsavedFence = len(m.fences.requested)+len(m.fences.unsaved) > 0
 		next.epoch, next.isLookupCurrent = m.boundaries[len(m.boundaries)-1].epoch, m.isLookupCurrent()
 	}
 	for _, t := range m.tracks {
