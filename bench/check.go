@@ -23,20 +23,6 @@ func checkRoot(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root duty.Roo
 	return nil
 }
 
-func newDefinition(c *chain.Chain, duties chain.Duties, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Definition {
-	definition := duty.Definition{PublicKey: chain.GetPublicKey(index), ValidatorIndex: index, Slot: slot}
-	switch dutyType {
-	case duty.Attester, duty.Aggregator:
-		committee, _ := duties.GetCommittee(index)
-		definition.CommitteeIndex, definition.CommitteeLength = committee.Index, committee.Length
-		definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = committee.CommitteesAtSlot, committee.MemberIndex
-	case duty.SyncMessage, duty.SyncContribution:
-		position, _ := c.GetSyncCommitteeIndex(c.GetEpoch(slot+1), index)
-		definition.Slot, definition.SyncCommitteeIndices = 0, []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(position)}
-	}
-	return definition
-}
-
 func isSameDefinition(a, b duty.Definition) bool {
 	return a.PublicKey == b.PublicKey && a.ValidatorIndex == b.ValidatorIndex && a.Slot == b.Slot && a.CommitteeIndex == b.CommitteeIndex &&
 		a.CommitteeLength == b.CommitteeLength && a.CommitteesAtSlot == b.CommitteesAtSlot &&
@@ -50,7 +36,7 @@ func checkDefinitions(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root d
 	}
 	duties := c.GetDuties(dutyType, c.GetEpoch(slot), root)
 	for rowIndex, index := range validators {
-		if expected := newDefinition(c, duties, dutyType, slot, index); !isSameDefinition(definitions[rowIndex], expected) {
+		if expected := duties.GetDefinition(slot, index); !isSameDefinition(definitions[rowIndex], expected) {
 			return fmt.Errorf("%s definition is %+v, expected %+v", dutyType, definitions[rowIndex], expected)
 		}
 	}
@@ -68,7 +54,7 @@ func checkResult(c *chain.Chain, slot duty.Slot, index duty.ValidatorIndex, resu
 	}
 	expected := duty.Result{Status: duty.NotAssigned}
 	if duties := c.GetDuties(duty.Attester, c.GetEpoch(slot), result.DependentRoot); duties.IsAssigned(slot, index) {
-		expected = duty.Result{Status: duty.Assigned, Definition: newDefinition(c, duties, duty.Attester, slot, index)}
+		expected = duty.Result{Status: duty.Assigned, Definition: duties.GetDefinition(slot, index)}
 	}
 	if result.Status != expected.Status || !isSameDefinition(result.Definition, expected.Definition) {
 		return fmt.Errorf("validator %d in slot %d has result %+v, expected %+v", index, slot, result, expected)

@@ -18,7 +18,7 @@ func listCorrectEvents(c *chain.Chain, slot duty.Slot) []duty.Event {
 		root := getFinalRoot(c, dutyType, slot)
 		event := duty.Event{Kind: duty.DutyEvent, Slot: slot, Type: dutyType, Status: duty.Fired, DependentRoot: root, Validators: listAssigned(c, dutyType, slot, root)}
 		for _, index := range event.Validators {
-			event.Definitions = append(event.Definitions, newDefinition(c, c.GetDuties(dutyType, c.GetEpoch(slot), root), dutyType, slot, index))
+			event.Definitions = append(event.Definitions, c.GetDuties(dutyType, c.GetEpoch(slot), root).GetDefinition(slot, index))
 		}
 		events = append(events, event)
 	}

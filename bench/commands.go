@@ -100,7 +100,7 @@ func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.Vali
 		duties, rows := w.chain.GetDuties(duty.Attester, w.chain.GetEpoch(slot), root), &record.Rows{Validators: listAssigned(w.chain, duty.Attester, slot, root)}
 		for _, index := range rows.Validators {
 			rows.Clusters = append(rows.Clusters, record.NewClusterKey(validators[index].Cluster))
-			rows.Definitions = append(rows.Definitions, newDefinition(w.chain, duties, duty.Attester, slot, index))
+			rows.Definitions = append(rows.Definitions, duties.GetDefinition(slot, index))
 		}
 		header := duty.Event{
 			ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester, Status: duty.Fired, DependentRoot: root,

@@ -149,7 +149,7 @@ func (p *process) checkDelivered(event *duty.Event, isFastSubscriber bool) {
 // checkDefinition checks that the chain assigns exactly this duty under root.
 func (p *process) checkDefinition(dutyType duty.Type, slot duty.Slot, root duty.Root, index duty.ValidatorIndex, definition *duty.Definition) {
 	duties := p.chain.GetDuties(dutyType, p.chain.GetEpoch(slot), root)
-	if !duties.IsAssigned(slot, index) || !reflect.DeepEqual(*definition, buildDefinition(p.chain, duties, dutyType, slot, index)) {
+	if !duties.IsAssigned(slot, index) || !reflect.DeepEqual(*definition, duties.GetDefinition(slot, index)) {
 		p.reportViolation("P3 wrong definition", "%s of slot %d under root %s: %+v", dutyType, slot, formatRoot(root), *definition)
 	}
 }

@@ -64,25 +64,10 @@ func buildSet(request *upstream.Request, view *beaconnode.View) (*dutyset.Set, e
 	}
 	for slot := firstSlot; slot < endSlot; slot++ {
 		for index := range duties.GetValidators(slot) {
-			if err := builder.AddDuty(new(buildDefinition(c, duties, dutyType, slot, index))); err != nil {
+			if err := builder.AddDuty(new(duties.GetDefinition(slot, index))); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return builder.BuildSet(root)
-}
-
-// buildDefinition returns the definition of a duty that duties assigns.
-func buildDefinition(c *chain.Chain, duties chain.Duties, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Definition {
-	d := duty.Definition{PublicKey: chain.GetPublicKey(index), ValidatorIndex: index, Slot: slot}
-	switch dutyType {
-	case duty.Attester, duty.Aggregator:
-		committee, _ := duties.GetCommittee(index)
-		d.CommitteeIndex, d.CommitteeLength = committee.Index, committee.Length
-		d.CommitteesAtSlot, d.ValidatorCommitteeIndex = committee.CommitteesAtSlot, committee.MemberIndex
-	case duty.SyncMessage, duty.SyncContribution:
-		committeeIndex, _ := c.GetSyncCommitteeIndex(c.GetEpoch(slot+1), index)
-		d.Slot, d.SyncCommitteeIndices = 0, []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(committeeIndex)}
-	}
-	return d
 }
