@@ -95,7 +95,7 @@ func (s *Scheduler) newMachine(openStore *store.Store) *core.Machine {
 		ClockHistory: s.loadClockHistory(openStore),
 	}
 	for _, source := range s.timeSources {
-		config.TimeSourceNames = append(config.TimeSourceNames, source.Name())
+		config.TimeSourceNames = append(config.TimeSourceNames, source.GetName())
 	}
 	return core.New(config)
 }
@@ -115,7 +115,7 @@ func (a *actor) receiveInput() core.Input {
 		return input
 	case update := <-a.validatorUpdates:
 		return update
-	case <-a.timer.Wakeups():
+	case <-a.timer.GetWakeupChannel():
 	case <-a.ctx.Done():
 	}
 	return core.Wakeup{}

@@ -14,6 +14,6 @@ func newShippedWait() waitFunc {
 	exitOnError(err)
 	return func(deadline time.Time) {
 		timer.Reset(time.Until(deadline))
-		<-timer.Wakeups()
+		<-timer.GetWakeupChannel()
 	}
 }

@@ -28,7 +28,7 @@ func (m *Machine) fetchDuties() {
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
 			isUrgent := t.hasBeenUsable || m.isDueSoon(t) || m.isPrefetchOverdue()
-			m.pursueJob(&t.fetchJob, upstream.Request{Kind: upstream.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
+			m.sendNextAttempt(&t.fetchJob, upstream.Request{Kind: upstream.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	}
 	// The job ends in fetchDuties if the set is usable and complete. Otherwise one of these delays applies.
 	if !isCanonical && m.isPremature(sent) {
-		m.retrySoon(&t.fetchJob)
+		m.retryWithoutBackoff(&t.fetchJob)
 		return
 	}
 	m.delayRetry(&t.fetchJob)

@@ -69,8 +69,8 @@ func getRoute(r *upstream.Request) route {
 // tokenBucket is a rate limit, stored as the time at which the bucket is full again.
 type tokenBucket struct{ fullAt time.Duration }
 
-// pursueJob sends the job's next attempt if one is due. It rotates through the candidates that are not throttled.
-func (m *Machine) pursueJob(j *job, template upstream.Request, candidates []*upstreamNode, isUrgent bool) {
+// sendNextAttempt sends the job's next attempt if one is due. It rotates through the candidates that are not throttled.
+func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates []*upstreamNode, isUrgent bool) {
 	if len(candidates) == 0 || !m.waitUntil(j.retryAt) {
 		return
 	}
@@ -163,7 +163,7 @@ func (m *Machine) applyResponse(response upstream.Response) {
 func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstream.Response) {
 	isOverloaded := response.StatusCode == statusTooManyRequests || response.StatusCode == statusServiceUnavailable
 	if response.StatusCode != 0 && !isOverloaded && m.isPremature(sent) {
-		m.retrySoon(sent.job)
+		m.retryWithoutBackoff(sent.job)
 		return
 	}
 	node.recordFailure(response.Err, response.StatusCode == 0)
@@ -199,8 +199,10 @@ func (m *Machine) getUpstreamEpochDelay(epoch duty.Epoch) time.Duration {
 	return m.getStartDelay(m.spec.FirstSlot(epoch)) + m.config.MaxDrift
 }
 
-// retrySoon repeats a premature request without backoff.
-func (m *Machine) retrySoon(j *job) { j.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff) }
+// retryWithoutBackoff repeats a premature request without backoff.
+func (m *Machine) retryWithoutBackoff(j *job) {
+	j.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff)
+}
 
 // delayRetry counts a failure and applies exponential backoff.
 func (m *Machine) delayRetry(j *job) {

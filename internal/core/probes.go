@@ -36,8 +36,8 @@ func (m *Machine) sendProbes() {
 				m.cancelRequests(j, 0, 1)
 			}
 			if m.isProbeAllowed(node, b) && m.needsProbe(node, b) {
-				isUrgent := b.isInDoubt(r) || r.order < r.recheckOrder || m.waitFor(r.leaseEnd-probeHedgeLead-m.now.Elapsed)
-				m.pursueJob(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], isUrgent)
+				isUrgent := b.needsConfirmation(r) || r.order < r.recheckOrder || m.waitFor(r.leaseEnd-probeHedgeLead-m.now.Elapsed)
+				m.sendNextAttempt(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], isUrgent)
 			}
 		}
 	}
@@ -51,12 +51,14 @@ func (m *Machine) isProbeAllowed(node *upstreamNode, b *boundary) bool {
 		m.waitFor(m.getUpstreamEpochDelay(b.epoch))
 }
 
-// isInDoubt reports whether r, one of the boundary's reports, confirms nothing until it is repeated.
-func (b *boundary) isInDoubt(r *report) bool { return r.isUnsettled || r.order < b.contestedOrder }
+// needsConfirmation reports whether r, one of the boundary's reports, confirms nothing until it is repeated.
+func (b *boundary) needsConfirmation(r *report) bool {
+	return r.isUnsettled || r.order < b.contestedOrder
+}
 
 func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 	r := &b.reports[node.index]
-	if b.isInDoubt(r) {
+	if b.needsConfirmation(r) {
 		return b.reorgAt == 0 || m.waitUntil(b.reorgAt+min(max(node.lease.probeLatency, minReorgEventDelay), maxReorgEventDelay))
 	}
 	if m.isRenewedByNextProbe(node, b) {
@@ -116,7 +118,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		m.delayRetry(sent.job)
 		return
 	case root != r.root && !r.root.IsZero():
-		m.doubtOtherRoots(node, b, sent, root)
+		m.revalidateOtherRoots(node, b, sent, root)
 	}
 	m.completeAttempt(sent)
 	m.setRoot(node, b, root, sent.ID)
@@ -129,8 +131,8 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	}
 }
 
-// doubtOtherRoots handles a probe that shows a root change whose event was lost.
-func (m *Machine) doubtOtherRoots(node *upstreamNode, probed *boundary, sent *request, root duty.Root) {
+// revalidateOtherRoots handles a probe that shows a root change whose event was lost.
+func (m *Machine) revalidateOtherRoots(node *upstreamNode, probed *boundary, sent *request, root duty.Root) {
 	wasProvisional := probed.reports[node.index].root == node.lastHead.Block
 	node.lastHead = headEvent{}
 	for _, b := range m.boundaries {

@@ -107,15 +107,15 @@ func (m *Machine) connectUpstreams() {
 	for index, node := range m.upstreams {
 		switch {
 		case node.needsSpec:
-			m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], node.specJob.failureCount == 0)
+			m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], node.specJob.failureCount == 0)
 		case isSameChain(node.spec, m.spec):
 			if node.specOrder < node.recheckSpecOrder {
-				m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], !m.isOverloaded(node))
+				m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], !m.isOverloaded(node))
 			}
 			m.maintainStream(node)
 			m.checkHealth(node)
 		case m.waitUntil(node.nextHealthAt):
-			m.pursueJob(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], false)
+			m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], false)
 		}
 	}
 }
@@ -131,19 +131,19 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 
 func (m *Machine) checkHealth(node *upstreamNode) {
 	checkTime, isCheckNeeded := m.clock.GetNextCheckTime()
-	if node.head.suspectedOrder == 0 && m.isStandingStill(node) {
+	if node.head.suspectedOrder == 0 && m.isStallSuspected(node) {
 		node.head.suspectedOrder = m.advanceOrder()
 	}
 	isCheckDue := isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime)
-	isClockInDoubt := !m.now.Confirmed || m.now.Latest.Sub(m.now.Earliest) > 2*m.config.MaxDrift
-	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockInDoubt)
+	isClockAmbiguous := !m.now.Confirmed || m.now.Latest.Sub(m.now.Earliest) > 2*m.config.MaxDrift
+	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
 	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.waitUntil(node.nextHealthAt) {
-		m.pursueJob(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
+		m.sendNextAttempt(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
 }
 
-// isStandingStill reports whether the node's head has not been seen to move for two whole slots, while another's has.
-func (m *Machine) isStandingStill(node *upstreamNode) bool {
+// isStallSuspected reports whether the node's head has not been seen to move for two whole slots, while another's has.
+func (m *Machine) isStallSuspected(node *upstreamNode) bool {
 	for _, other := range m.upstreams {
 		if node.head.seenAt != 0 && other.head.hasMoved && other.head.seenAt > node.head.seenAt && other.head.slot != node.head.slot && m.isEligible(other) {
 			return m.waitUntil(node.head.seenAt+2*m.spec.SlotDuration) && m.waitFor(m.spec.SlotStart(node.head.slot+3).Sub(m.now.Estimate))

@@ -30,7 +30,7 @@ func (m *Machine) lookUpValidators() {
 	}
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
 	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
-		m.pursueJob(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, m.listSources(nil), isUrgent)
+		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, m.listSources(nil), isUrgent)
 	}
 }
 

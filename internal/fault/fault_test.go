@@ -46,9 +46,9 @@ func TestReloadSignalsOnlyValidFiles(t *testing.T) {
 	writeFile(`{"disk_full":true}`)
 	injector, err := Load(path)
 	require.NoError(t, err)
-	changed := injector.Changed()
+	changed := injector.GetReloadChannel()
 	writeFile(`{`)
-	if injector.Reload() == nil || !injector.GetSettings().DiskFull || injector.Changed() != changed {
+	if injector.Reload() == nil || !injector.GetSettings().DiskFull || injector.GetReloadChannel() != changed {
 		t.Fatal("an invalid file replaced the settings")
 	}
 	writeFile(`{}`)
@@ -64,7 +64,7 @@ func TestReloadSignalsOnlyValidFiles(t *testing.T) {
 
 func TestEmptyPathInjectsNothing(t *testing.T) {
 	injector, err := Load("")
-	if injector != nil || err != nil || injector.Reload() != nil || injector.Changed() != nil || injector.GetSettings() != (Settings{}) {
+	if injector != nil || err != nil || injector.Reload() != nil || injector.GetReloadChannel() != nil || injector.GetSettings() != (Settings{}) {
 		t.Fatalf(`Load("") = %v, %v; expected a nil injector with zero settings`, injector, err)
 	}
 }

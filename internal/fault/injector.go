@@ -63,9 +63,9 @@ func (i *Injector) GetSettings() Settings {
 	return i.current.Load().settings
 }
 
-// Changed returns a channel that the next successful Reload closes.
+// GetReloadChannel returns a channel that the next successful Reload closes.
 // Call it before GetSettings, so that a reload between the two calls is not missed.
-func (i *Injector) Changed() <-chan struct{} {
+func (i *Injector) GetReloadChannel() <-chan struct{} {
 	if i == nil {
 		return nil
 	}

@@ -87,7 +87,7 @@ func TestTimerExpiry(t *testing.T) {
 			timer, start := newTimer(t, hostClock), time.Now()
 			timer.Reset(time.Microsecond)
 			timer.Reset(test.delay)
-			<-timer.Wakeups()
+			<-timer.GetWakeupChannel()
 			if elapsed := time.Since(start); elapsed != test.expected {
 				t.Errorf("faults %s: Reset(%s) expired after %s, expected %s", test.faults, test.delay, elapsed, test.expected)
 			}
@@ -102,7 +102,7 @@ func TestEachReloadCausesAWakeup(t *testing.T) {
 		for index := range 3 {
 			reload(`{}`)
 			select {
-			case <-timer.Wakeups():
+			case <-timer.GetWakeupChannel():
 			case <-time.After(time.Nanosecond):
 				t.Fatalf("no wake-up after reload %d", index)
 			}
@@ -114,7 +114,7 @@ func TestTimerExpiresInRealTime(t *testing.T) {
 	const delay = 5 * time.Millisecond
 	timer, start := newTimer(t, host.New(nil)), time.Now()
 	timer.Reset(delay)
-	<-timer.Wakeups()
+	<-timer.GetWakeupChannel()
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Fatalf("expired after %s, expected at least %s", elapsed, delay)
 	}

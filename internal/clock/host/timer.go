@@ -38,7 +38,7 @@ func (c *Clock) NewTimer() (*Timer, error) {
 	t := &Timer{injector: c.injector, wakeups: make(chan struct{}, 1), alarm: alarm, cancel: cancel}
 	t.expiry = time.AfterFunc(maxDelay, t.sendWakeup)
 	t.expiry.Stop()
-	reloaded := c.injector.Changed()
+	reloaded := c.injector.GetReloadChannel()
 	t.goroutines.Go(func() { t.watchReloads(ctx, reloaded) })
 	t.goroutines.Go(func() { steps.watchSteps(ctx, t.sendWakeup) })
 	return t, nil
@@ -58,9 +58,9 @@ func (t *Timer) Reset(delay time.Duration) {
 	t.alarm.setDelay(delay)
 }
 
-// Wakeups receives a value after an expiry, a wall clock step or a reload of the fault file.
+// GetWakeupChannel receives a value after an expiry, a wall clock step or a reload of the fault file.
 // A wake-up is only a hint: it may be early, or left over from an earlier Reset.
-func (t *Timer) Wakeups() <-chan struct{} { return t.wakeups }
+func (t *Timer) GetWakeupChannel() <-chan struct{} { return t.wakeups }
 
 // Close stops the timer and joins its goroutines.
 func (t *Timer) Close() {
@@ -83,7 +83,7 @@ func (t *Timer) watchReloads(ctx context.Context, reloaded <-chan struct{}) {
 		case <-ctx.Done():
 			return
 		case <-reloaded:
-			reloaded = t.injector.Changed()
+			reloaded = t.injector.GetReloadChannel()
 			t.sendWakeup()
 		}
 	}

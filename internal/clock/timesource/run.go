@@ -90,7 +90,7 @@ func waitForNextPoll(ctx context.Context, hostClock *host.Clock, timer *host.Tim
 		select {
 		case <-ctx.Done():
 			return stepped
-		case <-timer.Wakeups():
+		case <-timer.GetWakeupChannel():
 		}
 	}
 }

@@ -33,8 +33,8 @@ type Source struct {
 	measure      func(context.Context, *host.Clock) (clock.Measurement, error)
 }
 
-// Name returns the canonical form of the source: "kernel" or "ntp://HOST:PORT".
-func (s Source) Name() string { return s.name }
+// GetName returns the canonical form of the source: "kernel" or "ntp://HOST:PORT".
+func (s Source) GetName() string { return s.name }
 
 // Parse parses values of the form "kernel" or "ntp://HOST[:PORT]". It refuses duplicates, which would vote twice.
 func Parse(values []string) ([]Source, error) {

@@ -17,7 +17,7 @@ func TestParseReturnsCanonicalNames(t *testing.T) {
 		"ntp://[0:0:0:0:0:0:0:1]":  "ntp://[::1]:123",
 		"ntp://[::ffff:127.0.0.1]": "ntp://127.0.0.1:123",
 	} {
-		if sources, err := Parse([]string{value}); err != nil || sources[0].Name() != expected {
+		if sources, err := Parse([]string{value}); err != nil || sources[0].GetName() != expected {
 			t.Errorf("Parse(%q) = %v, %v, expected %q", value, sources, err, expected)
 		}
 	}
@@ -55,8 +55,8 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := Parse([]string{value, sources[0].Name()}); err == nil || !strings.Contains(err.Error(), "listed twice") {
-			t.Fatalf("%q and its name %q are not duplicates: %v", value, sources[0].Name(), err)
+		if _, err := Parse([]string{value, sources[0].GetName()}); err == nil || !strings.Contains(err.Error(), "listed twice") {
+			t.Fatalf("%q and its name %q are not duplicates: %v", value, sources[0].GetName(), err)
 		}
 	})
 }

@@ -40,7 +40,7 @@ func (f *faultyFileSystem) OpenWriter(path string) (Writer, error) {
 func (f *faultyFileSystem) delaySync() error {
 	var elapsed time.Duration
 	for {
-		changed := f.injector.Changed()
+		changed := f.injector.GetReloadChannel()
 		settings := f.injector.GetSettings()
 		var timeout <-chan time.Time
 		if !settings.SyncStalled {
