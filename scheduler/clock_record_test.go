@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func configureMainnetSlots(config *beaconnode.Config) {
@@ -46,7 +47,7 @@ func TestStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
 func TestWrongClockAfterARebootIsNeverConfirmed(t *testing.T) {
 	runWithClockSteps(t, func(f *fixture, faults string, phase time.Duration) {
 		f.sleepUntil(startSlot, phase)
-		requireNoError(f.t, os.RemoveAll(f.config.RuntimeDir))
+		require.NoError(f.t, os.RemoveAll(f.config.RuntimeDir))
 		f.setFaults(faults)
 		f.startScheduler()
 		repeatFor(time.Minute, f.assertClockUnconfirmed)
@@ -65,7 +66,7 @@ func TestRecordedClockIsConfirmedByTheFirstCheck(t *testing.T) {
 		}
 		f.sleepUntil(startSlot, 6*time.Second)
 		assertImmediateStart("InitStore")
-		requireNoError(t, os.RemoveAll(f.config.RuntimeDir))
+		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 6*time.Second)
 		f.stopScheduler()

@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestEveryDutyFiresOnEachFork(t *testing.T) {
@@ -54,15 +55,15 @@ func TestSubscriber150SlotsBehindReceivesEverySlotOnce(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		subscription, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer subscription.Close()
 		_, err = subscription.Next(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.sleepUntil(startSlot+151, 0)
 		f.assertFired(startSlot, startSlot+150, defaultTypes...)
 		for _, live := range f.listDeliveries()[1:] {
 			event, err := subscription.Next(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected := map[duty.EventKind]duty.Status{duty.SlotEvent: duty.Missed, duty.DutyEvent: duty.Expired}[live.Kind]
 			if event.ID.Compare(live.ID) != 0 || event.Status != expected || !slices.Equal(event.Validators, live.Validators) {
 				t.Fatalf("received event %s as %s, expected %s as %s", event.ID, event.Status, live.ID, expected)

@@ -18,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -69,12 +70,12 @@ func runWithFixture(t *testing.T, upstreamCount int, configure func(*beaconnode.
 		for index := range upstreamCount {
 			nodeConfig.Seed = uint64(index)
 			node, err := beaconnode.New(nodeConfig)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			host := fmt.Sprintf("beacon%d.test", index)
 			transport[host], f.nodes, f.config.BeaconNodes = node, append(f.nodes, node), append(f.config.BeaconNodes, "http://"+host)
 		}
 		f.setFaults(`{}`)
-		requireNoError(t, scheduler.InitStore(f.config))
+		require.NoError(t, scheduler.InitStore(f.config))
 		test(t, f)
 	})
 }
@@ -87,23 +88,16 @@ func listValidators(count int) []duty.Validator {
 	return validators
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startScheduler starts a scheduler and a subscriber that resumes after the last delivery.
 func (f *fixture) startScheduler() {
 	s, err := scheduler.New(f.config)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	var options scheduler.SubscribeOptions
 	if deliveries := f.listDeliveries(); len(deliveries) > 0 {
 		options.Cursor = deliveries[len(deliveries)-1].ID
 	}
 	subscription, err := s.Subscribe(options)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -128,9 +122,9 @@ func (f *fixture) startScheduler() {
 }
 
 func (f *fixture) setFaults(content string) {
-	requireNoError(f.t, os.WriteFile(f.config.FaultFile, []byte(content), 0o600))
+	require.NoError(f.t, os.WriteFile(f.config.FaultFile, []byte(content), 0o600))
 	if f.scheduler != nil {
-		requireNoError(f.t, f.scheduler.ReloadFaults())
+		require.NoError(f.t, f.scheduler.ReloadFaults())
 	}
 }
 
@@ -147,7 +141,7 @@ func (f *fixture) injectReorg() {
 	truth, now := f.getChain(), time.Now()
 	reorg := chain.Reorg{Time: now, Depth: truth.GetReorgDepth(duty.Attester, truth.GetEpoch(truth.GetSlot(now)), now)}
 	for _, node := range f.nodes {
-		requireNoError(f.t, node.InjectReorg(reorg))
+		require.NoError(f.t, node.InjectReorg(reorg))
 	}
 	synctest.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestNewNamesTheInvalidValue(t *testing.T) {
@@ -31,7 +32,7 @@ func TestNewNamesTheInvalidValue(t *testing.T) {
 func assertRunFails(t *testing.T, config scheduler.Config, expected string) {
 	t.Helper()
 	s, err := scheduler.New(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := s.Run(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
 		t.Errorf("Run returned %v, expected an error that contains %q", err, expected)
 	}
@@ -49,7 +50,7 @@ func TestRunRefusesTheStoreOfAnotherChain(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+1, 0)
 		f.stopScheduler()
-		requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultOtherChain}))
+		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultOtherChain}))
 		assertRunFails(t, f.config, "data-dir belongs to the chain")
 	})
 }
@@ -58,10 +59,10 @@ func TestCancellationStopsEverythingWithin100Milliseconds(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		blocked, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer blocked.Close()
 		f.sleepUntil(startSlot+1, 0)
-		requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang}))
+		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang}))
 		f.sleepUntil(startSlot+4, 600*time.Millisecond)
 		f.setFaults(`{"sync_latency_ms": 400}`)
 		f.sleepUntil(startSlot+4, 700*time.Millisecond)

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestRestartLooksUpValidatorsOnlyWithoutAValidCache(t *testing.T) {
@@ -16,9 +17,9 @@ func TestRestartLooksUpValidatorsOnlyWithoutAValidCache(t *testing.T) {
 		for run, expectedCount := range []uint64{1, 1, 2, 2} {
 			if run == 2 {
 				content, err := os.ReadFile(path)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				content[len(content)-10] ^= 1
-				requireNoError(t, os.WriteFile(path, content, 0o600))
+				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}
 			f.startScheduler()
 			f.sleepUntil(startSlot+2*duty.Slot(run+1), 0)

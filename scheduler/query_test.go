@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestQueryResults(t *testing.T) {
@@ -77,7 +78,7 @@ func TestReorgNeverYieldsAStaleAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 				for _, fault := range faults {
-					requireNoError(t, f.nodes[0].AddFault(fault))
+					require.NoError(t, f.nodes[0].AddFault(fault))
 				}
 				f.startScheduler()
 				f.sleepUntil(boundarySlot+20, 900*time.Millisecond)
@@ -103,7 +104,7 @@ func TestReorgThatChangesNoRootCausesNoRefetch(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+4, time.Second)
 		requestCount := f.countRequests(beaconnode.EndpointProposer)
-		requireNoError(t, f.nodes[0].InjectReorg(chain.Reorg{Depth: 2}))
+		require.NoError(t, f.nodes[0].InjectReorg(chain.Reorg{Depth: 2}))
 		repeatFor(3*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
 		if added := f.countRequests(beaconnode.EndpointProposer) - requestCount; added != 0 {
 			t.Errorf("%d proposer requests followed the reorg, expected 0", added)
@@ -116,7 +117,7 @@ func TestUnannouncedReorgIsStaleForAtMostOneLease(t *testing.T) {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, time.Second)
-			requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind}))
+			require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind}))
 			f.injectReorg()
 			time.Sleep(slotDuration + 3*time.Second)
 			repeatFor(4*slotDuration, func() { f.queryAttesters(startSlot) })

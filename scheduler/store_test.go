@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestRestartInsideASlotFiresOnlyTheRemainingDuties(t *testing.T) {
@@ -32,7 +33,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 				f.startScheduler()
 				f.sleepUntil(startSlot+2, 0)
 				f.stopScheduler()
-				requireNoError(t, loseHistory(f))
+				require.NoError(t, loseHistory(f))
 				f.startScheduler()
 				f.sleepUntil(startSlot+4, 0)
 				f.stopScheduler()

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
@@ -14,7 +15,7 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 		for _, faultSlot := range []duty.Slot{startSlot, startSlot + 3} {
 			t.Run(fmt.Sprintf("%s from slot %d", kind, faultSlot), func(t *testing.T) {
 				runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
-					requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
+					require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
 					f.startScheduler()
 					// A voter that abandons the root leaves it unverified until the others have answered a probe.
 					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
@@ -31,7 +32,7 @@ func TestKnownDutiesFireThroughAnEpochWithoutUpstreams(t *testing.T) {
 	for _, kind := range []beaconnode.FaultKind{beaconnode.FaultCutOff, beaconnode.FaultHang} {
 		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 			for _, node := range f.nodes {
-				requireNoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
+				require.NoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
 			}
 			f.startScheduler()
 			f.sleepUntil(boundarySlot, 0)
@@ -55,7 +56,7 @@ func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
 	} {
 		for _, statusCode := range []int{400, 429, 500, 503} {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-				requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
+				require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
 				f.startScheduler()
 				f.sleepUntil(startSlot+30, 0)
 				f.assertMissed(types[0], boundarySlot, duty.ReasonUnresolved, false)
@@ -72,7 +73,7 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
-		requireNoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultFrozen}))
+		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultFrozen}))
 		time.Sleep(time.Millisecond)
 		f.injectReorg()
 		f.sleepUntil(startSlot+3, 0)

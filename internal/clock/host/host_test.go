@@ -11,32 +11,26 @@ import (
 
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // newFaultyClock returns a clock with the given fault file content, and a function that replaces the content.
 func newFaultyClock(t *testing.T, content string) (hostClock *host.Clock, reload func(content string)) {
 	path := filepath.Join(t.TempDir(), "faults.json")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	injector, err := fault.Load(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return host.New(injector), func(content string) {
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-		requireNoError(t, injector.Reload())
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, injector.Reload())
 	}
 }
 
 func newTimer(t *testing.T, hostClock *host.Clock) *host.Timer {
 	timer, err := hostClock.NewTimer()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(timer.Close)
 	return timer
 }

@@ -9,6 +9,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestConvertTimex(t *testing.T) {
@@ -33,9 +34,7 @@ func TestConvertTimex(t *testing.T) {
 
 func TestKernelSourceBoundsTheHostClockOrReportsItUnsynchronized(t *testing.T) {
 	source, err := parseSource(kernelName)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	measurement := source.pollOnce(t.Context(), host.New(nil))
 	if measurement.Err != nil && strings.Contains(measurement.Err.Error(), "unsynchronized") {
 		return

@@ -10,18 +10,15 @@ import (
 
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/sim/ntpserver"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func startServer(t *testing.T, behavior ntpserver.Behavior) (*ntpserver.Server, Source) {
 	server, err := ntpserver.Start(ntpserver.Config{Behavior: behavior})
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	t.Cleanup(server.Close)
 	source, err := parseSource(server.GetURL())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return server, source
 }
 

@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // Processes and queue entries per upstream are a tenth of those in scenarios/per-seat.yaml.
@@ -69,9 +70,7 @@ func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
 	}
 	for range fleetUpstreamCount {
 		server, err := newUpstreamServer(s, &Upstream{ClockOffset: s.random.drawDuration(-MaxDrift, MaxDrift)})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		s.upstreams = append(s.upstreams, server)
 	}
 	f := &fleet{simulation: s, serviceTime: time.Second / time.Duration(capacity)}
@@ -82,9 +81,7 @@ func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
 			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(index*seatValidatorCount + offset)})
 		}
 		registry, err := dutyset.NewRegistry(validators)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		member := &seat{fleet: f, index: index, snapshot: core.NewSnapshot(registry), inFlight: map[uint64]bool{}}
 		member.clock = hostClock{trueTime: &s.eventQueue, offset: s.random.drawDuration(-MaxDrift, MaxDrift)}
 		member.machine = core.New(core.Config{

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/internal/sim/deterministic"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // coverageSeedCount is the number of seeds from which every counted path must be reached.
@@ -38,9 +39,7 @@ func TestSeeds(t *testing.T) {
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, group.Wait())
 	t.Logf("%d seeds:\n%s", *seedCount, total)
 	for counter, count := range total {
 		if count == 0 && *seedCount >= coverageSeedCount {

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
 	"bifrost.internal/dutyd/internal/sim/runner/truetime"
 	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestFaultFileOfARestartedDaemonMatchesThePlan(t *testing.T) {
@@ -18,13 +19,9 @@ faults:
   - {kind: slow_disk, targets: [2], slot: 125, latency: 30ms}
   - {kind: stalled_disk, targets: [2], slot: 125, duration: 1s}
   - {kind: full_disk, targets: [2], slot: 125, external: true}`))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	plan, err := scenario.Expand(config, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	localShard := &shard.Shard{Plan: plan, Clock: truetime.NewClock(time.Now()), RuntimeDirectory: t.TempDir()}
 	restartTime, now := config.GetSlotStart(124), config.GetSlotStart(130)
 	supervisor := NewSupervisor(localShard, 2)
@@ -33,9 +30,7 @@ faults:
 		t.Fatal(err)
 	}
 	injector, err := fault.Load(supervisor.getFaultFilePath())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 
 	settings := injector.GetSettings()
 	actual := scenario.Clock{Error: settings.ClockOffset, RatePPM: settings.ClockRatePPM}.GetErrorAfter(now - restartTime)

@@ -8,18 +8,15 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func expandScenario(t *testing.T, name string) *scenario.Plan {
 	t.Helper()
 	loaded, err := scenario.Load(name)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	plan, err := scenario.Expand(loaded, 1)
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return plan
 }
 
@@ -36,9 +33,7 @@ func TestOperatorsAreObservedFromAnotherShardOfTheirSite(t *testing.T) {
 	operators := listAddresses("operator", 12)
 	for _, observers := range [][]Address{nil, listAddresses("observer", 4), listAddresses("observer", 8)} {
 		placement, err := New(plan, Shards{Operators: operators, Observers: observers})
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		for index, operator := range plan.Operators {
 			observer := placement.Observers[index]
 			site := slices.Index(slices.Concat(operators, observers), observer) % 4
@@ -66,17 +61,13 @@ func TestOverlappingPortRangesAreRejected(t *testing.T) {
 
 func TestReservationExcludesOtherRunsButNotTheServer(t *testing.T) {
 	placement, reservation, err := NewLocal(expandScenario(t, "aligned"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer reservation.Close()
 	if _, err := placement.ReservePorts(placement.Reference); err == nil {
 		t.Error("the ports were reserved twice")
 	}
 	listener, err := net.Listen("tcp", placement.Operators[0].Address.String())
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	listener.Close()
 }
 

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+
+	"bifrost.internal/dutyd/test/require"
 )
 
 const parentModeVariable = "PROCESS_TEST_PARENT"
@@ -46,15 +48,11 @@ func runParent() {
 
 func TestChildrenExitWhenParentIsKilled(t *testing.T) {
 	reader, writer, err := os.Pipe()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	defer reader.Close()
 	parent := exec.Command(os.Args[0])
 	parent.Env, parent.Stdout = append(os.Environ(), parentModeVariable+"=1"), writer
-	if err := parent.Start(); err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, parent.Start())
 	writer.Close()
 	if _, err := bufio.NewReader(reader).ReadString('\n'); err != nil {
 		t.Fatal(err)
@@ -70,14 +68,10 @@ func TestChildrenExitWhenParentIsKilled(t *testing.T) {
 
 func TestCloseKillsChildren(t *testing.T) {
 	group, err := NewGroup()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	exits := make(chan error)
 	_, err = Start(group.NewCommand("sleep", "120"), filepath.Join(t.TempDir(), "log"), func(_ int, err error) { exits <- err })
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	group.Close()
 	if err := <-exits; err == nil || !strings.Contains(err.Error(), "signal: killed") {
 		t.Fatalf("the exit handler received %v, expected an exit by SIGKILL", err)

@@ -8,22 +8,17 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestQueriesHaveTheConfiguredRateAndHotKeys(t *testing.T) {
 	for override, expectedCount := range map[string]int{"queries.rate=0": 0, "queries.rate=500": 21_500} {
 		config, err := scenario.Load("demo", override)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		plan, err := scenario.Expand(config, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		generator, err := newQueryGenerator(plan, time.Unix(1_000_000, 0))
-		if err != nil {
-			t.Fatal(err)
-		}
+		require.NoError(t, err)
 		queryCount, countByValidator := 0, map[duty.ValidatorIndex]int{0: 0}
 		for query, ok := generator.drawQuery(); ok; query, ok = generator.drawQuery() {
 			queryCount++
