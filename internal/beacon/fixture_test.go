@@ -15,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/upstream"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -106,7 +107,7 @@ func newDutyRequest(t testing.TB, endpoint dutyset.Endpoint, validatorCount int)
 		rows[index] = dutyset.LookupRow{Index: index, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch}
 	}
 	request := newLookupRequest(t, validatorCount)
-	request.Kind, request.Endpoint, request.Registry = upstream.FetchDuties, endpoint, request.Registry.ApplyLookup(rows)
+	request.Kind, request.Endpoint, request.Registry = upstream.FetchDuties, endpoint, dutysettest.ApplyLookup(request.Registry, rows)
 	return request
 }
 

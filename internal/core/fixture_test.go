@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/upstream"
 )
@@ -130,7 +131,7 @@ func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
 	case upstream.ProbeRoot:
 		response.Root = node.getRoot(request.Epoch - 1)
 	case upstream.LookUpValidators:
-		response.Registry = request.Registry.ApplyLookup([]dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
+		response.Registry = dutysettest.ApplyLookup(request.Registry, []dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
 	case upstream.FetchDuties:
 		response.Set = f.buildSet(request, node.getRoot(getDependency(&f.spec, request.Endpoint, request.Epoch).boundary))
 	}

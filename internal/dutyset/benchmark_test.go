@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 )
 
 func BenchmarkRegistry(b *testing.B) {
@@ -17,7 +18,7 @@ func BenchmarkRegistry(b *testing.B) {
 			validators[position] = duty.Validator{PublicKey: rows[position].PublicKey, Cluster: strconv.Itoa(position / 4)}
 		}
 		unconfirmed := newRegistry(b, validators...)
-		confirmed := unconfirmed.ApplyLookup(rows)
+		confirmed := dutysettest.ApplyLookup(unconfirmed, rows)
 		suffix := "/" + strconv.Itoa(validatorCount)
 		b.Run("create"+suffix, func(b *testing.B) {
 			for b.Loop() {
@@ -26,7 +27,7 @@ func BenchmarkRegistry(b *testing.B) {
 		})
 		b.Run("lookup"+suffix, func(b *testing.B) {
 			for b.Loop() {
-				if count := len(unconfirmed.ApplyLookup(rows).GetIndices()); count != validatorCount {
+				if count := len(dutysettest.ApplyLookup(unconfirmed, rows).GetIndices()); count != validatorCount {
 					b.Fatalf("confirmed %d validators, expected %d", count, validatorCount)
 				}
 			}

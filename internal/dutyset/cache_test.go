@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -19,7 +20,7 @@ func newCache(tb testing.TB) ([]byte, *dutyset.Registry) {
 	unscheduled.ActivationEpoch = duty.FarFutureEpoch
 	registry := newRegistry(tb, duty.Validator{Index: 1}, duty.Validator{Index: 2}, duty.Validator{Index: 3})
 	var cache bytes.Buffer
-	require.NoError(tb, registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled}).WriteCache(tb.Context(), &cache, cacheChain))
+	require.NoError(tb, dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1), newActiveRow(2), unscheduled}).WriteCache(tb.Context(), &cache, cacheChain))
 	return cache.Bytes(), newRegistry(tb, duty.Validator{PublicKey: getPublicKey(2)}, duty.Validator{Index: 3}, duty.Validator{Index: 4})
 }
 

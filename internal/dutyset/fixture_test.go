@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 )
 
 var testSpec = &duty.ChainSpec{SlotsPerEpoch: 4}
@@ -48,5 +49,5 @@ func confirmIndices(t reporter, registry *dutyset.Registry, indices ...duty.Vali
 	if err != nil {
 		t.Fatal(err)
 	}
-	return registry.ApplyLookup(rows)
+	return dutysettest.ApplyLookup(registry, rows)
 }

@@ -119,19 +119,3 @@ func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 	}
 	return next, nil
 }
-
-// ApplyLookup returns the registry after a lookup whose rows are known to be consistent, as in a simulation.
-// It panics otherwise.
-func (r *Registry) ApplyLookup(rows []LookupRow) *Registry {
-	builder := NewLookupBuilder(r)
-	for _, row := range rows {
-		if err := builder.AddRow(row); err != nil {
-			panic(err)
-		}
-	}
-	next, err := builder.BuildRegistry(context.Background())
-	if err != nil {
-		panic(err)
-	}
-	return next
-}

@@ -12,6 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -117,7 +118,7 @@ func TestRegistryMatchesModelAndIsImmutable(t *testing.T) {
 			previous, previousModel := registry, registryModel{maps.Clone(model.listed), maps.Clone(model.confirmed)}
 			var err error
 			if rapid.Bool().Draw(t, "isLookup") {
-				registry = registry.ApplyLookup(model.drawLookup(t))
+				registry = dutysettest.ApplyLookup(registry, model.drawLookup(t))
 			} else if registry, err = registry.ReplaceValidators(model.drawList(t)); err != nil {
 				t.Fatal(err)
 			}
@@ -132,7 +133,7 @@ func TestLookupIsPendingOnlyForNewValidators(t *testing.T) {
 	if !registry.IsLookupPending() {
 		t.Error("a new registry has no pending lookup")
 	}
-	registry = registry.ApplyLookup(nil)
+	registry = dutysettest.ApplyLookup(registry, nil)
 	for index, expected := range map[duty.ValidatorIndex]bool{1: false, 2: true} {
 		next, err := registry.ReplaceValidators([]duty.Validator{{Index: 1}, {Index: index}})
 		if err != nil || next.IsLookupPending() != expected {
@@ -166,7 +167,7 @@ func TestInvalidListIsRejected(t *testing.T) {
 
 func TestInconsistentLookupIsRejected(t *testing.T) {
 	registry := newRegistry(t, duty.Validator{Index: 1}, duty.Validator{PublicKey: getPublicKey(2)}, duty.Validator{PublicKey: getPublicKey(3)}, duty.Validator{Index: 4})
-	registry = registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1)})
+	registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1)})
 	for expected, rows := range map[string][]dutyset.LookupRow{
 		"validator 5 was not requested":   {newActiveRow(5)},
 		"validator 4: public key is zero": {{Index: 4}},

@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 )
 
 func checkOnlyValidator(t *testing.T, registry *dutyset.Registry, expected duty.Validator) {
@@ -21,7 +22,7 @@ func TestClusterConflictInUseDoesNotFailReloads(t *testing.T) {
 		validators := []duty.Validator{{PublicKey: getPublicKey(1), Cluster: test.keyCluster}, {Index: 1, Cluster: test.indexCluster}}
 		registry := newRegistry(t, validators...)
 		for range 3 {
-			registry = registry.ApplyLookup([]dutyset.LookupRow{newActiveRow(1)})
+			registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{newActiveRow(1)})
 			checkOnlyValidator(t, registry, duty.Validator{Index: 1, Cluster: test.expected})
 			_, err := registry.ReplaceValidators(append(slices.Clone(validators), duty.Validator{Index: 1, Cluster: "c"}))
 			checkError(t, err, `and "c"`)

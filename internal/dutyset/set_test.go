@@ -9,6 +9,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -108,7 +109,7 @@ func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 	if set.CoversValidator(registry, 2) || set.CoversRegistry(registry) || !slices.Equal(set.ListOmitted(registry), []duty.ValidatorIndex{2}) {
 		t.Error("the set covers active validator 2, which has no attestation")
 	}
-	registry = registry.ApplyLookup([]dutyset.LookupRow{{Index: 2, PublicKey: getPublicKey(2), ExitEpoch: 1}})
+	registry = dutysettest.ApplyLookup(registry, []dutyset.LookupRow{{Index: 2, PublicKey: getPublicKey(2), ExitEpoch: 1}})
 	if !set.CoversValidator(registry, 2) || !set.CoversRegistry(registry) {
 		t.Error("the set does not cover exited validator 2")
 	}

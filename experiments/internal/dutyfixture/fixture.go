@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/upstream"
@@ -51,7 +52,7 @@ func NewRequests(t testing.TB, validatorCount, batchCount int) []upstream.Reques
 		if err != nil {
 			t.Fatal(err)
 		}
-		requests[batch] = upstream.Request{Kind: upstream.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: registry.ApplyLookup(rows), Endpoint: dutyset.AttesterEndpoint}
+		requests[batch] = upstream.Request{Kind: upstream.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: dutysettest.ApplyLookup(registry, rows), Endpoint: dutyset.AttesterEndpoint}
 	}
 	return requests
 }

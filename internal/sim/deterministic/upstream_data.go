@@ -3,6 +3,7 @@ package deterministic
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/upstream"
@@ -42,7 +43,7 @@ func lookUpValidators(request *upstream.Request, view *beaconnode.View) *dutyset
 			})
 		}
 	}
-	return request.Registry.ApplyLookup(rows)
+	return dutysettest.ApplyLookup(request.Registry, rows)
 }
 
 // getDutyType returns the first duty type that endpoint serves.
