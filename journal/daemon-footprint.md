@@ -39,3 +39,9 @@ The standard collectors stay: operators alert on them, and they cost 0.4 MiB.
 The target is missed by about 1.4 MiB. Two thirds of the RSS is the binary's own pages, which all processes on a host
 share, so one more seat costs about 4.8 MiB. Unmapping those pages after start would lower the number and free no memory,
 so it was not tried. The other large removable part is the Prometheus client with protobuf, which is in the library's API.
+
+## Later
+
+The rejection of `GOGC=50` for large nodes was reversed. With public keys and a slow upstream, some nodes with 40,000 validators peaked
+above 40 MiB. [The firing path](firing-path.md) has those runs, and the timer slack. `GOGC=25` at 4 validators was tried again: 14.7-14.9 MiB
+against 15.1, which still misses the target.

@@ -69,6 +69,6 @@ Before the last two changes, the real daemon with 40,000 public keys was ready a
 average 21, 430-520 ms of CPU, peak RSS 27-29 MiB), of which 117-151 ms passed before it listened. Reading the list,
 the lookup and the first duty request depend on each other, and the two responses alone take about 130 ms to decode.
 The two changes save about 15 ms. Reaching 200 ms probably needs the lookup off that path, for example by saving its
-result. That was not tried.
+result. That came later: see [restart time](restart-time.md).
 
 With 4 validators: 21-23 ms and 12.6 MiB. With 400,000: 4.0-4.1 s and 146-150 MiB. With 2,000,000: 19.4 s and 683 MiB.
