@@ -22,6 +22,7 @@ linters:
             - {pkg: bifrost.internal/dutyd/internal/sim, desc: the simulator is for tests}
             - {pkg: bifrost.internal/dutyd/test, desc: the test harness imports the simulator}
             - {pkg: bifrost.internal/dutyd/internal/eventlog/eventlogtest, desc: eventlogtest is for tests}
+            - {pkg: bifrost.internal/dutyd/internal/dutyset/dutysettest, desc: dutysettest is for tests}
             - {pkg: bifrost.internal/dutyd/internal/store/vfs/memfs, desc: memfs is for tests}
             - {pkg: testing, desc: testing is for tests}
         checker-imports-no-scheduler-logic:

@@ -20,6 +20,8 @@ require (
 	github.com/tidwall/pretty v1.2.0 // indirect
 	github.com/tidwall/tinylru v1.1.0 // indirect
 	github.com/tmaxmax/go-sse v0.12.0 // indirect
+	golang.org/x/net v0.59.0 // indirect
+	golang.org/x/text v0.45.0 // indirect
 )
 
 replace bifrost.internal/dutyd => ../

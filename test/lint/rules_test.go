@@ -37,6 +37,7 @@ func listViolations() []violation {
 		{"cmd/dutyd", module + "/internal/sim/beaconnode", "", productionRule},
 		{"client", module + "/test/harness", "", productionRule},
 		{"internal/httpapi", module + "/internal/eventlog/eventlogtest", "", productionRule},
+		{"internal/beacon", module + "/internal/dutyset/dutysettest", "", productionRule},
 		{"internal/store", module + "/internal/store/vfs/memfs", "", productionRule},
 		{"internal/beacon", "testing", "", productionRule},
 		{"internal/sim/checker", module + "/internal/core", "", checkerRule},
