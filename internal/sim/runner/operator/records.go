@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -20,11 +21,15 @@ import (
 // delay the fault, which lists the directory anyway.
 const listingMargin = 15 * time.Second
 
-// ListRecords records the content of the operator's store.
+// ListRecords records the content of the operator's store. There is none between a wipe and the restart.
 func (s *Supervisor) ListRecords() error {
 	s.dataMutex.RLock()
 	defer s.dataMutex.RUnlock()
-	return s.listDirectory(s.getStatePath(dataDirectoryName), s.shard.Clock.Now())
+	directory := s.getStatePath(dataDirectoryName)
+	if _, err := os.Stat(directory); err != nil {
+		return ignoreMissingFile(err)
+	}
+	return s.listDirectory(directory, s.shard.Clock.Now())
 }
 
 // listRecordsPeriodically lists the store twice per retention period, if the run is longer than half of one.
