@@ -44,11 +44,12 @@ func (m *Machine) sendProbes() {
 }
 
 // isProbeAllowed holds back the probe of a new boundary while the upstream's clock may still reject it, unless duties
-// of the boundary's own epoch depend on it.
+// of the boundary's own epoch depend on it. Until the prefetch needs the root, it waits a random part of a slot more.
 func (m *Machine) isProbeAllowed(node *upstreamNode, b *boundary) bool {
+	delay := m.getUpstreamEpochDelay(b.epoch)
 	return m.spec.EpochOf(node.head.slot) >= b.epoch ||
 		slices.ContainsFunc(m.tracks, func(t *track) bool { return t.epoch == b.epoch && t.boundary == b.epoch }) ||
-		m.waitFor(m.getUpstreamEpochDelay(b.epoch))
+		(m.waitFor(delay) && (m.isPrefetchTime() || m.waitFor(delay+time.Duration(node.probePhase*float64(m.spec.SlotDuration)))))
 }
 
 // needsConfirmation reports whether r, one of the boundary's reports, confirms nothing until it is repeated.

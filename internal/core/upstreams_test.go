@@ -57,6 +57,7 @@ func TestLeaseOfAnImpliedRootIsRenewedInTime(t *testing.T) {
 func TestNewBoundaryIsNotProbedBeforeEveryUpstreamClockReachesIt(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot && r.Epoch == testEpoch+2 }
+	f.machine.upstreams[0].probePhase = 0 // The earliest of the random probe times.
 	for expectedCount, offset := range []time.Duration{999 * time.Millisecond, time.Second} {
 		if f.advanceTo(f.spec.FirstSlot(testEpoch+1), offset); len(f.pending) != expectedCount {
 			t.Fatalf("%d probes at %s into the epoch, expected %d", len(f.pending), offset, expectedCount)
