@@ -1,0 +1,31 @@
+# Journal
+
+One entry per design decision: the problem, the options with their figures, and what failed. An entry describes the code at the
+time of its decision. [The manual](../README.md#manual) describes the present.
+
+| Area | Entry | Decision |
+|-|-|-|
+| Design | [Prior art](prior-art.md) | What six production clients do on early wake-ups, reorgs, slow fetches and slow subscribers, and what follows |
+| | [State machine](state-machine.md) | One write at a time, deduplication off the firing path, no periodic validator lookup |
+| | [Firing protocol](firing-protocol.md) | Save, check again, then deliver; a durable fence for added validators |
+| | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
+| Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |
+| | [Time sources](time-sources.md) | The estimator that narrows the interval from NTP or the kernel |
+| | [Timers](timers.md) | The runtime's timer plus a timerfd, without a busy-wait |
+| Store | [Store engine](store-engine.md) | A preallocated segment log instead of bbolt or a WAL library |
+| | [Rollback marker](rollback-marker.md) | An unsynced file outside the store detects a restored backup |
+| Upstreams | [Votes and leases](votes-and-leases.md) | How the root in use is chosen, and for how long it is verified |
+| | [Batches and hedges](batches-and-hedges.md) | The batch size and the hedge schedule |
+| | [Probe bursts](probe-bursts.md) | A random probe lead, so that processes do not probe together |
+| | [Upstream overload](upstream-overload.md) | Later hedges and fewer requests after a 429 or 503 |
+| | [Duty decoding](duty-decoding.md) | Streaming decoding into columns |
+| | [Beacon API review](beacon-api-review.md) | Mismatches with the specification and with server sources, and their fixes |
+| Daemon | [Firing path](firing-path.md) | Where a firing's lag and the idle CPU time go, and what reduced them |
+| | [Restart time](restart-time.md) | A cache of the validator lookup |
+| | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
+| | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
+| | [Validator files](validator-files.md) | Which irregular input is accepted, and which is an error |
+| | [Logging](logging.md) | Logs that neither flood nor block |
+| Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |
+| | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
+| | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
