@@ -60,7 +60,7 @@ func (c *statusCollector) addDutyGauges() {
 	}, "state")
 	c.addGaugeVector("dutyd_epoch_resolved", "1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
 		collectResolvedEpochs, "type", "epoch")
-	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type has no firing window at the current clock uncertainty.", func(s *duty.NodeStatus, emit emitFunc) {
+	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
 		for dutyType := range duty.TypeCount {
 			emit(convertBool(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
 		}

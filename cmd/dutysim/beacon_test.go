@@ -1,0 +1,27 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestDocumentedBeaconConfigIsAccepted(t *testing.T) {
+	page, err := os.ReadFile("../../docs/simulated-beacon.md")
+	require.NoError(t, err)
+	_, example, _ := strings.Cut(string(page), "```json\n")
+	example, _, _ = strings.Cut(example, "```")
+	options := beaconOptions{
+		config:     beaconnode.Config{Chain: chain.NewConfig(1, time.Time{}, 40_000)},
+		configPath: filepath.Join(t.TempDir(), "config.json"),
+	}
+	require.NoError(t, os.WriteFile(options.configPath, []byte(example), 0o600))
+	_, err = options.createNode()
+	require.NoError(t, err)
+}
