@@ -49,3 +49,10 @@ func TestFormatChangesTruncatesLongLists(t *testing.T) {
 	text := FormatChanges(duty.ValidatorChanges{Added: make([]duty.Validator, 60), Removed: []duty.Validator{{Index: 5, Cluster: "c"}}})
 	assertText(t, text, "60 added, 1 removed, 0 pending\n"+strings.Repeat("added    0\n", 50)+"added    and 10 more\nremoved  5            c\n")
 }
+
+func TestDisabledTypeNamesTheSettings(t *testing.T) {
+	actual := FormatStatus(duty.NodeStatus{DisabledTypes: []duty.Type{duty.PayloadAttester}})
+	if expected := "[payload_attester]: offset and max-drift leave no window"; !strings.Contains(actual, expected) {
+		t.Errorf("text:\n%s\nexpected it to contain %q", actual, expected)
+	}
+}

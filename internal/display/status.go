@@ -44,7 +44,7 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Store", describeStore(&status.Store)},
 	}
 	if len(status.DisabledTypes) > 0 {
-		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: no window at this clock uncertainty", status.DisabledTypes)})
+		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
 	}
 	if status.FaultInjection {
 		rows = append(rows, []string{"Warning", "fault injection is enabled"})

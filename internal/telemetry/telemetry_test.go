@@ -159,7 +159,7 @@ func TestStatusTransitions(t *testing.T) {
 		f.status.Store.FencedUntil, f.status.Clock.Problem, f.status.DisabledTypes = time.Now().Add(time.Minute), "stepped", []duty.Type{duty.PayloadAttester}
 		f.status.Epochs = []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{1}}}
 		f.observeStatusFor(time.Minute)
-		f.assertLogs("firing_resumes_at=2000-01-01T00:01:00Z", "problem=stepped", "types=[payload_attester]", "msg=ready")
+		f.assertLogs("firing_resumes_at=2000-01-01T00:01:00Z", "problem=stepped", `offset and max-drift leave no window" types=[payload_attester]`, "msg=ready")
 
 		f.ObserveStatus(duty.NodeStatus{Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Reason: duty.ReasonReorg}}})
 		f.ObserveStatus(duty.NodeStatus{Ready: true, Epochs: []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{2}}}})
