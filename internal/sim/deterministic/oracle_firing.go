@@ -87,7 +87,7 @@ func (p *process) checkPublished(records []record.Record) {
 			p.counts[CountVoidRecords]++
 		case header.Reason == duty.ReasonAlreadyFired:
 			p.counts[CountMovedAttestations] += len(rows.Validators)
-		case header.Reason == duty.ReasonHistoryUnknown:
+		case header.Reason == duty.ReasonHistoryUnknown && rows != nil: // A corrupt record has no rows.
 			p.counts[CountFencedDuties] += len(rows.Validators)
 		}
 	}
