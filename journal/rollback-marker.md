@@ -39,3 +39,14 @@ it is a loss with that flag too.
   sync. A trusted start now copies those records into its own first commit, and all 3,000 seeds pass: 69,000 failed commits and 98,000
   starts, of which 25,000 reported a loss.
 - **Two paths to one directory.** With a marker per spelling, a stale one could vouch for a backup. The key is the resolved path.
+
+## Validators added across a restart
+
+At first only a reload fenced its additions. Three independent checks then found three ways around that: a reload on a full
+disk, a reload before any upstream had answered, and a crash between editing the list and reloading it. Each was followed by a
+restart, and the last fired 101 attestations in the same epoch.
+
+The first fix made a reload wait for its fence and fail after 3 s. It left the third way open, and the operator's edited file
+still reached the next start. It was replaced by a record of the list beside the marker, written only when no fence is unsaved.
+A start fences whatever the record lacks, which closes all three, and a reload no longer depends on the disk. The runtime
+directory suffices, because losing it fences every validator anyway.

@@ -54,6 +54,7 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
+	added := s.listAddedValidators(openStore)
 	cacheErr := s.loadLookupCache(ctx, openStore.GetChain())
 	a := &actor{
 		Scheduler: s, ctx: ctx, machine: s.newMachine(openStore), timer: timer, store: openStore,
@@ -71,13 +72,14 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	a.workers.Go(a.runStoreOperations)
 	a.workers.Go(a.encodeRows)
 	a.workers.Go(a.maintainClockRecord)
+	a.workers.Go(a.maintainListRecord)
 	a.workers.Go(a.reportObservations)
 	a.workers.Go(func() { a.maintainLookupCache(cacheErr) })
 	a.workers.Go(func() {
 		timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { a.sendInput(measurement) })
 	})
 
-	err = a.processInputs()
+	err = a.processInputs(newFenceInput(s.snapshot.Load().Registry, added))
 	cancel()
 	s.log.Close()
 	a.applyEffects(a.machine.Step(s.clock.Now(), core.Cancel{}))
@@ -100,8 +102,8 @@ func (s *Scheduler) newMachine(openStore *store.Store) *core.Machine {
 	return core.New(config)
 }
 
-func (a *actor) processInputs() error {
-	for input := core.Input(core.Wakeup{}); a.ctx.Err() == nil; input = a.receiveInput() {
+func (a *actor) processInputs(input core.Input) error {
+	for ; a.ctx.Err() == nil; input = a.receiveInput() {
 		if err := a.processInput(input); err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ type Config struct {
 	BeaconNodes []string
 	// BeaconHeaders holds request headers, keyed by an element of BeaconNodes.
 	BeaconHeaders map[string]http.Header
-	// Validators is the initial list. Validators that SetValidators adds later are fenced, these are not.
+	// Validators is the initial list. Those that the previous process did not list are fenced, as in SetValidators.
 	Validators []duty.Validator
 
 	// DataDir holds the durable records. One process locks it.

@@ -49,7 +49,9 @@ func TestRestartFindsChangesSinceTheCacheWasWritten(t *testing.T) {
 		f.config.Validators = all
 		f.startScheduler()
 		f.sleepUntil(20*32, 0)
-		f.assertFired(18*32+4, 20*32-1, duty.Proposer, duty.Attester)
+		// The added validators are fenced for their first duties, and for the attestations of that epoch.
+		f.assertFired(18*32+5, 20*32-1, duty.Proposer, duty.Aggregator)
+		f.assertFired(19*32, 20*32-1, duty.Attester)
 		if counts, expected := f.scheduler.GetStatus().Validators, (duty.ValidatorCounts{Total: 640, Active: 639, Exited: 1}); counts != expected {
 			t.Errorf("counts %+v, expected %+v", counts, expected)
 		}

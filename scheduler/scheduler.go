@@ -40,6 +40,9 @@ type Scheduler struct {
 	reading  atomic.Pointer[clock.Reading]
 	status   atomic.Pointer[duty.NodeStatus]
 
+	// listDigest describes the latest validator list.
+	listDigest atomic.Pointer[dutyset.ListDigest]
+
 	// mutex serializes SetValidators with itself and with the start of Run.
 	mutex            sync.Mutex
 	hasStarted       bool
@@ -64,6 +67,7 @@ func New(config Config) (*Scheduler, error) {
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
+	digest := dutyset.NewListDigest(config.Validators)
 	config.Validators = nil
 	s := &Scheduler{config: config, validatorUpdates: make(chan validatorUpdate), stopped: make(chan struct{})}
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
@@ -78,6 +82,7 @@ func New(config Config) (*Scheduler, error) {
 	s.clock, s.log = host.New(s.faults), eventlog.New(s.readClock)
 	s.reading.Store(new(clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift}).Read(s.clock.Now())))
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
+	s.listDigest.Store(&digest)
 	s.publishSnapshot(core.NewSnapshot(registry))
 	if s.telemetry, err = telemetry.New(config.Logger, config.Registerer, s.GetStatus); err != nil {
 		return nil, err

@@ -1,20 +1,13 @@
 package scheduler
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"strings"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
-
-// fenceTimeout is how long SetValidators waits for the fence of added validators to become durable.
-const fenceTimeout = 3 * time.Second
 
 // validatorUpdate is a registry that was built outside the actor. It is refused if a lookup has replaced its base.
 type validatorUpdate struct {
@@ -24,8 +17,8 @@ type validatorUpdate struct {
 }
 
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
-// stays in use. A validator that is added while the scheduler runs may come from another node, so it fires no
-// attestation of the epoch in progress and no duty that is already due. Adding one fails if that fence cannot be saved.
+// stays in use. An added validator may come from another node, so it fires no
+// attestation of the epoch in progress and no duty that is already due.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -35,15 +28,15 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 		if err != nil {
 			return duty.ValidatorChanges{}, err
 		}
-		changes := registry.ListChanges(base)
+		changes, digest := registry.ListChanges(base), dutyset.NewListDigest(validators)
 		if !s.hasStarted {
+			s.listDigest.Store(&digest)
 			s.publishSnapshot(core.NewSnapshot(registry))
 			return changes, nil
 		}
-		if len(changes.Added) > 0 {
-			err = s.saveFence(base, changes.Added)
-		}
-		if err == nil {
+		// The fence precedes the digest, so that the list is not recorded without it.
+		if err = s.submitUpdate(base, newFenceInput(base, changes.Added)); err == nil {
+			s.listDigest.Store(&digest)
 			err = s.submitUpdate(base, core.ReplaceValidators{Registry: registry})
 		}
 		if err == nil {
@@ -69,17 +62,11 @@ func (s *Scheduler) submitUpdate(base *dutyset.Registry, input core.ReplaceValid
 	}
 }
 
-// saveFence fences the added validators, and waits until a restart would keep the fence.
-func (s *Scheduler) saveFence(base *dutyset.Registry, added []duty.Validator) error {
-	err := s.submitUpdate(base, core.ReplaceValidators{Registry: base, Added: new(record.NewFence(added))})
-	ctx, cancel := context.WithTimeout(context.Background(), fenceTimeout)
-	defer cancel()
-	for snapshot := s.snapshot.Load(); err == nil && snapshot.HasUnsavedFence; snapshot = s.snapshot.Load() {
-		_, err = s.WaitForChange(ctx, snapshot.Version)
+// newFenceInput returns an input that keeps registry and fences the added validators, if any.
+func newFenceInput(registry *dutyset.Registry, added []duty.Validator) core.ReplaceValidators {
+	input := core.ReplaceValidators{Registry: registry}
+	if len(added) > 0 {
+		input.Added = new(record.NewFence(added))
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("the fence of %d added validators was not saved within %s (%s); repeat the reload before any restart",
-			len(added), fenceTimeout, strings.Join(s.status.Load().NotReadyReasons, "; "))
-	}
-	return err
+	return input
 }

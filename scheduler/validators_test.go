@@ -61,24 +61,51 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 	})
 }
 
-func TestValidatorsAreAddedOnlyWithADurableFence(t *testing.T) {
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		all := f.config.Validators
-		f.config.Validators = all[:400]
-		f.startScheduler()
-		f.sleepUntil(startSlot+2, 0)
-		f.setFaults(`{"disk_full": true}`)
-		if _, err := f.scheduler.SetValidators(all); err == nil || !strings.Contains(err.Error(), "store_error") {
-			t.Errorf("error %v, expected one that names the store error", err)
-		}
-		if total := f.scheduler.GetStatus().Validators.Total; total != 400 {
-			t.Errorf("%d validators after the error, expected 400", total)
-		}
-		f.setFaults(`{}`)
-		if changes, err := f.scheduler.SetValidators(all); err != nil || len(changes.Added) != 240 {
-			t.Errorf("added %d validators with error %v, expected 240", len(changes.Added), err)
-		}
-	})
+func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
+	reload := func(f *fixture) {
+		_, err := f.scheduler.SetValidators(f.config.Validators)
+		require.NoError(f.t, err)
+		time.Sleep(time.Second)
+	}
+	for name, beforeRestart := range map[string]func(f *fixture){
+		"no reload":             func(*fixture) {},
+		"reload on a full disk": func(f *fixture) { f.setFaults(`{"disk_full": true}`); reload(f) },
+		"start without upstreams": func(f *fixture) {
+			f.stopScheduler()
+			require.NoError(f.t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff}))
+			f.startScheduler()
+			time.Sleep(time.Second)
+			reload(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				all := f.config.Validators
+				for index := 200; index < 500; index++ {
+					all[index] = duty.Validator{PublicKey: chain.GetPublicKey(all[index].Index)}
+				}
+				f.config.Validators = all[:400]
+				f.startScheduler()
+				f.sleepUntil(startSlot+2, 0)
+				f.config.Validators = all
+				beforeRestart(f)
+				f.stopScheduler()
+				f.setFaults(`{}`)
+				f.nodes[0].ClearFaults()
+				f.startScheduler()
+				f.sleepUntil(boundarySlot+1, 0)
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, time.Now()), func(index duty.ValidatorIndex) bool { return index >= 400 })
+				events := f.listDutyEvents(duty.Attester, boundarySlot-1)
+				if len(events) != 2 || events[0].Reason != duty.ReasonHistoryUnknown || !slices.Equal(events[1].Validators, expected) {
+					t.Fatalf("outcomes %v, expected history_unknown and the firing of %v", listOutcomes(events), expected)
+				}
+				f.stopScheduler()
+				f.startScheduler() // The list is now recorded, so nothing is fenced again.
+				f.sleepUntil(boundarySlot+3, 0)
+				f.assertFired(boundarySlot, boundarySlot+2, duty.Attester)
+			})
+		})
+	}
 }
 
 func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
@@ -89,26 +116,5 @@ func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
 		if status := f.scheduler.GetStatus(); status.Ready || !strings.Contains(strings.Join(status.NotReadyReasons, "\n"), "key shares") {
 			t.Errorf("ready %t with reasons %v, expected a reason that names key shares", status.Ready, status.NotReadyReasons)
 		}
-	})
-}
-
-func TestValidatorsAreNotAddedBeforeTheirFenceCanBeDated(t *testing.T) {
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		all := f.config.Validators
-		f.config.Validators = all[:1]
-		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff, End: f.getChain().GetSlotStart(startSlot + 3)}))
-		f.startScheduler()
-		f.sleepUntil(startSlot+1, 0)
-		if _, err := f.scheduler.SetValidators(all); err == nil || !strings.Contains(err.Error(), "no beacon node") {
-			t.Fatalf("error %v, expected one that names the missing beacon node", err)
-		}
-		f.sleepUntil(startSlot+8, 0)
-		_, err := f.scheduler.SetValidators(all)
-		require.NoError(t, err)
-		f.stopScheduler()
-		f.config.Validators = all
-		f.startScheduler()
-		f.sleepUntil(startSlot+11, 0)
-		f.assertMissed(duty.Attester, startSlot+10, duty.ReasonHistoryUnknown, false)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -63,6 +64,13 @@ func newMarkerFile(fileSystem vfs.FileSystem, dataDirectory string, options *Opt
 	return &markerFile{fileSystem: fileSystem, path: path, hasSharedParent: hasSharedParent, bootDigest: sha256.Sum256([]byte(bootID))}, nil
 }
 
+// newRuntimeFile returns a file that shares the rollback marker's directory, base name and boot ID.
+func (s *Store) newRuntimeFile(extension string) *markerFile {
+	marker := s.marker
+	path := strings.TrimSuffix(marker.path, filepath.Ext(marker.path)) + extension
+	return &markerFile{fileSystem: marker.fileSystem, path: path, hasSharedParent: marker.hasSharedParent, bootDigest: marker.bootDigest}
+}
+
 // checkDirectory refuses a default directory that another user created or can write to.
 func (f *markerFile) checkDirectory() error {
 	if !f.hasSharedParent {
@@ -73,7 +81,7 @@ func (f *markerFile) checkDirectory() error {
 
 // readMarker returns nil if the marker is missing or torn.
 func (f *markerFile) readMarker() (*marker, error) {
-	block, err := f.readContent()
+	block, err := f.readContent(markerSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("read rollback marker: %w", err)
 	}
@@ -87,7 +95,7 @@ func (f *markerFile) readMarker() (*marker, error) {
 	return &marker{durable, bootDigest == f.bootDigest}, nil
 }
 
-func (f *markerFile) readContent() ([]byte, error) {
+func (f *markerFile) readContent(size int) ([]byte, error) {
 	if err := f.checkDirectory(); err != nil {
 		return nil, err
 	}
@@ -96,7 +104,7 @@ func (f *markerFile) readContent() ([]byte, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	block := make([]byte, markerSize)
+	block := make([]byte, size)
 	length, err := reader.ReadAt(block, 0)
 	return block[:length], err
 }
@@ -130,6 +138,15 @@ func (f *markerFile) writeContent() (err error) {
 		return fmt.Errorf("write rollback marker: %w", err)
 	}
 	return nil
+}
+
+// overwriteContent writes content and its checksum at the start of a file that is not kept open.
+func (f *markerFile) overwriteContent(content []byte) error {
+	writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.WriteBuffers(0, appendChecksum(content, 0)), writer.Close())
 }
 
 func (f *markerFile) openWriter() (vfs.Writer, error) {

@@ -75,7 +75,7 @@ func (s *Store) createEmptyStore(bootTime time.Time) error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
-	if _, err := s.marker.readContent(); err == nil || errors.Is(err, io.EOF) {
+	if _, err := s.marker.readContent(markerSize); err == nil || errors.Is(err, io.EOF) {
 		return fmt.Errorf("already has the rollback marker %s, so this is not a first start: run without init", s.marker.path)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
