@@ -10,6 +10,7 @@ import (
 // Archive reads the stored duty events.
 type Archive interface {
 	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
+	// With an error it returns the records that are readable.
 	ReadSlot(duty.Slot) ([]record.Record, error)
 }
 

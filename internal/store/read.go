@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -9,12 +10,12 @@ import (
 )
 
 // ReadSlot returns the records of slot in ID order, with their outcomes and without definitions.
-// It leaves out corrupt records, so that replay continues past them.
+// If a record of slot may be corrupt, it returns the readable records together with an error.
 func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	reader := recordReader{catalog: s.catalog}
 	records, err := reader.readRecords(slotRange{slot, slot}, newEmptySlotRange())
-	if err != nil {
-		return nil, fmt.Errorf("read the records of slot %d: %w", slot, err)
+	if err := cmp.Or(err, reader.skippedErr); err != nil {
+		return records, fmt.Errorf("read the records of slot %d: %w", slot, err)
 	}
 	return records, nil
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"slices"
 
@@ -50,10 +49,7 @@ func (r *recordReader) visitDirectory(filter Filter, visit func(duty.Event) bool
 	if isValidatorStored {
 		err = r.visitEvents(filter, visit)
 	}
-	return errors.Join(err, r.getCorruptionError(func(segmentNumber uint64) bool {
-		_, err := r.ensureOpen(fileID{segmentNumber, logFile})
-		return !errors.Is(err, fs.ErrNotExist) // The newest checkpoint also lists the segments that were pruned after it.
-	}))
+	return errors.Join(err, r.getCorruptionError(r.hasLog))
 }
 
 // findValidator maps publicKey to an index, because missed events have no definitions. It returns nil if it is unknown.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -15,6 +16,8 @@ type recordReader struct {
 	catalog *catalog
 	// corruptSegments holds the number of each segment in which a durable commit was unreadable.
 	corruptSegments []uint64
+	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
+	skippedErr error
 
 	openFileID fileID
 	openFile   *frameReader
@@ -47,17 +50,34 @@ func (r *recordReader) skipCorruption(file fileID, err error) error {
 	if !errors.Is(err, errCorrupt) {
 		return err
 	}
+	r.recordCorruption(file, true)
+	return nil
+}
+
+func (r *recordReader) recordCorruption(file fileID, affectsRequestedSlots bool) {
+	if affectsRequestedSlots {
+		r.skippedErr = r.newCorruptionError(file)
+	}
 	if file.kind == logFile && !slices.Contains(r.corruptSegments, file.segmentNumber) {
 		r.corruptSegments = append(r.corruptSegments, file.segmentNumber)
 	}
-	return nil
+}
+
+func (r *recordReader) newCorruptionError(file fileID) error {
+	return fmt.Errorf("%s: %w", r.catalog.getPath(file), errCorrupt)
+}
+
+// hasLog reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned after it.
+func (r *recordReader) hasLog(segmentNumber uint64) bool {
+	_, err := r.ensureOpen(fileID{segmentNumber, logFile})
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // getCorruptionError names the corrupt logs for whose segment number isRelevant is true. It is nil if there are none.
 func (r *recordReader) getCorruptionError(isRelevant func(segmentNumber uint64) bool) (err error) {
 	for _, number := range r.corruptSegments {
 		if isRelevant(number) {
-			err = errors.Join(err, fmt.Errorf("%s: %w", r.catalog.getPath(fileID{number, logFile}), errCorrupt))
+			err = errors.Join(err, r.newCorruptionError(fileID{number, logFile}))
 		}
 	}
 	return err
@@ -68,7 +88,7 @@ func (r *recordReader) readEvents(slots slotRange) (events []locatedEvent, err e
 	for _, s := range r.catalog.selectSegments(func(s *segment) bool { return s.slots.overlaps(slots) }) {
 		summary, index, err := r.catalog.loadIndex(s)
 		if err == nil && index.getIntactLength(summary.id) < summary.durableLength {
-			err = r.skipCorruption(fileID{summary.number, logFile}, errCorrupt)
+			r.recordCorruption(fileID{summary.number, logFile}, index.mayLackCommit(&summary, slots) && r.hasLog(summary.number))
 		}
 		for kind := logFile; err == nil && kind < fileKindCount; kind++ {
 			events, err = r.appendFileEvents(events, fileID{summary.number, kind}, index[kind], slots)

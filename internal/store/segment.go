@@ -68,3 +68,23 @@ func (i *segmentIndex) getIntactLength(segmentID uint64) (length int64) {
 	}
 	return length
 }
+
+// mayLackCommit reports whether a durable frame that is absent from the index can hold a record of slots.
+// Commits are in slot order, so the nearest indexed frames with records bound the slots of an absent one.
+func (i *segmentIndex) mayLackCommit(summary *segmentSummary, slots slotRange) bool {
+	firstSlot, endOffset, hasGap := summary.slots.first, int64(0), false
+	for _, header := range i[logFile] {
+		if header.segmentID != summary.id {
+			continue
+		}
+		hasGap, endOffset = hasGap || header.offset != endOffset, header.getEndOffset()
+		if header.slots.isEmpty() {
+			continue
+		}
+		if hasGap && slots.overlaps(slotRange{firstSlot, header.slots.last}) {
+			return true
+		}
+		firstSlot, hasGap = header.slots.first, false
+	}
+	return (hasGap || endOffset < summary.durableLength) && slots.overlaps(slotRange{firstSlot, summary.slots.last})
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestReadSlotReturnsCorruptionWithTheReadableRecords(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 1)
+	first := n.fireRecord(newRecord(2, duty.Proposer, newRows(2, 1)))
+	start := n.active.segment.durableLength
+	n.fireSlots(2, 2)
+	frames := n.active.segment.index[logFile]
+	rowsOffset := frames[len(frames)-1].getRowsOffset()
+	last := n.fireRecord(newRecord(2, duty.Aggregator, newRows(2, 2)))
+	n.fireSlots(3, 3)
+	snapshot := n.disk.TakeSnapshot(testDataDir)
+	// The offsets cover the frame header, the metadata block and the first byte of the validator block.
+	for offset := start; offset <= rowsOffset; offset++ {
+		require.NoError(t, n.Close())
+		snapshot["0000000002.log"][offset] ^= 1
+		n.disk.RestoreSnapshot(testDataDir, snapshot)
+		n.openStore()
+		records, err := n.ReadSlot(2)
+		requireErrorText(t, err, "0000000002.log: corrupt")
+		requireEqual(t, "number of readable records", len(records), 2)
+		requireEqual(t, "event IDs", []duty.EventID{records[0].Header.ID, records[1].Header.ID}, []duty.EventID{first.ID, last.ID})
+		for _, intactSlot := range []duty.Slot{1, 3} {
+			records, err := n.ReadSlot(intactSlot)
+			require.NoError(t, err)
+			requireEqual(t, "number of records in an intact slot", len(records), 1)
+		}
+		snapshot["0000000002.log"][offset] ^= 1
+	}
+}
+
+func TestReadSlotAcceptsAPrunedSegmentThatTheCheckpointLists(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(1, 1)
+	for slot := duty.Slot(2); slot <= 3; slot++ {
+		n.reopenStore()
+		n.fireSlots(slot, slot)
+	}
+	require.NoError(t, n.pruneSegments(2))
+	n.reopenStore()
+	records, err := n.ReadSlot(1)
+	require.NoError(t, err)
+	requireEqual(t, "number of records", len(records), 0)
+}

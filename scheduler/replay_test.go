@@ -1,0 +1,47 @@
+package scheduler_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestReplayReportsACorruptRecordAndDeliversTheOthers(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		const corruptSlot = startSlot + 3
+		logPath := filepath.Join(f.config.DataDir, "0000000002.log")
+		f.startScheduler()
+		f.sleepUntil(corruptSlot, slotDuration/2)
+		content, err := os.ReadFile(logPath)
+		require.NoError(t, err)
+		attesterFrameOffset := int64(bytes.LastIndex(content, []byte("DUTY")))
+		f.sleepUntil(corruptSlot+3, 0)
+		f.stopScheduler()
+		logFile, err := os.OpenFile(logPath, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = logFile.WriteAt([]byte{0}, attesterFrameOffset)
+		require.NoError(t, err)
+		require.NoError(t, logFile.Close())
+
+		f.deliveries = f.deliveries[:1] // The subscriber resumes after its first event.
+		f.startScheduler()
+		f.sleepUntil(corruptSlot+6, 0)
+		var errorSlots []duty.Slot
+		for _, event := range f.listDeliveries() {
+			if event.Kind == duty.SlotEvent && event.Reason == duty.ReasonStoreError {
+				errorSlots = append(errorSlots, event.Slot)
+			}
+		}
+		if !slices.Equal(errorSlots, []duty.Slot{corruptSlot}) {
+			t.Errorf("slots with reason store_error: %v, expected only %d", errorSlots, corruptSlot)
+		}
+		if events := f.listDutyEvents(duty.Aggregator, corruptSlot); len(events) != 1 || events[0].Status != duty.Expired {
+			t.Errorf("aggregator outcomes of slot %d: %v, expected one expired event", corruptSlot, listOutcomes(events))
+		}
+	})
+}
