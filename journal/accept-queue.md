@@ -23,3 +23,6 @@ an allowance in the checker, which would only hide the delay.
 
 The cost: a burst of more than 511 connections that outruns the accept loop has its excess retried by TCP a second later. The
 same happens to a connection that arrives between the resume and the first `accept`, so the last column waits 1 ms before its query.
+
+The same queue delayed the first query after each start by 88 to 115 ms with 40,000 public keys, because the port opened before the
+list was read and the table was grown before the first `accept`. The port now opens last, and the table grows beside the server.

@@ -71,15 +71,15 @@ func (d *daemon) createComponents() error {
 	if err != nil {
 		return fmt.Errorf("--auth-token-file: %w", err)
 	}
-	if d.listener, err = openListener(d.options.ListenAddress, token != ""); err != nil {
-		return fmt.Errorf("--listen: %w", err)
-	}
 	registry := newMetricsRegistry(d.options.Version, d.logs)
 	config := d.options.Scheduler
 	config.Logger, config.Registerer = d.logger, registry
 	if d.scheduler, err = d.newScheduler(config); err != nil {
-		d.listener.Close()
 		return err
+	}
+	// The port opens last, because a query that connects earlier would wait for the validator list.
+	if d.listener, err = openListener(d.options.ListenAddress, token != ""); err != nil {
+		return fmt.Errorf("--listen: %w", err)
 	}
 	d.reloader = &reloader{path: d.options.ValidatorsPath, scheduler: d.scheduler, logger: d.logger}
 	d.api = httpapi.Options{

@@ -16,18 +16,18 @@ const (
 	reservedDescriptorCount = 2048
 )
 
-// prepareListener sets the backlog of a TCP listener and grows the process's descriptor table.
-func prepareListener(listener *net.TCPListener) error {
+func setBacklog(listener *net.TCPListener) error {
 	rawListener, err := listener.SyscallConn()
 	if err != nil {
 		return err
 	}
-	controlErr := rawListener.Control(func(descriptor uintptr) {
-		err = unix.Listen(int(descriptor), listenBacklog)
-		// This fails if RLIMIT_NOFILE is lower, in which case the table stays small anyway.
-		if duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, reservedDescriptorCount-1); err == nil {
-			unix.Close(duplicate)
-		}
-	})
+	controlErr := rawListener.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), listenBacklog) })
 	return errors.Join(controlErr, err)
+}
+
+// growDescriptorTable blocks for about 20 ms. It has no effect if RLIMIT_NOFILE keeps the table small anyway.
+func growDescriptorTable() {
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, reservedDescriptorCount-1); err == nil {
+		unix.Close(duplicate)
+	}
 }

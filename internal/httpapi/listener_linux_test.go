@@ -13,7 +13,7 @@ func TestListenerQueuesAtMost511Connections(t *testing.T) {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer listener.Close()
-	require.NoError(t, prepareListener(listener))
+	require.NoError(t, setBacklog(listener))
 	file, err := listener.File()
 	require.NoError(t, err)
 	defer file.Close()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -59,7 +60,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
 	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
-		if err := prepareListener(tcpListener); err != nil {
+		if err := setBacklog(tcpListener); err != nil {
 			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
 		}
 	}
@@ -67,6 +68,9 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	if err != nil {
 		return err
 	}
+	var growth sync.WaitGroup
+	growth.Go(growDescriptorTable)
+	defer growth.Wait()
 	return newServer(options, processLimits).serveListener(ctx, listener)
 }
 
