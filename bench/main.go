@@ -5,7 +5,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -85,14 +84,8 @@ func (o *options) runCases(cases []benchmarkCase, results *sampleSet) error {
 func runWorker(i instance, results *sampleSet) error {
 	i.Directory = requireValue(os.MkdirTemp(i.Directory, "dutyd-bench-"))
 	defer os.RemoveAll(i.Directory)
-	output, err := newRoleCommand(workerRole, i).Output()
-	if err != nil {
+	if err := results.collectSamples(i.CaseName+"\t", workerRole, i); err != nil {
 		return fmt.Errorf("case %s: %w", i.CaseName, err)
-	}
-	var series map[string][]float64
-	exitOnError(json.Unmarshal(output, &series))
-	for name, values := range series {
-		results.addValues(i.CaseName+"\t"+name, values...)
 	}
 	return nil
 }

@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 const queryConnectionCount = 64
@@ -88,6 +90,28 @@ func (q *queryLoad) runConnection(ctx context.Context, start time.Time, connecti
 	if len(latencies) > 0 {
 		q.addValues("query_ms", latencies...)
 	}
+}
+
+// openLoopConfig is the configuration of a process that only sends queries, so that their latency excludes the time
+// that the worker spends decoding events and collecting their garbage.
+type openLoopConfig struct {
+	Instance instance
+	Chain    chain.Config
+	Address  string
+	IsFloor  bool
+	EndTime  time.Time
+}
+
+func runOpenLoop(config openLoopConfig) {
+	w := &worker{instance: config.Instance, chain: requireValue(chain.New(config.Chain))}
+	load := queryLoad{worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: loadedQueriesPerSecond / w.Divisor}
+	ctx, cancel := context.WithDeadline(context.Background(), config.EndTime)
+	defer cancel()
+	w.addValues("queries_per_s", load.sendQueries(ctx))
+	if !config.IsFloor {
+		w.addValues("unresolved_percent", load.getUnresolvedPercent())
+	}
+	exitOnError(json.NewEncoder(os.Stdout).Encode(w.series))
 }
 
 // measureThroughput saturates the daemon and a trivial handler alternately, for one second each.

@@ -19,6 +19,7 @@ const (
 	workerRole   = "worker"
 	upstreamRole = "upstream"
 	floorRole    = "floor"
+	queryRole    = "query"
 
 	nodeProcessorCount = 2
 	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
@@ -33,6 +34,8 @@ func runRole(role string) {
 		serveInheritedListener(newUpstreamHandler())
 	case floorRole:
 		serveInheritedListener(newFloorHandler())
+	case queryRole:
+		runOpenLoop(readConfig[openLoopConfig]())
 	default:
 		log.Fatalf("%s is %q, which is not a role", roleVariable, role)
 	}
@@ -54,6 +57,20 @@ func newRoleCommand(role string, config any) *exec.Cmd {
 	command := newCommand(requireValue(os.Executable()))
 	command.Env, command.Stdin = append(os.Environ(), roleVariable+"="+role), bytes.NewReader(requireValue(json.Marshal(config)))
 	return command
+}
+
+// collectSamples runs a role that prints its samples, and adds them with prefix before each name.
+func (s *sampleSet) collectSamples(prefix, role string, config any) error {
+	output, err := newRoleCommand(role, config).Output()
+	if err != nil {
+		return err
+	}
+	var series map[string][]float64
+	exitOnError(json.Unmarshal(output, &series))
+	for name, values := range series {
+		s.addValues(prefix+name, values...)
+	}
+	return nil
 }
 
 func listenOnLoopback() *net.TCPListener {

@@ -26,17 +26,18 @@ const (
 )
 
 // measureLoadedStream adds open-loop queries, refetches of the next epoch, and subscribers that replay together.
+// A trivial handler receives the same query load at the same time.
 func measureLoadedStream(w *worker) {
 	w.scheduleReorgs(1)
 	d := w.startDaemon(tailLatency)
 	options := w.selectMeasuredSlots()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() {
-		load := queryLoad{worker: w, address: d.address, queriesPerSecond: loadedQueriesPerSecond / w.Divisor}
-		w.addValues("queries_per_s", load.sendQueries(ctx))
-		w.addValues("unresolved_percent", load.getUnresolvedPercent())
-	})
+	node := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: w.chain.GetSlotStart(*options.ToSlot + 1)}
+	floor := node
+	floor.Address, floor.IsFloor = startServer(floorRole, floorConfig{}), true
+	group.Go(func() { exitOnError(w.collectSamples("", queryRole, node)) })
+	group.Go(func() { exitOnError(w.collectSamples("floor_", queryRole, floor)) })
 	group.Go(func() { w.repeatReplays(ctx, d, *options.FromSlot) })
 	w.recordStream(d, options)
 	cancel()
