@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
@@ -23,7 +25,9 @@ type Cursor struct {
 	position position
 	// delivery is the event being delivered. It is a field so that a read allocates nothing.
 	delivery Delivery
-	wait     waitState
+	// selection backs the rows of delivery if the cursor has a cluster filter. It is set only during a read.
+	selection *record.Rows
+	wait      waitState
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot    atomic.Uint64
@@ -74,7 +78,7 @@ func (c *Cursor) Close() {
 // Poll is Next without waiting: found is false if no event is available.
 func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
 	err = c.readAvailable(c.log.snapshot.Load(), func(delivery *Delivery) bool {
-		event, found = delivery.Event, true
+		event, found = c.copyEvent(delivery), true
 		return false
 	})
 	if isTemporary(err) {
@@ -86,14 +90,24 @@ func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
 // Next waits for the next event. It returns io.EOF after the last slot. An error consumes no event.
 func (c *Cursor) Next(ctx context.Context) (event duty.Event, err error) {
 	err = c.NextBatch(ctx, func(delivery *Delivery) bool {
-		event = delivery.Event
+		event = c.copyEvent(delivery)
 		return false
 	})
 	return event, err
 }
 
+// copyEvent returns an event that stays valid after the read. Unfiltered rows are immutable and need no copy.
+func (c *Cursor) copyEvent(delivery *Delivery) duty.Event {
+	event := delivery.Event
+	if c.filter.cluster != allClusters {
+		event.Validators, event.Definitions = slices.Clone(event.Validators), slices.Clone(event.Definitions)
+	}
+	return event
+}
+
 // NextBatch waits for an event, then passes the available events to consume until that returns false.
-// consume must not block or retain its argument. If NextBatch returns an error, it has not called consume.
+// consume must not block or retain its argument or the event's slices. If NextBatch returns an error, it has not
+// called consume.
 func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) error {
 	for ctx.Err() == nil {
 		current := c.log.snapshot.Load()
@@ -117,7 +131,11 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 
 // readAvailable returns nil if it has called consume. The error that ended such a batch recurs in the next call.
 func (c *Cursor) readAvailable(current *snapshot, consume func(*Delivery) bool) error {
-	defer func() { c.delivery = Delivery{} }() // An idle cursor must not keep definitions in memory.
+	c.selection = c.log.selectionBuffers.Get().(*record.Rows)
+	defer func() {
+		c.log.selectionBuffers.Put(c.selection)
+		c.delivery, c.selection = Delivery{}, nil // An idle cursor must not keep definitions in memory.
+	}()
 	if err := c.readEvent(current); err != nil {
 		return err
 	}

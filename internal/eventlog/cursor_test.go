@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -299,5 +300,32 @@ func TestSubscribersShareOneEncoding(t *testing.T) {
 	}
 	if &suffixes[0][0] != &suffixes[1][0] {
 		t.Error("the subscribers received separate encodings")
+	}
+}
+
+func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
+	node := newNode()
+	rows := eventlogtest.NewRows(1, 4, 2)
+	node.PublishSlot(1)
+	node.PublishDuty(duty.Attester, rows)
+	events := make([]duty.Event, 32)
+	for index := range events {
+		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), Cluster: eventlogtest.GetClusterID(index % 2)})
+		expectEvent(t, cursor, duty.SlotEvent, 1, duty.OnTime, "")
+		var err error
+		if index%4 < 2 {
+			events[index], _, err = cursor.Poll()
+		} else {
+			events[index], err = cursor.Next(t.Context())
+		}
+		if err != nil {
+			t.Fatalf("read event %d: %v", index, err)
+		}
+	}
+	for index, event := range events {
+		expected := rows.SelectRows(func(rowIndex int) bool { return rowIndex%2 == index%2 }, true)
+		if !slices.Equal(event.Validators, expected.Validators) || !reflect.DeepEqual(event.Definitions, expected.Definitions) {
+			t.Errorf("event %d has rows %v %v, expected %v %v", index, event.Validators, event.Definitions, expected.Validators, expected.Definitions)
+		}
 	}
 }

@@ -30,8 +30,8 @@ func (f *filter) matchesType(dutyType duty.Type) bool {
 }
 
 // selectRows sets the event's Validators and Definitions. It returns false if no row is in the filter's cluster.
-// An event whose validators are unknown can concern any cluster, so it is kept.
-func (f *filter) selectRows(event *duty.Event, rows *record.Rows) bool {
+// An event whose validators are unknown can concern any cluster, so it is kept. A cluster's rows are copied to buffer.
+func (f *filter) selectRows(event *duty.Event, rows, buffer *record.Rows) bool {
 	if rows.Len() == 0 {
 		return true
 	}
@@ -43,10 +43,18 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows) bool {
 		event.Validators, event.Definitions = rows.Validators, definitions
 		return true
 	}
+	event.Validators = buffer.Validators
+	if len(definitions) > 0 {
+		event.Definitions = buffer.Definitions
+	}
 	for index, key := range rows.Clusters {
 		if key == f.cluster {
 			rows.AppendToEvent(event, index, len(definitions) > 0)
 		}
+	}
+	buffer.Validators = event.Validators[:0]
+	if len(definitions) > 0 {
+		buffer.Definitions = event.Definitions[:0]
 	}
 	return len(event.Validators) > 0
 }

@@ -32,6 +32,9 @@ type Log struct {
 	snapshot   atomic.Pointer[snapshot] // nil until the first slot event
 
 	notifier notifier
+	// selectionBuffers holds empty *record.Rows, into which cluster filters copy. A goroutine that allocates during
+	// a garbage collection must assist it, which delays every subscriber behind it.
+	selectionBuffers sync.Pool
 	// encodedCursorCount counts the cursors that use Rows.JSONEncoding.
 	encodedCursorCount atomic.Int64
 	// Each semaphore admits one archive reader. replaySemaphore also guards replayBusyTime.
@@ -47,11 +50,12 @@ type Log struct {
 // New returns an empty log. readClock must be safe for concurrent use, and is not called before the first Publish.
 func New(readClock func() clock.Reading) *Log {
 	return &Log{
-		readClock:       readClock,
-		notifier:        notifier{byCluster: map[record.ClusterKey][]*Cursor{}},
-		replaySemaphore: make(chan struct{}, 1),
-		resumeSemaphore: make(chan struct{}, 1),
-		closed:          make(chan struct{}),
+		readClock:        readClock,
+		notifier:         notifier{byCluster: map[record.ClusterKey][]*Cursor{}},
+		selectionBuffers: sync.Pool{New: func() any { return &record.Rows{} }},
+		replaySemaphore:  make(chan struct{}, 1),
+		resumeSemaphore:  make(chan struct{}, 1),
+		closed:           make(chan struct{}),
 	}
 }
 

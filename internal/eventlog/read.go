@@ -101,7 +101,7 @@ func (c *Cursor) findDutyEvent(current *snapshot, records []record.Record) error
 		event, reading := &c.delivery.Event, c.log.readClock()
 		setDeliveryStatus(event, &reading, c.position.slot == current.headSlot)
 		switch {
-		case !c.filter.selectRows(event, rows):
+		case !c.filter.selectRows(event, rows, c.selection):
 			c.position.lastID = header.ID
 			continue
 		case event.Status == duty.Fired && !reading.Confirmed:

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net"
 	"strconv"
+	"sync"
 
 	"bifrost.internal/dutyd/internal/eventlog"
 )
@@ -12,8 +13,6 @@ const (
 	sizeLineBytes = 18
 	// targetChunkBytes is the size at which a batch of replayed events is written.
 	targetChunkBytes = 32 << 10
-	// maxIdleBufferBytes is the largest buffer that a subscriber keeps once it has caught up.
-	maxIdleBufferBytes = 4 << 10
 )
 
 // chunk is the content of one write: the subscriber's own bytes, then optionally an encoding that all share.
@@ -32,11 +31,19 @@ func newTextChunk(text string) *chunk {
 	return &chunk{buffer: append(make([]byte, sizeLineBytes), text...)}
 }
 
-func (c *chunk) resetBuffer() {
-	if cap(c.buffer) > maxIdleBufferBytes && len(c.buffer) < targetChunkBytes {
-		c.buffer = nil
+// chunkPool shares buffers among streams, so that an idle stream holds none and a delivery allocates nothing.
+type chunkPool struct{ pool sync.Pool }
+
+func (p *chunkPool) acquireChunk() *chunk {
+	if pooled, found := p.pool.Get().(*chunk); found {
+		return pooled
 	}
-	*c = chunk{buffer: append(c.buffer[:0], make([]byte, sizeLineBytes)...)}
+	return newTextChunk("")
+}
+
+func (p *chunkPool) releaseChunk(c *chunk) {
+	*c = chunk{buffer: c.buffer[:sizeLineBytes]}
+	p.pool.Put(c)
 }
 
 // appendEvent appends one server-sent event, and reports whether the chunk can take another.

@@ -26,7 +26,9 @@ func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	writeBody(writer, http.StatusOK, result.AppendJSON(make([]byte, 0, resultBytes)))
+	buffer := s.resultBuffers.Get().(*[resultBytes]byte)
+	defer s.resultBuffers.Put(buffer)
+	writeBody(writer, http.StatusOK, result.AppendJSON(buffer[:0]))
 	return nil
 }
 

@@ -43,5 +43,5 @@ func (s *server) openStream(writer http.ResponseWriter, request *http.Request, o
 	}
 	cursor := (*eventlog.Cursor)(subscription)
 	cursor.EnableEncoding()
-	return &stream{connection: connection, cursor: cursor, isChunked: request.ProtoAtLeast(1, 1)}, nil
+	return &stream{connection: connection, cursor: cursor, chunks: &s.chunks, isChunked: request.ProtoAtLeast(1, 1)}, nil
 }

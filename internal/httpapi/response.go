@@ -45,9 +45,8 @@ func writeJSON(writer http.ResponseWriter, value any) error {
 func writeBody(writer http.ResponseWriter, code int, body []byte) {
 	body = append(body, '\n')
 	header := writer.Header()
-	header["Content-Type"] = []string{"application/json"}
-	header["Content-Length"] = []string{strconv.Itoa(len(body))}
-	header["Cache-Control"] = []string{"no-store"}
+	values := []string{"application/json", strconv.Itoa(len(body)), "no-store"} // One allocation for all three.
+	header["Content-Type"], header["Content-Length"], header["Cache-Control"] = values[0:1:1], values[1:2:2], values[2:3:3]
 	writer.WriteHeader(code)
 	_, _ = writer.Write(body) // An error means that the client has disconnected.
 }

@@ -51,6 +51,9 @@ type server struct {
 	limits          limits
 	connectionCount atomic.Int64
 	streams         streamGroup
+	chunks          chunkPool
+	// resultBuffers holds *[resultBytes]byte.
+	resultBuffers sync.Pool
 }
 
 // Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
@@ -76,7 +79,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &server{Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}}}
+	return &server{
+		Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}},
+		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
+	}
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {

@@ -31,6 +31,7 @@ const (
 type stream struct {
 	connection net.Conn
 	cursor     *eventlog.Cursor
+	chunks     *chunkPool
 	isChunked  bool
 
 	writeMutex sync.Mutex
@@ -67,18 +68,23 @@ func (s *stream) writeHeaders() error {
 }
 
 func (s *stream) writeEvents() error {
-	var events chunk
 	for {
-		events.resetBuffer()
+		var events *chunk
 		// closeStream ends this wait. A context shared by all streams would make them contend for its channel's lock.
-		err := s.cursor.NextBatch(context.Background(), events.appendEvent)
+		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
+			if events == nil {
+				events = s.chunks.acquireChunk()
+			}
+			return events.appendEvent(delivery)
+		})
 		if errors.Is(err, io.EOF) {
 			last := newTextChunk(endComment)
 			last.isLast = true
 			return s.writeChunk(last)
 		}
 		if err == nil {
-			err = s.writeChunk(&events)
+			err = s.writeChunk(events)
+			s.chunks.releaseChunk(events)
 		}
 		if err != nil {
 			return err

@@ -103,7 +103,7 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		serverConnection, clientConnection := net.Pipe()
 		result := make(chan error, 1)
 		go func() {
-			result <- (&stream{connection: serverConnection, cursor: cursor, isChunked: true}).serveSubscriber()
+			result <- (&stream{connection: serverConnection, cursor: cursor, chunks: &chunkPool{}, isChunked: true}).serveSubscriber()
 		}()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
 		require.NoError(f.t, err)
