@@ -51,18 +51,22 @@ type queryLoad struct {
 
 // sendQueries runs until ctx ends, and returns the number of answers per second.
 func (q *queryLoad) sendQueries(ctx context.Context) float64 {
+	// Connecting is not timed: the socket that grows this process's descriptor table waits for an RCU grace period.
+	var connections [queryConnectionCount]net.Conn
+	for index := range connections {
+		connections[index] = requireValue(net.Dial("tcp", q.address))
+	}
 	start, initialCount := time.Now(), q.total.Load()
 	var group sync.WaitGroup
-	for index := range queryConnectionCount {
-		group.Go(func() { q.runConnection(ctx, start, index) })
+	for index, connection := range connections {
+		group.Go(func() { q.runConnection(ctx, connection, start, index) })
 	}
 	group.Wait()
 	return float64(q.total.Load()-initialCount) / time.Since(start).Seconds()
 }
 
 // runConnection avoids net/http, whose client needs more CPU than the server under test.
-func (q *queryLoad) runConnection(ctx context.Context, start time.Time, connectionIndex int) {
-	connection := requireValue(net.Dial("tcp", q.address))
+func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, start time.Time, connectionIndex int) {
 	defer connection.Close()
 	reader, keys := bufio.NewReader(connection), q.newHotKeys()
 	var latencies []float64
