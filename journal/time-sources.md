@@ -41,3 +41,19 @@ Read in chrony's `sys_timex.c` and `sys_generic.c` (`set_sync_status`) and syste
 | Clears `STA_UNSYNC` | Only with `rtcsync`, and below 16 s | Unless the RTC is in local time |
 
 Trusting `maxerror` alone would claim zero error for a clock that is 0.4 s off. The `kernel` source therefore adds the absolute `offset`, and each of its results replaces the earlier ones, so that an optimistic value does not persist. It was tested on constructed `adjtimex` results; no test lets a daemon discipline the machine's clock.
+
+## First measurements on real processes
+
+These ran on a shared machine at the given load averages (absolute quorum lag in ms, seeds 1 to 3). `aligned` then inherited the
+demo's reorg, which changes a proposal 100 ms before it is due, so its proposer p99 was one upstream request. The scenario's reorg
+now changes the next epoch instead. A proposal that a reorg changes that late still waits for an upstream, whatever the clock.
+
+| Scenario | Load | Proposer p50 | Proposer p99 | Attester p50 | Attester p99 | Aggregator p99 |
+|-|-|-|-|-|-|-|
+| `demo` (no sources) | 33, 48, 40 | 797, 499, 877 | 952, 883, 980 | 296, 219, 352 | 501, 500, 500 | 453, 500, 500 |
+| `aligned` | 43, 34, 30 | 3.1, 2.9, 2.4 | 400, 163, 114 | 2.6, 4.1, 3.0 | 6.1, 9.0, 10.8 | 6.6, 7.7, 4.5 |
+| `aligned` with `faults: []` | 15, 12, 7 | 2.9, 2.7, 1.5 | 6.8, 5.3, 2.2 | 3.8, 3.2, 2.3 | 6.2, 13.0, 3.5 | 8.4, 8.8, 4.2 |
+| `aligned-one-dead` | 15, 10, 5 | 3.1, 2.1, 2.1 | 6.3, 3.7, 3.1 | 4.2, 2.8, 3.0 | 6.8, 3.7, 3.5 | 7.6, 7.7, 3.8 |
+| The same, on a busier machine | 40, 37, 84 | 2.2, 2.6, 2.9 | 7.1, 7.9, 6.5 | 3.2, 2.4, 3.7 | 7.3, 16.1, 12.4 | 4.5, 6.4, 11.5 |
+| `aligned-asymmetric` (40 ms on the request path) | 43, 37, 30 | 3.9, 3.0, 3.3 | 193, 51, 194 | 17.2, 17.2, 17.3 | 18.2, 18.6, 18.3 | 18.2, 18.8, 18.4 |
+| 40 ms on the return path, `faults: []`, seed 1 | 9 | 43.2 | 45.1 | 22.3 | 23.1 | 26.2 |
