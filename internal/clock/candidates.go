@@ -20,6 +20,9 @@ type candidate struct {
 	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps if they may
 	// be short suspends.
 	followsWall bool
+	// assumesPause marks a clock that is correct only if a known step followed a pause of the virtual machine, which
+	// the boot clock does not record.
+	assumesPause bool
 	// createdAt is the monotonic time of the step that led to this setting.
 	createdAt time.Duration
 }
@@ -63,10 +66,11 @@ func (s *candidateSet) addPrevious(offset time.Duration) (stepped bool) {
 
 // updateWall records the wall clock's offset and reports whether it stepped further than drift explains.
 // knownStep is the part of the step that is not a suspend.
-func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration) (stepped bool) {
+func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration, hasBootClock bool) (stepped bool) {
 	step := current.offset - s.getWall().offset
 	if stepped = step.Abs() > s.getMaxExplainedStep(); stepped {
-		s.applyLargeStep(step, current)
+		isKnownStep := knownStep.Abs() > stepTolerance
+		s.applyLargeStep(step, current, isKnownStep, hasBootClock && !isKnownStep)
 	} else {
 		stepped = s.applySmallStep(step, knownStep, current)
 	}
@@ -75,19 +79,20 @@ func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration) 
 }
 
 // applyLargeStep keeps the accepted candidates and adds the wall clock's new setting.
-func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset) {
+func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, isKnownStep, isKnownSuspend bool) {
 	reference := s.getReference()
 	wallWasAccepted := s.getWall().accepted
 	referenceIsWall := reference == *s.getWall()
 	s.getWall().followsWall = true
 	s.candidates = slices.DeleteFunc(s.candidates, func(c candidate) bool { return !c.accepted })
-	correctsWall := (current.offset - reference.offset).Abs() <= s.getMaxExplainedStep()
+	correctsWall := !isKnownSuspend && (current.offset-reference.offset).Abs() <= s.getMaxExplainedStep()
 	if !referenceIsWall && step > 0 && !correctsWall {
 		// If the step is a suspend, the earlier clocks are behind and the wall clock may still be wrong.
 		var earlier [maxCandidateCount]candidate
 		for _, c := range earlier[:copy(earlier[:], s.candidates)] {
 			if c == reference || !wallWasAccepted {
 				c.offset, c.createdAt = c.offset+step, current.observedAt
+				c.assumesPause = c.assumesPause || isKnownStep
 				s.appendCandidate(c)
 			}
 		}
@@ -169,6 +174,17 @@ func (s *candidateSet) getReference() candidate {
 		}
 	}
 	return reference
+}
+
+// getPreferredIndex returns the index of the last accepted candidate, preferring those without assumesPause, or -1.
+func (s *candidateSet) getPreferredIndex() int {
+	preferredIndex := -1
+	for index, c := range s.candidates {
+		if c.accepted && (preferredIndex < 0 || !c.assumesPause || s.candidates[preferredIndex].assumesPause) {
+			preferredIndex = index
+		}
+	}
+	return preferredIndex
 }
 
 func (s *candidateSet) getBounds(c candidate) interval { return newInterval(c.offset, s.maxDrift) }

@@ -104,7 +104,7 @@ func (s *simulation) randomizeClocks() {
 func (s *simulation) suspendHost(duration time.Duration) { s.trueTime += duration }
 
 func (s *simulation) readClock() clock.Reading {
-	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic}
+	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic, HasBootClock: s.reportsSteps}
 	if s.reportsSteps {
 		sample.StepTotal = s.wallError - s.driftTotal
 	}

@@ -366,3 +366,30 @@ func TestTwoSuspendsWithARejectedWallClockKeepTheCorrectClock(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownSuspendIsNotACorrectionOfASlowWallClock(t *testing.T) {
+	for _, duration := range []time.Duration{4250 * time.Millisecond, 5 * time.Second, 5750 * time.Millisecond} {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.reportsSteps = true
+			s.runFor(s.slotDuration)
+			s.wallError -= 5 * time.Second
+			s.runFor(4 * s.slotDuration)
+			s.suspendHost(duration)
+			s.requireInvariant(5*s.slotDuration, s.containsTrueTime)
+			s.requireInvariant(10*s.slotDuration, s.hasFullWindows)
+		})
+	}
+}
+
+func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
+	for _, duration := range []time.Duration{3450 * time.Millisecond, 3900 * time.Millisecond, 6100 * time.Millisecond} {
+		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+			s.reportsSteps = true
+			s.runFor(s.slotDuration)
+			s.suspendHost(duration)
+			s.wallError += 5 * time.Second
+			s.requireInvariant(5*s.slotDuration, s.containsTrueTime)
+			s.requireInvariant(10*s.slotDuration, s.hasFullWindows)
+		})
+	}
+}

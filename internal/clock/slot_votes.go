@@ -93,18 +93,15 @@ func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
 // breakTie prefers the wall clock's last accepted setting, as a restart would, to the candidates that are too close
 // to it for slot checks, and to all others if checks around a slot boundary support it.
 func (v *slotVotes) breakTie(set *candidateSet, now time.Duration) {
-	lastIndex := len(set.candidates) - 1
-	for !set.candidates[lastIndex].accepted {
-		lastIndex--
-	}
+	lastIndex := set.getPreferredIndex()
 	last, votes := set.candidates[lastIndex], v.collectVotes(now, (*upstreamClock).getBounds)
 	if now-v.firstCheckAt < tieBreakSlots*v.slotDuration || !isMajority(countOverlaps(set.getBounds(last), votes), len(votes)) {
 		return
 	}
 	isLocated := isMajority(countOverlaps(set.getBounds(last), v.collectVotes(now, (*upstreamClock).getLocatedBounds)), len(v.upstreams))
-	for index, c := range set.candidates[:lastIndex] {
+	for index, c := range set.candidates {
 		isTooClose := (c.offset - last.offset).Abs() <= 2*(set.maxDrift+v.upstreamDrift)+checkResolution
-		if isTooClose || isLocated {
+		if index != lastIndex && (isTooClose || isLocated) {
 			set.candidates[index].accepted = false
 		}
 	}

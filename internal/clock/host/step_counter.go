@@ -7,6 +7,7 @@ import (
 
 // stepCounter separates the host's wall clock steps from its suspends.
 type stepCounter struct {
+	hasBootClock bool
 	// readSuspendTotal returns the time spent suspended since boot, or false if the system does not report it.
 	readSuspendTotal    func() (time.Duration, bool)
 	initialSuspendTotal time.Duration
@@ -21,7 +22,7 @@ type clockDivergence struct {
 
 func newStepCounter(readSuspendTotal func() (time.Duration, bool)) *stepCounter {
 	counter := &stepCounter{readSuspendTotal: readSuspendTotal}
-	counter.initialSuspendTotal, _ = readSuspendTotal()
+	counter.initialSuspendTotal, counter.hasBootClock = readSuspendTotal()
 	counter.cached.Store(&clockDivergence{})
 	return counter
 }

@@ -24,8 +24,9 @@ func getRateError(duration time.Duration, ratePPM float64) time.Duration {
 func (c *hostClock) readSample() clock.Sample {
 	rateError := getRateError(c.trueTime.elapsed, c.ratePPM)
 	sample := clock.Sample{
-		Wall:      c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
-		Monotonic: time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
+		Wall:         c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
+		Monotonic:    time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
+		HasBootClock: c.hasBootClock,
 	}
 	if c.hasBootClock {
 		sample.StepTotal = c.offset + c.faultOffset
