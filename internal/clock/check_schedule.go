@@ -76,7 +76,12 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 	if check.SentAt < e.schedule.nextCheckAt {
 		return
 	}
-	notBefore := max(now, check.SentAt+check.SlotDuration/maxChecksPerSlot)
+	spacing := check.SlotDuration / maxChecksPerSlot
+	if acceptedCount == 0 && check.SentAt < e.schedule.sweepEnd {
+		// A late check must not shift the first sweep, whose phase puts one check just after the slot boundary.
+		spacing -= computeModulo(check.SentAt-e.schedule.sweepEnd, spacing)
+	}
+	notBefore := max(now, check.SentAt+spacing)
 	if notBefore < e.schedule.sweepEnd {
 		e.schedule.nextCheckAt = notBefore
 		return
@@ -90,13 +95,15 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 }
 
 // scheduleFirstSweep locates the first slot boundary that checks can observe: the next one, or the end of slot 0.
+// It repeats a sweep that a pause or an outage has interrupted.
 func (e *Estimator) scheduleFirstSweep(check SlotCheck) {
 	// One check is sent as soon as every upstream that agrees with the wall clock has passed the boundary.
 	passedAt := computeOffset(check.SlotEnd, 0) - e.set.getBounds(*e.set.getWall()).lower + e.votes.upstreamDrift + checkMargin
 	spacing := check.SlotDuration / maxChecksPerSlot
 	sweepStart := passedAt - check.SlotDuration
 	if !check.SlotStart.IsZero() || check.SentAt >= sweepStart {
-		if check.ReceivedAt != e.votes.firstCheckAt {
+		wasInterrupted := e.schedule.nextCheckAt < e.schedule.sweepEnd && e.schedule.sweepEnd <= check.SentAt
+		if check.ReceivedAt != e.votes.firstCheckAt && !wasInterrupted {
 			return
 		}
 		sweepStart = check.ReceivedAt + computeModulo(passedAt-check.ReceivedAt, spacing)

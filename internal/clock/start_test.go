@@ -178,3 +178,28 @@ func TestAdvanceCountsASuspendDespiteABackwardStep(t *testing.T) {
 		t.Fatalf("Elapsed advanced by %s and Latest by %s, expected 1m", reading.Elapsed, increment)
 	}
 }
+
+func TestSlowCheckInSlotZeroDoesNotDelayConfirmationInSlotOne(t *testing.T) {
+	for latency := 1500 * time.Millisecond; latency < 3*time.Second; latency += 100 * time.Millisecond {
+		s := newSimulationAtPhase(t, 0, 0, 0)
+		s.trueTime, s.upstreams[0].clockError = -2*time.Second, -maxDrift
+		s.runFor(7 * time.Second)
+		s.drawLatency = func() time.Duration { return latency }
+		s.runFor(time.Second)
+		s.drawLatency = func() time.Duration { return 400 * time.Millisecond }
+		s.runFor(s.slotDuration + 2*time.Second - s.trueTime)
+		s.requireInvariant(s.slotDuration, s.isPlainInterval)
+	}
+}
+
+func TestInterruptedFirstSweepIsRepeatedAtTheNextBoundary(t *testing.T) {
+	for phase := 3 * time.Second; phase < 12*time.Second; phase += 500 * time.Millisecond {
+		s := newSimulationAtPhase(t, 8*time.Second, 0, 0)
+		s.setHistory(clock.History{IsLost: true})
+		s.upstreams[0].clockError = -maxDrift
+		s.requireInvariant(time.Second, s.isUnconfirmed)
+		pauseDuration := 5*s.slotDuration + phase - s.trueTime%s.slotDuration
+		s.trueTime, s.monotonic = s.trueTime+pauseDuration, s.monotonic+pauseDuration
+		s.requireWithin(s.slotDuration-phase+2*time.Second, s.isPlainInterval)
+	}
+}
