@@ -82,6 +82,10 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 				isWallUnreliable := clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
 				p.mayTrustWrongClock = p.mayTrustWrongClock || isWallUnreliable && !o.clock.hasBootClock
 			}
+			if !p.hasConfirmedClock && o.needsSlotBoundary() {
+				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
+				o.exemptFor(o.chain.GetSlotStart(o.chain.GetSlot(o.now)+1).Sub(o.now) + processRecoveryTime)
+			}
 			p.resumeTasks()
 		}
 		endExemption(processRecoveryTime)
