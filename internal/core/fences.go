@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -21,12 +22,19 @@ type fenceState struct {
 
 type requestedFence struct {
 	fence record.Fence
-	// requestedAt is on the monotonic clock.
-	requestedAt time.Duration
+	// requestedAt may be unconfirmed.
+	requestedAt clock.Reading
+}
+
+// computeLatest returns the latest true time of the request, given the confirmed reading now. A suspend since the
+// request is subtracted only as far as both the boot clock and requestedAt support it.
+func (r *requestedFence) computeLatest(now clock.Reading) time.Time {
+	latest := now.Latest.Add(r.requestedAt.Monotonic - now.Monotonic)
+	return latest.Add(-min(now.GetKnownSuspend(r.requestedAt.Sample), max(latest.Sub(r.requestedAt.Latest), 0)))
 }
 
 func (m *Machine) requestFence(fence record.Fence) {
-	m.fences.requested = append(m.fences.requested, requestedFence{fence, m.now.Monotonic})
+	m.fences.requested = append(m.fences.requested, requestedFence{fence, m.now})
 }
 
 func (m *Machine) activateFences() {
@@ -34,7 +42,7 @@ func (m *Machine) activateFences() {
 		return
 	}
 	for _, requested := range m.fences.requested {
-		latest := m.now.Latest.Add(requested.requestedAt - m.now.Monotonic)
+		latest := requested.computeLatest(m.now)
 		requested.fence.DueBefore, requested.fence.LastEpoch = latest.Add(m.config.MaxDrift), m.spec.EpochOf(m.spec.SlotAt(latest))
 		m.fences.addFence(requested.fence)
 	}
