@@ -39,6 +39,18 @@ Each has a regression test in `internal/core/upstreams_test.go`.
 
 It also found these in the clock estimator: rate error during a suspend, slot checks that survive a short suspend, a window skipped when sources lose their majority, a wrong clock kept after a step and its reversal, two clocks too close to separate, a clock 4 h ahead confirmed by elimination, a step that hides a suspend from a lease, and a small step applied to the retained clock.
 
+## Eight failures in 10,000 seeds of 1,000 slots
+
+The regression tests are in `internal/clock` and `internal/core/fence_time_test.go`.
+
+| Seeds | Symptom | Cause | Fix |
+|-|-|-|-|
+| 6305 | A confirmed clock 4.9 s slow | A suspend of 4.25 s was treated as the correction of a wall clock that was 5 s slow | A suspend that the boot clock records is never a correction |
+| 5578 | A confirmed clock 1 s fast | After a suspend of 3.45 s and a step of 5 s, the tie break preferred the candidate that treats the step as the suspend | Candidates that agree with the boot clock are preferred |
+| 539, 1369, 7515, 7678 | Slot 1 or 2 missed after a start before genesis | One slow response shifted the first sweep, so no check came just after the boundary | The sweep keeps its phase |
+| 7402 | A fence one epoch too long | It was dated on the monotonic clock, across a suspend of 6 minutes | The suspend is subtracted as far as both the boot clock and the reading at the request support it |
+| 6585 | Unconfirmed 7.7 s after a pause that followed a reboot | An oracle error: the process had not been running at any slot boundary, so its checks allowed a clock about 4 s fast | The oracle's 5 s count from the next boundary in this case. An interrupted sweep is now repeated, so that this boundary suffices |
+
 ## What the simulation missed
 
 Real-process runs, a black-box audit and a review of server source found these.

@@ -180,8 +180,9 @@ func TestAdvanceCountsASuspendDespiteABackwardStep(t *testing.T) {
 }
 
 func TestSlowCheckInSlotZeroDoesNotDelayConfirmationInSlotOne(t *testing.T) {
-	for latency := 1500 * time.Millisecond; latency < 3*time.Second; latency += 100 * time.Millisecond {
-		s := newSimulationAtPhase(t, 0, 0, 0)
+	for latency := 1500 * time.Millisecond; latency < 3*time.Second; latency += 20 * time.Millisecond {
+		s := newSimulation(t, uint64(latency), 12*time.Second, 1)
+		s.drawLatency = func() time.Duration { return fixedLatency }
 		s.trueTime, s.upstreams[0].clockError = -2*time.Second, -maxDrift
 		s.runFor(7 * time.Second)
 		s.drawLatency = func() time.Duration { return latency }
