@@ -28,11 +28,17 @@ func listMutants() []mutant {
 		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
 	}
 	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && t.keyRoot != root)", "t.set == nil"}
+	ignoreEarliestBound := replacement{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}
 	return []mutant{
+		{
+			name:         "no wait for the earliest bound",
+			replacements: []replacement{ignoreEarliestBound},
+			scenario:     "timing", rule: "P1 slot_early",
+		},
 		{
 			name:         "early wake-up counts as the due time",
 			replacements: []replacement{{"internal/core/machine.go", "return delay <= 0", "return delay <= 3*time.Millisecond"}},
-			scenario:     "timing", rule: "P1 slot_early", test: "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
+			test:         "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
 		},
 		{
 			name: "subscriber 100 slots behind is dropped",
@@ -58,7 +64,7 @@ func listMutants() []mutant {
 		{
 			name:         "cursor resumes at the start of its slot",
 			replacements: []replacement{{"internal/eventlog/position.go", ", lastID: options.Cursor}", "}"}},
-			scenario:     "timing", rule: "P1 slot_repeated",
+			scenario:     "restart", rule: "P1 slot_repeated",
 		},
 		{
 			name:         "late slot is not flagged",
@@ -113,7 +119,7 @@ func listMutants() []mutant {
 		{
 			name:         "response for an orphaned root is installed",
 			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot, sent.ID", "= set, root, sent.ID"}},
-			scenario:     "reorg", rule: "P3 stale_answer",
+			test:         "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
 			name:         "lease never expires",
@@ -148,7 +154,7 @@ func listMutants() []mutant {
 
 		{
 			name:         "no wait for the earliest bound",
-			replacements: []replacement{{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}},
+			replacements: []replacement{ignoreEarliestBound},
 			scenario:     "timing", rule: "P5 fired_before_slot",
 		},
 		{
