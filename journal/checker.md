@@ -27,6 +27,24 @@ After a 91 s pause under query load, 14 queries sent after SIGCONT all returned 
 
 Two other mutants failed on the first run for reasons in the mutant. One blocked `QueryDuty` only, while the test calls `QueryDuties`; it now blocks both. One left a lagging subscriber waiting forever, which hung the test instead of failing it; it now closes the subscription, and the silent variant runs on real processes.
 
+## Races in the mutation tests
+
+The mutant that installs a response for an orphaned root survived 2 of 8 runs on real processes. It now fails a virtual-time test whose only upstream serves the old branch. A review of the other mutants found these margins:
+
+| Mutant or control | Margin | Now |
+|-|-|-|
+| Early wake-up | An event had to arrive within 2 ms | Virtual time only. A mutant that is 500 ms early covers `slot_early`. |
+| Stored records ignored; wiped store not fenced | A restart within 700 ms | 1.5 s |
+| Late slot not flagged | SIGSTOP within 200 ms | 1 s |
+| Deadline ignores the clock error | SIGCONT within 300 ms | 400 ms, in two slots |
+| Every control | An aggregation's sync within 167 ms | 833 ms, with 4 s slots |
+
+The first scenarios with 4 s slots failed in three ways, in three concurrent runs:
+
+- The lagging subscriber's mutant survived 3 of 3, probably because the one subscriber reconnected to a paused operator. There are now eight.
+- The reorg control had `unresolved_without_cause` in 3 of 3. A probe that the one upstream on the old branch answers contests the new root again. Virtual time shows the same with 2 s slots, where it ended 130 ms before the allowance did. P3 permits the answer, and the probe could be a real revert, so the state machine is unchanged. No mutant needs that fault any more, and it was removed from the scenario. The checker still reports the case.
+- The restart control had `stored_not_delivered` in 2 of 3. The disk became full at a proposal's due time. From the code, the record was synced and its marker and outcome writes failed, so the store lists as `unconfirmed` what subscribers received as `missed`. The fault now starts between due times. The checker still reports the case.
+
 ## Memory and time
 
 Store listings arrive at the end of a run and a stalled subscriber delivers minutes late, so no single pass in time order can discard old state. No identity spans two epochs, so the checker rereads the files once per batch of epochs instead.
