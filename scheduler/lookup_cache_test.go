@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
@@ -55,5 +56,28 @@ func TestRestartFindsChangesSinceTheCacheWasWritten(t *testing.T) {
 		if counts, expected := f.scheduler.GetStatus().Validators, (duty.ValidatorCounts{Total: 640, Active: 639, Exited: 1}); counts != expected {
 			t.Errorf("counts %+v, expected %+v", counts, expected)
 		}
+	})
+}
+
+func TestRecoveredRecordWaitsForValidatorsThatTheCacheLacks(t *testing.T) {
+	runWithFixture(t, 1, func(c *beaconnode.Config) { c.LatencyP50 = 0 }, func(t *testing.T, f *fixture) {
+		all := f.config.Validators
+		f.config.Validators = all[:100]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		_, err := f.scheduler.SetValidators(all)
+		require.NoError(t, err)
+		f.sleepUntil(startSlot+5, 700*time.Millisecond)
+		f.stopScheduler()
+		paths, err := filepath.Glob(filepath.Join(f.config.DataDir, "*.outcomes"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang, Endpoint: beaconnode.EndpointValidators, End: time.Now().Add(300 * time.Millisecond)}))
+		f.config.Validators, f.deliveries = all, nil
+		f.startScheduler()
+		f.sleepUntil(startSlot+6, 0)
+		f.assertFired(startSlot+5, startSlot+5, duty.SyncMessage)
 	})
 }

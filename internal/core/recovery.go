@@ -51,14 +51,15 @@ func (m *Machine) resumeRecoveredRecords() {
 }
 
 // canDecideRecovered reports whether each undecided record is due on this process's clock and has a root to be
-// compared with.
+// compared with, and whether each validator has been looked up.
 func (m *Machine) canDecideRecovered(write *pendingWrite) bool {
 	return !slices.ContainsFunc(write.records, func(r record.Record) bool {
 		if !isUndecided(r) {
 			return false
 		}
 		t := m.findDutyTrack(r.Header.Type, r.Header.Slot)
-		return t == nil || m.findBoundary(t.boundary).root.IsZero() || m.awaitsVote(r.Header.Type) || !m.waitFor(m.getDueDelay(r.Header.Type, r.Header.Slot))
+		return t == nil || m.validators.registry.IsLookupPending() ||
+			m.findBoundary(t.boundary).root.IsZero() || m.awaitsVote(r.Header.Type) || !m.waitFor(m.getDueDelay(r.Header.Type, r.Header.Slot))
 	})
 }
 
