@@ -51,6 +51,8 @@ The regression tests are in `internal/clock` and `internal/core/fence_time_test.
 | 7402 | A fence one epoch too long | It was dated on the monotonic clock, across a suspend of 6 minutes | The suspend is subtracted as far as both the boot clock and the reading at the request support it |
 | 6585 | Unconfirmed 7.7 s after a pause that followed a reboot | An oracle error: the process had not been running at any slot boundary, so its checks allowed a clock about 4 s fast | The oracle's 5 s count from the next boundary in this case. An interrupted sweep is now repeated, so that this boundary suffices |
 
+A sweep of 10,000 seeds of 20 slots then found two more defects, with tests in `internal/core/upstreams_test.go`. In seeds 1243 and 8094, one upstream's response ended the hedging of the others' slot checks, so slot 1 was missed. In seed 4371, a v1 proposer response waited for a probe that was delayed by a random part of a slot.
+
 ## What the simulation missed
 
 Real-process runs, a black-box audit and a review of server source found these.

@@ -36,6 +36,8 @@ type upstreamNode struct {
 	isSyncing bool
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
 	healthSentAt time.Duration
+	// healthReceivedAt is when its response arrived.
+	healthReceivedAt time.Duration
 	// healthOrder is the order of that request.
 	healthOrder  uint64
 	nextHealthAt time.Duration
@@ -136,7 +138,9 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 	}
 	isCheckDue := isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime)
 	isClockAmbiguous := !m.now.Confirmed || m.now.Latest.Sub(m.now.Earliest) > 2*m.config.MaxDrift
-	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
+	// One upstream's response advances checkTime, but confirmation needs timely responses from half of them.
+	isCheckPending := !m.now.Confirmed && len(node.healthJob.inFlight) > 0 && node.healthJob.inFlight[0].sentAt >= node.healthReceivedAt
+	isUrgent := node.healthSentAt == 0 || isCheckPending || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
 	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.waitUntil(node.nextHealthAt) {
 		m.sendNextAttempt(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
@@ -170,7 +174,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	if m.validators.uncheckedSource == node && !node.isSyncing && !health.Syncing {
 		m.validators.uncheckedSource = nil
 	}
-	node.isSyncing, node.healthSentAt = health.Syncing, sent.sentAt
+	node.isSyncing, node.healthSentAt, node.healthReceivedAt = health.Syncing, sent.sentAt, m.now.Monotonic
 	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && sent.ID > node.head.eventOrder) {
 		node.head.moveTo(health.HeadSlot, duty.Root{}, m.now.Monotonic)
 		// A head that is older than the connection is not announced.

@@ -384,3 +384,36 @@ func TestReorgWithoutHeadIsFollowedOnUpstreamsThatWereNeverProbed(t *testing.T) 
 	f.advanceTo(testSlot+2, 9100*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
 }
+
+func TestSlowSlotCheckIsHedgedWhileTheClockIsUnconfirmed(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot, 8*time.Second)
+	config := f.machine.config
+	config.ClockHistory.IsLost, config.Registry = true, f.machine.validators.registry
+	f.machine = New(config)
+	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot+1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream > 0 }
+	f.advanceTo(testSlot+1, 1100*time.Millisecond) // The check after the boundary is sent at 1,020 ms.
+	if f.machine.now.Confirmed {
+		t.Fatal("1 of 3 upstreams confirmed the clock")
+	}
+	stalled := slices.Clone(f.pending)
+	f.isHeld = func(r upstream.Request) bool {
+		return slices.ContainsFunc(stalled, func(held upstream.Request) bool { return held.ID == r.ID })
+	}
+	if f.advanceTo(testSlot+1, 1500*time.Millisecond); !f.machine.now.Confirmed {
+		t.Fatal("the clock is unconfirmed 480 ms after 2 of 3 slot checks stalled, expected hedges to confirm it")
+	}
+}
+
+func TestV1ProposersDoNotWaitForTheRandomProbeDelay(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.advanceTo(lastSlot+1, 100*time.Millisecond)
+	f.nodes[0].headSlot, f.isHeld = lastSlot, selectFetches(dutyset.ProposerEndpoint, testEpoch+1)
+	f.startMachine()
+	f.machine.prefetchPhase, f.machine.upstreams[0].probePhase = 0.4, 0.9
+	f.answerFetch(dutyset.ProposerEndpoint, testEpoch+1, duty.Root{11})
+	f.advanceTo(lastSlot+1, 2*time.Second)
+	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, duty.Root{10})
+}
