@@ -53,6 +53,8 @@ The regression tests are in `internal/clock` and `internal/core/fence_time_test.
 
 A sweep of 10,000 seeds of 20 slots then found two more defects, with tests in `internal/core/upstreams_test.go`. In seeds 1243 and 8094, one upstream's response ended the hedging of the others' slot checks, so slot 1 was missed. In seed 4371, a v1 proposer response waited for a probe that was delayed by a random part of a slot.
 
+Those fixes changed the timing of seed 390, in which a host without a boot clock then saw a step of 4 h and one of 445 ms in one sample. The retained clock followed two later backward steps and excluded true time. It now defers backward steps until a forward one. A forward step in that state can still make it wrong, because it is indistinguishable from a suspend; the oracle does not exempt that case.
+
 ## What the simulation missed
 
 Real-process runs, a black-box audit and a review of server source found these.

@@ -20,11 +20,20 @@ type candidate struct {
 	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps if they may
 	// be short suspends.
 	followsWall bool
+	// deferredStep is the sum of the small steps since the last one that may have been a suspend.
+	deferredStep time.Duration
 	// assumesPause marks a clock that is correct only if a known step followed a pause of the virtual machine, which
 	// the boot clock does not record.
 	assumesPause bool
 	// createdAt is the monotonic time of the step that led to this setting.
 	createdAt time.Duration
+}
+
+// followStep applies a small step of the wall clock. A backward step is no suspend, so it is deferred.
+func (c *candidate) followStep(step time.Duration) {
+	if c.deferredStep += step; step >= minForwardStep {
+		c.offset, c.deferredStep = c.offset+c.deferredStep, 0
+	}
 }
 
 // timedOffset is a wall clock offset and the monotonic time of its observation.
@@ -107,7 +116,7 @@ func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current tim
 		if c := &s.candidates[index]; c == s.getWall() {
 			c.offset += step
 		} else if c.followsWall {
-			c.offset += step - knownStep
+			c.followStep(step - knownStep)
 		}
 	}
 	aboveLowest := current.offset - s.lowest.offset - s.lowest.getRateMargin(current.observedAt)

@@ -3,6 +3,9 @@ package clock
 
 import "time"
 
+// minForwardStep separates forward steps from sampling noise.
+const minForwardStep = time.Millisecond
+
 // Sample is one raw reading of the host's two clocks.
 type Sample struct {
 	// Wall carries no monotonic reading.
@@ -18,7 +21,7 @@ type Sample struct {
 // GetForwardStep returns how much further the wall clock has advanced since earlier than the monotonic clock: a
 // forward step or a suspend. A difference below 1 ms is sampling noise and returned as 0.
 func (s Sample) GetForwardStep(earlier Sample) time.Duration {
-	if step := s.Wall.Sub(earlier.Wall.Add(s.Monotonic - earlier.Monotonic)); step >= time.Millisecond {
+	if step := s.Wall.Sub(earlier.Wall.Add(s.Monotonic - earlier.Monotonic)); step >= minForwardStep {
 		return step
 	}
 	return 0

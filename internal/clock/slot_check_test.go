@@ -393,3 +393,10 @@ func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallBackwardStepOfARejectedWallClockIsIgnored(t *testing.T) {
+	s := newSimulationAtPhase(t, time.Second, 0, 0)
+	for _, s.wallError = range []time.Duration{0, time.Hour, time.Hour - 450*time.Millisecond, time.Hour - 900*time.Millisecond} {
+		s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
+	}
+}
