@@ -27,3 +27,9 @@ named both roots, the later block commits to the earlier one, so one probe renew
 Clients ask about the last slots of an epoch just after it ends, and the cursor moves on up to `2 × max-drift` before
 it does. Its dependent root is in no head event any more, and probing it would make real nodes load an old state. The
 set is keyed by the next boundary's root instead, which descends from its own.
+
+## One second was too short
+
+A review served the old branch for 3 s after a `chain_reorg` without a head event, and got orphaned answers from 1.05 s on. If the
+depth reaches the root from either head, a probe that repeats the root now counts only after one lease. A different root still
+counts at once, and the next head event settles the rest. The price is a longer `unresolved` when only empty slots were replaced.

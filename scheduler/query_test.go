@@ -73,7 +73,7 @@ func TestReorgNeverYieldsAStaleAnswer(t *testing.T) {
 		"healthy":                 nil,
 		"old branch answers":      {{Kind: beaconnode.FaultOldBranch, Delay: 3 * time.Second}},
 		"chain_reorg only":        {{Kind: beaconnode.FaultReorgWithoutHead}},
-		"chain_reorg, old branch": {{Kind: beaconnode.FaultReorgWithoutHead}, {Kind: beaconnode.FaultOldBranch, Delay: 500 * time.Millisecond}},
+		"chain_reorg, old branch": {{Kind: beaconnode.FaultReorgWithoutHead}, {Kind: beaconnode.FaultOldBranch, Delay: 3 * time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {

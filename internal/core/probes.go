@@ -110,9 +110,9 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	node.lease.probeLatency = m.now.Monotonic - sent.sentAt
 
 	switch {
-	case root == r.root && r.isUnsettled && sent.sentAt < r.settleAfter:
+	case root == r.root && r.isUnsettled && sent.sentAt < max(r.settleAfter, r.repeatAfter):
 		m.delayRetry(sent.job)
-		sent.job.retryAt = min(sent.job.retryAt, r.settleAfter)
+		sent.job.retryAt = min(sent.job.retryAt, max(r.settleAfter, r.repeatAfter), m.now.Monotonic+branchSwitchDelay/2)
 		return
 	case root != r.root && sent.ID < r.order:
 		return // The upstream has since delivered an event or answered a later probe.

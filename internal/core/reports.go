@@ -40,6 +40,9 @@ type report struct {
 	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
 	isUnsettled bool
 	settleAfter time.Duration
+	// repeatAfter replaces settleAfter for a repeated root, if later, after a reorg that must have replaced root
+	// unless the last slots before the boundary were empty.
+	repeatAfter time.Duration
 	// reorgCount counts the chain_reorg events since root was last settled.
 	reorgCount int
 	// recheckOrder requests information that is at least this recent.
@@ -125,6 +128,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health
 	// response can already have shown the new head.
 	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
+	higherHeadSlot := max(event.Slot, node.head.slot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	node.lastHead, node.stream.branchSwitchEnd = headEvent{}, m.now.Monotonic+branchSwitchDelay
 	m.moveHead(node, event)
@@ -136,6 +140,10 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
+			r.repeatAfter = 0 // A second reorg can return to root.
+			if r.reorgCount == 1 && higherHeadSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(event.Depth), higherHeadSlot) {
+				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
+			}
 			m.resetJob(&r.probeJob)
 		}
 	}
