@@ -17,7 +17,16 @@ func (OS) GetBootID() (string, error) {
 func (f osFile) Sync() error {
 	for {
 		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {
-			return os.NewSyscallError("fdatasync", err)
+			return errors.Join(os.NewSyscallError("fdatasync", err), f.checkLinked())
 		}
 	}
+}
+
+// checkLinked fails for a deleted file, whose sync succeeds although nothing in it is durable.
+func (f osFile) checkLinked() error {
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(f.Fd()), &status); err != nil || status.Nlink > 0 {
+		return os.NewSyscallError("fstat", err)
+	}
+	return &os.PathError{Op: "sync", Path: f.Name(), Err: errors.New("file has been deleted")}
 }
