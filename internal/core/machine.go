@@ -110,6 +110,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 		m.requestFence(record.Fence{})
 	case m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold:
 		m.requireNewProbes()
+		m.startElection() // Buffered events arrive one upstream at a time, before any response.
 	}
 	m.applyInput(input)
 	if !m.isStopped {

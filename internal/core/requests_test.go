@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,5 +27,19 @@ func TestOverduePrefetchIsHedged(t *testing.T) {
 	firstAttemptCount := len(f.pending)
 	if f.advanceTo(testSlot, 3300*time.Millisecond); firstAttemptCount != 3 || len(f.pending) != 6 {
 		t.Errorf("%d requests were in flight after 100 ms and %d after 300 ms, expected 3 and 6", firstAttemptCount, len(f.pending))
+	}
+}
+
+func TestBufferedEventOfOneUpstreamDoesNotSwitchTheRootAfterAPause(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind != upstream.FetchDuties }
+	pauseDuration := f.spec.SlotStart(testSlot + 2).Sub(f.sample.Wall)
+	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
+	f.announceHead(0, testNode{headSlot: testSlot + 2, branch: 1})
+	f.announceHead(1, testNode{headSlot: testSlot + 2})
+	f.firedRoots = nil
+	f.advanceTo(testSlot+2, 4*time.Second)
+	if expected := (duty.Root{9}); !slices.Equal(slices.Compact(f.firedRoots), []duty.Root{expected}) {
+		t.Errorf("duties fired under the roots %v, expected only %s", f.firedRoots, expected)
 	}
 }

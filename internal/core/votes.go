@@ -82,7 +82,7 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 		r := &b.reports[index]
 		isRecent := !r.root.IsZero() && (m.isCurrent(node, r) || m.now.Elapsed < r.reportedAt+m.getLeaseDuration())
 		switch {
-		case hasVoter && !m.isInElectorate(node, r), !hasVoter && (!isRecent || !m.isEligible(node)):
+		case !m.isInElectorate(node, r) && (hasVoter || !isRecent || !m.isEligible(node)):
 		case isRecent:
 			position := slices.IndexFunc(candidates, func(c candidate) bool { return c.root == r.root })
 			if position < 0 {
