@@ -28,5 +28,6 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Validator files](validator-files.md) | Which irregular input is accepted, and which is an error |
 | | [Logging](logging.md) | Logs that neither flood nor block |
 | Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |
+| | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
