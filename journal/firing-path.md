@@ -44,7 +44,7 @@ Two more comparisons, three runs of 14 slots on the shared development machine:
 - **The timer slack under 20,000 queries/s.** CPU per epoch fell from 111, 108 and 108 s to 83, 80 and 96. The worst of 42 firings was
   9.5, 6.1 and 24 ms with it, and 10, 4.2 and 11 without. That may be a real cost, since the monitor takes a processor back from a blocked
   sync later. It stayed, and the final p99 under load is within its target. HTTP throughput is a few points lower than at the baseline;
-  whether the slack or `GOGC=50` causes that was not measured.
+  [later runs](latency-under-load.md) measured the slack and `GOGC=50` separately.
 
 The rejected variants were a few lines each and are not in `experiments/`.
 
