@@ -141,7 +141,8 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			r := &b.reports[node.index]
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
 			r.repeatAfter = 0 // A second reorg can return to root.
-			if r.reorgCount == 1 && higherHeadSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(event.Depth), higherHeadSlot) {
+			mayBeNewRoot := r.isAheadOfStream || m.now.Monotonic-r.knownAt < branchSwitchDelay
+			if r.reorgCount == 1 && !mayBeNewRoot && higherHeadSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(event.Depth), higherHeadSlot) {
 				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
 			}
 			m.resetJob(&r.probeJob)

@@ -72,7 +72,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 		return func() {}
 	}
 	p.isPaused = true
-	clockBefore := o.clock
+	clockBefore := p.sampledClock
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
 		if o.process == p {

@@ -49,6 +49,8 @@ type process struct {
 	foreignValidators map[duty.EventID]validatorSet
 
 	hasConfirmedClock, mayTrustWrongClock bool
+	// sampledClock is the host clock at the last step. The process sees a later step and a suspend as one change.
+	sampledClock hostClock
 	// stepCount counts the steps since stepWindowStart.
 	stepCount       int
 	stepWindowStart time.Duration
@@ -116,6 +118,7 @@ func (p *process) resumeTasks() {
 
 func (p *process) stepMachine(input core.Input) {
 	p.countStep()
+	p.sampledClock = p.clock
 	effects := p.machine.Step(p.clock.readSample(), input)
 	p.traceStep(input, effects)
 	p.reading = effects.Reading
