@@ -37,7 +37,7 @@ test-experiments:
 test-mutation:
 	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
 
-SEED_COUNT ?= 10000
+SEED_COUNT ?= 10100
 simulate:
 	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000
 

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -225,6 +226,16 @@ func (m *Machine) completeAttempt(answered *request) {
 	}
 	m.cancelRequests(j, 0, olderCount)
 	*j = job{inFlight: j.inFlight}
+}
+
+// cancelUpstreamRequests cancels every attempt in flight at the node.
+func (m *Machine) cancelUpstreamRequests(node *upstreamNode) {
+	for _, requestID := range slices.Sorted(maps.Keys(m.requests)) {
+		if sent := m.requests[requestID]; sent.Upstream == node.index {
+			position := slices.Index(sent.job.inFlight, sent)
+			m.cancelRequests(sent.job, position, position+1)
+		}
+	}
 }
 
 // cancelRequests cancels j.inFlight[start:end].

@@ -128,6 +128,9 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 		node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
 	}
 	node.spec, node.specOrder, node.needsSpec, node.lastError = spec, sent.ID, false, nil
+	if !isSameChain(spec, m.spec) {
+		m.cancelUpstreamRequests(node)
+	}
 	m.adoptForkSchedule()
 }
 

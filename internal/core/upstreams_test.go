@@ -417,3 +417,14 @@ func TestV1ProposersDoNotWaitForTheRandomProbeDelay(t *testing.T) {
 	f.advanceTo(lastSlot+1, 2*time.Second)
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, duty.Root{10})
 }
+
+func TestRequestsInFlightAreCancelledWhenTheChainDiffers(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch)
+	f.startMachine()
+	f.spec.GenesisValidatorsRoot = duty.Root{2}
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	if count := len(f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).fetchJob.inFlight); count != 0 {
+		t.Errorf("%d sync requests are still in flight at the other chain, expected 0", count)
+	}
+}

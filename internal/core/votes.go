@@ -66,7 +66,9 @@ func (m *Machine) isInElectorate(node *upstreamNode, r *report) bool {
 		// A node that keeps failing this boundary's probe must not block the others.
 		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3
 	}
-	return (node.spec == nil || m.isEligible(node)) && !m.waitFor(node.lease.awaitedUntil-m.now.Elapsed)
+	// A node that was on another chain before a pause may have returned since.
+	isChainUnknown := node.spec == nil || (!isSameChain(node.spec, m.spec) && node.specOrder < node.lease.minOrder)
+	return (isChainUnknown || m.isEligible(node)) && !m.waitFor(node.lease.awaitedUntil-m.now.Elapsed)
 }
 
 // isCurrent reports whether a voter's report was still leased when the voter last confirmed anything.

@@ -32,7 +32,7 @@ func TestSeeds(t *testing.T) {
 	var total deterministic.Counts
 	for offset := range *seedCount {
 		group.Go(func() error {
-			counts := runSeed(t, *firstSeed+offset)
+			counts := runSeed(t, *firstSeed+offset, *slotCount)
 			mutex.Lock()
 			defer mutex.Unlock()
 			total.Add(counts)
@@ -48,8 +48,14 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-func runSeed(t *testing.T, seed uint64) deterministic.Counts {
-	scenario := deterministic.GenerateScenario(seed, *slotCount)
+func TestSeedsThatFoundDefects(t *testing.T) {
+	for _, seed := range []uint64{2494, 3282, 6431, 6766} {
+		runSeed(t, seed, 1000)
+	}
+}
+
+func runSeed(t *testing.T, seed uint64, slotCount int) deterministic.Counts {
+	scenario := deterministic.GenerateScenario(seed, slotCount)
 	var trace io.Writer
 	if *printTrace {
 		trace = os.Stdout
@@ -57,7 +63,7 @@ func runSeed(t *testing.T, seed uint64) deterministic.Counts {
 	}
 	counts, err := deterministic.Run(scenario, trace)
 	if err != nil {
-		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/deterministic -run TestSeeds -first-seed %d -seed-count 1 -slot-count %d -print-trace", seed, err, seed, *slotCount)
+		t.Errorf("seed %d: %v\nreplay: go test ./internal/sim/deterministic -run TestSeeds -first-seed %d -seed-count 1 -slot-count %d -print-trace", seed, err, seed, slotCount)
 	}
 	return counts
 }
