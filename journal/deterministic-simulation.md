@@ -93,3 +93,17 @@ Twelve one-line defects were planted, one at a time, under the 40 default seeds.
 | Steps continue after cancellation | 4, by panic |
 | Recovered identities not spent | 3 |
 | Queries do not check the lease | 0; a fixed scenario with a reorg during a pause now catches it |
+
+## The second full sweep
+
+The fixes shifted the timing of every seed, and 7 other seeds of 10,100 failed at `a0eea5e`.
+
+| Seeds | Cause | Outcome |
+|-|-|-|
+| 3282 | A sync response arrived after its upstream had been found on another chain, and was used once the upstream returned. | Fixed: finding another chain cancels that upstream's requests. |
+| 6766 | Two upstreams were last seen on another chain before a suspend, so the third, on a minority fork, was a majority of one. | They are now awaited after a pause. The seed also passes without this change on the later code, so no test pins it. |
+| 2494, 6431 | A `chain_reorg` followed its own head event, and the new root was distrusted for a lease. | Fixed: a root that was just learned is not distrusted for that long. |
+| 673 | Without a boot clock, a step came 67 µs before a suspend, with no sample between them. | The oracle's existing exemption now starts at the process's last sample. |
+| 4451, 8380 | The first clock confirmation came later than the oracle allows. | Open. Both cost duties or answers, not safety. |
+
+The first regression test for 3282 passed without the fix, and was rewritten until it failed.
