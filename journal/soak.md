@@ -13,3 +13,6 @@ with the faults around it. No exemption was added for these findings.
 | A restart failed with "address already in use", which ended the first long run after 46 minutes | The simulator's ports overlapped that host's ephemeral range | It uses lower ports. That run's other violations were not examined one by one. |
 | One `unresolved` answer 80 ms after a frozen upstream recovered | Probably its catching up contested the root | Open |
 | Sync duties `unresolved` 4.6 s after a restart | Probably the upstream that had served them went down before its identity was read again, and the set was held for 4 s | Open |
+
+A review then showed that the fix for the pause was incomplete: if the leases expired just after the resume, no upstream was awaited.
+A pause now always starts the wait.

@@ -40,17 +40,17 @@ func (m *Machine) renewLeaseByResponse(node *upstreamNode, sent *request) time.D
 	if sent.ID < node.lease.minOrder || end <= m.now.Elapsed {
 		return 0
 	}
-	m.startElection()
+	if !slices.ContainsFunc(m.upstreams, m.isVoter) {
+		m.startElection()
+	}
 	node.lease.end, node.lease.acceptsEvents, node.lastError = max(node.lease.end, end), true, nil
 	return end
 }
 
-// startElection starts every upstream's electionGrace, unless there is a voter.
+// startElection starts every upstream's electionGrace.
 func (m *Machine) startElection() {
-	if !slices.ContainsFunc(m.upstreams, m.isVoter) {
-		for _, node := range m.upstreams {
-			node.lease.awaitedUntil, node.specJob.retryAt = m.now.Elapsed+electionGrace, 0
-		}
+	for _, node := range m.upstreams {
+		node.lease.awaitedUntil, node.specJob.retryAt = m.now.Elapsed+electionGrace, 0
 	}
 }
 

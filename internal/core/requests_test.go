@@ -43,3 +43,22 @@ func TestBufferedEventOfOneUpstreamDoesNotSwitchTheRootAfterAPause(t *testing.T)
 		t.Errorf("duties fired under the roots %v, expected only %s", f.firedRoots, expected)
 	}
 }
+
+func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot, 8500*time.Millisecond)
+	f.startMachine() // The leases end 11.5 s into testSlot+1.
+	f.advanceTo(testSlot, 9*time.Second)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind != upstream.FetchDuties }
+	pauseDuration := f.machine.upstreams[2].lease.end - f.machine.now.Elapsed - 100*time.Millisecond
+	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
+	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot+1, 11600*time.Millisecond)
+	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})
+	f.announceHead(1, testNode{headSlot: testSlot + 1})
+	f.firedRoots = nil
+	f.advanceTo(testSlot+2, 600*time.Millisecond)
+	if expected := (duty.Root{9}); !slices.Equal(slices.Compact(f.firedRoots), []duty.Root{expected}) {
+		t.Errorf("after a pause of %s, duties fired under the roots %v, expected only %s", pauseDuration, f.firedRoots, expected)
+	}
+}
