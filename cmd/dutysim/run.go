@@ -47,6 +47,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&values.options.OutputDirectory, "output-dir", "dutysim-output", "directory for the history and the reports")
 	flags.StringVar(&values.options.StateDirectory, "state-dir", "", "directory for data directories and logs (default: state in --output-dir)")
 	flags.StringVar(&values.options.DaemonPath, "dutyd", "", "dutyd executable (default: beside dutysim, or else on PATH)")
+	flags.StringVar(&values.options.PreviousDaemonPath, "upgrade-from", "", "dutyd executable that each operator runs until its first terminate fault")
 	flags.StringVar(&values.shard, "shard", "", "run only the shard with this `HOST:BASE_PORT`, without checking")
 	flags.StringSliceVar(&values.operatorShards, "operator-shards", nil, "shards that run operators, one per machine of the topology")
 	flags.StringSliceVar(&values.observerShards, "observer-shards", nil, "shards that run subscribers and queries (default: the operator shards)")

@@ -41,6 +41,9 @@ func TestRun(t *testing.T) {
 		return command
 	}
 	t.Run("writes a report without violations", func(t *testing.T) { verifyCleanRun(t, newCommand(t)) })
+	t.Run("upgrades an operator at its terminate fault", func(t *testing.T) {
+		verifyUpgrade(t, newCommand(t), filepath.Join(directory, "dutyd"))
+	})
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run("leaves no daemon after "+signal.String(), func(t *testing.T) { verifySignalStopsDaemons(t, newCommand(t), signal) })
 	}
@@ -50,6 +53,7 @@ func TestRun(t *testing.T) {
 			"--set topology.operator_count=3": "topology.operator_count is 3",
 			"--set daemon.max_drift=5s":       "unexpected exit",
 			"--dutyd ./missing":               "missing",
+			"--upgrade-from dutyd":            "requires a scenario with a terminate fault",
 			"--observer-shards 127.0.0.1:1":   "require --shard",
 
 			"--shard 127.0.0.1 --operator-shards 127.0.0.1:1" + startTime:      "expected HOST:PORT",
@@ -79,6 +83,26 @@ func verifyCleanRun(t *testing.T, command *exec.Cmd) {
 	require.NoError(t, json.Unmarshal(content, &report))
 	if report.OperatorCount != 4 || report.DutyCount < 100 || report.DutiesWithoutQuorum != 0 || len(report.Violations) != 0 {
 		t.Errorf("unexpected report %+v", report)
+	}
+}
+
+// verifyUpgrade runs the daemon through two wrappers that log each start.
+func verifyUpgrade(t *testing.T, command *exec.Cmd, daemonPath string) {
+	for _, name := range []string{"previous", "current"} {
+		script := fmt.Sprintf("#!/bin/sh\necho %s \"$@\" >> starts.log\nexec '%s' \"$@\"\n", name, daemonPath)
+		require.NoError(t, os.WriteFile(filepath.Join(command.Dir, name), []byte(script), 0o755))
+	}
+	command.Args = append(command.Args, "--upgrade-from", "./previous", "--dutyd", "./current", "--set", "slot_count=3", "--set",
+		"faults=[{kind: kill, targets: [2], slot: 126, duration: 100ms}, {kind: terminate, targets: [2], slot: 128, duration: 200ms}]")
+	verifyCleanRun(t, command)
+	log, err := os.ReadFile(filepath.Join(command.Dir, "starts.log"))
+	require.NoError(t, err)
+	var starts []string
+	for _, match := range regexp.MustCompile(`(?m)^(\w+ \w+) .*/operator-2/`).FindAllSubmatch(log, -1) {
+		starts = append(starts, string(match[1]))
+	}
+	if actual, expected := strings.Join(starts, ", "), "previous init, previous run, previous run, current run, current records"; actual != expected {
+		t.Errorf("operator 2 started %q, expected %q", actual, expected)
 	}
 }
 

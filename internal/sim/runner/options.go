@@ -24,6 +24,8 @@ type Options struct {
 	StateDirectory string
 	// DaemonPath is the dutyd executable. Default: dutyd beside SimulatorPath, or else on PATH.
 	DaemonPath string
+	// PreviousDaemonPath, if set, replaces DaemonPath for each operator until its first terminate fault.
+	PreviousDaemonPath string
 	// SimulatorPath is the dutysim executable.
 	SimulatorPath string
 	// AuthTokenPath is a file with the daemons' bearer token. A non-loopback operator shard requires it.
@@ -71,6 +73,16 @@ func (o *Options) findDaemon() (string, error) {
 		}
 	}
 	return "", fmt.Errorf("no dutyd executable in %s or on PATH; run `make build` or pass --dutyd", filepath.Dir(o.SimulatorPath))
+}
+
+func (o *Options) findPreviousDaemon() (string, error) {
+	if o.PreviousDaemonPath == "" {
+		return o.findDaemon()
+	}
+	if !slices.ContainsFunc(o.Plan.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultTerminate }) {
+		return "", errors.New("--upgrade-from requires a scenario with a terminate fault")
+	}
+	return exec.LookPath(o.PreviousDaemonPath)
 }
 
 func (o *Options) readAuthToken() (string, error) {

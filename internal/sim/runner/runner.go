@@ -47,6 +47,9 @@ func Run(ctx context.Context, options *Options) error {
 	if localShard.DaemonPath, err = options.findDaemon(); err != nil {
 		return err
 	}
+	if localShard.PreviousDaemonPath, err = options.findPreviousDaemon(); err != nil {
+		return err
+	}
 	placement, address, reservation, err := options.placeShard()
 	if err != nil {
 		return err

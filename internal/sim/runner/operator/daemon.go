@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
+	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // terminationTimeout is the time from SIGTERM to SIGKILL.
@@ -53,12 +54,22 @@ func (s *Supervisor) buildEnvironment() []string {
 	return append(variables, fmt.Sprintf("GOMAXPROCS=%d", s.shard.Plan.Scenario.Daemon.MaxProcs))
 }
 
+// getDaemonPath returns the executable that is installed at sinceGenesis. The first terminate fault upgrades it.
+func (s *Supervisor) getDaemonPath(sinceGenesis time.Duration) string {
+	for _, fault := range s.shard.Plan.ListFaults(scenario.TargetOperator, s.index) {
+		if fault.Kind == scenario.FaultTerminate && fault.Start <= sinceGenesis {
+			return s.shard.DaemonPath
+		}
+	}
+	return s.shard.PreviousDaemonPath
+}
+
 func (s *Supervisor) startDaemon() error {
 	s.startedAt = s.shard.Clock.Now()
 	if _, err := s.writeFaultFile(); err != nil {
 		return err
 	}
-	command := s.shard.Processes.NewCommand(s.shard.DaemonPath, s.buildRunArguments()...)
+	command := s.shard.Processes.NewCommand(s.getDaemonPath(s.startedAt), s.buildRunArguments()...)
 	command.Env = s.buildEnvironment()
 	s.recordAction(history.ProcessStarted, 0)
 	daemon, err := process.Start(command, s.getStatePath(logFileName), s.handleExit)

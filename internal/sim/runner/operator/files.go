@@ -36,7 +36,7 @@ func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	if err := os.WriteFile(s.getStatePath(validatorFileName), s.formatValidators(), 0o644); err != nil || !isFirstStart {
 		return err
 	}
-	command := s.shard.Processes.NewCommand(s.shard.DaemonPath, "init",
+	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init",
 		"--data-dir", s.getStatePath(dataDirectoryName), "--runtime-dir", s.getRuntimeDirectory())
 	command.Env = s.buildEnvironment()
 	output, err := command.CombinedOutput()

@@ -33,6 +33,8 @@ type Shard struct {
 	AbortRun func(error)
 
 	DaemonPath, SimulatorPath string
+	// PreviousDaemonPath is the executable before an upgrade. It equals DaemonPath in a run without one.
+	PreviousDaemonPath string
 	// StateDirectory survives a restart of the shard. RuntimeDirectory does not, like /run in a reboot.
 	StateDirectory, RuntimeDirectory string
 	// AuthToken is the content of the file at AuthTokenPath. Both are empty if the daemons need no token.
