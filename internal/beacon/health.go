@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/upstream"
@@ -42,8 +43,10 @@ func (s syncStatus) buildHealth() (upstream.Health, error) {
 
 func (c *Client) fetchHealth(ctx context.Context) (upstream.Health, error) {
 	var health upstream.Health
-	err := fetchData(ctx, c, "/eth/v1/node/syncing", func(status syncStatus) (err error) {
+	var date time.Time
+	err := fetchData(ctx, c, httpCall{path: "/eth/v1/node/syncing", date: &date}, func(status syncStatus) (err error) {
 		health, err = status.buildHealth()
+		health.Date = date
 		return err
 	})
 	return health, err

@@ -3,7 +3,9 @@ package beacon_test
 import (
 	"fmt"
 	"math"
+	"net/http"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/internal/upstream"
 )
@@ -30,6 +32,18 @@ func TestWrappedSyncDistanceIsNegative(t *testing.T) {
 	for _, isExecutionOffline := range []bool{false, true} {
 		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (upstream.Health{HeadSlot: 71, CurrentSlot: 70, ExecutionOffline: isExecutionOffline}); health != expected {
 			t.Errorf("health = %+v, expected %+v", health, expected)
+		}
+	}
+}
+
+func TestHealthHasTheDateHeaderUnlessItIsMalformed(t *testing.T) {
+	for header, expected := range map[string]time.Time{"Tue, 01 Dec 2020 12:00:23 GMT": time.Unix(1606824023, 0), "": {}, "1606824023": {}} {
+		client := newHandlerClient(t, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", header)
+			fmt.Fprint(w, healthBody)
+		})
+		if health := executeRequest(t, client, upstream.Request{Kind: upstream.FetchHealth}).Health; !health.Date.Equal(expected) || health.HeadSlot != 71 {
+			t.Errorf("Date %q: health = %+v, expected head slot 71 and date %s", header, health, expected)
 		}
 	}
 }

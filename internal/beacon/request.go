@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"time"
 
 	"bifrost.internal/dutyd/internal/upstream"
 )
@@ -26,6 +27,8 @@ type httpCall struct {
 	maxRowCount int
 	// onHeaders, if set, is called when a response with status 200 starts.
 	onHeaders func()
+	// date, if set, receives the Date header of a response with status 200, unless it is missing or malformed.
+	date *time.Time
 }
 
 func (call httpCall) openBody() io.ReadCloser {
@@ -71,6 +74,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	if call.onHeaders != nil {
 		call.onHeaders()
 	}
+	if call.date != nil {
+		*call.date, _ = http.ParseTime(response.Header.Get("Date"))
+	}
 	if err := readResponse(response); err != nil {
 		return c.wrapError(ctx, call.path, http.StatusOK, err)
 	}
@@ -87,8 +93,8 @@ func (c *Client) fetchJSON(ctx context.Context, call httpCall, decode func(*deco
 }
 
 // fetchData gets a small document and passes its "data" member to use, which validates it.
-func fetchData[T any](ctx context.Context, client *Client, path string, use func(data T) error) error {
-	return client.fetchJSON(ctx, httpCall{path: path}, func(d *decoder) error {
+func fetchData[T any](ctx context.Context, client *Client, call httpCall, use func(data T) error) error {
+	return client.fetchJSON(ctx, call, func(d *decoder) error {
 		document, err := d.tokens.ReadValue()
 		if err != nil {
 			return err

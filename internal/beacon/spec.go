@@ -45,13 +45,13 @@ func (c *Client) fetchSpec(ctx context.Context) (*duty.ChainSpec, error) {
 	var spec *duty.ChainSpec
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return fetchData(ctx, c, "/eth/v1/beacon/genesis", func(data genesis) error {
+		return fetchData(ctx, c, httpCall{path: "/eth/v1/beacon/genesis"}, func(data genesis) error {
 			chainGenesis = data
 			return data.validateFields()
 		})
 	})
 	group.Go(func() error {
-		return fetchData(ctx, c, "/eth/v1/config/spec", func(values map[string]json.RawMessage) (err error) {
+		return fetchData(ctx, c, httpCall{path: "/eth/v1/config/spec"}, func(values map[string]json.RawMessage) (err error) {
 			spec, err = parseSpec(values)
 			return err
 		})

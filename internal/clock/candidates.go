@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -194,6 +195,11 @@ func (s *candidateSet) getPreferredIndex() int {
 		}
 	}
 	return preferredIndex
+}
+
+// getMaxOffset returns the offset of the candidate that is furthest ahead.
+func (s *candidateSet) getMaxOffset() time.Duration {
+	return slices.MaxFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.offset, b.offset) }).offset
 }
 
 func (s *candidateSet) getBounds(c candidate) interval { return newInterval(c.offset, s.maxDrift) }

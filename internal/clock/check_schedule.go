@@ -15,8 +15,10 @@ const (
 	unsettledPeriodSlots = 4
 	// checkMargin allows for a check that is sent late or answered more slowly than the last one.
 	checkMargin = 20 * time.Millisecond
-	// maxChecksPerSlot limits the request rate to each upstream.
+	// maxChecksPerSlot limits the request rate to each upstream, except in a boundary search.
 	maxChecksPerSlot = 8
+	// maxSearchSpacing puts two checks of a boundary search within checkResolution of each side of any boundary.
+	maxSearchSpacing = checkResolution / 2
 )
 
 // checkSchedule times slot checks. A check tells on which side of a slot boundary the upstream's clock is, so one
@@ -70,18 +72,15 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 			e.schedule.sweepEnd = check.SentAt + check.SlotDuration
 		}
 	}
-	if acceptedCount == 0 {
-		e.scheduleFirstSweep(check)
+	isFirstSlot := now-e.votes.firstCheckAt < check.SlotDuration
+	if (acceptedCount == 0 || !e.votes.hasPassedSlotZero) && (isFirstSlot || e.votes.supportsAny(&e.set, now, (*upstreamClock).getTightestBounds)) {
+		e.scheduleBoundarySearch(check)
+		return
 	}
 	if check.SentAt < e.schedule.nextCheckAt {
 		return
 	}
-	spacing := check.SlotDuration / maxChecksPerSlot
-	if acceptedCount == 0 && check.SentAt < e.schedule.sweepEnd {
-		// A late check must not shift the first sweep, whose phase puts one check just after the slot boundary.
-		spacing -= computeModulo(check.SentAt-e.schedule.sweepEnd, spacing)
-	}
-	notBefore := max(now, check.SentAt+spacing)
+	notBefore := max(now, check.SentAt+check.SlotDuration/maxChecksPerSlot)
 	if notBefore < e.schedule.sweepEnd {
 		e.schedule.nextCheckAt = notBefore
 		return
@@ -94,21 +93,23 @@ func (e *Estimator) scheduleCheck(check SlotCheck) {
 	e.schedule.scheduleNextTarget(notBefore, check)
 }
 
-// scheduleFirstSweep locates the first slot boundary that checks can observe: the next one, or the end of slot 0.
-// It repeats a sweep that a pause or an outage has interrupted.
-func (e *Estimator) scheduleFirstSweep(check SlotCheck) {
+// scheduleBoundarySearch requests evenly spaced checks while the upstreams agree with a clock that has yet to be
+// tested at a slot boundary. It keeps no state, so any boundary after a pause or an outage completes the search.
+func (e *Estimator) scheduleBoundarySearch(check SlotCheck) {
 	// One check is sent as soon as every upstream that agrees with the wall clock has passed the boundary.
 	passedAt := computeOffset(check.SlotEnd, 0) - e.set.getBounds(*e.set.getWall()).lower + e.votes.upstreamDrift + checkMargin
-	spacing := check.SlotDuration / maxChecksPerSlot
-	sweepStart := passedAt - check.SlotDuration
-	if !check.SlotStart.IsZero() || check.SentAt >= sweepStart {
-		wasInterrupted := e.schedule.nextCheckAt < e.schedule.sweepEnd && e.schedule.sweepEnd <= check.SentAt
-		if check.ReceivedAt != e.votes.firstCheckAt && !wasInterrupted {
-			return
+	findCheckTime := func(notBefore time.Duration) time.Duration {
+		if !e.votes.hasPassedSlotZero {
+			notBefore = max(notBefore, computeOffset(check.SlotEnd, check.SlotDuration)-e.set.getMaxOffset())
 		}
-		sweepStart = check.ReceivedAt + computeModulo(passedAt-check.ReceivedAt, spacing)
+		return notBefore + computeModulo(passedAt-notBefore, min(check.SlotDuration/maxChecksPerSlot, maxSearchSpacing))
 	}
-	e.schedule = checkSchedule{nextCheckAt: sweepStart, sweepEnd: sweepStart + check.SlotDuration + 2*spacing}
+	e.schedule.targets = nil
+	if check.SentAt >= e.schedule.nextCheckAt {
+		e.schedule.nextCheckAt = findCheckTime(check.SentAt + 1)
+	} else {
+		e.schedule.nextCheckAt = min(e.schedule.nextCheckAt, findCheckTime(check.ReceivedAt+1))
+	}
 }
 
 // computeModulo returns duration modulo period, in [0, period).

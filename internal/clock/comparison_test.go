@@ -143,10 +143,10 @@ func BenchmarkSlotChecks(b *testing.B) {
 			})
 		}
 		for _, clockError := range listLargeErrors() {
-			for _, name := range []string{"start=", "reboot="} {
+			for _, name := range []string{"start=", "start-with-dates=", "reboot="} {
 				measure(name+clockError.String(), func(s *simulation) (lastConfirmedAt time.Duration) {
 					s.setHistory(clock.History{IsLost: name == "reboot="})
-					s.wallError = clockError
+					s.wallError, s.sendsDates = clockError, name == "start-with-dates="
 					s.runUntil(40*slotDuration, func() bool {
 						if s.isConfirmed() {
 							lastConfirmedAt = s.monotonic

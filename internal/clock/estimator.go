@@ -97,12 +97,9 @@ func (e *Estimator) updateReading(sample Sample) {
 }
 
 // isExemptUntilSlotOne reports whether the wall clock is used although no check has accepted it. Upstreams also report
-// slot 0 before genesis, so no check can detect a fast clock until slot 1. After a step the exemption ends at genesis.
+// slot 0 before genesis, so only a date can reveal a fast clock until slot 1.
 func (e *Estimator) isExemptUntilSlotOne() bool {
-	if e.hasStepped {
-		return e.reading.Latest.Before(e.votes.genesisTime)
-	}
-	return e.reading.Earliest.Before(e.votes.genesisTime.Add(e.votes.slotDuration))
+	return !e.hasStepped && e.reading.Earliest.Before(e.votes.slotZeroEnd)
 }
 
 // observeSample advances the reading to sample and handles a step of the wall clock.
@@ -114,7 +111,10 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.schedule.restart(sample.Monotonic, 0)
 		previous := e.history.Previous
 		e.hasStepped = !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic))
-		e.votes.setNeedsBoundary(e.hasStepped || e.history.IsLost)
+		if e.hasStepped || e.history.IsLost {
+			e.votes.setNeedsBoundary(true)
+			e.votes.validFrom = sample.Monotonic
+		}
 	}
 	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
 	e.reading = e.reading.Advance(sample)
@@ -182,7 +182,7 @@ func (e *Estimator) AddSlotCheck(check SlotCheck) {
 	if check.SentAt < e.votes.validFrom {
 		return
 	}
-	e.votes.addCheck(check)
+	e.votes.addCheck(check, &e.set)
 	e.votes.updateCandidates(&e.set, check.ReceivedAt)
 	e.scheduleCheck(check)
 }

@@ -86,4 +86,6 @@ type SlotCheck struct {
 	// HeadOnly is true if the slot may come from the upstream's head instead of its clock: the sync distance is 0 or
 	// the upstream is syncing. A synced Teku always reports a distance of 0.
 	HeadOnly bool
+	// Date is the response's Date header, which is truncated to seconds, or zero.
+	Date time.Time
 }

@@ -56,7 +56,10 @@ type simulation struct {
 	sources      []simulatedSource
 	// reportsSteps is true if the host distinguishes steps from suspends.
 	reportsSteps bool
-	driftTotal   time.Duration
+	// sendsDates is true if the upstreams' responses have a Date header. dateError is its offset from their clocks.
+	sendsDates bool
+	dateError  time.Duration
+	driftTotal time.Duration
 	// trueTime counts from genesis. wallError is the wall clock minus true time.
 	trueTime, monotonic, wallError time.Duration
 	rateError                      float64
@@ -226,6 +229,9 @@ func (s *simulation) sendCheck(index int) {
 	check := clock.SlotCheck{
 		Upstream: index, SentAt: s.monotonic, ReceivedAt: s.monotonic + latency, HeadOnly: upstream.blockDelay > 0,
 		SlotEnd: convertToTime(slotStart + s.slotDuration), SlotDuration: s.slotDuration,
+	}
+	if s.sendsDates {
+		check.Date = convertToTime(readAt + upstream.clockError + s.dateError).Truncate(time.Second)
 	}
 	if slotStart > 0 {
 		check.SlotStart = convertToTime(slotStart)

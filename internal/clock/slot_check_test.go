@@ -345,7 +345,7 @@ func TestSettledClockRequestsFewChecks(t *testing.T) {
 
 func TestExtremeSlotDoesNotConfirmTheClock(t *testing.T) {
 	for _, slotStart := range []time.Time{time.Unix(1<<50, 0), time.Unix(-1<<50, 0)} {
-		s := newSimulation(t, 0, 12*time.Second, 1)
+		s := newSimulationAtPhase(t, 3*time.Second, 0, 0)
 		s.readClock()
 		s.estimator.AddSlotCheck(clock.SlotCheck{
 			SentAt: 1, ReceivedAt: 1, SlotStart: slotStart, SlotEnd: slotStart.Add(s.slotDuration), SlotDuration: s.slotDuration,

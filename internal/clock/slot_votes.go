@@ -19,29 +19,45 @@ const (
 type slotVotes struct {
 	upstreamDrift time.Duration
 	upstreams     []upstreamClock
-	// validFrom is the earliest send time of a check that no step has invalidated.
+	// validFrom is the earliest send time of a check that no step has invalidated. A start without a matching
+	// History counts as a step.
 	validFrom time.Duration
 	// firstCheckAt is when the first check since the last unexplained step was received, or 0.
 	firstCheckAt time.Duration
 	// slotDuration is that of the last check.
 	slotDuration time.Duration
-	// genesisTime is zero until an upstream has reported slot 0.
-	genesisTime time.Time
+	// slotZeroEnd is zero until an upstream has reported slot 0 without a contradicting date.
+	slotZeroEnd time.Time
+	// hasPassedSlotZero is true once an upstream has reported a later slot.
+	hasPassedSlotZero bool
 	// buffer backs the result of collectVotes.
 	buffer []interval
 }
 
-func (v *slotVotes) addCheck(check SlotCheck) {
+func (v *slotVotes) addCheck(check SlotCheck, set *candidateSet) {
 	v.slotDuration, v.firstCheckAt = check.SlotDuration, cmp.Or(v.firstCheckAt, check.ReceivedAt)
-	v.upstreams[check.Upstream].addCheck(check, v.upstreamDrift)
-	if check.SlotStart.IsZero() {
-		v.genesisTime = check.SlotEnd.Add(-check.SlotDuration)
+	upstream := &v.upstreams[check.Upstream]
+	upstream.addCheck(check, v.upstreamDrift)
+	if !check.Date.IsZero() && set.countAccepted() == 0 && !v.agreesWithDate(set, check) {
+		upstream.hasContradictingDate = true
 	}
+	if !check.SlotStart.IsZero() {
+		v.hasPassedSlotZero = true
+	} else if !upstream.hasContradictingDate {
+		v.slotZeroEnd = check.SlotEnd
+	}
+}
+
+// agreesWithDate reports whether some candidate agrees with check.Date.
+func (v *slotVotes) agreesWithDate(set *candidateSet, check SlotCheck) bool {
+	bounds := interval{computeOffset(check.Date, check.ReceivedAt), computeOffset(check.Date.Add(time.Second), check.SentAt)}
+	return slices.ContainsFunc(set.candidates, func(c candidate) bool { return set.getBounds(c).overlaps(bounds.widen(v.upstreamDrift)) })
 }
 
 func (v *slotVotes) setNeedsBoundary(needsBoundary bool) {
 	for index := range v.upstreams {
-		v.upstreams[index].needsBoundary, v.upstreams[index].needsSlotStart = needsBoundary, needsBoundary
+		upstream := &v.upstreams[index]
+		upstream.needsBoundary, upstream.needsSlotStart, upstream.hasContradictingDate = needsBoundary, false, false
 	}
 }
 
@@ -49,7 +65,8 @@ func (v *slotVotes) setNeedsBoundary(needsBoundary bool) {
 func (v *slotVotes) discardBounds() {
 	v.firstCheckAt = 0
 	for index := range v.upstreams {
-		v.upstreams[index].hasBounds, v.upstreams[index].hasRetained = false, false
+		upstream := &v.upstreams[index]
+		upstream.hasBounds, upstream.hasRetained, upstream.hasContradictingDate = false, false, false
 	}
 }
 
@@ -57,7 +74,7 @@ func (v *slotVotes) discardBounds() {
 func (v *slotVotes) allowSuspend(duration time.Duration) {
 	for index := range v.upstreams {
 		upstream := &v.upstreams[index]
-		for _, upper := range [...]*time.Duration{&upstream.bounds.upper, &upstream.secondUpper, &upstream.lastUpper, &upstream.retained.upper} {
+		for _, upper := range [...]*time.Duration{&upstream.bounds.upper, &upstream.secondUpper, &upstream.lastUpper, &upstream.previousSlotUpper, &upstream.retained.upper} {
 			*upper = addSaturating(*upper, duration)
 		}
 	}
@@ -76,7 +93,11 @@ func (v *slotVotes) collectVotes(now time.Duration, getBounds func(*upstreamCloc
 
 // updateCandidates applies the current votes to set.
 func (v *slotVotes) updateCandidates(set *candidateSet, now time.Duration) {
-	if isMajority(countDissenters(set, v.collectVotes(now, (*upstreamClock).getCorroboratedBounds)), len(v.upstreams)) {
+	getRejectingBounds := (*upstreamClock).getCorroboratedBounds
+	if !v.hasPassedSlotZero {
+		getRejectingBounds = (*upstreamClock).getTightestBounds // No second slot can corroborate them.
+	}
+	if isMajority(countDissenters(set, v.collectVotes(now, getRejectingBounds)), len(v.upstreams)) {
 		for index := range set.candidates {
 			set.candidates[index].accepted = false
 		}
@@ -107,7 +128,7 @@ func (v *slotVotes) breakTie(set *candidateSet, now time.Duration) {
 	}
 }
 
-// countPending returns the number of upstreams whose first answer after a step is still awaited.
+// countPending returns the number of upstreams whose first answer since validFrom is still awaited.
 func (v *slotVotes) countPending(now time.Duration) (pendingCount int) {
 	if now-v.validFrom >= voteTimeout {
 		return 0
@@ -128,25 +149,32 @@ func (v *slotVotes) isDisputed(set *candidateSet, now time.Duration, getBounds f
 
 // isContradicted reports whether most voting upstreams contradict each candidate, accepted or not.
 func (v *slotVotes) isContradicted(set *candidateSet, now time.Duration) bool {
-	votes := v.collectVotes(now, (*upstreamClock).getRetainedBounds)
-	return len(votes) > 0 && !slices.ContainsFunc(set.candidates, func(c candidate) bool { return isSupported(set.getBounds(c), votes) })
+	getBounds := (*upstreamClock).getRetainedBounds
+	return len(v.collectVotes(now, getBounds)) > 0 && !v.supportsAny(set, now, getBounds)
 }
 
-// acceptSupported accepts each candidate that the votes support.
+// supportsAny reports whether the votes support some candidate, accepted or not.
+func (v *slotVotes) supportsAny(set *candidateSet, now time.Duration, getBounds func(*upstreamClock) interval) bool {
+	votes := v.collectVotes(now, getBounds)
+	return slices.ContainsFunc(set.candidates, func(c candidate) bool { return isSupported(set.getBounds(c), votes, 0) })
+}
+
+// acceptSupported accepts each candidate that the votes support. Awaited upstreams count against it, because the
+// first to answer may share this host's clock.
 func (v *slotVotes) acceptSupported(set *candidateSet, now time.Duration) {
 	votes := v.collectVotes(now, (*upstreamClock).getSupportedBounds)
 	for index, c := range set.candidates {
-		set.candidates[index].accepted = isSupported(set.getBounds(c), votes)
+		set.candidates[index].accepted = isSupported(set.getBounds(c), votes, v.countPending(now))
 	}
 	if set.countAccepted() > 0 {
 		v.setNeedsBoundary(false)
 	}
 }
 
-// isSupported reports whether at least half of votes, and at least one, overlap bounds.
-func isSupported(bounds interval, votes []interval) bool {
+// isSupported reports whether at least one vote overlaps bounds, and at least half do if pendingCount more do not.
+func isSupported(bounds interval, votes []interval, pendingCount int) bool {
 	supporterCount := countOverlaps(bounds, votes)
-	return supporterCount > 0 && 2*supporterCount >= len(votes)
+	return supporterCount > 0 && 2*supporterCount >= len(votes)+pendingCount
 }
 
 // rejectOutvoted rejects each candidate that a majority contradicts in favor of another one, newest first.

@@ -99,8 +99,8 @@ func TestClockThatSteppedBeforeGenesisIsUnconfirmedInSlotZero(t *testing.T) {
 			if previous := s.readClock().Sample; restarts {
 				s.setHistory(clock.History{Previous: previous})
 			}
-			s.wallError += 5 * time.Second
-			s.requireInvariant(5*s.slotDuration, func() bool { return s.isUnconfirmed() || s.reading.Latest.Before(convertToTime(0)) })
+			s.wallError += listLargeErrors()[s.random.IntN(len(listLargeErrors()))]
+			s.requireInvariant(5*s.slotDuration, s.isUnconfirmed)
 		})
 	}
 }
@@ -202,5 +202,31 @@ func TestInterruptedFirstSweepIsRepeatedAtTheNextBoundary(t *testing.T) {
 		pauseDuration := 5*s.slotDuration + phase - s.trueTime%s.slotDuration
 		s.trueTime, s.monotonic = s.trueTime+pauseDuration, s.monotonic+pauseDuration
 		s.requireWithin(s.slotDuration-phase+2*time.Second, s.isPlainInterval)
+	}
+}
+
+func TestFirstBoundaryAfterAnOutageConfirmsAClockAtTheDriftBounds(t *testing.T) {
+	for _, wallError := range []time.Duration{-maxDrift, maxDrift} {
+		for outageStart := 5 * time.Second; outageStart < 11*time.Second; outageStart += 250 * time.Millisecond {
+			s := newSimulationAtPhase(t, 3*time.Second, wallError, 0)
+			s.setHistory(clock.History{IsLost: true})
+			s.upstreams[0].clockError = -wallError
+			s.runFor(outageStart - 3*time.Second)
+			s.upstreams[0].unreachable = true
+			s.requireInvariant(14*time.Second-outageStart, s.isUnconfirmed)
+			s.upstreams[0].unreachable = false
+			s.sendCheck(0)
+			s.requireWithin(s.slotDuration-time.Second, s.isPlainInterval)
+		}
+	}
+}
+
+func TestFastestUpstreamThatSharesTheErrorConfirmsNoClockAfterAReboot(t *testing.T) {
+	for _, wallError := range listLargeErrors() {
+		runConfigurations(t, []int{3}, func(s *simulation) {
+			s.setHistory(clock.History{IsLost: true})
+			s.wallError, s.upstreams[0].clockError = wallError, wallError
+			s.requireInvariant(5*s.slotDuration, s.isUnconfirmed)
+		})
 	}
 }

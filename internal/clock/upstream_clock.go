@@ -30,13 +30,18 @@ type upstreamClock struct {
 	secondUpper time.Duration
 	// lastUpper is the upper bound from lastCheck alone.
 	lastUpper time.Duration
+	// previousSlotUpper is the last one from the slot before that of lastCheck, or unboundedOffset.
+	previousSlotUpper time.Duration
 	// retained holds the tightest bounds since the last step, even if bounds has been reset since. An end moves
 	// outward only as far as later evidence locates the upstream's clock. It is valid if hasRetained, and can be empty.
 	retained    interval
 	hasRetained bool
 	// needsBoundary is true while the upstream supports a clock only by checks on both sides of a slot boundary.
 	needsBoundary bool
-	// needsSlotStart is true while it does so only by evidence from just after a boundary. Slot 0 gives no lower bound.
+	// hasContradictingDate has the same effect. A proxy can have set the date, so it rejects no clock by itself.
+	hasContradictingDate bool
+	// needsSlotStart is true while it does so only by evidence from just after a boundary. Slot 0 without a date gives
+	// no lower bound.
 	needsSlotStart bool
 	// reportsClock is true once a check was not HeadOnly. Until then each late block falsifies an upper bound.
 	reportsClock bool
@@ -46,7 +51,10 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	margin := u.getRateMargin(check.ReceivedAt)
 	u.bounds, u.retained, u.secondUpper = u.bounds.widen(margin), u.retained.widen(margin), u.secondUpper+margin
 	if !check.SlotEnd.Equal(u.lastCheck.SlotEnd) {
-		u.slotSeenAt = check.ReceivedAt
+		u.slotSeenAt, u.previousSlotUpper = check.ReceivedAt, unboundedOffset
+		if u.hasBounds && check.SlotStart.Equal(u.lastCheck.SlotEnd) {
+			u.previousSlotUpper = u.lastUpper
+		}
 	}
 	u.lastCheck, u.reportsClock = check, u.reportsClock || !check.HeadOnly
 
@@ -63,19 +71,19 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 	}
 	u.bounds, u.lastUpper = u.bounds.intersect(bounds), bounds.upper
 	u.updateRetained(bounds)
-	u.needsSlotStart = u.needsSlotStart || check.SlotStart.IsZero()
+	u.needsSlotStart = u.needsSlotStart || check.SlotStart.IsZero() && check.Date.IsZero()
 
 	frozen := !check.SlotStart.IsZero() && check.SentAt-u.slotSeenAt > check.SlotDuration+2*upstreamDrift
 	u.hasBounds = !frozen
 }
 
-// updateRetained applies the bounds of one check. The lower end decreases only on checks from two slots, because
-// one upper bound can result from a late block.
+// updateRetained applies the bounds of one check. The lower end decreases only on checks from two consecutive
+// slots, because one upper bound can result from a late block.
 func (u *upstreamClock) updateRetained(checkBounds interval) {
 	if !u.hasRetained {
 		u.retained, u.hasRetained = checkBounds, true
 	}
-	located := u.computeLocatedBounds(interval{u.bounds.lower, u.secondUpper})
+	located := u.computeLocatedBounds(interval{u.bounds.lower, max(u.secondUpper, u.previousSlotUpper)})
 	u.retained = interval{min(u.retained.lower, located.lower), max(u.retained.upper, located.upper)}.intersect(checkBounds)
 }
 
@@ -96,7 +104,7 @@ func (u *upstreamClock) computeLocatedBounds(bounds interval) interval {
 
 // getSupportedBounds returns the bounds by which a clock is accepted while no other one is.
 func (u *upstreamClock) getSupportedBounds() interval {
-	if u.needsBoundary {
+	if u.needsBoundary || u.hasContradictingDate {
 		return u.getLocatedBounds()
 	}
 	bounds := u.getRetainedBounds()

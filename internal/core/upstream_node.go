@@ -198,7 +198,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	check := clock.SlotCheck{
 		Upstream: node.index, SentAt: sent.sentAt, ReceivedAt: m.now.Monotonic,
 		SlotEnd: m.spec.SlotStart(health.CurrentSlot + 1), SlotDuration: m.spec.SlotDuration,
-		HeadOnly: health.Syncing || health.CurrentSlot == health.HeadSlot,
+		HeadOnly: health.Syncing || health.CurrentSlot == health.HeadSlot, Date: health.Date,
 	}
 	if health.CurrentSlot > 0 {
 		check.SlotStart = m.spec.SlotStart(health.CurrentSlot)

@@ -394,7 +394,7 @@ func TestSlowSlotCheckIsHedgedWhileTheClockIsUnconfirmed(t *testing.T) {
 	f.sendInput(Wakeup{})
 	f.advanceTo(testSlot+1, 0)
 	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream > 0 }
-	f.advanceTo(testSlot+1, 1100*time.Millisecond) // The check after the boundary is sent at 1,020 ms.
+	f.advanceTo(testSlot+1, 100*time.Millisecond) // The first check after the boundary is sent at 20 ms.
 	if f.machine.now.Confirmed {
 		t.Fatal("1 of 3 upstreams confirmed the clock")
 	}
@@ -402,7 +402,7 @@ func TestSlowSlotCheckIsHedgedWhileTheClockIsUnconfirmed(t *testing.T) {
 	f.isHeld = func(r upstream.Request) bool {
 		return slices.ContainsFunc(stalled, func(held upstream.Request) bool { return held.ID == r.ID })
 	}
-	if f.advanceTo(testSlot+1, 1500*time.Millisecond); !f.machine.now.Confirmed {
+	if f.advanceTo(testSlot+1, 500*time.Millisecond); !f.machine.now.Confirmed {
 		t.Fatal("the clock is unconfirmed 480 ms after 2 of 3 slot checks stalled, expected hedges to confirm it")
 	}
 }

@@ -73,6 +73,8 @@ type Health struct {
 	Syncing bool
 	// ExecutionOffline is true if the upstream has lost its execution client.
 	ExecutionOffline bool
+	// Date is the response's Date header, or zero if that is missing or malformed.
+	Date time.Time
 }
 
 // EventKind is a kind of stream event.

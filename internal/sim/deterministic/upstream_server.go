@@ -87,7 +87,10 @@ func (u *upstreamServer) answerRequest(request *upstream.Request, view *beaconno
 	case upstream.FetchSpec:
 		return upstream.Response{Spec: buildSpec(view.Chain)}
 	case upstream.FetchHealth:
-		return upstream.Response{Health: upstream.Health{HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing)}}
+		return upstream.Response{Health: upstream.Health{
+			HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing),
+			Date: u.now.Add(u.config.ClockOffset).Truncate(time.Second),
+		}}
 	case upstream.LookUpValidators:
 		return upstream.Response{Registry: lookUpValidators(request, view)}
 	}
