@@ -20,7 +20,7 @@ func (m *Machine) fetchDuties() {
 		case t.isUsable() && t.isComplete:
 			m.resetJob(&t.fetchJob)
 		case t.epoch < epoch:
-		case t.heldSet != nil && (len(m.upstreams) == 1 || !m.waitUntil(t.heldSet.receivedAt+stallDelay)):
+		case t.heldSet != nil && m.isReleaseExpected(t.heldSet):
 		case t.set != nil && !t.isUsable() && b.root.IsZero():
 			// The response overtook the probes that will tell whether it is canonical.
 		case t.isRootless && t.epoch > 0 && t.epoch == m.spec.AltairForkEpoch && !m.waitFor(m.getUpstreamEpochDelay(t.epoch)):
@@ -77,7 +77,7 @@ func (m *Machine) listSources(b *boundary) []*upstreamNode {
 }
 
 func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstream.Response) {
-	m.renewLeaseByResponse(node, sent)
+	leaseEnd := m.renewLeaseByResponse(node, sent)
 	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
 	if t.isRootless {
 		m.holdRootlessSet(t, node, sent, set)
@@ -85,6 +85,11 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	}
 	b := m.findBoundary(t.boundary)
 	root, r := b.root, &b.reports[node.index]
+	if r.root.IsZero() && !node.needsSpec && sent.sentAt >= r.settleAfter && m.isBoundaryRootNamed(node, t, response) {
+		// The response serves as the first probe, so a failing attester endpoint does not hold up the other duty types.
+		m.setRoot(node, b, set.DependentRoot, sent.ID)
+		r.leaseEnd, r.isServed = leaseEnd, true
+	}
 	r.isServed = r.isServed || (set.DependentRoot == r.root && sent.ID > r.knownOrder)
 	received := *t
 	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
@@ -107,6 +112,14 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	if !isCanonical && !root.IsZero() {
 		m.recheckRoots(node)
 	}
+}
+
+// isBoundaryRootNamed reports whether the response's dependent root is certainly the root of the track's boundary.
+func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response upstream.Response) bool {
+	if t.boundary == t.epoch {
+		return m.spec.EpochOf(node.head.slot) >= max(t.epoch, 1)
+	}
+	return !response.ProposerV1
 }
 
 // isPrediction reports whether a set without lookahead names the previous boundary, as it does if the upstream

@@ -86,13 +86,13 @@ func (m *Machine) publishWrite() {
 		header := &r.Header
 		t := m.findDutyTrack(header.Type, header.Slot)
 		b := m.findBoundary(t.boundary)
-		if !t.isRootless && header.DependentRoot != b.root {
+		if !t.isRootless && !b.canFire(header.DependentRoot) {
 			return duty.ReasonReorg
 		}
 		if write.isRecovered && !m.canRefire(r) {
 			return duty.ReasonHistoryUnknown
 		}
-		header.Status, header.FiredAt, header.Verified = duty.Fired, m.now.Wall, b.leaseEnd > m.now.Elapsed
+		header.Status, header.FiredAt, header.Verified = duty.Fired, m.now.Wall, m.isVerified(b)
 		header.Late = header.Late || m.getDueDelay(header.Type, header.Slot) < -duty.LateThreshold
 		return ""
 	})

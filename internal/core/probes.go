@@ -117,7 +117,11 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	case root != r.root && sent.ID < r.order:
 		return // The upstream has since delivered an event or answered a later probe.
 	case root != r.root && root != node.lastHead.getRoot(m.spec, b.epoch) && m.mayBeOldBranch(node, r, sent, root):
-		m.unsettleReport(node, b, 0)
+		if r.hasAbandoned(root) && !r.isServed {
+			r.withdrawConfirmation(m.now.Monotonic) // An endpoint that has yet to switch says nothing about other upstreams.
+		} else {
+			m.unsettleReport(node, b, 0)
+		}
 		m.delayRetry(sent.job)
 		return
 	case root != r.root && !r.root.IsZero():
@@ -140,7 +144,7 @@ func (m *Machine) revalidateOtherRoots(node *upstreamNode, probed *boundary, sen
 	node.lastHead = headEvent{}
 	for _, b := range m.boundaries {
 		switch r := &b.reports[node.index]; {
-		case b == probed || r.order >= sent.ID:
+		case b == probed, r.adoptedOrder >= sent.ID, r.order >= sent.ID && b.epoch < probed.epoch:
 		case wasProvisional, root == probed.root:
 			// A lost block explains the change, or the upstream has caught up with a reorg that others have reported.
 			r.recheckOrder = m.advanceOrder()

@@ -52,7 +52,11 @@ type report struct {
 
 func (r *report) hasAbandoned(root duty.Root) bool { return slices.Contains(r.abandonedRoots[:], root) }
 
-// headEvent is a head event with the dates that it gives to the roots it names.
+func (r *report) withdrawConfirmation(settleAfter time.Duration) {
+	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, settleAfter)
+}
+
+// headEvent is a head or chain_reorg event with the dates that it gives to the roots it names.
 type headEvent struct {
 	upstream.Event
 	order uint64
@@ -79,11 +83,7 @@ func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	node.lastHead = headEvent{
-		Event: event, order: m.advanceOrder(),
-		receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: m.renewLeaseByEvent(node, happenedAt),
-	}
-	m.moveHead(node, event)
+	m.moveHead(node, event, m.renewLeaseByEvent(node, happenedAt))
 	for index, b := range m.boundaries {
 		formerRoot := b.reports[node.index].root
 		m.reportHeadRoot(node, b)
@@ -94,7 +94,9 @@ func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	}
 }
 
-func (m *Machine) moveHead(node *upstreamNode, event upstream.Event) {
+// moveHead records the head that event announces. The roots that it names are confirmed until leaseEnd.
+func (m *Machine) moveHead(node *upstreamNode, event upstream.Event, leaseEnd time.Duration) {
+	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: leaseEnd}
 	if event.Slot != node.head.slot || (event.Block != node.head.block && !node.head.block.IsZero()) {
 		node.head.moveTo(event.Slot, event.Block, m.now.Monotonic)
 	}
@@ -121,6 +123,7 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 }
 
 // applyChainReorg unsettles the roots that the reorg's depth can reach, unless its head event came first.
+// The new head is itself the root of every later boundary.
 func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
 		return
@@ -130,10 +133,12 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
 	higherHeadSlot := max(event.Slot, node.head.slot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
-	node.lastHead, node.stream.branchSwitchEnd = headEvent{}, m.now.Monotonic+branchSwitchDelay
-	m.moveHead(node, event)
+	node.stream.branchSwitchEnd = m.now.Monotonic + branchSwitchDelay
+	m.moveHead(node, event, node.lastHead.leaseEnd)
 	for _, b := range m.boundaries {
-		if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
+		if !node.lastHead.getRoot(m.spec, b.epoch).IsZero() {
+			m.reportHeadRoot(node, b)
+		} else if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
 			if b.contestedOrder == 0 {
 				b.reorgAt = m.now.Monotonic
 			}
@@ -166,12 +171,11 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }
 
-// unsettleReport withdraws the node's confirmation of a boundary. A probe that repeats the root can restore it
-// only if it is sent after delay.
+// unsettleReport contests the node's root of a boundary. A probe that repeats the root can restore the node's
+// confirmation only if it is sent after delay.
 func (m *Machine) unsettleReport(node *upstreamNode, b *boundary, delay time.Duration) {
 	m.contestRoot(node, b)
-	r := &b.reports[node.index]
-	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, m.now.Monotonic+delay)
+	b.reports[node.index].withdrawConfirmation(m.now.Monotonic + delay)
 }
 
 // recheckRoots has the node's roots probed, without withdrawing them meanwhile.

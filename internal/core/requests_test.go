@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -60,5 +61,18 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 	f.advanceTo(testSlot+2, 600*time.Millisecond)
 	if expected := (duty.Root{9}); !slices.Equal(slices.Compact(f.firedRoots), []duty.Root{expected}) {
 		t.Errorf("after a pause of %s, duties fired under the roots %v, expected only %s", pauseDuration, f.firedRoots, expected)
+	}
+}
+
+func TestSyncDutiesAreFetchedAgainIfTheirSourceDoesNotIdentifyItself(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil && r.Upstream == 0 }
+	f.startMachine()
+	syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
+	if syncTrack.isUsable() {
+		t.Fatal("the first response is in use")
+	}
+	if f.advanceTo(testSlot, 3*time.Second+maxHoldDuration); !syncTrack.isUsable() {
+		t.Fatalf("the duties are unresolved after %s", maxHoldDuration)
 	}
 }

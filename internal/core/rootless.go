@@ -6,6 +6,9 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
+// maxHoldDuration is how long a held set suspends the fetch from other upstreams.
+const maxHoldDuration = time.Second
+
 // heldSet is a response without a dependent root. Nothing in it names its chain, and an address can start to lead to
 // another chain's node at any time, so it is used only after its upstream's identity has been read again.
 type heldSet struct {
@@ -27,6 +30,14 @@ func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, s
 	m.recheckSpec(node, t.heldSet.minSpecOrder)
 	m.cancelRequests(&t.fetchJob, 0, len(t.fetchJob.inFlight))
 	m.delayRetry(&t.fetchJob)
+}
+
+// isReleaseExpected reports whether waiting for the source's identity is faster than a fetch from another upstream.
+func (m *Machine) isReleaseExpected(held *heldSet) bool {
+	if len(m.upstreams) == 1 || (m.isOverloaded(held.source) && !m.waitUntil(held.receivedAt+stallDelay)) {
+		return true
+	}
+	return held.source.specJob.failureCount == 0 && !m.waitUntil(held.receivedAt+maxHoldDuration)
 }
 
 // releaseHeldSet installs or discards the track's held set once its upstream's chain is known.

@@ -100,7 +100,7 @@ func (m *Machine) addTracks(epoch duty.Epoch) {
 // on one branch.
 func (m *Machine) rekeyTrack(t *track) bool {
 	own, next := m.findBoundary(t.boundary), m.findBoundary(t.boundary+1)
-	if !t.isUsable() || own.leaseEnd <= m.now.Elapsed || next.leaseEnd <= m.now.Elapsed {
+	if !t.isUsable() || !m.isVerified(own) || !m.isVerified(next) {
 		return false
 	}
 	for index := range m.upstreams {
@@ -115,16 +115,16 @@ func (m *Machine) rekeyTrack(t *track) bool {
 // updateTracks applies the roots in use and the validator list to each track.
 func (m *Machine) updateTracks() {
 	for _, t := range m.tracks {
-		root := m.findBoundary(t.boundary).root
-		if root != t.fetchRoot && !t.fetchRoot.IsZero() && !t.isRootless {
+		b := m.findBoundary(t.boundary)
+		if b.root != t.fetchRoot && !t.fetchRoot.IsZero() && !t.isRootless {
 			m.resetJob(&t.fetchJob)
 		}
-		t.fetchRoot = root
+		t.fetchRoot = b.root
 		m.releaseHeldSet(t)
 		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}
-		if t.set == nil || (!t.isRootless && t.keyRoot != root) {
+		if t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot)) {
 			t.usableSince = 0
 			continue
 		}

@@ -12,7 +12,7 @@ type boundary struct {
 	epoch duty.Epoch
 	// reports has an element per upstream.
 	reports []report
-	// root is the root in use. Duties that depend on it fire, verified or not.
+	// root is the root in use. Duties that depend on it fire, verified or not, unless it is orphaned.
 	root duty.Root
 	// supportedOrder is when root last won the tally.
 	supportedOrder uint64
@@ -24,6 +24,10 @@ type boundary struct {
 	leaseEnd time.Duration
 	// verifiedRoot is the last root that was verified, if any.
 	verifiedRoot duty.Root
+	// ancestorRoot is the previous boundary's root that was last verified together with root, if any.
+	ancestorRoot duty.Root
+	// isOrphaned is true if the previous boundary has left ancestorRoot, while the replacement of root is unknown.
+	isOrphaned bool
 	// awaitsFirstReports is true while root is only the first to be reported, and more reports are expected.
 	awaitsFirstReports bool
 }
@@ -53,10 +57,30 @@ func (m *Machine) contestRoot(node *upstreamNode, b *boundary) {
 
 func (m *Machine) tallyVotes() {
 	hasVoter := slices.ContainsFunc(m.upstreams, m.isVoter)
-	for _, b := range m.boundaries {
-		m.selectRoot(b, hasVoter)
+	for index, b := range m.boundaries {
+		formerRoot := b.root
+		if m.selectRoot(b, hasVoter); b.root != formerRoot {
+			b.ancestorRoot, b.isOrphaned = duty.Root{}, false
+		}
 		m.verifyRoot(b)
+		if index > 0 {
+			m.checkAncestor(b, m.boundaries[index-1])
+		}
+		b.isOrphaned = b.isOrphaned && !m.isVerified(b)
 	}
+}
+
+func (m *Machine) isVerified(b *boundary) bool { return b.leaseEnd > m.now.Elapsed }
+
+// canFire reports whether duties that depend on root may fire.
+func (b *boundary) canFire(root duty.Root) bool { return root == b.root && !b.isOrphaned }
+
+// checkAncestor orphans the root of b together with the root that it descends from.
+func (m *Machine) checkAncestor(b, previous *boundary) {
+	if m.isVerified(b) && m.isVerified(previous) {
+		b.ancestorRoot = previous.root
+	}
+	b.isOrphaned = !b.ancestorRoot.IsZero() && b.ancestorRoot != previous.root
 }
 
 // isInElectorate reports whether the node counts towards the majority of a boundary.
@@ -132,7 +156,7 @@ func (m *Machine) verifyRoot(b *boundary) {
 			leaseEnd = max(leaseEnd, r.leaseEnd)
 		}
 	}
-	if b.leaseEnd > m.now.Elapsed && b.contestedOrder == 0 && b.verifiedRoot == b.root {
+	if m.isVerified(b) && b.contestedOrder == 0 && b.verifiedRoot == b.root {
 		electorateSize = reportCount
 	}
 	b.leaseEnd = 0

@@ -27,7 +27,7 @@ func listMutants() []mutant {
 	ignoreStreamCancellation := replacement{
 		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
 	}
-	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && t.keyRoot != root)", "t.set == nil"}
+	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
 	ignoreEarliestBound := replacement{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}
 	return []mutant{
 		{
@@ -99,7 +99,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "orphaned set keeps firing",
-			replacements: []replacement{keepOrphanedSet, {"internal/core/firing.go", "header.DependentRoot != b.root", "false"}},
+			replacements: []replacement{keepOrphanedSet, {"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "false"}},
 			scenario:     "reorg", rule: "P2 orphaned_definition",
 		},
 
@@ -165,7 +165,7 @@ func listMutants() []mutant {
 		{
 			name: "unverified set does not fire",
 			replacements: []replacement{{
-				"internal/core/firing.go", "header.DependentRoot != b.root", "(header.DependentRoot != b.root || b.leaseEnd <= m.now.Elapsed)",
+				"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "(!b.canFire(header.DependentRoot) || !m.isVerified(b))",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},

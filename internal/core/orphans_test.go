@@ -1,0 +1,83 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+func (f *fixture) assertFiredRoots(expected ...duty.Root) {
+	f.t.Helper()
+	if !slices.Equal(f.firedRoots, expected) {
+		f.t.Fatalf("fired under %v, expected %v", f.firedRoots, expected)
+	}
+}
+
+func selectProbes(boundary duty.Epoch) func(upstream.Request) bool {
+	return func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot && r.Epoch == boundary+1 }
+}
+
+func TestChainReorgBeforeABoundaryReplacesItsRoot(t *testing.T) {
+	// The cursor reaches the next epoch at 11.5 s.
+	for _, offset := range []time.Duration{11400 * time.Millisecond, 11800 * time.Millisecond} {
+		f := newFixture(t, 1, duty.FarFutureEpoch)
+		f.advanceTo(lastSlot, 3*time.Second)
+		f.isHeld = selectProbes(testEpoch + 1)
+		f.sendInput(upstream.Event{Kind: upstream.Head, Slot: lastSlot, Block: duty.Root{11}, PreviousRoot: duty.Root{9}, CurrentRoot: duty.Root{10}})
+		f.advanceTo(lastSlot, offset)
+		f.nodes[0], f.firedRoots = testNode{headSlot: lastSlot, branch: 1, forkEpoch: testEpoch + 1}, nil
+		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 1})
+		f.advanceTo(lastSlot+1, time.Second)
+		f.assertFiredRoots(duty.Root{11, 1}, duty.Root{10}, duty.Root{10}) // The proposal, attestation and aggregation.
+	}
+}
+
+func TestDescendantOfAnOrphanedRootDoesNotFire(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.advanceTo(testSlot, 11*time.Second)
+	f.nodes[0].branch, f.firedRoots, f.isHeld = 1, nil, selectProbes(testEpoch)
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.advanceTo(testSlot+1, time.Second)
+	f.assertFiredRoots()
+	f.isHeld = nil
+	f.sendInput(Wakeup{})
+	f.assertFiredRoots(duty.Root{10, 1})
+}
+
+func TestChangedAncestorUnverifiesARootThatALaterProbeConfirmed(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = selectProbes(testEpoch - 1)
+	f.machine.recheckRoots(f.machine.upstreams[0])
+	f.sendInput(Wakeup{})
+	f.nodes[0].branch, f.isHeld = 1, selectProbes(testEpoch)
+	f.sendInput(Wakeup{})
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, unresolvedRoot)
+}
+
+func TestOneUpstreamThatServesTheOldBranchDoesNotUnverifyTheNewRoot(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 2 }
+	for index := range f.nodes {
+		f.announceHead(index, testNode{headSlot: testSlot, branch: 1})
+	}
+	f.nodes[2].branch, f.isHeld = 0, func(r upstream.Request) bool { return r.Upstream != 2 }
+	f.machine.recheckRoots(f.machine.upstreams[2])
+	f.advanceTo(testSlot, 4*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+}
+
+func TestProposalFiresAfterAStartWithoutTheAttesterEndpoint(t *testing.T) {
+	for fuluEpoch, expected := range map[duty.Epoch]duty.Root{0: {9}, duty.FarFutureEpoch: {10}} {
+		f := newFixture(t, 1, fuluEpoch)
+		f.firedRoots = nil
+		f.isHeld = func(r upstream.Request) bool {
+			return getRoute(&r) == route{upstream.FetchDuties, dutyset.AttesterEndpoint}
+		}
+		f.startMachine()
+		f.assertFiredRoots(expected)
+	}
+}
