@@ -29,6 +29,8 @@ const (
 	CountFencedDuties
 	CountExpiredLeases
 	CountUnverifiedFirings
+	CountNonCanonicalFirings
+	CountBoundaryReorgs
 	CountExpiredDeliveries
 	CountStoreErrors
 	CountCancellations
@@ -39,26 +41,28 @@ const (
 )
 
 var counterNames = [...]string{
-	CountSlots:              "slots",
-	CountSteps:              "state machine steps",
-	CountRequests:           "upstream requests",
-	CountOperatorFaults:     "operator faults",
-	CountRequiredDuties:     "duties required to fire",
-	CountExemptFiredDuties:  "exempt duties that fired",
-	CountExemptMissedDuties: "exempt duties that a running process did not fire",
-	CountResolvedQueries:    "resolved query answers checked",
-	CountRequiredQueries:    "queries required to be resolved",
-	CountOutageQueries:      "queries required to be unresolved",
-	CountVoidRecords:        "void records",
-	CountUnconfirmedRecords: "unconfirmed records delivered",
-	CountRecoveredRecords:   "records fired by a later process",
-	CountMovedAttestations:  "moved attestations suppressed",
-	CountFencedDuties:       "fenced duties",
-	CountExpiredLeases:      "leases found expired by a query",
-	CountUnverifiedFirings:  "records fired unverified",
-	CountExpiredDeliveries:  "records delivered expired",
-	CountStoreErrors:        "failed store operations",
-	CountCancellations:      "cancellations",
+	CountSlots:               "slots",
+	CountSteps:               "state machine steps",
+	CountRequests:            "upstream requests",
+	CountOperatorFaults:      "operator faults",
+	CountRequiredDuties:      "duties required to fire",
+	CountExemptFiredDuties:   "exempt duties that fired",
+	CountExemptMissedDuties:  "exempt duties that a running process did not fire",
+	CountResolvedQueries:     "resolved query answers checked",
+	CountRequiredQueries:     "queries required to be resolved",
+	CountOutageQueries:       "queries required to be unresolved",
+	CountVoidRecords:         "void records",
+	CountUnconfirmedRecords:  "unconfirmed records delivered",
+	CountRecoveredRecords:    "records fired by a later process",
+	CountMovedAttestations:   "moved attestations suppressed",
+	CountFencedDuties:        "fenced duties",
+	CountExpiredLeases:       "leases found expired by a query",
+	CountUnverifiedFirings:   "records fired unverified",
+	CountNonCanonicalFirings: "records fired unverified under a root that no majority had replaced yet",
+	CountBoundaryReorgs:      "chain_reorg events without a head event in the last second of a pre-Fulu epoch",
+	CountExpiredDeliveries:   "records delivered expired",
+	CountStoreErrors:         "failed store operations",
+	CountCancellations:       "cancellations",
 }
 
 func (c Counter) String() string {

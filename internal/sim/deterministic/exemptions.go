@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// processRecoveryTime is how long after a start, a pause or a small clock step an operator must work again.
-	processRecoveryTime = 5 * time.Second
+	// maxRetryTime bounds a request that first waits for a backoff or for an unhedged attempt.
+	maxRetryTime = 5 * time.Second
 	// Beside a minority fork, a canonical head that is stalledHeadSlots old can make queries unresolved, and one that
 	// is frozenHeadSlots old can lose the vote.
 	stalledHeadSlots = 3
@@ -21,6 +21,8 @@ const (
 type livenessState struct {
 	activeFaultCount int
 	exemptUntil      time.Time
+	// exemptSince is the start of the first exemption since the operator last had time to learn each upstream's state.
+	exemptSince time.Time
 	// mayLackHistory is true from a loss of history until the next successful commit.
 	mayLackHistory bool
 	// fenceTime is the last start that may have lacked history, and changeTimes is each validator's last addition or removal.
@@ -35,17 +37,23 @@ func (s *simulation) getFetchTime() time.Duration {
 	return 500*time.Millisecond + 3*s.scenario.getLatencyProfile().fairnessLimit
 }
 
+// getProcessRecoveryTime bounds the time from a start, a pause or a small clock step to usable duties.
+func (s *simulation) getProcessRecoveryTime() time.Duration { return 2 * s.getFetchTime() }
+
 // getUpstreamRecoveryTime bounds the time from an upstream's recovery, or from a silent reorg, to usable duties.
 func (s *simulation) getUpstreamRecoveryTime() time.Duration {
-	return s.getSlotDuration() + leaseMargin + processRecoveryTime
+	return s.getSlotDuration() + leaseMargin + maxRetryTime
 }
 
 // getClockRecoveryTime bounds the time that slot checks need to choose between two clocks.
 func (s *simulation) getClockRecoveryTime() time.Duration {
-	return 4*s.getSlotDuration() + processRecoveryTime
+	return 4*s.getSlotDuration() + maxRetryTime
 }
 
 func (o *operator) exemptFor(recoveryTime time.Duration) {
+	if o.isHealthySince(o.now.Add(-o.getUpstreamRecoveryTime())) {
+		o.liveness.exemptSince = o.now
+	}
 	o.liveness.exemptUntil = getLaterTime(o.liveness.exemptUntil, o.now.Add(recoveryTime))
 	o.liveness.resolvedAt = map[dutyKey]time.Time{}
 }
@@ -62,22 +70,29 @@ func (o *operator) exemptForClockRecovery() {
 }
 
 func (o *operator) beginExemption() (endExemption func(recoveryTime time.Duration)) {
+	o.exemptFor(0)
 	o.liveness.activeFaultCount++
 	return func(recoveryTime time.Duration) {
-		o.liveness.activeFaultCount--
 		o.exemptFor(recoveryTime)
+		o.liveness.activeFaultCount--
 	}
 }
 
 // exemptStart accepts a reported history loss only after a fault that can cause one.
 func (o *operator) exemptStart(historyLoss string) {
-	o.exemptFor(processRecoveryTime)
+	o.exemptFor(o.getProcessRecoveryTime())
 	if o.needsSlotBoundary() {
 		o.exemptForClockRecovery()
 	}
 	if historyLoss != "" && o.liveness.mayLackHistory {
-		o.liveness.fenceTime = o.now
+		o.exemptForFence()
 	}
+}
+
+// exemptForFence allows a fence that ends in 2*MaxDrift, on a clock that can be MaxDrift ahead.
+func (o *operator) exemptForFence() {
+	o.liveness.fenceTime = o.now
+	o.exemptFor(3 * MaxDrift)
 }
 
 func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.getFenceTime() }

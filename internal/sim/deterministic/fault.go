@@ -120,6 +120,6 @@ func (o *operator) startDiskFault(fault Fault) (endFault func()) {
 	endExemption, endDiskFault := o.beginExemption(), o.disk.startFault(fault)
 	return func() {
 		endDiskFault()
-		endExemption(maxSlowDiskLatency + processRecoveryTime)
+		endExemption(maxSlowDiskLatency + o.getProcessRecoveryTime())
 	}
 }

@@ -42,7 +42,10 @@ func GenerateScenario(seed uint64, slotCount int) *Scenario {
 		s.Operators[index].HasBootClock = g.drawBool(0.75)
 	}
 	s.TimeSources = make([]TimeSource, drawElement(g, 0, 0, 0, 1, 3, 4))
-	newFaultGenerator(g, s).generateEpisodes()
+	faults := newFaultGenerator(g, s)
+	faults.generateEpisodes()
+	faults.addBoundaryReorgs()
+	faults.addInitialClockError()
 	return s
 }
 

@@ -37,10 +37,18 @@ func (f *faultGenerator) drawSign() time.Duration {
 	return drawElement[time.Duration](f.generator, -1, 1)
 }
 
+func (f *faultGenerator) drawClockError() time.Duration {
+	return f.drawSign() * drawElement(f.generator, 5*time.Second, 4*time.Hour)
+}
+
+// getFirstFaultTime waits until each store is bound to the chain.
+func (f *faultGenerator) getFirstFaultTime() time.Time {
+	return getLaterTime(f.scenario.Start, f.scenario.Chain.GenesisTime).Add(10 * time.Second)
+}
+
 func (f *faultGenerator) generateEpisodes() {
 	s := f.scenario
-	// The first episode waits until each store is bound to the chain.
-	for start := getLaterTime(s.Start, s.Chain.GenesisTime).Add(10 * time.Second); start.Before(s.getEnd()); {
+	for start := f.getFirstFaultTime(); start.Before(s.getEnd()); {
 		end := start
 		for range 1 + f.IntN(6) {
 			faultStart := f.drawFaultStart(start)
@@ -59,8 +67,7 @@ func (f *faultGenerator) drawFaultStart(episodeStart time.Time) time.Time {
 	if f.drawBool(0.85) {
 		return episodeStart.Add(f.drawDuration(0, 4*s.Chain.SlotDuration))
 	}
-	untilBoundary := s.getEpochDuration() - episodeStart.Sub(s.Chain.GenesisTime)%s.getEpochDuration()
-	return episodeStart.Add(untilBoundary + f.drawDuration(-3*MaxDrift, 3*MaxDrift))
+	return s.getNextEpochStart(episodeStart).Add(f.drawDuration(-3*MaxDrift, 3*MaxDrift))
 }
 
 // drawTargets returns one index below count, or a subset of them, or all.
@@ -74,7 +81,7 @@ func (f *faultGenerator) addOperatorFault(start time.Time, duration time.Duratio
 		Trigger: drawElement(f.generator, TriggerNone, TriggerNone, TriggerCommit, TriggerCommit, TriggerPublish, TriggerFetch),
 	}
 	if fault.Kind == FaultWrongClock {
-		fault.Step = f.drawSign() * drawElement(f.generator, 5*time.Second, 4*time.Hour)
+		fault.Step = f.drawClockError()
 	}
 	for _, fault.Operator = range f.drawTargets(OperatorCount) {
 		// trust-store is documented as unsafe for a directory that is restored.
@@ -92,7 +99,7 @@ func (f *faultGenerator) addUpstreamFault(start time.Time, duration time.Duratio
 	case beaconnode.FaultOtherChain:
 		// A node changes its chain in a restart. Its streams close before the new process answers.
 		faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(maxEventDelay)})
-		fault.End = fault.End.Add(processRecoveryTime)
+		fault.End = fault.End.Add(maxRetryTime)
 	case beaconnode.FaultError, beaconnode.FaultHang:
 		fault.StatusCode = drawElement(f.generator, 400, 429, 500, 503)
 		fault.Endpoint = drawElement(f.generator, "", drawElement(f.generator, beaconnode.ListEndpoints()...))
@@ -128,5 +135,33 @@ func (f *faultGenerator) addTimeSourceFault(start time.Time, duration time.Durat
 	fault := TimeSourceFault{start, start.Add(duration + maxPollInterval), drawElement(f.generator, 0, f.drawSign()*24*time.Hour)}
 	for _, index := range f.drawTargets(len(sources)) {
 		sources[index].Faults = append(sources[index].Faults, fault)
+	}
+}
+
+// addBoundaryReorgs adds a reorg that only chain_reorg announces to the last second of an epoch, about every 300 slots.
+func (f *faultGenerator) addBoundaryReorgs() {
+	s := f.scenario
+	for start := f.getFirstFaultTime(); ; {
+		start = s.getNextEpochStart(start.Add(f.drawDuration(0, min(600*s.Chain.SlotDuration, 2*s.getDuration()))))
+		if start.After(s.getEnd()) {
+			return
+		}
+		reorgTime := start.Add(-f.drawDuration(1, time.Second))
+		f.addReorg(reorgTime, f.drawLogDuration(100*time.Millisecond, s.getEpochDuration()))
+		faults := []beaconnode.Fault{{Kind: beaconnode.FaultReorgWithoutHead, Start: reorgTime, End: start}}
+		if delay := f.drawLogDuration(50*time.Millisecond, s.Chain.SlotDuration); f.drawBool(0.5) {
+			faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultOldBranch, Start: reorgTime, End: reorgTime.Add(delay), Delay: delay})
+		}
+		for _, index := range f.drawTargets(len(s.Upstreams)) {
+			s.Upstreams[index].Faults = append(s.Upstreams[index].Faults, faults...)
+		}
+	}
+}
+
+// addInitialClockError sometimes lets one operator create its store, and so its clock record, with a wrong clock.
+// That store stays unbound, so it would adopt another chain.
+func (f *faultGenerator) addInitialClockError() {
+	if o := &f.scenario.Operators[f.IntN(OperatorCount)]; f.drawBool(0.25) && !slices.Contains(f.upstreamKinds, beaconnode.FaultOtherChain) {
+		o.InitialClockError, o.InitialErrorDuration = f.drawClockError(), f.drawLogDuration(100*time.Millisecond, 3*f.scenario.getEpochDuration())
 	}
 }

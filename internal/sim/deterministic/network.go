@@ -15,8 +15,7 @@ import (
 type network struct {
 	inFlight map[uint64]bool
 	streams  []*stream
-	// lastEventTimes holds when each upstream sent the last event that the process has received.
-	lastEventTimes []time.Time
+	received []receivedEvents
 	// wasSlow holds the requests whose last attempt exceeded latencyProfile.fairnessLimit.
 	wasSlow map[requestKey]bool
 }
@@ -41,7 +40,7 @@ func (s *Scenario) getLatencyProfile() latencyProfile {
 }
 
 func newNetwork(upstreamCount int) network {
-	return network{map[uint64]bool{}, make([]*stream, upstreamCount), make([]time.Time, upstreamCount), map[requestKey]bool{}}
+	return network{map[uint64]bool{}, make([]*stream, upstreamCount), make([]receivedEvents, upstreamCount), map[requestKey]bool{}}
 }
 
 func (p *process) applyNetworkEffects(effects *core.Effects) {

@@ -37,6 +37,9 @@ func newOperator(s *simulation, index int) (o *operator, err error) {
 	if o.disk, err = newDisk(s, config.TrustStore); err != nil {
 		return nil, err
 	}
+	if o.clock.faultOffset = config.InitialClockError; config.InitialClockError != 0 {
+		s.scheduleAfter(config.InitialErrorDuration, func() { o.stepClockBeyondDrift(-config.InitialClockError) })
+	}
 	o.disk.recordedBootTime = o.clock.readSample().Wall.Add(-o.clock.readUptime())
 	s.scheduleAfter(0, o.startProcess)
 	o.scheduleSlowRead()
@@ -84,17 +87,17 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			}
 			if !p.hasConfirmedClock && o.needsSlotBoundary() {
 				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
-				o.exemptFor(o.chain.GetSlotStart(o.chain.GetSlot(o.now)+1).Sub(o.now) + processRecoveryTime)
+				o.exemptFor(o.chain.GetSlotStart(o.chain.GetSlot(o.now)+1).Sub(o.now) + 2*MaxDrift + o.getProcessRecoveryTime())
 			}
 			p.resumeTasks()
 		}
-		endExemption(processRecoveryTime)
+		endExemption(o.getProcessRecoveryTime())
 	}
 }
 
 func (o *operator) stepClockWithinDrift() {
 	o.clock.offset = o.random.drawExtremeDuration(o.scenario.getClockOffsetRange(o.clock.ratePPM))
-	o.exemptFor(processRecoveryTime)
+	o.exemptFor(o.getProcessRecoveryTime())
 	o.notifyClockStep()
 }
 

@@ -110,6 +110,7 @@ func (p *process) checkFired(header *duty.Event, rows *record.Rows) {
 		p.checkRootIsFresh(header.Type, header.Epoch, header.DependentRoot)
 	} else {
 		p.counts[CountUnverifiedFirings]++
+		p.checkRootIsNotOrphaned(header.Type, header.Epoch, header.DependentRoot)
 	}
 	if header.ID.Incarnation != p.firings.incarnation {
 		p.counts[CountRecoveredRecords]++

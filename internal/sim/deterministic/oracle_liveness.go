@@ -28,7 +28,7 @@ func (s *simulation) checkSlot(slot duty.Slot) {
 		for _, o := range s.operators {
 			var required validatorSet
 			if o.isHealthySince(healthySince) && isFetchable || o.isHealthySince(slotStart) && o.isStillResolved(key) {
-				required = ^o.getFencedValidators(key, processRecoveryTime+slotStart.Sub(healthySince))
+				required = ^o.getFencedValidators(key, maxRetryTime+slotStart.Sub(healthySince))
 			}
 			o.checkDuties(key, assigned&o.validators, required)
 		}
@@ -92,11 +92,11 @@ func (p *process) checkQueryLiveness() {
 		stableSince, healthySince = recoveryStart, recoveryStart
 	}
 	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) ||
-		p.couldAppearFrozen(p.now.Add(-processRecoveryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-processRecoveryTime).Before) {
+		p.couldAppearFrozen(p.now.Add(-maxRetryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-maxRetryTime).Before) {
 		return
 	}
 	for _, queried := range [...]duty.Slot{slot + 1, slot + duty.Slot(p.scenario.Chain.SlotsPerEpoch/4)} {
-		if queried > slot+1 && !p.isHealthySince(healthySince.Add(-processRecoveryTime)) {
+		if queried > slot+1 && !p.isHealthySince(healthySince.Add(-maxRetryTime)) {
 			return // A prefetch is not hedged.
 		}
 		for dutyType := range duty.TypeCount {
@@ -105,7 +105,7 @@ func (p *process) checkQueryLiveness() {
 				continue
 			}
 			p.checkResolved(key)
-			if p.chain.GetSlot(p.now.Add(-processRecoveryTime)) == 0 {
+			if p.chain.GetSlot(p.now.Add(-maxRetryTime)) == 0 {
 				continue // Duties survive an outage only with a confirmed clock, which needs an upstream's answer in slot 1.
 			}
 			if resolvedAt := p.liveness.resolvedAt[p.getResolutionKey(key)]; health == allHealthy && !p.isRootStable(dutyType, p.chain.GetEpoch(queried), resolvedAt) {

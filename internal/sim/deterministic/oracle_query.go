@@ -5,15 +5,10 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
-const (
-	// leaseMargin is how much longer than one slot an answer may be stale while the node cannot be told of a reorg.
-	leaseMargin = 3 * time.Second
-	// maxBranchSwitchDelay is how long after a chain_reorg without a head event an upstream may serve the old branch.
-	maxBranchSwitchDelay = time.Second
-)
+// leaseMargin is how much longer than one slot an answer may be stale while the node cannot be told of a reorg.
+const leaseMargin = 3 * time.Second
 
 // scheduleQueries queries the operator about once a slot, at random times.
 func (o *operator) scheduleQueries() {
@@ -109,60 +104,4 @@ func (p *process) checkAnswer(dutyType duty.Type, slot duty.Slot, root duty.Root
 	if expected := collectValidators(p.chain.GetDuties(dutyType, epoch, root).GetValidators(slot)) & queried & p.managed; assigned != expected {
 		p.reportViolation("P3 wrong answer", "%s of slot %d under root %s: validators %s, expected %s", dutyType, slot, formatRoot(root), assigned, expected)
 	}
-}
-
-// recordEvent notes that the process has been told of the upstream's head as of the event.
-func (p *process) recordEvent(event sentEvent) {
-	isInformative := event.Kind == upstream.Head
-	if event.Kind == upstream.ChainReorg && event.isContiguous {
-		view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
-		fault := view.FindFault(beaconnode.FaultOldBranch)
-		isInformative = fault == nil || fault.Delay < maxBranchSwitchDelay
-	}
-	if isInformative {
-		p.network.lastEventTimes[event.Upstream] = event.sentAt
-	}
-}
-
-// checkRootIsFresh checks that root is canonical, or that an upstream has held it both within one lease and since
-// the last event that the process has received from that upstream.
-func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
-	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
-		return
-	}
-	leaseStart := p.getLeaseStart()
-	// While a majority is healthy, the others cannot justify an answer.
-	recoveryStart := p.now.Add(-p.getUpstreamRecoveryTime())
-	hasHealthyMajority := p.getUpstreamHealth(recoveryStart) != majorityFaulty
-	for index, server := range p.upstreams {
-		since := getLaterTime(leaseStart, p.network.lastEventTimes[index])
-		// Without a recent event, nothing shows that a duty endpoint still serves an old branch.
-		isHeld := server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, since) ||
-			since.Equal(leaseStart) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
-		if isHeld && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
-			return
-		}
-	}
-	p.reportViolation("P3 stale root", "%s of epoch %d is verified under root %s, and the canonical root is %s",
-		dutyType, epoch, formatRoot(root), formatRoot(p.chain.GetCanonicalRoot(dutyType, epoch, p.now)))
-}
-
-func (u *upstreamServer) hasHeldRoot(endpoint beaconnode.Endpoint, dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
-	for instant := since; !instant.After(u.now); {
-		view := u.node.GetView(endpoint, instant)
-		if view.Chain.GetDependentRoot(dutyType, epoch, view.Head) == root {
-			return true
-		}
-		instant = u.node.GetNextChangeTime(&view, instant)
-	}
-	return false
-}
-
-func (s *simulation) wasCanonical(dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
-	for instant := since; !instant.After(s.now); instant = s.chain.GetNextHeadTime(instant) {
-		if s.chain.GetCanonicalRoot(dutyType, epoch, instant) == root {
-			return true
-		}
-	}
-	return false
 }

@@ -27,13 +27,14 @@ const (
 // process is one dutyd process. It applies the machine's effects as the actor in package scheduler does.
 type process struct {
 	*operator
-	machine  *core.Machine
-	log      *eventlog.Log
-	snapshot *core.Snapshot
-	reading  clock.Reading
-	writer   storeWriter
-	network  network
-	polls    pollState
+	machine   *core.Machine
+	log       *eventlog.Log
+	snapshot  *core.Snapshot
+	reading   clock.Reading
+	writer    storeWriter
+	network   network
+	polls     pollState
+	startedAt time.Time
 	// timerID identifies the last armed timer. Earlier ones are ignored.
 	timerID int
 
@@ -57,7 +58,7 @@ type process struct {
 }
 
 func (o *operator) startProcess() {
-	p := &process{operator: o, managed: o.validators, foreignValidators: map[duty.EventID]validatorSet{}, network: newNetwork(len(o.upstreams))}
+	p := &process{operator: o, startedAt: o.now, managed: o.validators, foreignValidators: map[duty.EventID]validatorSet{}, network: newNetwork(len(o.upstreams))}
 	registry, err := dutyset.NewRegistry(o.listValidators())
 	if err == nil {
 		p.writer.store, err = o.disk.openStore()

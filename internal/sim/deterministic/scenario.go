@@ -45,6 +45,8 @@ type Upstream struct {
 type Operator struct {
 	ClockOffset  time.Duration
 	ClockRatePPM float64
+	// InitialClockError is added to the wall clock from before the store's creation until InitialErrorDuration has passed.
+	InitialClockError, InitialErrorDuration time.Duration
 	// HasBootClock lets the host tell a step from a suspend, as CLOCK_BOOTTIME does on Linux.
 	HasBootClock bool
 	TrustStore   bool
@@ -69,6 +71,10 @@ func (s *Scenario) getEnd() time.Time { return s.Start.Add(s.getDuration()) }
 
 func (s *Scenario) getEpochDuration() time.Duration {
 	return time.Duration(s.Chain.SlotsPerEpoch) * s.Chain.SlotDuration
+}
+
+func (s *Scenario) getNextEpochStart(instant time.Time) time.Time {
+	return instant.Add(s.getEpochDuration() - instant.Sub(s.Chain.GenesisTime)%s.getEpochDuration())
 }
 
 // getClockOffsetRange returns the offsets at which a clock with ratePPM stays within MaxDrift for the whole run.

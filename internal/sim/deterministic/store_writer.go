@@ -30,7 +30,7 @@ func (p *process) executeOperation(operation *record.Operation) record.Result {
 	if result.Err != nil {
 		p.counts[CountStoreErrors]++
 		if operation.Kind == record.LoadHistory && p.disk.hasBeenCorrupted {
-			p.liveness.fenceTime = p.now
+			p.exemptForFence()
 		}
 		return result
 	}

@@ -1,0 +1,147 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+// maxAmbiguousSwitchDelay is how long an upstream may serve the old branch after a chain_reorg without a head event,
+// unless isCertainReorg holds.
+const maxAmbiguousSwitchDelay = time.Second
+
+// receivedEvents is what one upstream has told a process.
+type receivedEvents struct {
+	lastHead, lastReorg sentEvent
+	// informedAt is the send time of the last event after which no duty endpoint can mislead the process.
+	informedAt time.Time
+}
+
+func (p *process) recordEvent(event sentEvent) {
+	switch received := &p.network.received[event.Upstream]; event.Kind {
+	case upstream.Head:
+		received.lastHead, received.informedAt = event, event.sentAt
+	case upstream.ChainReorg:
+		received.lastReorg = event
+		view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
+		if fault := view.FindFault(beaconnode.FaultOldBranch); event.isContiguous && (fault == nil || fault.Delay < maxAmbiguousSwitchDelay) {
+			received.informedAt = event.sentAt
+		}
+		epoch := p.chain.GetEpoch(p.chain.GetSlot(event.sentAt.Add(time.Second)))
+		if view.HasFault(beaconnode.FaultReorgWithoutHead) && epoch <= p.scenario.Chain.FuluEpoch && epoch > p.chain.GetEpoch(p.chain.GetSlot(event.sentAt)) {
+			p.counts[CountBoundaryReorgs]++
+		}
+	case upstream.StreamOpened, upstream.StreamClosed:
+	}
+}
+
+// getInformedTime returns the send time of the upstream's last event that rules out its earlier roots of boundary.
+func (p *process) getInformedTime(index int, boundary duty.Epoch) time.Time {
+	received := &p.network.received[index]
+	if p.isCertainReorg(&received.lastReorg, boundary) {
+		return getLaterTime(received.informedAt, received.lastReorg.sentAt)
+	}
+	return received.informedAt
+}
+
+// isCertainReorg reports whether the event's depth reaches boundary from either head, and no other reorg overlaps it.
+func (p *process) isCertainReorg(event *sentEvent, boundary duty.Epoch) bool {
+	since := event.sentAt.Add(-p.getSlotDuration() - leaseMargin)
+	isOverlapping := func(reorg chain.Reorg) bool {
+		return reorg.Time.After(since) && !reorg.Time.After(p.now) && !reorg.Time.Equal(event.sentAt)
+	}
+	higherHeadSlot := max(event.Slot, p.chain.GetHead(event.sentAt.Add(-1)).Slot)
+	return event.isContiguous && higherHeadSlot+1 < p.chain.GetFirstSlot(boundary)+duty.Slot(event.Depth) &&
+		p.upstreams[event.Upstream].hasAnnouncedEveryReorg(since) && !slices.ContainsFunc(p.scenario.Chain.Reorgs, isOverlapping)
+}
+
+// hasAnnouncedEveryReorg reports whether the upstream's only faults since then are in how it switches branches.
+func (u *upstreamServer) hasAnnouncedEveryReorg(since time.Time) bool {
+	return !slices.ContainsFunc(beaconnode.ListFaultKinds(), func(kind beaconnode.FaultKind) bool {
+		return kind != beaconnode.FaultOldBranch && kind != beaconnode.FaultReorgWithoutHead && u.hadFault(since, kind)
+	})
+}
+
+// checkRootIsNotOrphaned checks the root of an unverified firing.
+func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
+	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
+		return
+	}
+	p.counts[CountNonCanonicalFirings]++
+	since, replacementCount := p.now.Add(-p.getUpstreamRecoveryTime()), 0
+	if !p.isHealthySince(since) {
+		since = getLaterTime(p.startedAt, p.liveness.exemptSince).Add(-p.getUpstreamRecoveryTime())
+	}
+	for index, server := range p.upstreams {
+		namedAt := p.getNamingTime(index, p.chain.GetDependentEpoch(dutyType, epoch))
+		if !namedAt.IsZero() && server.hasAnnouncedEveryReorg(since) && !server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
+			replacementCount++
+		}
+	}
+	if 2*replacementCount > len(p.upstreams) && !p.couldAppearFrozen(since, frozenHeadSlots) {
+		p.reportViolation("P2 orphaned root", "%s of epoch %d fired under root %s, which the events of %d upstreams have replaced", dutyType, epoch, formatRoot(root), replacementCount)
+	}
+	if p.getUpstreamHealth(since) != majorityFaulty && !p.wasCanonical(dutyType, epoch, root, since) {
+		p.reportViolation("P2 minority root", "%s of epoch %d fired under root %s, which no majority has held for %s", dutyType, epoch, formatRoot(root), p.now.Sub(since))
+	}
+}
+
+// getNamingTime returns the send time of the upstream's last received event that names the root of boundary, or zero.
+// A chain_reorg does so if its new head precedes the boundary.
+func (p *process) getNamingTime(index int, boundary duty.Epoch) (namedAt time.Time) {
+	received := &p.network.received[index]
+	if p.chain.GetEpoch(received.lastHead.Slot) <= boundary+1 {
+		namedAt = received.lastHead.sentAt
+	}
+	if p.chain.GetEpoch(received.lastReorg.Slot) < boundary {
+		namedAt = getLaterTime(namedAt, received.lastReorg.sentAt)
+	}
+	return namedAt
+}
+
+// checkRootIsFresh checks that root is canonical, or that an upstream has held it both within one lease and since
+// the last event that the process has received from that upstream.
+func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
+	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
+		return
+	}
+	leaseStart := p.getLeaseStart()
+	// While a majority is healthy, the others cannot justify an answer.
+	recoveryStart := p.now.Add(-p.getUpstreamRecoveryTime())
+	hasHealthyMajority := p.getUpstreamHealth(recoveryStart) != majorityFaulty
+	for index, server := range p.upstreams {
+		since := getLaterTime(leaseStart, p.getInformedTime(index, p.chain.GetDependentEpoch(dutyType, epoch)))
+		// Without a recent event, nothing shows that a duty endpoint still serves an old branch.
+		isHeld := server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, since) ||
+			since.Equal(leaseStart) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
+		if isHeld && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
+			return
+		}
+	}
+	p.reportViolation("P3 stale root", "%s of epoch %d is verified under root %s, and the canonical root is %s",
+		dutyType, epoch, formatRoot(root), formatRoot(p.chain.GetCanonicalRoot(dutyType, epoch, p.now)))
+}
+
+func (u *upstreamServer) hasHeldRoot(endpoint beaconnode.Endpoint, dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
+	for instant := since; !instant.After(u.now); {
+		view := u.node.GetView(endpoint, instant)
+		if view.Chain.GetDependentRoot(dutyType, epoch, view.Head) == root {
+			return true
+		}
+		instant = u.node.GetNextChangeTime(&view, instant)
+	}
+	return false
+}
+
+func (s *simulation) wasCanonical(dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
+	for instant := since; !instant.After(s.now); instant = s.chain.GetNextHeadTime(instant) {
+		if s.chain.GetCanonicalRoot(dutyType, epoch, instant) == root {
+			return true
+		}
+	}
+	return false
+}
