@@ -18,23 +18,14 @@ const (
 type candidate struct {
 	offset   time.Duration
 	accepted bool
-	// followsWall marks the wall clock minus one large step. It takes the wall clock's later small steps if they may
-	// be short suspends.
+	// followsWall marks the wall clock minus one large step. It advances by the short suspends that the boot clock
+	// records. Without a boot clock a short suspend counts as a step, which is far more common.
 	followsWall bool
-	// deferredStep is the sum of the small steps since the last one that may have been a suspend.
-	deferredStep time.Duration
 	// assumesPause marks a clock that is correct only if a known step followed a pause of the virtual machine, which
 	// the boot clock does not record.
 	assumesPause bool
 	// createdAt is the monotonic time of the step that led to this setting.
 	createdAt time.Duration
-}
-
-// followStep applies a small step of the wall clock. A backward step is no suspend, so it is deferred.
-func (c *candidate) followStep(step time.Duration) {
-	if c.deferredStep += step; step >= minForwardStep {
-		c.offset, c.deferredStep = c.offset+c.deferredStep, 0
-	}
 }
 
 // timedOffset is a wall clock offset and the monotonic time of its observation.
@@ -82,7 +73,7 @@ func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration, 
 		isKnownStep := knownStep.Abs() > stepTolerance
 		s.applyLargeStep(step, current, isKnownStep, hasBootClock && !isKnownStep)
 	} else {
-		stepped = s.applySmallStep(step, knownStep, current)
+		stepped = s.applySmallStep(step, knownStep, current, hasBootClock)
 	}
 	s.mergeIntoWall()
 	return stepped
@@ -112,12 +103,12 @@ func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, i
 }
 
 // applySmallStep moves the wall clock, and reports whether its small steps add up to more than drift explains.
-func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current timedOffset) (stepped bool) {
+func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current timedOffset, hasBootClock bool) (stepped bool) {
 	for index := range s.candidates {
 		if c := &s.candidates[index]; c == s.getWall() {
 			c.offset += step
-		} else if c.followsWall {
-			c.followStep(step - knownStep)
+		} else if c.followsWall && hasBootClock && step-knownStep >= minForwardStep {
+			c.offset += step - knownStep
 		}
 	}
 	aboveLowest := current.offset - s.lowest.offset - s.lowest.getRateMargin(current.observedAt)

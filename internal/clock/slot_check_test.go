@@ -142,10 +142,13 @@ func TestShortSuspendDoesNotOutdateUpstreamBounds(t *testing.T) {
 
 func TestSuspendWithARejectedWallClockIsResolved(t *testing.T) {
 	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+		s.reportsSteps = s.random.IntN(2) == 0
 		s.runFor(s.slotDuration)
 		s.wallError += 4 * time.Hour
 		s.runFor(s.slotDuration)
-		s.suspendHost(2 * maxDrift)
+		if s.reportsSteps {
+			s.suspendHost(2 * maxDrift)
+		}
 		s.requireInvariant(s.slotDuration, s.hasFullWindows)
 		s.suspendHost(time.Minute)
 		s.requireInvariant(2*fixedLatency, s.containsTrueTime)
@@ -394,9 +397,9 @@ func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
 	}
 }
 
-func TestSmallBackwardStepOfARejectedWallClockIsIgnored(t *testing.T) {
+func TestSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
 	s := newSimulationAtPhase(t, time.Second, 0, 0)
-	for _, s.wallError = range []time.Duration{0, time.Hour, time.Hour - 450*time.Millisecond, time.Hour - 900*time.Millisecond} {
+	for _, s.wallError = range []time.Duration{0, time.Hour, time.Hour - 900*time.Millisecond, time.Hour, time.Hour + 900*time.Millisecond} {
 		s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
 	}
 }
