@@ -73,9 +73,8 @@ func (m *Machine) requireNewProbes() {
 
 // endLeases makes every root unverified until a new probe confirms it.
 func (m *Machine) endLeases() {
-	m.requireNewProbes()
 	for _, node := range m.upstreams {
-		node.lease.end, node.lastHead.leaseEnd = 0, 0
+		node.lease.minOrder, node.lease.end, node.lastHead.leaseEnd = m.advanceOrder(), 0, 0
 		for _, b := range m.boundaries {
 			b.reports[node.index].leaseEnd = 0
 		}

@@ -133,7 +133,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
 	higherHeadSlot := max(event.Slot, node.head.slot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
-	node.stream.branchSwitchEnd = m.now.Monotonic + branchSwitchDelay
+	node.stream.branchSwitchEnd, node.replacedHead = m.now.Monotonic+branchSwitchDelay, node.lastHead
 	m.moveHead(node, event, node.lastHead.leaseEnd)
 	for _, b := range m.boundaries {
 		if !node.lastHead.getRoot(m.spec, b.epoch).IsZero() {
@@ -147,11 +147,25 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
 			r.repeatAfter = 0 // A second reorg can return to root.
 			mayBeNewRoot := r.isAheadOfStream || m.now.Monotonic-r.knownAt < branchSwitchDelay
-			if r.reorgCount == 1 && !mayBeNewRoot && higherHeadSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(event.Depth), higherHeadSlot) {
+			if r.reorgCount == 1 && !mayBeNewRoot && m.reachesBoundary(higherHeadSlot, event.Depth, b) {
 				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
 			}
 			m.resetJob(&r.probeJob)
 		}
+	}
+}
+
+// reachesBoundary reports whether a reorg of depth slots from headSlot includes the last slot before the boundary.
+func (m *Machine) reachesBoundary(headSlot duty.Slot, depth uint64, b *boundary) bool {
+	return headSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(depth), headSlot)
+}
+
+// reportReplacedRoot applies the node's last chain_reorg to a boundary that the cursor reaches later, as after a pause.
+func (m *Machine) reportReplacedRoot(node *upstreamNode, b *boundary) {
+	reorg, r, root := &node.lastHead, &b.reports[node.index], node.replacedHead.getRoot(m.spec, b.epoch)
+	if reorg.Kind == upstream.ChainReorg && r.root.IsZero() && !root.IsZero() && m.reachesBoundary(max(reorg.Slot, node.replacedHead.Slot), reorg.Depth, b) {
+		m.setRoot(node, b, root, reorg.order)
+		r.isUnsettled, r.reorgCount, r.repeatAfter = true, 1, reorg.receivedAt+m.getLeaseDuration()
 	}
 }
 
@@ -166,7 +180,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		r.isAheadOfStream = r.reorgCount == 0
 	}
 	if root != r.root {
-		r.knownOrder, r.knownAt, r.isServed = m.order, m.now.Monotonic, false
+		r.knownOrder, r.knownAt, r.isServed, r.repeatAfter = m.order, m.now.Monotonic, false, 0
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }

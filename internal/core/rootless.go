@@ -43,11 +43,13 @@ func (m *Machine) isReleaseExpected(held *heldSet) bool {
 // releaseHeldSet installs or discards the track's held set once its upstream's chain is known.
 func (m *Machine) releaseHeldSet(t *track) {
 	held := t.heldSet
-	if held == nil || held.source.specOrder < held.minSpecOrder {
-		return
-	}
-	if t.heldSet = nil; isSameChain(held.source.spec, m.spec) {
-		t.set, t.setID, t.coveredRegistry = held.set, held.setID, nil
+	switch {
+	case held == nil:
+	case !isSameChain(held.source.spec, m.spec), held.setID < held.source.lease.minOrder:
+		// During a pause or a disconnection, the source can have switched to another chain and back.
+		t.heldSet = nil
+	case held.source.specOrder >= held.minSpecOrder:
+		t.heldSet, t.set, t.setID, t.coveredRegistry = nil, held.set, held.setID, nil
 	}
 }
 

@@ -78,6 +78,7 @@ func (m *Machine) updateEpochRange() {
 			b.reports[node.index].settleAfter = node.stream.branchSwitchEnd
 			if node.lastHead.receivedElapsed+m.getLeaseDuration() > m.now.Elapsed {
 				m.reportHeadRoot(node, b)
+				m.reportReplacedRoot(node, b)
 			}
 		}
 	}

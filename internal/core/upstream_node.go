@@ -50,6 +50,8 @@ type upstreamNode struct {
 	probePhase float64
 	// lastHead supplies the roots of boundaries that are reached before the next event.
 	lastHead headEvent
+	// replacedHead is the event that preceded the last chain_reorg.
+	replacedHead headEvent
 }
 
 // headState is an upstream's head, from events and health responses.

@@ -1,0 +1,58 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+func (f *fixture) pauseFor(duration time.Duration) {
+	f.sample = clock.Sample{Wall: f.sample.Wall.Add(duration), Monotonic: f.sample.Monotonic + duration}
+}
+
+func TestSyncResponseThatPrecedesAPauseIsFetchedAgain(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch)
+	f.startMachine()
+	syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
+	f.pauseFor(time.Second)
+	if f.answerFetch(dutyset.SyncEndpoint, testEpoch, duty.Root{}); syncTrack.isUsable() {
+		t.Fatal("the response is in use, although its upstream can have served another chain during the pause")
+	}
+	f.isHeld = nil
+	if f.advanceTo(testSlot, 4100*time.Millisecond); !syncTrack.isUsable() {
+		t.Error("the set was not fetched again within 100 ms")
+	}
+}
+
+func TestChainReorgAppliesToABoundaryThatIsReachedAfterAPause(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.pauseFor(50 * testSlotDuration)
+	f.announceHead(0, testNode{headSlot: testSlot + 49})
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot + 49, Block: duty.Root{0, 1}, Depth: 70})
+	f.isHeld = nil
+	f.advanceTo(testSlot+50, 8*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch+2, unresolvedRoot)
+	f.nodes[0].branch = 1
+	f.advanceTo(testSlot+50, 9*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch+2, duty.Root{11, 1})
+}
+
+func TestRepeatedStreamClosuresDoNotDiscardARecentEvent(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.announceHead(0, testNode{headSlot: testSlot - 3, branch: 1})
+	f.nodes[0].branch = 0
+	for count := range time.Duration(2) {
+		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.advanceTo(testSlot, 3300*time.Millisecond+count*300*time.Millisecond)
+	}
+	f.isHeld = nil
+	f.advanceTo(testSlot, 5*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
