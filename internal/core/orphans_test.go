@@ -81,3 +81,17 @@ func TestProposalFiresAfterAStartWithoutTheAttesterEndpoint(t *testing.T) {
 		f.assertFiredRoots(expected)
 	}
 }
+
+func TestRevertOfAnUnannouncedReorgIsFollowedAfterOneProbe(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].branch = 1
+	f.advanceTo(testSlot+2, 11*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+	f.announceHead(0, testNode{headSlot: testSlot})
+	f.isHeld = selectProbes(testEpoch - 1)
+	f.sendInput(Wakeup{})
+	f.isHeld, f.firedRoots = nil, nil
+	f.advanceTo(testSlot+3, 600*time.Millisecond)
+	f.assertFiredRoots(duty.Root{9})
+}

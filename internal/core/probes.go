@@ -141,7 +141,9 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 // revalidateOtherRoots handles a probe that shows a root change whose event was lost.
 func (m *Machine) revalidateOtherRoots(node *upstreamNode, probed *boundary, sent *request, root duty.Root) {
 	wasProvisional := probed.reports[node.index].root == node.lastHead.Block
-	node.lastHead = headEvent{}
+	if root != node.lastHead.getRoot(m.spec, probed.epoch) {
+		node.lastHead = headEvent{}
+	}
 	for _, b := range m.boundaries {
 		switch r := &b.reports[node.index]; {
 		case b == probed, r.adoptedOrder >= sent.ID, r.order >= sent.ID && b.epoch < probed.epoch:
