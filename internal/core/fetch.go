@@ -98,7 +98,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 		received.v1Source = node
 		m.keyV1Set(&received)
 	}
-	isCanonical := received.keyRoot == root
+	isCanonical := received.keyRoot == root && !m.mayPredictOtherBranch(node, t, sent, set)
 	if isCanonical || (!t.isUsable() && !m.isPrediction(t, set)) {
 		*t = received
 		m.recheckValidators(set.ListOmitted(m.validators.registry))
@@ -120,6 +120,14 @@ func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response ups
 		return m.spec.EpochOf(node.head.slot) >= max(t.epoch, 1)
 	}
 	return !response.ProposerV1
+}
+
+// mayPredictOtherBranch reports whether a set that names the root of an empty epoch can have been predicted from the
+// blocks that a recent reorg has removed from that epoch.
+func (m *Machine) mayPredictOtherBranch(node *upstreamNode, t *track, sent *request, set *dutyset.Set) bool {
+	r := &m.findBoundary(t.boundary).reports[node.index]
+	isBranchSettled := r.root == set.DependentRoot && sent.ID > r.knownOrder && sent.sentAt > node.stream.branchSwitchEnd+m.spec.SlotDuration
+	return m.isPrediction(t, set) && m.isPremature(sent) && !isBranchSettled
 }
 
 // isPrediction reports whether a set without lookahead names the previous boundary, as it does if the upstream

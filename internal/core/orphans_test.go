@@ -95,3 +95,36 @@ func TestRevertOfAnUnannouncedReorgIsFollowedAfterOneProbe(t *testing.T) {
 	f.advanceTo(testSlot+3, 600*time.Millisecond)
 	f.assertFiredRoots(duty.Root{9})
 }
+
+func TestPredictionIsNotInstalledAfterAReorgEmptiesThePreviousEpoch(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.isHeld = func(r upstream.Request) bool {
+		return selectFetches(dutyset.ProposerEndpoint, testEpoch+1)(r) || selectProbes(testEpoch+1)(r)
+	}
+	f.advanceTo(lastSlot, 11800*time.Millisecond)
+	f.sendInput(upstream.Event{Kind: upstream.Head, Slot: lastSlot - 32, Block: duty.Root{10}, PreviousRoot: duty.Root{8}, CurrentRoot: duty.Root{9}})
+	f.answerFetch(dutyset.ProposerEndpoint, testEpoch+1, duty.Root{10})
+	proposerTrack := f.machine.findTrack(dutyset.ProposerEndpoint, testEpoch+1)
+	if proposerTrack.isUsable() {
+		t.Fatal("the prediction is in use")
+	}
+	f.pending = nil
+	f.advanceTo(lastSlot+1, 400*time.Millisecond)
+	if f.answerFetch(dutyset.ProposerEndpoint, testEpoch+1, duty.Root{10}); !proposerTrack.isUsable() {
+		t.Error("a response to a request that was sent after the head event is not in use")
+	}
+}
+
+func TestFrozenUpstreamVotesAgainOnceAMajoritySharesItsHead(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot+1, 3*time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})
+	f.announceHead(1, testNode{headSlot: testSlot + 1, branch: 2})
+	if f.advanceTo(testSlot+3, 3*time.Second); f.machine.isEligible(f.machine.upstreams[2]) {
+		t.Fatal("upstream 2 is eligible, although only its head stands still")
+	}
+	f.announceHead(1, testNode{headSlot: testSlot})
+	if f.advanceTo(testSlot+3, 7*time.Second); !f.machine.isEligible(f.machine.upstreams[2]) {
+		t.Error("upstream 2 is not eligible, although upstream 1 has returned to its head")
+	}
+}

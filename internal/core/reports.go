@@ -144,9 +144,10 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			}
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]
+			// A probe can overtake the event, but a head event of another block precedes it.
+			mayBeNewRoot := r.isAheadOfStream || (r.eventOrder == 0 && m.now.Monotonic-r.knownAt < branchSwitchDelay)
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
 			r.repeatAfter = 0 // A second reorg can return to root.
-			mayBeNewRoot := r.isAheadOfStream || m.now.Monotonic-r.knownAt < branchSwitchDelay
 			if r.reorgCount == 1 && !mayBeNewRoot && m.reachesBoundary(higherHeadSlot, event.Depth, b) {
 				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
 			}

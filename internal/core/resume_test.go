@@ -56,3 +56,23 @@ func TestRepeatedStreamClosuresDoNotDiscardARecentEvent(t *testing.T) {
 	f.advanceTo(testSlot, 5*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }
+
+func TestRootOfARecentHeadEventIsDistrustedAfterAChainReorg(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.startMachine()
+	f.announceHead(0, testNode{headSlot: testSlot})
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.advanceTo(testSlot, 8*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
+
+func TestHeadEventAfterAPauseReplacesARootWhoseProbesFailed(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.advanceTo(testSlot, 11*time.Second)
+	f.isHeld, f.firedRoots = func(upstream.Request) bool { return true }, nil
+	f.pauseFor(8 * time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})
+	f.advanceTo(testSlot+1, 8*time.Second)
+	f.assertFiredRoots()
+}

@@ -69,7 +69,8 @@ type headState struct {
 	suspectedOrder uint64
 	// isStalled is true if the head stands still while another has moved. See majorityFreezeSlots.
 	isStalled bool
-	// isFrozen stays true until the head moves, even if the upstreams that exposed it become unreachable.
+	// isFrozen stays true until the head moves or a majority shares it, even if the upstreams that exposed it
+	// become unreachable.
 	isFrozen bool
 }
 
@@ -188,7 +189,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 		}
 	} else if node.head.suspectedOrder != 0 && sent.ID > node.head.suspectedOrder {
 		node.head.isStalled = true
-		node.head.isFrozen = node.head.isFrozen || !m.hasMajorityHead(node) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
+		node.head.isFrozen = !m.hasMajorityHead(node) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
 	}
 	node.healthOrder = sent.ID
 	interval := m.spec.SlotDuration * healthIntervalSlots
