@@ -23,6 +23,8 @@ type livenessState struct {
 	exemptUntil      time.Time
 	// exemptSince is the start of the first exemption since the operator last had time to learn each upstream's state.
 	exemptSince time.Time
+	// clockRecoveryEnd is the end of the last exemption for slot checks.
+	clockRecoveryEnd time.Time
 	// mayLackHistory is true from a loss of history until the next successful commit.
 	mayLackHistory bool
 	// fenceTime is the last start that may have lacked history, and changeTimes is each validator's last addition or removal.
@@ -61,6 +63,7 @@ func (o *operator) exemptFor(recoveryTime time.Duration) {
 // exemptForClockRecovery exempts the operator until a healthy majority of upstreams has had time to check its clock.
 func (o *operator) exemptForClockRecovery() {
 	start := o.now
+	o.liveness.clockRecoveryEnd = start.Add(o.getClockRecoveryTime())
 	o.exemptFor(o.getClockRecoveryTime())
 	o.scheduleAfter(o.getClockRecoveryTime(), func() {
 		if o.getUpstreamHealth(start) == majorityFaulty {

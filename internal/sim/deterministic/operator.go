@@ -75,13 +75,15 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 		return func() {}
 	}
 	p.isPaused = true
-	clockBefore := p.sampledClock
+	clockBefore, isCheckingClock := p.sampledClock, o.now.Before(o.liveness.clockRecoveryEnd)
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
 		if o.process == p {
+			if isSuspend || isCheckingClock { // A paused process sends no slot check.
+				o.exemptForClockRecovery()
+			}
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
-				o.exemptForClockRecovery()
 				isWallUnreliable := clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
 				p.mayTrustWrongClock = p.mayTrustWrongClock || isWallUnreliable && !o.clock.hasBootClock
 			}
@@ -102,7 +104,9 @@ func (o *operator) stepClockWithinDrift() {
 }
 
 func (o *operator) stepClockBeyondDrift(step time.Duration) {
-	o.clock.faultOffset += step
+	if o.clock.faultOffset += step; step > 0 {
+		o.clock.steppedForwardAt = o.now
+	}
 	o.exemptForClockRecovery()
 	o.notifyClockStep()
 }

@@ -72,13 +72,17 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 		return
 	}
 	p.counts[CountNonCanonicalFirings]++
+	if p.mayWinTie(dutyType, epoch, root) {
+		return
+	}
 	since, replacementCount := p.now.Add(-p.getUpstreamRecoveryTime()), 0
 	if !p.isHealthySince(since) {
 		since = getLaterTime(p.startedAt, p.liveness.exemptSince).Add(-p.getUpstreamRecoveryTime())
 	}
 	for index, server := range p.upstreams {
 		namedAt := p.getNamingTime(index, p.chain.GetDependentEpoch(dutyType, epoch))
-		if !namedAt.IsZero() && server.hasAnnouncedEveryReorg(since) && !server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
+		// A large forward step can be the end of a pause of the virtual machine, after which earlier events are outdated.
+		if namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && !server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
 			replacementCount++
 		}
 	}
@@ -88,6 +92,13 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 	if p.getUpstreamHealth(since) != majorityFaulty && !p.wasCanonical(dutyType, epoch, root, since) {
 		p.reportViolation("P2 minority root", "%s of epoch %d fired under root %s, which no majority has held for %s", dutyType, epoch, formatRoot(root), p.now.Sub(since))
 	}
+}
+
+// mayWinTie reports whether an upstream on a minority fork holds root while a root change splits the others' reports.
+func (s *simulation) mayWinTie(dutyType duty.Type, epoch duty.Epoch, root duty.Root) bool {
+	return !s.isRootStable(dutyType, epoch, s.now.Add(-s.getFetchTime())) && slices.ContainsFunc(s.upstreams, func(u *upstreamServer) bool {
+		return u.hadFault(s.now, beaconnode.FaultMinorityFork) && u.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, s.now)
+	})
 }
 
 // getNamingTime returns the send time of the upstream's last received event that names the root of boundary, or zero.
