@@ -32,6 +32,8 @@ type fixture struct {
 	isHeld  func(upstream.Request) bool
 	pending []upstream.Request
 	inputs  []Input
+	// areStreamsLate opens an upstream's stream only when its first spec request is answered.
+	areStreamsLate bool
 
 	closedStreamCount int
 	firedRoots        []duty.Root
@@ -75,6 +77,13 @@ func (f *fixture) startMachine() {
 	f.sendInput(Wakeup{})
 }
 
+// startMachineWithLateStreams starts a machine whose first spec responses precede its streams, 3 s into testSlot.
+func (f *fixture) startMachineWithLateStreams() {
+	f.areStreamsLate = true
+	f.startMachine()
+	f.advanceTo(testSlot, 3*time.Second+firstStreamTimeout)
+}
+
 // sendInput steps the machine with input and with every input that follows from it.
 func (f *fixture) sendInput(input Input) {
 	for f.inputs = append(f.inputs, input); len(f.inputs) > 0; f.inputs = f.inputs[1:] {
@@ -89,13 +98,18 @@ func (f *fixture) sendInput(input Input) {
 			f.inputs = append(f.inputs, record.Result{})
 		}
 		for _, index := range effects.OpenStreams {
-			f.inputs = append(f.inputs, upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+			if !f.areStreamsLate {
+				f.inputs = append(f.inputs, upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+			}
 		}
 		f.pending = slices.DeleteFunc(append(f.pending, effects.Requests...), func(request upstream.Request) bool {
 			if f.isHeld != nil && f.isHeld(request) {
 				return slices.Contains(effects.CancelRequests, request.ID)
 			}
 			f.inputs = append(f.inputs, f.buildResponse(request))
+			if f.areStreamsLate && request.Kind == upstream.FetchSpec && f.machine.upstreams[request.Upstream].spec == nil {
+				f.inputs = append(f.inputs, upstream.Event{Upstream: request.Upstream, Kind: upstream.StreamOpened})
+			}
 			return true
 		})
 	}

@@ -23,17 +23,8 @@ const (
 	hedgeBurst    = 16
 	hedgeInterval = time.Second
 
-	minBackoff         = 40 * time.Millisecond
-	maxBackoff         = 2 * time.Second
-	minOverloadBackoff = 400 * time.Millisecond
-	maxRetryAfter      = 2 * time.Minute
-	// overloadDuration is how long an upstream counts as overloaded after a 429 or 503.
-	overloadDuration = 8 * time.Second
-	// overloadHedgeDelay is added to a hedge's delay if every candidate is overloaded.
-	overloadHedgeDelay = time.Second
-
-	statusTooManyRequests    = 429
-	statusServiceUnavailable = 503
+	minBackoff = 40 * time.Millisecond
+	maxBackoff = 2 * time.Second
 )
 
 // job is one piece of information that is needed from an upstream, and the attempts to get it.
@@ -72,16 +63,13 @@ type tokenBucket struct{ fullAt time.Duration }
 
 // sendNextAttempt sends the job's next attempt if one is due. It rotates through the candidates that are not throttled.
 func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates []*upstreamNode, isUrgent bool) {
-	if len(candidates) == 0 || !m.waitUntil(j.retryAt) {
-		return
-	}
-	isDue, isHedge := m.isAttemptDue(j, &template, candidates, isUrgent)
-	if !isDue {
+	if !m.waitUntil(j.retryAt) {
 		return
 	}
 	for offset := range candidates {
 		node := candidates[(j.attemptCount+offset)%len(candidates)]
-		if !m.waitUntil(node.throttledUntil[getRoute(&template)]) {
+		isDue, isHedge := m.isAttemptDue(j, &template, node, isUrgent)
+		if !isDue || !m.waitUntil(node.load.throttledUntil[getRoute(&template)]) {
 			continue
 		}
 		if isHedge {
@@ -97,13 +85,15 @@ func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates 
 		j.inFlight = append(j.inFlight, sent)
 		j.attemptCount += offset + 1
 		m.effects.Requests = append(m.effects.Requests, template)
-		m.isAttemptDue(j, &template, candidates, isUrgent) // Arms the wake-up for the next attempt.
+		for _, next := range candidates {
+			m.isAttemptDue(j, &template, next, isUrgent) // Arms the wake-up for the next attempt.
+		}
 		return
 	}
 }
 
-// isAttemptDue reports whether the attempts in flight allow another, and whether it is paid from the hedge budget.
-func (m *Machine) isAttemptDue(j *job, template *upstream.Request, candidates []*upstreamNode, isUrgent bool) (isDue, isHedge bool) {
+// isAttemptDue reports whether the attempts in flight allow another at node, and whether the hedge budget pays for it.
+func (m *Machine) isAttemptDue(j *job, template *upstream.Request, node *upstreamNode, isUrgent bool) (isDue, isHedge bool) {
 	if len(j.inFlight) == 0 {
 		return true, false
 	}
@@ -122,7 +112,7 @@ func (m *Machine) isAttemptDue(j *job, template *upstream.Request, candidates []
 	if slices.ContainsFunc(j.inFlight, func(r *request) bool { return r.hasStarted }) {
 		delay *= 4
 	}
-	if !slices.ContainsFunc(candidates, func(node *upstreamNode) bool { return !m.isOverloaded(node) }) {
+	if !m.waitUntil(node.load.hedgesDelayedUntil) {
 		delay += overloadHedgeDelay
 	}
 	return m.waitUntil(lastSentAt + delay), true
@@ -162,8 +152,7 @@ func (m *Machine) applyResponse(response upstream.Response) {
 }
 
 func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstream.Response) {
-	isOverloaded := response.StatusCode == statusTooManyRequests || response.StatusCode == statusServiceUnavailable
-	if response.StatusCode != 0 && !isOverloaded && m.isPremature(sent) {
+	if response.StatusCode != 0 && !isRejection(&response) && m.isPremature(sent) {
 		m.retryWithoutBackoff(sent.job)
 		return
 	}
@@ -175,16 +164,10 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstr
 		return
 	}
 	m.delayRetry(sent.job)
-	if isOverloaded {
-		delay := max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
-		node.throttleRoute(getRoute(&sent.Request), m.now.Monotonic+m.addJitter(delay))
-		node.overloadedUntil = m.now.Monotonic + m.addJitter(overloadDuration)
+	if isRejection(&response) {
+		m.applyRejection(node, sent, &response)
 	}
 }
-
-// isOverloaded reports whether the node has recently rejected a request. It then gets later hedges and no routine
-// clock checks. See journal/upstream-overload.md.
-func (m *Machine) isOverloaded(node *upstreamNode) bool { return !m.waitUntil(node.overloadedUntil) }
 
 // isPremature reports whether an upstream with a slower clock may have answered before the request's boundary.
 func (m *Machine) isPremature(sent *request) bool {

@@ -151,6 +151,7 @@ func (m *Machine) applyInput(input Input) {
 // Nothing depends on why the step happened, so a wake-up is only a hint.
 func (m *Machine) reconcileState() {
 	m.selectChain()
+	m.applyEarlyEvents()
 	m.startCursor()
 	m.activateFences()
 	if m.cursor.isStarted {

@@ -73,7 +73,11 @@ func (m *Machine) needsProbe(node *upstreamNode, b *boundary) bool {
 // getProbeLead returns how long before its end the node's lease is probed. One head event starts the leases of all
 // processes that share an upstream, so the lead is random. See journal/probe-bursts.md.
 func (m *Machine) getProbeLead(node *upstreamNode) time.Duration {
-	lead := minProbeLead + time.Duration(node.probePhase*float64(leaseMargin-minProbeLead+m.spec.SlotDuration/3))
+	spread := m.spec.SlotDuration / 3
+	if !m.isInFetchBurst(node) {
+		spread += leaseMargin - minProbeLead
+	}
+	lead := minProbeLead + time.Duration(node.probePhase*float64(spread))
 	return min(max(lead, node.lease.probeLatency+time.Second), m.getLeaseDuration()-time.Second)
 }
 

@@ -22,6 +22,7 @@ func TestProbeAnsweredAfterADisconnectIsDiscarded(t *testing.T) {
 
 func TestOverduePrefetchIsHedged(t *testing.T) {
 	f := newFixture(t, 1, 0)
+	f.spec.EpochsPerSyncCommitteePeriod = uint64(testEpoch) + 1 // The next epoch has another sync committee.
 	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties && r.Epoch > testEpoch }
 	f.startMachine()
 	f.advanceTo(testSlot, 3100*time.Millisecond)
@@ -67,12 +68,12 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 func TestSyncDutiesAreFetchedAgainIfTheirSourceDoesNotIdentifyItself(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil && r.Upstream == 0 }
-	f.startMachine()
+	f.startMachineWithLateStreams()
 	syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 	if syncTrack.isUsable() {
 		t.Fatal("the first response is in use")
 	}
-	if f.advanceTo(testSlot, 3*time.Second+maxHoldDuration); !syncTrack.isUsable() {
+	if f.advanceTo(testSlot, 3*time.Second+firstStreamTimeout+maxHoldDuration); !syncTrack.isUsable() {
 		t.Fatalf("the duties are unresolved after %s", maxHoldDuration)
 	}
 }

@@ -53,6 +53,17 @@ func (m *Machine) releaseHeldSet(t *track) {
 	}
 }
 
+// reuseSyncSet gives the track the sync committee that was fetched for the previous epoch of the same period.
+// A reused set is not passed on, so a wrong response lasts for at most two epochs.
+func (m *Machine) reuseSyncSet(t *track) {
+	if t.endpoint != dutyset.SyncEndpoint || t.set != nil || uint64(t.epoch)%m.spec.EpochsPerSyncCommitteePeriod == 0 {
+		return
+	}
+	if previous := m.findTrack(t.endpoint, t.epoch-1); previous.isUsable() && previous.set.Epoch == previous.epoch {
+		t.set, t.setID = previous.set, m.advanceOrder()
+	}
+}
+
 // recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.
 func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
 	if order > node.recheckSpecOrder && !node.needsSpec {

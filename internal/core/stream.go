@@ -8,6 +8,12 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
+const (
+	// firstStreamTimeout is how long the first request for an upstream's identity waits for its event stream.
+	firstStreamTimeout = 300 * time.Millisecond
+	maxEarlyEventCount = 16
+)
+
 type streamPhase uint8
 
 const (
@@ -19,6 +25,10 @@ const (
 // streamState is the connection to an upstream's event stream.
 type streamState struct {
 	phase streamPhase
+	// firstOpenDeadline is firstStreamTimeout after the first attempt, on the monotonic clock.
+	firstOpenDeadline time.Duration
+	// earlyEvents holds the connection's last events from before its chain was known.
+	earlyEvents []upstream.Event
 	// openedOrder is when the stream last opened.
 	openedOrder uint64
 	// announcedSlot is the head slot in the last event.
@@ -30,6 +40,30 @@ type streamState struct {
 	reconnect   job
 	// silentSince is when a health response showed a head that the stream has not announced. Zero means never.
 	silentSince time.Duration
+}
+
+// awaitFirstStream opens the node's stream at the start, and reports whether it is still awaited. An identity that is
+// read while the stream is open need not be read again. See holdRootlessSet.
+func (m *Machine) awaitFirstStream(node *upstreamNode) bool {
+	stream := &node.stream
+	if stream.firstOpenDeadline == 0 {
+		stream.firstOpenDeadline = m.now.Monotonic + firstStreamTimeout
+		m.maintainStream(node)
+	}
+	return stream.phase == streamConnecting && !m.waitUntil(stream.firstOpenDeadline)
+}
+
+// applyEarlyEvents applies the events of each upstream whose chain has become known. Its duty endpoints can still serve
+// the branch that those events have replaced.
+func (m *Machine) applyEarlyEvents() {
+	for _, node := range m.upstreams {
+		if m.spec != nil && !node.needsSpec {
+			for _, event := range node.stream.earlyEvents {
+				m.applyStreamEvent(event)
+			}
+			node.stream.earlyEvents = nil
+		}
+	}
 }
 
 // maintainStream reconnects a closed stream, and closes one that has stopped announcing new heads.
@@ -57,7 +91,11 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 		m.recheckRoots(node)
 	case event.Kind == upstream.StreamClosed:
 		m.applyStreamClosed(node, event)
-	case node.needsSpec || !isSameChain(node.spec, m.spec):
+	case node.needsSpec || m.spec == nil:
+		events := node.stream.earlyEvents
+		node.stream.earlyEvents = append(events[max(len(events)+1-maxEarlyEventCount, 0):], event)
+		m.recheckRoots(node)
+	case !isSameChain(node.spec, m.spec):
 		m.recheckRoots(node)
 	case event.Kind == upstream.Head:
 		node.stream.silentSince, node.stream.reconnect = 0, job{}
@@ -70,7 +108,7 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
 	stream := &node.stream
 	wasOpen := stream.phase == streamOpen
-	stream.phase, node.lastError = streamClosed, event.Err
+	stream.phase, stream.earlyEvents, node.lastError = streamClosed, nil, event.Err
 	m.delayRetry(&stream.reconnect)
 	stream.reconnect.retryAt = max(stream.reconnect.retryAt, m.now.Monotonic+m.addJitter(min(event.RetryAfter, maxRetryAfter)))
 	if !wasOpen {
@@ -78,7 +116,7 @@ func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
 	}
 	node.needsSpec = true // The address may now lead to a different node.
 	m.recheckRoots(node)
-	if !node.lease.acceptsEvents {
+	if m.spec != nil && !node.lease.acceptsEvents {
 		m.forgetEvents(node)
 	}
 	if stream.isAbandoned {

@@ -122,10 +122,14 @@ func (m *Machine) updateTracks() {
 		}
 		t.fetchRoot = b.root
 		m.releaseHeldSet(t)
+		m.reuseSyncSet(t)
 		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}
 		if t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot)) {
+			if t.isUsable() {
+				m.startRefetchBurst()
+			}
 			t.usableSince = 0
 			continue
 		}

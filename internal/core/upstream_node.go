@@ -20,11 +20,9 @@ const (
 
 // upstreamNode is what the machine knows about one beacon node.
 type upstreamNode struct {
-	index          int
-	lastError      error
-	throttledUntil map[route]time.Duration
-	// overloadedUntil is on the monotonic clock. See isOverloaded.
-	overloadedUntil time.Duration
+	index     int
+	lastError error
+	load      loadState
 
 	spec *duty.ChainSpec
 	// needsSpec is true until the chain's identity has been read since the node was last disconnected.
@@ -78,13 +76,6 @@ func (h *headState) moveTo(slot duty.Slot, block duty.Root, now time.Duration) {
 	*h = headState{slot: slot, block: block, eventOrder: h.eventOrder, seenAt: now, hasMoved: h.seenAt != 0}
 }
 
-func (n *upstreamNode) throttleRoute(r route, until time.Duration) {
-	if n.throttledUntil == nil {
-		n.throttledUntil = map[route]time.Duration{}
-	}
-	n.throttledUntil[r] = max(n.throttledUntil[r], until)
-}
-
 func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
 	n.lastError = err
 	if isDisconnected && n.stream.phase != streamOpen {
@@ -111,11 +102,13 @@ func (m *Machine) canServe(node *upstreamNode) bool { return m.isEligible(node) 
 func (m *Machine) connectUpstreams() {
 	for index, node := range m.upstreams {
 		switch {
+		case m.awaitFirstStream(node):
 		case node.needsSpec:
-			m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], node.specJob.failureCount == 0)
+			isUrgent := node.specJob.failureCount == 0 || m.isOverloaded(node)
+			m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], isUrgent)
 		case isSameChain(node.spec, m.spec):
 			if node.specOrder < node.recheckSpecOrder {
-				m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], !m.isOverloaded(node))
+				m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], true)
 			}
 			m.maintainStream(node)
 			m.checkHealth(node)
@@ -147,9 +140,15 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 	// One upstream's response advances checkTime, but confirmation needs timely responses from half of them.
 	isCheckPending := !m.now.Confirmed && len(node.healthJob.inFlight) > 0 && node.healthJob.inFlight[0].sentAt >= node.healthReceivedAt
 	isUrgent := node.healthSentAt == 0 || isCheckPending || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
-	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.waitUntil(node.nextHealthAt) {
+	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.isRoutineHealthDue(node) {
 		m.sendNextAttempt(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
+}
+
+// isRoutineHealthDue postpones the health request to a healthy voter during a fetch burst, by at most overloadDuration.
+func (m *Machine) isRoutineHealthDue(node *upstreamNode) bool {
+	return m.waitUntil(node.nextHealthAt) &&
+		(!m.isVoter(node) || node.head.isStalled || !m.isInFetchBurst(node) || m.waitUntil(node.nextHealthAt+overloadDuration))
 }
 
 // isStallSuspected reports whether the node's head has not been seen to move for two whole slots, while another's has.

@@ -99,7 +99,7 @@ func TestSyncDutiesAreUsedOnlyAfterTheChainIsVerifiedAgain(t *testing.T) {
 	for chainRoot, expected := range map[duty.Root]bool{{1}: true, {2}: false} {
 		f := newFixture(t, 1, 0)
 		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil } // All but the first.
-		f.startMachine()
+		f.startMachineWithLateStreams()
 		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 		if syncTrack.isUsable() {
 			t.Fatal("the response is in use before the identity was read again")

@@ -23,6 +23,12 @@ const (
 	fleetUpstreamCount = 2
 	fleetQueueLength   = beaconnode.DefaultQueueLength / 10
 	seatValidatorCount = 4
+	// fleetValidatorCount is small, and shared by the seats, because a response costs time for each validator.
+	fleetValidatorCount = 64
+	// Three of four seats are in another site than an upstream. Some of their requests also need a new connection.
+	fleetSiteCount   = 4
+	siteRoundTrip    = 80 * time.Millisecond
+	meanConnectDelay = 30 * time.Millisecond
 )
 
 // fleet runs many state machines, without stores or faults, against upstreams of limited capacity.
@@ -78,7 +84,7 @@ func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
 	for index := range fleetSize {
 		var validators []duty.Validator
 		for offset := range seatValidatorCount {
-			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(index*seatValidatorCount + offset)})
+			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex((index*seatValidatorCount + offset) % fleetValidatorCount)})
 		}
 		registry, err := dutyset.NewRegistry(validators)
 		require.NoError(t, err)
@@ -115,8 +121,10 @@ func (s *seat) stepMachine(input core.Input) {
 		delete(s.inFlight, requestID)
 	}
 	for _, index := range effects.OpenStreams {
-		s.sendEvents(upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
-		s.followHead(index, s.chain.GetHead(s.now))
+		s.scheduleAfter(2*siteRoundTrip, func() {
+			s.sendEvents(upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+			s.followHead(index, s.chain.GetHead(s.now))
+		})
 	}
 	if wakeAt := s.elapsed + effects.WakeAfter + time.Microsecond; s.wakeAt <= s.elapsed || wakeAt < s.wakeAt {
 		s.wakeAt = wakeAt
@@ -165,6 +173,9 @@ func (s *seat) sendRequest(request *upstream.Request) {
 		profile := s.scenario.getLatencyProfile()
 		latency := beaconnode.DrawLatency(s.random.Rand, profile.p50, profile.p99)
 		responseDelay := s.random.drawDuration(0, latency)
+		if s.index/fleetUpstreamCount%fleetSiteCount != serverIndex {
+			latency, responseDelay = latency+siteRoundTrip+meanConnectDelay, responseDelay+siteRoundTrip/2
+		}
 		respond := func(isRejected bool) {
 			response := s.buildResponse(serverIndex, request, isRejected)
 			s.scheduleAfter(responseDelay, func() {
@@ -213,25 +224,25 @@ func (f *fleet) serveQueue(queue *[]*fleetRequest) {
 	})
 }
 
-// isResolved reports whether the seat answers queries for the epoch's proposals and attestations.
+// isResolved reports whether the seat answers queries for the epoch's proposals, attestations and sync messages.
 func (s *seat) isResolved(epoch duty.Epoch) bool {
-	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester}, func(dutyType duty.Type) bool {
+	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}, func(dutyType duty.Type) bool {
 		return s.snapshot.QueryDuties(s.elapsed+s.elapsedOffset, dutyType, s.chain.GetFirstSlot(epoch), "").Status == duty.Unresolved
 	})
 }
 
-// measureResolveTimes runs for duration. For the current and the next epoch, it returns the sorted times after which
-// the seats first resolved it. A seat that never does gets duration.
+// measureResolveTimes runs for duration. For the current and the next epoch, it returns the sorted times at which
+// the seats were last unresolved.
 func (f *fleet) measureResolveTimes(duration time.Duration) (times [2][]time.Duration) {
 	start, epoch := f.now, f.chain.GetEpoch(f.chain.GetSlot(f.now))
 	for offset := range times {
-		times[offset] = slices.Repeat([]time.Duration{duration}, fleetSize)
+		times[offset] = make([]time.Duration, fleetSize)
 	}
 	for elapsed := 2 * maxEventDelay; elapsed < duration; elapsed += maxEventDelay {
 		f.runUntil(start.Add(elapsed))
 		for offset := range times {
 			for index, member := range f.seats {
-				if times[offset][index] == duration && member.isResolved(epoch+duty.Epoch(offset)) {
+				if !member.isResolved(epoch + duty.Epoch(offset)) {
 					times[offset][index] = elapsed
 				}
 			}

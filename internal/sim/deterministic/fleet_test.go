@@ -17,7 +17,8 @@ const (
 func newFleetScenario(slotCount int) *Scenario {
 	s := NewScenario(1, 2*time.Second, slotCount)
 	s.HasSlowNetwork = true
-	s.Chain.ValidatorCount, s.Chain.GloasEpoch = fleetSize*seatValidatorCount, duty.FarFutureEpoch
+	s.Chain.ValidatorCount, s.Chain.GloasEpoch = fleetValidatorCount, duty.FarFutureEpoch
+	s.Chain.EpochsPerSyncPeriod = 256
 	s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0.03, 0.05
 	s.Start = s.Chain.GenesisTime.Add(3 * s.getEpochDuration())
 	return s
@@ -26,21 +27,25 @@ func newFleetScenario(slotCount int) *Scenario {
 // assertResolveCost compares times, measured from start, with the requestCount requests that each process needs.
 func (f *fleet) assertResolveCost(t *testing.T, start time.Time, times []time.Duration, requestCount int) {
 	t.Helper()
-	floor, p95 := time.Duration(requestCount)*fleetRoundTime, times[fleetSize*95/100]
+	floor, p99 := time.Duration(requestCount)*fleetRoundTime, times[fleetSize*99/100]
 	total, _ := f.countRequests(start, times[fleetSize-1])
-	t.Logf("capacity floor %s, p50 %s, p95 %s, maximum %s, %.1f requests per process", floor, times[fleetSize/2], p95, times[fleetSize-1], float64(total)/fleetSize)
-	if limit := floor * 7 / 4; p95 > limit {
-		t.Errorf("p95 resolve time is %s, expected at most %s", p95, limit)
+	t.Logf("capacity floor %s, p50 %s, p99 %s, maximum %s, %.1f requests per process", floor, times[fleetSize/2], p99, times[fleetSize-1], float64(total)/fleetSize)
+	if limit := floor * 3 / 2; p99 > limit {
+		t.Errorf("p99 resolve time is %s, expected at most %s", p99, limit)
 	}
-	if limit := 4 * requestCount * fleetSize; total > limit {
+	if limit := 7 * requestCount * fleetSize / 2; total > limit {
 		t.Errorf("the fleet sent %d requests, expected at most %d", total, limit)
 	}
 }
 
 func TestFleetStartsWithoutRetryStorm(t *testing.T) {
-	f := newFleet(t, newFleetScenario(20), fleetCapacity)
-	// Genesis, spec, health and a probe for each upstream, then a lookup and three duty sets.
-	f.assertResolveCost(t, f.scenario.Start, f.measureResolveTimes(30 * time.Second)[0], 4*fleetUpstreamCount+4)
+	s := newFleetScenario(20)
+	s.Start = s.Start.Add(19 * s.Chain.SlotDuration) // As in scenarios/per-seat.yaml, both epochs are needed at once.
+	f := newFleet(t, s, fleetCapacity)
+	times := f.measureResolveTimes(24 * time.Second)
+	// Genesis, spec, health and a probe for each upstream, then a lookup, the sync committee and four duty sets.
+	f.assertResolveCost(t, s.Start, times[1], 4*fleetUpstreamCount+6)
+	f.assertResolveCost(t, s.Start, times[0], 4*fleetUpstreamCount+6)
 }
 
 func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
