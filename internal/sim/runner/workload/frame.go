@@ -20,6 +20,7 @@ type frame struct {
 // frameReader splits an event stream into frames. An SSE library would timestamp an event only after parsing it.
 type frameReader struct {
 	stream  io.Reader
+	buffers frameBuffers
 	now     func() time.Duration
 	scanner *bufio.Scanner
 	readAt  time.Duration
@@ -27,10 +28,10 @@ type frameReader struct {
 	searchOffset int
 }
 
-func newFrameReader(stream io.Reader, now func() time.Duration) *frameReader {
-	reader := &frameReader{stream: stream, now: now}
+func newFrameReader(stream io.Reader, now func() time.Duration, buffers frameBuffers) *frameReader {
+	reader := &frameReader{stream: stream, now: now, buffers: buffers}
 	reader.scanner = bufio.NewScanner(reader)
-	reader.scanner.Buffer(nil, shard.MaxEventSize)
+	reader.scanner.Buffer(buffers.readBuffer, shard.MaxEventSize)
 	reader.scanner.Split(reader.splitFrame)
 	return reader
 }
@@ -63,7 +64,7 @@ func (r *frameReader) readFrame() (frame, bool) {
 			if id, found := bytes.CutPrefix(line, []byte("id: ")); found {
 				next.id = string(id)
 			} else if data, found := bytes.CutPrefix(line, []byte("data: ")); found {
-				next.data = bytes.Clone(data)
+				next.data = r.buffers.copyData(data)
 			}
 		}
 		if len(next.data) > 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 func readAllFrames(stream io.Reader, now func() time.Duration) (frames []frame) {
-	reader := newFrameReader(stream, now)
+	reader := newFrameReader(stream, now, newFrameBuffers(64))
 	for next, ok := reader.readFrame(); ok; next, ok = reader.readFrame() {
 		frames = append(frames, next)
 	}

@@ -33,10 +33,11 @@ const (
 
 type subscriber struct {
 	scenario.Subscriber
-	shard  *shard.Shard
-	index  int
-	frames chan frame
-	cursor string
+	shard   *shard.Shard
+	index   int
+	frames  chan frame
+	buffers frameBuffers
+	cursor  string
 	// nextPauseTime is when a stalling or reconnecting subscriber next stops reading.
 	nextPauseTime time.Duration
 }
@@ -47,10 +48,12 @@ func RunSubscriber(ctx context.Context, localShard *shard.Shard, index int) {
 		Subscriber: localShard.Plan.Subscribers[index], shard: localShard, index: index, frames: make(chan frame, decodeQueueSize),
 	}
 	s.nextPauseTime = localShard.Plan.Scenario.GetStartTime() + s.Period
+	s.buffers = newFrameBuffers(estimateEventSize(localShard.Plan, &s.Subscriber))
 	go s.receiveFrames(ctx)
 	for received := range s.frames {
 		localShard.Clock.WaitUntil(ctx, received.receivedAt+decodeDelay)
 		s.recordFrame(received)
+		s.buffers.releaseData(received.data)
 	}
 }
 
@@ -93,7 +96,7 @@ func (s *subscriber) readConnection(ctx context.Context, transport http.RoundTri
 		return // The operator may be down. If it never serves the stream, the checker reports the missing slots.
 	}
 	defer stream.Close()
-	reader := newFrameReader(stream, s.shard.Clock.Now)
+	reader := newFrameReader(stream, s.shard.Clock.Now, s.buffers)
 	for received, ok := reader.readFrame(); ok; received, ok = reader.readFrame() {
 		s.cursor = received.id
 		s.frames <- received
