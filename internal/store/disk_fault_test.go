@@ -143,6 +143,13 @@ func TestDirectoryDeletedWhileRunningIsCreatedAgain(t *testing.T) {
 	n := newDiskNode(t)
 	n.fireSlots(1, 2)
 	require.NoError(t, errors.Join(os.RemoveAll(n.options.DataDir), n.Maintain(0)))
+	requireRecreatedDirectory(t, n)
+}
+
+// requireRecreatedDirectory checks that a node whose data directory was deleted after slot 2 locks a new one, stores
+// slot 3 in it, and reports the earlier slots as lost.
+func requireRecreatedDirectory(t *testing.T, n *testNode) {
+	t.Helper()
 	expected := n.fireSlots(3, 3)
 	requireErrorText(t, Init(n.options), "locked")
 	n.reopenStore()

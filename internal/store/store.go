@@ -21,8 +21,9 @@ import (
 
 // Store is an open, locked data directory.
 type Store struct {
-	catalog *catalog
-	marker  *markerFile
+	catalog                 *catalog
+	marker                  *markerFile
+	clockRecord, listRecord *runtimeFile
 	// lock is nil while the data directory cannot be created.
 	lock             io.Closer
 	isClosed         bool
@@ -51,12 +52,17 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve data directory %s: %w", options.DataDir, err)
 	}
-	marker, err := newMarkerFile(fileSystem, directory, options)
+	baseFile, err := locateRuntimeFile(fileSystem, directory, options)
 	if err != nil {
 		return nil, err
 	}
-	return &Store{catalog: &catalog{fileSystem: fileSystem, directory: directory}, marker: marker,
-		state: storeState{storeID: fileSystem.GenerateID()}}, nil
+	return &Store{
+		catalog:     &catalog{fileSystem: fileSystem, directory: directory},
+		marker:      &markerFile{runtimeFile: baseFile.appendExtension(markerExtension)},
+		clockRecord: baseFile.appendExtension(clockRecordExtension),
+		listRecord:  baseFile.appendExtension(listRecordExtension),
+		state:       storeState{storeID: fileSystem.GenerateID()},
+	}, nil
 }
 
 // Init creates an empty store and declares a first start. It refuses a directory that has a store or a marker.
@@ -75,7 +81,7 @@ func (s *Store) createEmptyStore(bootTime time.Time) error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
-	if _, err := s.marker.readContent(markerSize); err == nil || errors.Is(err, io.EOF) {
+	if _, err := s.marker.readContent(markerSize); err == nil {
 		return fmt.Errorf("already has the rollback marker %s, so this is not a first start: run without init", s.marker.path)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err

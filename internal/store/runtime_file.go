@@ -1,0 +1,91 @@
+package store
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"bifrost.internal/dutyd/internal/store/vfs"
+)
+
+// runtimeFile is an unsynced file in the runtime directory that belongs to one data directory.
+type runtimeFile struct {
+	fileSystem      vfs.FileSystem
+	path            string
+	hasSharedParent bool
+	// bootDigest identifies this boot of the host.
+	bootDigest [sha256.Size]byte
+}
+
+// locateRuntimeFile returns the runtime file of dataDirectory, which is a resolved path. It has no extension yet.
+func locateRuntimeFile(fileSystem vfs.FileSystem, dataDirectory string, options *Options) (runtimeFile, error) {
+	directory, hasSharedParent := options.getRuntimeDirectory()
+	resolvedDirectory, err := fileSystem.ResolvePath(directory)
+	if err != nil {
+		return runtimeFile{}, fmt.Errorf("resolve runtime directory %s: %w", directory, err)
+	}
+	if relativePath, err := filepath.Rel(dataDirectory, resolvedDirectory); err == nil && filepath.IsLocal(relativePath) {
+		return runtimeFile{}, fmt.Errorf("runtime directory %s is inside the data directory, where a restored backup would replace the rollback marker", directory)
+	}
+	if !hasSharedParent { // In a shared parent, checkDirectory must see a symbolic link in order to refuse it.
+		directory = resolvedDirectory
+	}
+	bootID, err := fileSystem.GetBootID()
+	if err != nil {
+		return runtimeFile{}, fmt.Errorf("read boot ID: %w", err)
+	}
+	pathDigest := sha256.Sum256([]byte(dataDirectory))
+	path := filepath.Join(directory, fmt.Sprintf("%x", pathDigest[:16]))
+	return runtimeFile{fileSystem, path, hasSharedParent, sha256.Sum256([]byte(bootID))}, nil
+}
+
+// appendExtension returns a copy of f whose path ends with extension.
+func (f runtimeFile) appendExtension(extension string) *runtimeFile {
+	f.path += extension
+	return &f
+}
+
+// checkDirectory refuses a default directory that another user created or can write to.
+func (f *runtimeFile) checkDirectory() error {
+	if !f.hasSharedParent {
+		return nil
+	}
+	return f.fileSystem.CheckPrivateDirectory(filepath.Dir(f.path))
+}
+
+// readContent returns the file's content up to maxSize bytes.
+func (f *runtimeFile) readContent(maxSize int64) ([]byte, error) {
+	if err := f.checkDirectory(); err != nil {
+		return nil, err
+	}
+	reader, err := f.fileSystem.OpenReader(f.path)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	size, err := reader.GetSize()
+	if err != nil || size == 0 {
+		return nil, err
+	}
+	content := make([]byte, min(size, maxSize))
+	length, err := reader.ReadAt(content, 0)
+	return content[:length], err
+}
+
+// overwriteContent writes content and its checksum at the start of the file. It does not truncate the file.
+func (f *runtimeFile) overwriteContent(content []byte) error {
+	writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.WriteBuffers(0, appendChecksum(content, 0)), writer.Close())
+}
+
+func (f *runtimeFile) openWriter() (vfs.Writer, error) {
+	if err := cmp.Or(f.fileSystem.MakeDirectory(filepath.Dir(f.path)), f.checkDirectory()); err != nil {
+		return nil, err
+	}
+	return f.fileSystem.OpenWriter(f.path)
+}
