@@ -35,7 +35,10 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 			return changes, nil
 		}
 		// The fence precedes the digest, so that the list is not recorded without it.
-		if err = s.submitUpdate(base, newFenceInput(base, changes.Added)); err == nil {
+		if len(changes.Added) > 0 {
+			err = s.submitUpdate(base, newFenceInput(base, changes.Added))
+		}
+		if err == nil {
 			s.listDigest.Store(&digest)
 			err = s.submitUpdate(base, core.ReplaceValidators{Registry: registry})
 		}
