@@ -39,7 +39,7 @@ type actor struct {
 
 	registriesToCache chan registryChange
 	offeredRegistry   *dutyset.Registry
-	clockUpdates      chan struct{}
+	clockUpdates      wakeupChannel
 }
 
 func runActor(ctx context.Context, s *Scheduler) error {
@@ -67,7 +67,7 @@ func runActor(ctx context.Context, s *Scheduler) error {
 
 		registriesToCache: make(chan registryChange, 1),
 		offeredRegistry:   s.snapshot.Load().Registry,
-		clockUpdates:      make(chan struct{}, 1),
+		clockUpdates:      newWakeupChannel(),
 	}
 	a.workers.Go(a.runStoreOperations)
 	a.workers.Go(a.encodeRows)
@@ -162,8 +162,8 @@ func (a *actor) applyEffects(effects *core.Effects) {
 		status := a.machine.GetStatus()
 		status.Store.SizeBytes = a.store.GetSize()
 		a.status.Store(&status)
-		a.observations.wakeReporter()
-		a.signalClockUpdate()
+		a.observations.wakeup.wakeWorker()
+		a.clockUpdates.wakeWorker()
 		if status.Ready {
 			a.offerRegistry()
 		}

@@ -27,13 +27,6 @@ func (s *Scheduler) loadClockHistory(openStore *store.Store) clock.History {
 	return clock.History{Previous: clock.Sample{Wall: bootTime.Add(host.ReadUptime()), Monotonic: s.clock.Now().Monotonic}}
 }
 
-func (a *actor) signalClockUpdate() {
-	select {
-	case a.clockUpdates <- struct{}{}:
-	default:
-	}
-}
-
 // maintainClockRecord records the clock while exactly one is confirmed, and invalidates a contradicted record.
 func (a *actor) maintainClockRecord() {
 	var recordedBootTime time.Time

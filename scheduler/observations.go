@@ -13,10 +13,10 @@ const maxQueuedObservations = 1024
 type observationQueue struct {
 	mutex  sync.Mutex
 	events []record.Record
-	wakeup chan struct{}
+	wakeup wakeupChannel
 }
 
-func newObservationQueue() observationQueue { return observationQueue{wakeup: make(chan struct{}, 1)} }
+func newObservationQueue() observationQueue { return observationQueue{wakeup: newWakeupChannel()} }
 
 // addEvents does not wake the reporter, which would compete with the subscribers of these events.
 func (q *observationQueue) addEvents(events []record.Record) {
@@ -24,13 +24,6 @@ func (q *observationQueue) addEvents(events []record.Record) {
 	defer q.mutex.Unlock()
 	for _, event := range events[:min(len(events), maxQueuedObservations-len(q.events))] {
 		q.events = append(q.events, record.Record{Header: event.Header, Rows: event.Rows.StripDefinitions()})
-	}
-}
-
-func (q *observationQueue) wakeReporter() {
-	select {
-	case q.wakeup <- struct{}{}:
-	default:
 	}
 }
 
