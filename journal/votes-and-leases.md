@@ -33,3 +33,13 @@ set is keyed by the next boundary's root instead, which descends from its own.
 A review served the old branch for 3 s after a `chain_reorg` without a head event, and got orphaned answers from 1.05 s on. If the
 depth reaches the root from either head, a probe that repeats the root now counts only after one lease. A different root still
 counts at once, and the next head event settles the rest. The price is a longer `unresolved` when only empty slots were replaced.
+
+## Orphaned without a replacement
+
+Before Fulu, a proposer set depends on the last block of the previous epoch. An audit replaced that block by a `chain_reorg` without a
+head event, in the epoch's last second. The root was only unverified, so the orphaned proposal fired. The wrong assumption was that a
+`chain_reorg` carries no root: its new head is the root of every boundary after it. The event now reports that root as a head event
+would. A root is also orphaned together with the previous boundary's root that it was verified with, before its replacement is known.
+
+In the same audit a failing attester endpoint cost a proposal after a restart, because only probes, which use that endpoint, gave the
+first root. Any duty response that names the boundary's root now serves as the first report.

@@ -27,3 +27,15 @@ func TestFenceTimeExcludesOnlyAKnownSuspend(t *testing.T) {
 		}
 	}
 }
+
+func TestFenceCoversADelayedProposalFromItsSlotStart(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	config := f.machine.config
+	config.HistoryLoss, config.Offsets = "wiped", map[duty.Type]time.Duration{duty.Proposer: 6 * time.Second}
+	f.machine, f.firedRoots = New(config), nil
+	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot, 7*time.Second)
+	f.assertFiredRoots()
+	f.advanceTo(testSlot+1, 7*time.Second)
+	f.assertFiredRoots(duty.Root{9})
+}

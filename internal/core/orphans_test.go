@@ -128,3 +128,11 @@ func TestFrozenUpstreamVotesAgainOnceAMajoritySharesItsHead(t *testing.T) {
 		t.Error("upstream 2 is not eligible, although upstream 1 has returned to its head")
 	}
 }
+
+func TestShallowReorgAsTheFirstEventLeavesTheRootsVerified(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.advanceTo(testSlot, 5*time.Second)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 2})
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}

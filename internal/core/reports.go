@@ -129,8 +129,11 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 		return
 	}
 	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health
-	// response can already have shown the new head.
-	lowerHeadSlot := min(event.Slot, node.head.slot, node.stream.announcedSlot)
+	// response can already have shown the new head, unless it is older than any event on this connection could be.
+	lowerHeadSlot := min(event.Slot, node.head.slot)
+	if node.head.eventOrder > node.stream.openedOrder || m.now.Monotonic < node.head.seenAt+branchSwitchDelay {
+		lowerHeadSlot = min(lowerHeadSlot, node.stream.announcedSlot)
+	}
 	higherHeadSlot := max(event.Slot, node.head.slot)
 	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	node.stream.branchSwitchEnd, node.replacedHead = m.now.Monotonic+branchSwitchDelay, node.lastHead

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -66,14 +67,19 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 }
 
 func TestSyncDutiesAreFetchedAgainIfTheirSourceDoesNotIdentifyItself(t *testing.T) {
-	f := newFixture(t, 3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil && r.Upstream == 0 }
-	f.startMachineWithLateStreams()
-	syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
-	if syncTrack.isUsable() {
-		t.Fatal("the first response is in use")
-	}
-	if f.advanceTo(testSlot, 3*time.Second+firstStreamTimeout+maxHoldDuration); !syncTrack.isUsable() {
-		t.Fatalf("the duties are unresolved after %s", maxHoldDuration)
+	for _, isRejected := range []bool{false, true} {
+		f := newFixture(t, 3, 0)
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil && r.Upstream == 0 }
+		f.startMachineWithLateStreams()
+		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
+		if syncTrack.isUsable() {
+			t.Fatal("the first response is in use")
+		}
+		if isRejected {
+			f.sendInput(upstream.Response{RequestID: f.pending[0].ID, Err: errors.New("unavailable"), StatusCode: statusServiceUnavailable})
+		}
+		if f.advanceTo(testSlot, 3*time.Second+firstStreamTimeout+maxHoldDuration); !syncTrack.isUsable() {
+			t.Fatalf("isRejected %t: the duties are unresolved after %s", isRejected, maxHoldDuration)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -34,7 +35,8 @@ func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, s
 
 // isReleaseExpected reports whether waiting for the source's identity is faster than a fetch from another upstream.
 func (m *Machine) isReleaseExpected(held *heldSet) bool {
-	if len(m.upstreams) == 1 || (m.isOverloaded(held.source) && !m.waitUntil(held.receivedAt+stallDelay)) {
+	hasAlternative := slices.ContainsFunc(m.upstreams, func(node *upstreamNode) bool { return m.canServe(node) && !m.isOverloaded(node) })
+	if len(m.upstreams) == 1 || (!hasAlternative && !m.waitUntil(held.receivedAt+stallDelay)) {
 		return true
 	}
 	return held.source.specJob.failureCount == 0 && !m.waitUntil(held.receivedAt+maxHoldDuration)

@@ -44,6 +44,8 @@ type upstreamNode struct {
 	stream streamState
 	head   headState
 	lease  leaseState
+	// tieBreakDeadline is on the monotonic clock. See awaitTieBreak.
+	tieBreakDeadline time.Duration
 	// probePhase is uniform in [0, 1), and selects the probe lead.
 	probePhase float64
 	// lastHead supplies the roots of boundaries that are reached before the next event.
@@ -77,7 +79,7 @@ func (h *headState) moveTo(slot duty.Slot, block duty.Root, now time.Duration) {
 }
 
 func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
-	n.lastError = err
+	n.lastError, n.tieBreakDeadline = err, 0
 	if isDisconnected && n.stream.phase != streamOpen {
 		n.needsSpec, n.lease.awaitedUntil = true, 0
 	}
@@ -104,6 +106,7 @@ func (m *Machine) connectUpstreams() {
 		switch {
 		case m.awaitFirstStream(node):
 		case node.needsSpec:
+			node.specJob.retryAt = min(node.specJob.retryAt, m.now.Monotonic+m.getRejoinInterval()*3/2)
 			isUrgent := node.specJob.failureCount == 0 || m.isOverloaded(node)
 			m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[index:index+1], isUrgent)
 		case isSameChain(node.spec, m.spec):
@@ -118,6 +121,14 @@ func (m *Machine) connectUpstreams() {
 	}
 }
 
+// getRejoinInterval returns the time, before jitter, between requests to an upstream that is unreachable or ineligible.
+func (m *Machine) getRejoinInterval() time.Duration {
+	if m.spec == nil {
+		return maxBackoff
+	}
+	return min(maxBackoff, m.spec.SlotDuration/3)
+}
+
 func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainSpec) {
 	m.resetJob(&node.specJob)
 	if node.needsSpec || !isSameChain(node.spec, spec) || !isSameChain(spec, m.spec) {
@@ -126,6 +137,7 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 	node.spec, node.specOrder, node.needsSpec, node.lastError = spec, sent.ID, false, nil
 	if !isSameChain(spec, m.spec) {
 		m.cancelUpstreamRequests(node)
+		node.tieBreakDeadline = 0
 	}
 	m.adoptForkSchedule()
 }
@@ -193,7 +205,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	node.healthOrder = sent.ID
 	interval := m.spec.SlotDuration * healthIntervalSlots
 	if !m.isEligible(node) || node.head.isStalled {
-		interval = maxBackoff
+		interval, node.tieBreakDeadline = m.getRejoinInterval(), 0
 	}
 	node.nextHealthAt = m.now.Monotonic + m.addJitter(interval)
 

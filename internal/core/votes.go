@@ -30,6 +30,8 @@ type boundary struct {
 	isOrphaned bool
 	// awaitsFirstReports is true while root is only the first to be reported, and more reports are expected.
 	awaitsFirstReports bool
+	// isTied is true while a newer root has as many votes as the verified root that is in use.
+	isTied bool
 }
 
 // candidate is a root with the votes for it.
@@ -127,7 +129,10 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 			best = c
 		}
 	}
-	switch {
+	isTied := best.root != b.root && best.voteCount == candidates[0].voteCount && b.verifiedRoot == b.root
+	isAwaited := isTied && m.awaitTieBreak(b)
+	switch b.isTied = isTied; {
+	case isAwaited:
 	case best.root == b.root || b.root.IsZero() || b.awaitsFirstReports || best.latestOrder > b.supportedOrder:
 		b.root, b.supportedOrder = best.root, m.order
 	case b.contestedOrder <= b.supportedOrder:

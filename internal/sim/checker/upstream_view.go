@@ -30,7 +30,10 @@ const (
 	upstreamHealthCount
 )
 
-const modeMinorityFork = "minority_fork"
+const (
+	modeMinorityFork = "minority_fork"
+	modeOtherChain   = "other_chain"
+)
 
 func classifyMode(mode string) upstreamHealth {
 	switch mode {
@@ -58,7 +61,7 @@ func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
 		for _, fault := range faults {
 			period := m.getUpstreamFaultPeriod(fault)
 			boundaries = append(boundaries, period.start, period.end)
-			if fault.Mode == modeMinorityFork {
+			if fault.Mode == modeMinorityFork || fault.Mode == modeOtherChain && m.mayLackStream(faults, fault.Start) {
 				view.contested = append(view.contested, interval{fault.Start, fault.Start + m.fetchAllowance})
 			}
 		}
@@ -81,6 +84,14 @@ func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
 		}
 	}
 	return &upstreamView{mergeIntervals(view.noneHealthy), mergeIntervals(view.noMajority), mergeIntervals(view.wrongMajority), mergeIntervals(view.contested)}
+}
+
+// mayLackStream reports whether an operator may still be reconnecting after an earlier one of an upstream's faults.
+// No stream then closes when the upstream switches chains, so its answer looks like a minority fork's.
+func (m *model) mayLackStream(faults []scenario.Fault, instant time.Duration) bool {
+	return slices.ContainsFunc(faults, func(fault scenario.Fault) bool {
+		return fault.End <= instant && instant < m.getUpstreamFaultPeriod(fault).end+m.fetchAllowance
+	})
 }
 
 func (m *model) getUpstreamHealth(faults []scenario.Fault, instant time.Duration) (health upstreamHealth) {

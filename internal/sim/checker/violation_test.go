@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -134,6 +135,15 @@ func TestMinorityForkExplainsUnresolvedForOneFetch(t *testing.T) {
 	for milliseconds, expected := range map[time.Duration][]rule{490: nil, 510: {ruleUnresolvedCause}} {
 		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 126}]")
 		r.addCurrentQuery(126, milliseconds).Status = duty.Unresolved
+		requireRules(t, r.checkRecords(), expected...)
+	}
+}
+
+func TestChainSwitchExplainsUnresolvedOnlyDuringAReconnection(t *testing.T) {
+	for outageSlot, expected := range map[int][]rule{124: {ruleUnresolvedCause}, 125: nil} {
+		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", fmt.Sprintf(
+			"faults=[{kind: upstream_down, targets: [0], slot: %d, duration: 1s}, {kind: upstream, mode: other_chain, targets: [0], slot: 126}]", outageSlot))
+		r.addCurrentQuery(126, 100).Status = duty.Unresolved
 		requireRules(t, r.checkRecords(), expected...)
 	}
 }
