@@ -26,3 +26,19 @@ same happens to a connection that arrives between the resume and the first `acce
 
 The same queue delayed the first query after each start by 88 to 115 ms with 40,000 public keys, because the port opened before the
 list was read and the table was grown before the first `accept`. The port now opens last, and the table grows beside the server.
+
+## Abandoned connections
+
+With a full queue, soak runs still had a query of 56 or 58 ms about once per hour, on hosts that withheld a third of the CPU time.
+The slowest of 20 queries in the first 60 ms after a resume, with 512 abandoned connections, ten resumes on a 4-core machine:
+
+| Option | Median, ms | Maximum | Slowest query of a 30-slot run with pauses |
+|-|-|-|-|
+| Backlog 511 | 22 | 25 | 19 |
+| Close a connection unserved if the client has closed it and its request is 1 s old | 14 | 20 | 12 |
+| The same with raw `accept4`, without the runtime's poller | | | 13 |
+| Backlog 128 | 5 | 14 | |
+| Backlog 128 and closing | 3 | 10 | |
+
+The second was chosen. Backlog 128 is faster, but a client that opens a few hundred connections at once is more common than a
+pause, and an overflow costs it a second. The raw loop gained nothing: the rest is the kernel's work to close each socket.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 )
 
@@ -31,7 +32,8 @@ func TestFenceTimeExcludesOnlyAKnownSuspend(t *testing.T) {
 func TestFenceCoversADelayedProposalFromItsSlotStart(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	config := f.machine.config
-	config.HistoryLoss, config.Offsets = "wiped", map[duty.Type]time.Duration{duty.Proposer: 6 * time.Second}
+	config.HistoryLoss, config.DutyOffsets = "wiped", map[duty.Type]time.Duration{duty.Proposer: 6 * time.Second}
+	config.Registry = f.machine.validators.registry
 	f.machine, f.firedRoots = New(config), nil
 	f.sendInput(Wakeup{})
 	f.advanceTo(testSlot, 7*time.Second)

@@ -31,3 +31,19 @@ func growDescriptorTable() {
 		unix.Close(duplicate)
 	}
 }
+
+// sheddingListener closes abandoned connections without serving them.
+type sheddingListener struct{ *net.TCPListener }
+
+func (l sheddingListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		if !isAbandoned(connection) {
+			return connection, nil
+		}
+		connection.Close()
+	}
+}

@@ -66,6 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		if err := setBacklog(tcpListener); err != nil {
 			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
 		}
+		listener = sheddingListener{tcpListener}
 	}
 	processLimits, err := readLimits()
 	if err != nil {
