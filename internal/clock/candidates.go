@@ -91,7 +91,7 @@ func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, i
 		// If the step is a suspend, the earlier clocks are behind and the wall clock may still be wrong.
 		var earlier [maxCandidateCount]candidate
 		for _, c := range earlier[:copy(earlier[:], s.candidates)] {
-			if c == reference || !wallWasAccepted {
+			if c == reference || !wallWasAccepted || isKnownSuspend {
 				c.offset, c.createdAt = c.offset+step, current.observedAt
 				c.assumesPause = c.assumesPause || isKnownStep
 				s.appendCandidate(c)

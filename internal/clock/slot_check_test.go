@@ -397,6 +397,19 @@ func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
 	}
 }
 
+func TestStepBetweenTwoUnresolvedSuspendsKeepsTheCorrectClock(t *testing.T) {
+	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+		s.reportsSteps = true
+		s.runFor(s.slotDuration)
+		s.suspendHost(2 * time.Second)
+		s.requireInvariant(time.Millisecond, s.containsTrueTime)
+		s.wallError += 4 * time.Hour
+		s.requireInvariant(time.Millisecond, s.containsTrueTime)
+		s.suspendHost(5600 * time.Millisecond)
+		s.requireInvariant(10*s.slotDuration, s.containsTrueTime)
+	})
+}
+
 func TestSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
 	s := newSimulationAtPhase(t, time.Second, 0, 0)
 	for _, s.wallError = range []time.Duration{0, time.Hour, time.Hour - 900*time.Millisecond, time.Hour, time.Hour + 900*time.Millisecond} {
