@@ -136,3 +136,53 @@ func TestShallowReorgAsTheFirstEventLeavesTheRootsVerified(t *testing.T) {
 	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 2})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
+
+func TestHealthResponseFromTheOldBranchDoesNotMoveTheHead(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot - 2, branch: 1})
+	f.nodes[0].headSlot = testSlot
+	node := f.machine.upstreams[0]
+	node.nextHealthAt = 0
+	if f.sendInput(Wakeup{}); node.head.slot != testSlot-2 {
+		t.Errorf("the head is slot %d, expected the announced slot %d", node.head.slot, testSlot-2)
+	}
+}
+
+func TestHeadEventRevertsAReorgThatAProbeShowedFirst(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].branch = 1
+	f.machine.recheckRoots(f.machine.upstreams[0])
+	f.advanceTo(testSlot, 4*time.Second)
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.announceHead(0, testNode{headSlot: testSlot})
+	if root := f.machine.findBoundary(testEpoch - 1).root; root != (duty.Root{9}) {
+		t.Errorf("the root in use is %x, expected 0900", root[:2])
+	}
+}
+
+func TestUpstreamThatImportsABlockLastDoesNotLoseItsVote(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot+3, 3*time.Second)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	f.announceHead(0, testNode{headSlot: testSlot + 3, branch: 1})
+	f.announceHead(1, testNode{headSlot: testSlot + 3})
+	f.isHeld = nil
+	if f.advanceTo(testSlot+3, 3900*time.Millisecond); !f.machine.isEligible(f.machine.upstreams[2]) {
+		t.Fatal("upstream 2 is not eligible 900 ms after the others have left its head")
+	}
+	if f.advanceTo(testSlot+3, 8*time.Second); f.machine.isEligible(f.machine.upstreams[2]) {
+		t.Error("upstream 2 is eligible 5 s after the others have left its head")
+	}
+}
+
+func TestProbeThatAChainReorgExplainsKeepsItsHeadForTheNextBoundary(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.advanceTo(lastSlot, 11*time.Second)
+	f.nodes[0], f.isHeld = testNode{headSlot: lastSlot, branch: 1}, selectProbes(testEpoch+1)
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 100})
+	f.advanceTo(lastSlot+1, 0)
+	if root := f.machine.findBoundary(testEpoch + 1).root; root != (duty.Root{11, 1}) {
+		t.Errorf("the root in use is %x, expected the event's block 0b01", root[:2])
+	}
+}

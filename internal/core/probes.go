@@ -145,7 +145,8 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 // revalidateOtherRoots handles a probe that shows a root change whose event was lost.
 func (m *Machine) revalidateOtherRoots(node *upstreamNode, probed *boundary, sent *request, root duty.Root) {
 	wasProvisional := probed.reports[node.index].root == node.lastHead.Block
-	if root != node.lastHead.getRoot(m.spec, probed.epoch) {
+	namedRoot := node.lastHead.getRoot(m.spec, probed.epoch)
+	if isAnnounced := root == namedRoot || (namedRoot.IsZero() && probed.reports[node.index].reorgCount > 0); !isAnnounced {
 		node.lastHead = headEvent{}
 	}
 	for _, b := range m.boundaries {

@@ -150,7 +150,7 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			// A probe can overtake the event, but a head event of another block precedes it.
 			mayBeNewRoot := r.isAheadOfStream || (r.eventOrder == 0 && m.now.Monotonic-r.knownAt < branchSwitchDelay)
 			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
-			r.repeatAfter = 0 // A second reorg can return to root.
+			r.isAheadOfStream, r.repeatAfter = false, 0 // A second reorg can return to root.
 			if r.reorgCount == 1 && !mayBeNewRoot && m.reachesBoundary(higherHeadSlot, event.Depth, b) {
 				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
 			}

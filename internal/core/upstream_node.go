@@ -14,6 +14,8 @@ const (
 	// majorityFreezeSlots is how long a head that most upstreams share must stand still before they lose their votes.
 	// Until then the slots may be empty, and the moving head may be on a minority fork.
 	majorityFreezeSlots = 8
+	// blockPropagationTime is how much later than another a healthy upstream may import a block.
+	blockPropagationTime = time.Second
 	// otherChainInterval is the least time between requests for the identity of an upstream on another chain.
 	otherChainInterval = 600 * time.Millisecond
 )
@@ -56,7 +58,7 @@ type upstreamNode struct {
 
 // headState is an upstream's head, from events and health responses.
 type headState struct {
-	slot duty.Slot
+	slot, formerSlot duty.Slot
 	// block is zero unless an event announced the head.
 	block duty.Root
 	// eventOrder is the order of the last event that moved the head.
@@ -75,7 +77,7 @@ type headState struct {
 }
 
 func (h *headState) moveTo(slot duty.Slot, block duty.Root, now time.Duration) {
-	*h = headState{slot: slot, block: block, eventOrder: h.eventOrder, seenAt: now, hasMoved: h.seenAt != 0}
+	*h = headState{slot: slot, formerSlot: h.slot, block: block, eventOrder: h.eventOrder, seenAt: now, hasMoved: h.seenAt != 0}
 }
 
 func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
@@ -173,11 +175,13 @@ func (m *Machine) isStallSuspected(node *upstreamNode) bool {
 	return false
 }
 
-// hasMajorityHead reports whether a strict majority of the upstreams has the same head slot as node.
-func (m *Machine) hasMajorityHead(node *upstreamNode) bool {
+// hasMajorityHead reports whether a strict majority of the upstreams had the same head slot as node at
+// checkedAt, or at most blockPropagationTime earlier.
+func (m *Machine) hasMajorityHead(node *upstreamNode, checkedAt time.Duration) bool {
 	count := 0
 	for _, other := range m.upstreams {
-		if other.head.seenAt != 0 && other.head.slot == node.head.slot {
+		hasJustMoved := other.head.hasMoved && other.head.formerSlot == node.head.slot && checkedAt < other.head.seenAt+blockPropagationTime
+		if hasJustMoved || (other.head.seenAt != 0 && other.head.slot == node.head.slot) {
 			count++
 		}
 	}
@@ -192,7 +196,9 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 		m.validators.uncheckedSource = nil
 	}
 	node.isSyncing, node.healthSentAt, node.healthReceivedAt = health.Syncing, sent.sentAt, m.now.Monotonic
-	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && sent.ID > node.head.eventOrder) {
+	// For one slot after an event, another head can be that of the branch that the upstream has left.
+	followsEvent := sent.ID > node.head.eventOrder && (node.head.block.IsZero() || sent.sentAt >= node.head.seenAt+m.spec.SlotDuration)
+	if node.head.seenAt == 0 || (health.HeadSlot != node.head.slot && followsEvent) {
 		node.head.moveTo(health.HeadSlot, duty.Root{}, m.now.Monotonic)
 		// A head that is older than the connection is not announced.
 		if node.head.hasMoved && node.stream.silentSince == 0 && node.healthOrder > node.stream.openedOrder {
@@ -200,7 +206,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 		}
 	} else if node.head.suspectedOrder != 0 && sent.ID > node.head.suspectedOrder {
 		node.head.isStalled = true
-		node.head.isFrozen = !m.hasMajorityHead(node) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
+		node.head.isFrozen = !m.hasMajorityHead(node, sent.sentAt) || sent.sentAt-node.head.seenAt >= majorityFreezeSlots*m.spec.SlotDuration
 	}
 	node.healthOrder = sent.ID
 	interval := m.spec.SlotDuration * healthIntervalSlots
