@@ -22,6 +22,7 @@ func (p *process) updateClockRecord() {
 		p.disk.recordedBootTime = time.Time{}
 	} else if p.reading.Confirmed && p.getExcessUncertainty() == 0 {
 		p.disk.recordedBootTime = p.readClock().Estimate.Add(-p.clock.readUptime())
+		p.disk.mayHaveWrongClockRecord = !p.isClockGuaranteed()
 	}
 }
 

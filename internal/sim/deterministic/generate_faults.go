@@ -110,8 +110,22 @@ func (f *faultGenerator) addUpstreamFault(start time.Time, duration time.Duratio
 		f.addReorg(start.Add(f.drawDuration(0, duration)), duration)
 	}
 	for _, index := range f.drawTargets(len(s.Upstreams)) {
-		s.Upstreams[index].Faults = append(append(s.Upstreams[index].Faults, faults...), fault)
+		s.Upstreams[index].addFaults(append(faults, fault))
 	}
+}
+
+// addFaults omits a FaultOldBranch that overlaps another. The first would mask it until its end, and the duty
+// endpoints would then return to a branch that they have left, which is a silent reorg.
+func (u *Upstream) addFaults(faults []beaconnode.Fault) {
+	for _, fault := range faults {
+		if fault.Kind != beaconnode.FaultOldBranch || !slices.ContainsFunc(u.Faults, func(other beaconnode.Fault) bool {
+			return other.Kind == fault.Kind && other.Start.Before(fault.End) && fault.Start.Before(other.End)
+		}) {
+			u.Faults = append(u.Faults, fault)
+		}
+	}
+	// The first active fault applies, so in this order a frozen head never moves back.
+	slices.SortStableFunc(u.Faults, func(a, b beaconnode.Fault) int { return a.Start.Compare(b.Start) })
 }
 
 func (f *faultGenerator) drawReorgDepth() uint64 {
@@ -153,7 +167,7 @@ func (f *faultGenerator) addBoundaryReorgs() {
 			faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultOldBranch, Start: reorgTime, End: reorgTime.Add(delay), Delay: delay})
 		}
 		for _, index := range f.drawTargets(len(s.Upstreams)) {
-			s.Upstreams[index].Faults = append(s.Upstreams[index].Faults, faults...)
+			s.Upstreams[index].addFaults(faults)
 		}
 	}
 }

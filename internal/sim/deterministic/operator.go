@@ -84,8 +84,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			}
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
-				isWallUnreliable := clockBefore.faultOffset != 0 || o.clock.faultOffset != 0 || clockBefore.offset != o.clock.offset
-				p.mayTrustWrongClock = p.mayTrustWrongClock || isWallUnreliable && !o.clock.hasBootClock
+				p.recordSuspend(clockBefore)
 			}
 			if !p.hasConfirmedClock && o.needsSlotBoundary() {
 				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
@@ -106,6 +105,9 @@ func (o *operator) stepClockWithinDrift() {
 func (o *operator) stepClockBeyondDrift(step time.Duration) {
 	if o.clock.faultOffset += step; step > 0 {
 		o.clock.steppedForwardAt = o.now
+	}
+	if p := o.process; p != nil && p.hasAmbiguousSuspend && o.now.Before(o.liveness.clockRecoveryEnd) {
+		p.waiveClockGuarantee()
 	}
 	o.exemptForClockRecovery()
 	o.notifyClockStep()

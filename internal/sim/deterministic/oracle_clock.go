@@ -6,13 +6,29 @@ import "time"
 // is wrong or steps leaves the process no correct clock, unless the host has a boot clock.
 func (p *process) isClockGuaranteed() bool { return !p.mayTrustWrongClock }
 
+// recordSuspend handles the end of a suspend that began at clockBefore. Without a boot clock it looks like a step.
+func (p *process) recordSuspend(clockBefore hostClock) {
+	if p.hasAmbiguousSuspend = !p.clock.hasBootClock; !p.hasAmbiguousSuspend {
+		return
+	}
+	if clockBefore.faultOffset != 0 || p.clock.faultOffset != 0 || clockBefore.offset != p.clock.offset {
+		p.waiveClockGuarantee()
+	}
+	if !p.hasConfirmedClock && !p.liveness.fenceTime.Before(p.startedAt) {
+		p.exemptForFence() // The fence is dated on the monotonic clock.
+	}
+}
+
+func (p *process) waiveClockGuarantee() { p.mayTrustWrongClock, p.waivedAt = true, p.now }
+
 // trackClockGuarantee restores the guarantee once the clock is right and the operator has recovered.
 func (p *process) trackClockGuarantee() {
 	if !p.hasConfirmedClock {
 		p.mayTrustWrongClock = p.mayTrustWrongClock && p.clock.faultOffset != 0
 	} else if p.mayTrustWrongClock && p.clock.faultOffset == 0 && p.now.After(p.liveness.exemptUntil) {
-		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime()))
+		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime())) || p.mayHoldMeasurement(p.waivedAt)
 	}
+	p.hasAmbiguousSuspend = p.hasAmbiguousSuspend && (p.now.Before(p.liveness.clockRecoveryEnd) || p.now.Before(p.liveness.exemptUntil))
 	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed
 }
 

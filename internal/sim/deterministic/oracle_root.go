@@ -105,10 +105,14 @@ func (s *simulation) mayWinTie(dutyType duty.Type, epoch duty.Epoch, root duty.R
 // A chain_reorg does so if its new head precedes the boundary.
 func (p *process) getNamingTime(index int, boundary duty.Epoch) (namedAt time.Time) {
 	received := &p.network.received[index]
-	if p.chain.GetEpoch(received.lastHead.Slot) <= boundary+1 {
+	// A revert of a switch that the stream has missed looks like a delayed event until a probe confirms it.
+	isConclusive := func(event *sentEvent) bool {
+		return !event.followsGap || event.sentAt.Before(p.now.Add(-p.getFetchTime()))
+	}
+	if p.chain.GetEpoch(received.lastHead.Slot) <= boundary+1 && isConclusive(&received.lastHead) {
 		namedAt = received.lastHead.sentAt
 	}
-	if p.chain.GetEpoch(received.lastReorg.Slot) < boundary {
+	if p.chain.GetEpoch(received.lastReorg.Slot) < boundary && isConclusive(&received.lastReorg) {
 		namedAt = getLaterTime(namedAt, received.lastReorg.sentAt)
 	}
 	return namedAt
@@ -126,9 +130,9 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 	hasHealthyMajority := p.getUpstreamHealth(recoveryStart) != majorityFaulty
 	for index, server := range p.upstreams {
 		since := getLaterTime(leaseStart, p.getInformedTime(index, p.chain.GetDependentEpoch(dutyType, epoch)))
-		// Without a recent event, nothing shows that a duty endpoint still serves an old branch.
+		// Only a recent event that follows root shows that a duty endpoint still serves an old branch.
 		isHeld := server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, since) ||
-			since.Equal(leaseStart) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
+			(since.Equal(leaseStart) || p.wasCanonical(dutyType, epoch, root, since)) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
 		if isHeld && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
 			return
 		}

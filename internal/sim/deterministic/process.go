@@ -50,6 +50,10 @@ type process struct {
 	foreignValidators map[duty.EventID]validatorSet
 
 	hasConfirmedClock, mayTrustWrongClock bool
+	// waivedAt is when mayTrustWrongClock was last set.
+	waivedAt time.Time
+	// hasAmbiguousSuspend is true until the process has had time to tell its last suspend from a step.
+	hasAmbiguousSuspend bool
 	// sampledClock is the host clock at the last step. The process sees a later step and a suspend as one change.
 	sampledClock hostClock
 	// stepCount counts the steps since stepWindowStart.
@@ -75,7 +79,7 @@ func (o *operator) startProcess() {
 		StoreChain: p.writer.store.GetChain(), HistoryLoss: p.writer.store.GetHistoryLoss(), Seed: o.random.Uint64(),
 		ClockHistory: o.loadClockHistory(),
 	})
-	o.process = p
+	o.process, p.mayTrustWrongClock = p, o.disk.mayHaveWrongClockRecord && !o.disk.recordedBootTime.IsZero()
 	o.exemptStart(p.writer.store.GetHistoryLoss())
 	p.stepMachine(core.Wakeup{})
 	if len(o.scenario.TimeSources) > 0 {

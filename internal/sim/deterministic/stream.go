@@ -24,6 +24,8 @@ type sentEvent struct {
 	upstream.Event
 	sentAt       time.Time
 	isContiguous bool
+	// followsGap is true if the stream may have missed the upstream's previous head.
+	followsGap bool
 }
 
 func (p *process) openStream(index int) {
@@ -95,7 +97,6 @@ func (s *stream) announceHead(reorgDepth uint64) {
 func (s *stream) sendUnlessLost(events ...upstream.Event) {
 	for _, event := range events {
 		if fault := s.view.FindFault(beaconnode.FaultStreamLossy); fault == nil || !s.client.random.drawBool(fault.Probability) {
-			s.isContiguous = s.isContiguous || event.Kind == upstream.Head
 			s.sendEvent(event)
 		} else {
 			s.isContiguous = false
@@ -105,7 +106,9 @@ func (s *stream) sendUnlessLost(events ...upstream.Event) {
 
 func (s *stream) sendEvent(event upstream.Event) {
 	event.Upstream = s.upstreamIndex
-	s.queue = append(s.queue, sentEvent{event, s.client.now, s.isContiguous})
+	followsGap := !s.isContiguous
+	s.isContiguous = s.isContiguous || event.Kind == upstream.Head
+	s.queue = append(s.queue, sentEvent{event, s.client.now, s.isContiguous, followsGap})
 	s.client.scheduleTask(s.client.random.drawDuration(0, maxEventDelay), s.deliverEvent)
 }
 
