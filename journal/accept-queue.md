@@ -29,13 +29,14 @@ list was read and the table was grown before the first `accept`. The port now op
 
 ## Abandoned connections
 
-With a full queue, soak runs still had a query of 56 or 58 ms about once per hour, on hosts that withheld a third of the CPU time.
+With a full queue, soak runs still had a query of 56 or 58 ms about once per hour. Short experiments never came close, so the
+cause is a guess: 511 goroutines and their buffers need fresh pages, and a page fault is slow in these virtual machines.
 The slowest of 20 queries in the first 60 ms after a resume, with 512 abandoned connections, ten resumes on a 4-core machine:
 
 | Option | Median, ms | Maximum | Slowest query of a 30-slot run with pauses |
 |-|-|-|-|
-| Backlog 511 | 22 | 25 | 19 |
-| Close a connection unserved if the client has closed it and its request is 1 s old | 14 | 20 | 12 |
+| Backlog 511 | 22 | 25 | 19, 8.5 |
+| Close a connection unserved if the client has closed it and its request is 1 s old | 14 | 20 | 12, 14 |
 | The same with raw `accept4`, without the runtime's poller | | | 13 |
 | Backlog 128 | 5 | 14 | |
 | Backlog 128 and closing | 3 | 10 | |

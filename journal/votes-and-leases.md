@@ -43,3 +43,19 @@ would. A root is also orphaned together with the previous boundary's root that i
 
 In the same audit a failing attester endpoint cost a proposal after a restart, because only probes, which use that endpoint, gave the
 first root. Any duty response that names the boundary's root now serves as the first report.
+
+## Ties and dissent
+
+Three short soak runs of about twenty fired a minority fork's duties in the same way. One upstream of three had been down and had
+recovered 2 to 5 s earlier, but the node was still in backoff. Another forked, the vote was one to one, and the newer root won.
+
+| Option | Result |
+|-|-|
+| Await absent upstreams after every root change | Rejected on paper: with two of three hung, the only voter's reorg would be ignored for 3 s |
+| Fire nothing in a tie | Rejected: it loses duties that the recovered upstream would have confirmed |
+| Retry sooner | Kept, at a third of a slot if that is under 2 s. It only narrows the window. |
+| In a tie, ask the absent upstreams at once and keep the root until they vote, fail or stay silent for 3 s | Chosen. A dead upstream refuses the connection at once, so a real reorg loses almost no time. |
+
+An audit gave three healthy upstreams the same reorg after 19, 91 and 112 ms. The probes that the first report triggered confirmed
+the old root at the other two, and it was served for 25 ms more. A split vote now confirms an abandoned root only after 400 ms.
+One second would cover more of real block propagation, but every minority fork would then cost that much `unresolved` time.

@@ -17,8 +17,13 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 				runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
 					require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
 					f.startScheduler()
-					// A voter that abandons the root leaves it unverified until the others have answered a probe.
 					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
+					if kind == beaconnode.FaultMinorityFork && faultSlot > startSlot {
+						// For 400 ms the fork looks like a reorg that the other upstreams have yet to see.
+						f.sleepUntil(faultSlot, 390*time.Millisecond)
+						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
+						f.sleepUntil(faultSlot, 410*time.Millisecond)
+					}
 					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
 					f.sleepUntil(boundarySlot+34, 0)
 					f.assertFired(startSlot+1, boundarySlot+33, defaultTypes...)

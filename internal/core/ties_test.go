@@ -75,3 +75,12 @@ func TestUnreachableUpstreamIsRetriedTwicePerShortSlot(t *testing.T) {
 		t.Fatal("no request was sent within 1 s of the last failure")
 	}
 }
+
+func TestMajorityConfirmsAnAbandonedRootOnlyAfterThePropagationDelay(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.advanceTo(testSlot, 3*time.Second+reorgPropagationDelay-time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.advanceTo(testSlot, 3*time.Second+reorgPropagationDelay)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}

@@ -20,6 +20,7 @@ func TestMovingMinorityOutvotesAStalledMajorityOnlyAfterATimeout(t *testing.T) {
 		f.announceHead(2, testNode{headSlot: slot, branch: 1})
 		switch slot - testSlot {
 		case 1:
+			f.advanceTo(slot, 2*time.Second+reorgPropagationDelay)
 			f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 		case 4, majorityFreezeSlots - 1:
 			f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)

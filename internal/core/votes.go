@@ -7,6 +7,10 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// reorgPropagationDelay is how long after one upstream the others are expected to have seen a reorg. Until then, only
+// a unanimous vote confirms the root that it has left.
+const reorgPropagationDelay = 400 * time.Millisecond
+
 // boundary is the vote on R(epoch).
 type boundary struct {
 	epoch duty.Epoch
@@ -18,6 +22,8 @@ type boundary struct {
 	supportedOrder uint64
 	// contestedOrder is when root came into doubt. Only later reports confirm a root. Zero means no doubt.
 	contestedOrder uint64
+	// dissentEnd is reorgPropagationDelay after root came into doubt, on the monotonic clock.
+	dissentEnd time.Duration
 	// reorgAt is when a chain_reorg last put root in doubt, on the monotonic clock. Zero means never.
 	reorgAt time.Duration
 	// leaseEnd is when root stops being verified, on the Elapsed clock.
@@ -53,7 +59,7 @@ func (m *Machine) findBoundary(epoch duty.Epoch) *boundary {
 // contestRoot puts the root in use in doubt if the node is giving it up.
 func (m *Machine) contestRoot(node *upstreamNode, b *boundary) {
 	if b.contestedOrder == 0 && b.reports[node.index].root == b.root && m.isEligible(node) {
-		b.contestedOrder = m.advanceOrder()
+		b.contestedOrder, b.dissentEnd = m.advanceOrder(), m.now.Monotonic+reorgPropagationDelay
 	}
 }
 
@@ -166,7 +172,8 @@ func (m *Machine) verifyRoot(b *boundary) {
 		electorateSize = reportCount
 	}
 	b.leaseEnd = 0
-	if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
+	mayBeOutdated := b.verifiedRoot == b.root && b.contestedOrder != 0 && confirmationCount < reportCount && !m.waitUntil(b.dissentEnd)
+	if 2*confirmationCount > electorateSize && !mayBeOutdated && !m.waitFor(leaseEnd-m.now.Elapsed) {
 		b.leaseEnd, b.contestedOrder, b.verifiedRoot = leaseEnd, 0, b.root
 	}
 	b.awaitsFirstReports = b.verifiedRoot.IsZero() && reportCount < electorateSize
