@@ -19,10 +19,6 @@ import (
 )
 
 const (
-	// decodeDelay keeps decoding from competing for the CPU with operators that fire at the same instant.
-	decodeDelay     = 40 * time.Millisecond
-	decodeQueueSize = 64
-
 	minReconnectDelay = 5 * time.Millisecond
 	maxReconnectDelay = 100 * time.Millisecond
 	// keepAliveInterval detects a peer that lost power without closing its connections.
@@ -35,7 +31,7 @@ type subscriber struct {
 	scenario.Subscriber
 	shard   *shard.Shard
 	index   int
-	frames  chan frame
+	frames  frameQueue
 	buffers frameBuffers
 	cursor  string
 	// nextPauseTime is when a stalling or reconnecting subscriber next stops reading.
@@ -45,13 +41,12 @@ type subscriber struct {
 // RunSubscriber records the events of the plan's subscriber at index until ctx is cancelled.
 func RunSubscriber(ctx context.Context, localShard *shard.Shard, index int) {
 	s := &subscriber{
-		Subscriber: localShard.Plan.Subscribers[index], shard: localShard, index: index, frames: make(chan frame, decodeQueueSize),
+		Subscriber: localShard.Plan.Subscribers[index], shard: localShard, index: index, frames: newFrameQueue(),
 	}
 	s.nextPauseTime = localShard.Plan.Scenario.GetStartTime() + s.Period
 	s.buffers = newFrameBuffers(estimateEventSize(localShard.Plan, &s.Subscriber))
 	go s.receiveFrames(ctx)
-	for received := range s.frames {
-		localShard.Clock.WaitUntil(ctx, received.receivedAt+decodeDelay)
+	for received, ok := s.frames.popFrame(localShard.Clock.Now); ok; received, ok = s.frames.popFrame(localShard.Clock.Now) {
 		s.recordFrame(received)
 		s.buffers.releaseData(received.data)
 	}
@@ -68,7 +63,7 @@ func (s *subscriber) recordFrame(received frame) {
 
 // receiveFrames connects halfway through the warmup, and again whenever the connection ends.
 func (s *subscriber) receiveFrames(ctx context.Context) {
-	defer close(s.frames)
+	defer s.frames.close()
 	config, clock := s.shard.Plan.Scenario, s.shard.Clock
 	transport := &http.Transport{DialContext: s.dialOperator, DisableKeepAlives: true, DisableCompression: true}
 	reconnectDelay := minReconnectDelay
@@ -99,7 +94,7 @@ func (s *subscriber) readConnection(ctx context.Context, transport http.RoundTri
 	reader := newFrameReader(stream, s.shard.Clock.Now, s.buffers)
 	for received, ok := reader.readFrame(); ok; received, ok = reader.readFrame() {
 		s.cursor = received.id
-		s.frames <- received
+		s.frames.pushFrame(received)
 		if s.isPauseDue() {
 			if s.Behavior == scenario.BehaviorReconnecting {
 				return
