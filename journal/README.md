@@ -26,6 +26,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Restart time](restart-time.md) | A cache of the validator lookup |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
+| | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |
 | | [Validator files](validator-files.md) | Which irregular input is accepted, and which is an error |
 | | [Logging](logging.md) | Logs that neither flood nor block |
 | Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |

@@ -41,6 +41,7 @@ func (s *server) openStream(writer http.ResponseWriter, request *http.Request, o
 		subscription.Close()
 		return nil, newError(http.StatusInternalServerError, "hijack connection: %v", err)
 	}
+	limitRetransmissionBackoff(connection)
 	cursor := (*eventlog.Cursor)(subscription)
 	cursor.EnableEncoding()
 	return &stream{connection: connection, cursor: cursor, chunks: &s.chunks, isChunked: request.ProtoAtLeast(1, 1)}, nil
