@@ -127,7 +127,8 @@ func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response ups
 func (m *Machine) mayPredictOtherBranch(node *upstreamNode, t *track, sent *request, set *dutyset.Set) bool {
 	r := &m.findBoundary(t.boundary).reports[node.index]
 	isBranchSettled := r.root == set.DependentRoot && sent.ID > r.knownOrder && sent.sentAt > node.stream.branchSwitchEnd+m.spec.SlotDuration
-	return m.isPrediction(t, set) && m.isPremature(sent) && !isBranchSettled
+	hasEnteredEpoch := m.spec.EpochOf(node.stream.announcedSlot) >= t.epoch && sent.ID > node.head.eventOrder
+	return m.isPrediction(t, set) && m.isPremature(sent) && !isBranchSettled && !hasEnteredEpoch
 }
 
 // isPrediction reports whether a set without lookahead names the previous boundary, as it does if the upstream

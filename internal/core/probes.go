@@ -126,7 +126,9 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		} else {
 			m.unsettleReport(node, b, 0)
 		}
-		m.delayRetry(sent.job)
+		if m.delayRetry(sent.job); r.settleAfter > m.now.Monotonic {
+			sent.job.retryAt = min(sent.job.retryAt, r.settleAfter)
+		}
 		return
 	case root != r.root && !r.root.IsZero():
 		m.revalidateOtherRoots(node, b, sent, root)

@@ -76,3 +76,39 @@ func TestHeadEventAfterAPauseReplacesARootWhoseProbesFailed(t *testing.T) {
 	f.advanceTo(testSlot+1, 8*time.Second)
 	f.assertFiredRoots()
 }
+
+func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
+	for branch, expected := range map[byte][]duty.Root{0: {{9}}, 1: nil} {
+		f := newFixture(t, 1, 0)
+		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.advanceTo(testSlot, 4*time.Second)
+		f.isHeld, f.firedRoots = nil, nil
+		f.advanceTo(testSlot+1, time.Second)
+		f.assertFiredRoots(expected...)
+	}
+}
+
+func TestUpstreamThatServesTheOldBranchStillVotesAfterAStart(t *testing.T) {
+	f := newFixture(t, 2, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.startMachine()
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.nodes[0].branch, f.isHeld = 0, nil
+	f.advanceTo(testSlot, 9*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, unresolvedRoot)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
+
+func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.nodes[0].branch = 1
+	f.isHeld = func(upstream.Request) bool { return true }
+	for range 2 {
+		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	}
+	f.isHeld = nil
+	f.advanceTo(testSlot, 4050*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+}

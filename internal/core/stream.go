@@ -114,6 +114,9 @@ func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
 	if !wasOpen {
 		return
 	}
+	if isSameChain(node.spec, m.spec) && node.specOrder >= node.recheckSpecOrder {
+		node.chainOrder = m.advanceOrder() // One connection leads to one node.
+	}
 	node.needsSpec = true // The address may now lead to a different node.
 	m.recheckRoots(node)
 	if m.spec != nil && !node.lease.acceptsEvents {

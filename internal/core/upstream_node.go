@@ -32,6 +32,8 @@ type upstreamNode struct {
 	// specOrder is the order of the last answered spec request. One after recheckSpecOrder is needed.
 	specOrder, recheckSpecOrder uint64
 	specJob                     job
+	// chainOrder is the order until which the node is known to have served this chain.
+	chainOrder uint64
 
 	isSyncing bool
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
@@ -137,6 +139,11 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 		node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
 	}
 	node.spec, node.specOrder, node.needsSpec, node.lastError = spec, sent.ID, false, nil
+	if m.spec == nil || isSameChain(spec, m.spec) {
+		node.chainOrder = max(node.chainOrder, sent.ID)
+	} else {
+		m.discardUncheckedRoots(node)
+	}
 	if !isSameChain(spec, m.spec) {
 		m.cancelUpstreamRequests(node)
 		node.tieBreakDeadline = 0

@@ -95,8 +95,8 @@ func (m *Machine) checkAncestor(b, previous *boundary) {
 func (m *Machine) isInElectorate(node *upstreamNode, r *report) bool {
 	if m.isVoter(node) {
 		m.waitFor(node.lease.end - m.now.Elapsed)
-		// A node that keeps failing this boundary's probe must not block the others.
-		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3
+		// A node that keeps failing this boundary's probe must not block the others, unless its events name the root.
+		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3 || (r.eventAt != 0 && m.now.Monotonic < r.eventAt+m.getLeaseDuration())
 	}
 	// A node that was on another chain before a pause may have returned since.
 	isChainUnknown := node.spec == nil || (!isSameChain(node.spec, m.spec) && node.specOrder < node.lease.minOrder)
@@ -109,15 +109,14 @@ func (m *Machine) isCurrent(node *upstreamNode, r *report) bool {
 }
 
 // selectRoot switches to the root with the most votes, or in a tie to the one that was adopted last.
-// A voter's recent report counts even if its probes fail, and without any voter every recent report does, so that the
-// node still follows head events.
+// Without any voter, recent reports stand in, so that a node whose probes fail still follows head events.
 func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 	candidates := append(make([]candidate, 0, 4), candidate{root: b.root})
 	for index, node := range m.upstreams {
 		r := &b.reports[index]
 		isRecent := !r.root.IsZero() && (m.isCurrent(node, r) || m.now.Elapsed < r.reportedAt+m.getLeaseDuration())
 		switch {
-		case !m.isInElectorate(node, r) && ((hasVoter && !m.isVoter(node)) || !isRecent || !m.isEligible(node)):
+		case !m.isInElectorate(node, r) && (hasVoter || !isRecent || !m.isEligible(node)):
 		case isRecent:
 			position := slices.IndexFunc(candidates, func(c candidate) bool { return c.root == r.root })
 			if position < 0 {
