@@ -151,7 +151,8 @@ func (s *simulation) getUpstreamHealth(since time.Time) upstreamHealth {
 // couldAppearFrozen reports whether the canonical head has stood still for slotCount slots, at or after since, while
 // an upstream was on a minority fork. An operator cannot tell that from a frozen majority and a reorg.
 func (s *simulation) couldAppearFrozen(since time.Time, slotCount duty.Slot) bool {
-	if !s.hadUpstreamFault(since.Add(-time.Duration(slotCount)*s.getSlotDuration()), beaconnode.FaultMinorityFork) {
+	firstSlot := min(s.chain.GetHead(since).Slot, max(s.chain.GetSlot(since), slotCount)-slotCount)
+	if !s.hadUpstreamFault(s.chain.GetSlotStart(firstSlot), beaconnode.FaultMinorityFork) {
 		return false
 	}
 	for instant := since; instant.Before(s.now); {
@@ -175,6 +176,8 @@ func (s *simulation) isRootStable(dutyType duty.Type, epoch duty.Epoch, since ti
 	case boundaryAge < MaxDrift, epoch == s.scenario.Chain.AltairEpoch && epoch > 0 && boundaryAge < 3*MaxDrift:
 		// The first sync committee is requested only when every upstream has certainly reached the fork.
 		return false
+	case boundaryAge < 3*MaxDrift && s.mayBePredicted(dutyType, epoch, since):
+		return false
 	case boundaryAge > s.getSlotDuration() && !s.hadReorg(since):
 		return true
 	}
@@ -185,6 +188,13 @@ func (s *simulation) isRootStable(dutyType duty.Type, epoch duty.Epoch, since ti
 		}
 	}
 	return true
+}
+
+// mayBePredicted reports whether a recent reorg has emptied the epoch before proposers without lookahead. Until every
+// upstream has certainly entered epoch, a prediction from the old branch names the same root.
+func (s *simulation) mayBePredicted(dutyType duty.Type, epoch duty.Epoch, since time.Time) bool {
+	return epoch > 0 && s.chain.GetDependentEpoch(dutyType, epoch) == epoch && s.hadReorg(since.Add(-s.getSlotDuration()-leaseMargin)) &&
+		s.chain.GetCanonicalRoot(dutyType, epoch, s.now) == s.chain.GetCanonicalRoot(dutyType, epoch-1, s.now)
 }
 
 func (s *simulation) hadReorg(since time.Time) bool {

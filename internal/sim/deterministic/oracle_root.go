@@ -17,6 +17,8 @@ const maxAmbiguousSwitchDelay = time.Second
 // receivedEvents is what one upstream has told a process.
 type receivedEvents struct {
 	lastHead, lastReorg sentEvent
+	// hasOneReorg is true if exactly one chain_reorg has followed lastHead.
+	hasOneReorg bool
 	// informedAt is the send time of the last event after which no duty endpoint can mislead the process.
 	informedAt time.Time
 }
@@ -24,12 +26,17 @@ type receivedEvents struct {
 func (p *process) recordEvent(event sentEvent) {
 	switch received := &p.network.received[event.Upstream]; event.Kind {
 	case upstream.Head:
-		received.lastHead, received.informedAt = event, event.sentAt
+		received.lastHead, received.informedAt, received.hasOneReorg = event, event.sentAt, false
 	case upstream.ChainReorg:
+		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
 		view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
 		if fault := view.FindFault(beaconnode.FaultOldBranch); event.isContiguous && (fault == nil || fault.Delay < maxAmbiguousSwitchDelay) {
 			received.informedAt = event.sentAt
+		}
+		if view.HasFault(beaconnode.FaultReorgWithoutHead) && p.now.Sub(event.sentAt) > maxEventDelay {
+			// Events that waited during a pause look simultaneous, so the endpoints are distrusted for one slot.
+			p.exemptFor(p.getSlotDuration() + maxRetryTime)
 		}
 		epoch := p.chain.GetEpoch(p.chain.GetSlot(event.sentAt.Add(time.Second)))
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && epoch <= p.scenario.Chain.FuluEpoch && epoch > p.chain.GetEpoch(p.chain.GetSlot(event.sentAt)) {
@@ -68,13 +75,11 @@ func (u *upstreamServer) hasAnnouncedEveryReorg(since time.Time) bool {
 
 // checkRootIsNotOrphaned checks the root of an unverified firing.
 func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
-	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
+	canonicalRoot := p.chain.GetCanonicalRoot(dutyType, epoch, p.now)
+	if root == canonicalRoot || !p.isClockGuaranteed() {
 		return
 	}
 	p.counts[CountNonCanonicalFirings]++
-	if p.mayWinTie(dutyType, epoch, root) {
-		return
-	}
 	since, replacementCount := p.now.Add(-p.getUpstreamRecoveryTime()), 0
 	if !p.isHealthySince(since) {
 		since = getLaterTime(p.startedAt, p.liveness.exemptSince).Add(-p.getUpstreamRecoveryTime())
@@ -82,14 +87,15 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 	for index, server := range p.upstreams {
 		namedAt := p.getNamingTime(index, p.chain.GetDependentEpoch(dutyType, epoch))
 		// A large forward step can be the end of a pause of the virtual machine, after which earlier events are outdated.
-		if namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && !server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
+		if namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && p.chain.GetCanonicalRoot(dutyType, epoch, namedAt) == canonicalRoot &&
+			!server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
 			replacementCount++
 		}
 	}
 	if 2*replacementCount > len(p.upstreams) && !p.couldAppearFrozen(since, frozenHeadSlots) {
 		p.reportViolation("P2 orphaned root", "%s of epoch %d fired under root %s, which the events of %d upstreams have replaced", dutyType, epoch, formatRoot(root), replacementCount)
 	}
-	if p.getUpstreamHealth(since) != majorityFaulty && !p.wasCanonical(dutyType, epoch, root, since) {
+	if p.getUpstreamHealth(since) != majorityFaulty && !p.wasCanonical(dutyType, epoch, root, since) && !p.mayWinTie(dutyType, epoch, root) {
 		p.reportViolation("P2 minority root", "%s of epoch %d fired under root %s, which no majority has held for %s", dutyType, epoch, formatRoot(root), p.now.Sub(since))
 	}
 }
@@ -132,7 +138,8 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 		since := getLaterTime(leaseStart, p.getInformedTime(index, p.chain.GetDependentEpoch(dutyType, epoch)))
 		// Only a recent event that follows root shows that a duty endpoint still serves an old branch.
 		isHeld := server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, since) ||
-			(since.Equal(leaseStart) || p.wasCanonical(dutyType, epoch, root, since)) && server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
+			(since.Equal(leaseStart) || p.wasCanonical(dutyType, epoch, root, since) || p.mayLookLikeNewRoot(index, dutyType, epoch, root)) &&
+				server.hasHeldRoot(beaconnode.EndpointAttester, dutyType, epoch, root, since)
 		if isHeld && (!hasHealthyMajority || p.wasCanonical(dutyType, epoch, root, leaseStart)) {
 			return
 		}
@@ -141,13 +148,29 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 		dutyType, epoch, formatRoot(root), formatRoot(p.chain.GetCanonicalRoot(dutyType, epoch, p.now)))
 }
 
+// mayLookLikeNewRoot reports whether the upstream's last event is one chain_reorg that replaced another root than
+// root. A duty endpoint that lags by two reorgs then seems to serve the new branch.
+func (p *process) mayLookLikeNewRoot(index int, dutyType duty.Type, epoch duty.Epoch, root duty.Root) bool {
+	received := &p.network.received[index]
+	view := p.upstreams[index].node.GetView(beaconnode.EndpointEvents, received.lastHead.sentAt)
+	return received.hasOneReorg && view.Chain.GetDependentRoot(dutyType, epoch, view.Head) != root
+}
+
 func (u *upstreamServer) hasHeldRoot(endpoint beaconnode.Endpoint, dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
 	for instant := since; !instant.After(u.now); {
 		view := u.node.GetView(endpoint, instant)
 		if view.Chain.GetDependentRoot(dutyType, epoch, view.Head) == root {
 			return true
 		}
-		instant = u.node.GetNextChangeTime(&view, instant)
+		next := u.node.GetNextChangeTime(&view, instant)
+		if fault := view.FindFault(beaconnode.FaultOldBranch); fault != nil {
+			for _, reorg := range u.scenario.Chain.Reorgs {
+				if switchTime := reorg.Time.Add(fault.Delay); switchTime.After(instant) && switchTime.Before(next) {
+					next = switchTime
+				}
+			}
+		}
+		instant = next
 	}
 	return false
 }
