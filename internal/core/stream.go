@@ -92,8 +92,9 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 	case event.Kind == upstream.StreamClosed:
 		m.applyStreamClosed(node, event)
 	case node.needsSpec || m.spec == nil:
-		events := node.stream.earlyEvents
-		node.stream.earlyEvents = append(events[max(len(events)+1-maxEarlyEventCount, 0):], event)
+		if node.stream.earlyEvents = append(node.stream.earlyEvents, event); len(node.stream.earlyEvents) > maxEarlyEventCount {
+			node.stream.earlyEvents = node.stream.earlyEvents[1:]
+		}
 		m.recheckRoots(node)
 	case !isSameChain(node.spec, m.spec):
 		m.recheckRoots(node)
