@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -62,23 +61,6 @@ func (m *Machine) countUpstreamsOnChain(spec *duty.ChainSpec) int {
 
 func isSameChain(a, b *duty.ChainSpec) bool {
 	return a != nil && b != nil && record.NewChainID(a) == record.NewChainID(b) && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
-}
-
-// discardUncheckedRoots discards the roots that the node may have reported from the other chain on which it was just
-// found. Between two stream connections, nothing announces such a switch.
-func (m *Machine) discardUncheckedRoots(node *upstreamNode) {
-	node.lastHead = headEvent{}
-	for _, b := range m.boundaries {
-		r := &b.reports[node.index]
-		if r.root.IsZero() || r.knownOrder <= node.chainOrder {
-			continue
-		}
-		root := r.root
-		*r = report{probeJob: r.probeJob}
-		if root == b.root && !slices.ContainsFunc(b.reports, func(other report) bool { return other.root == root }) {
-			*b = boundary{epoch: b.epoch, reports: b.reports}
-		}
-	}
 }
 
 // adoptForkSchedule follows the upstream that schedules the next fork earliest. An upstream that has not been

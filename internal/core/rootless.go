@@ -65,11 +65,3 @@ func (m *Machine) reuseSyncSet(t *track) {
 		t.set, t.setID = previous.set, m.advanceOrder()
 	}
 }
-
-// recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.
-func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
-	if order > node.recheckSpecOrder && !node.needsSpec {
-		m.resetJob(&node.specJob)
-	}
-	node.recheckSpecOrder = max(node.recheckSpecOrder, order)
-}
