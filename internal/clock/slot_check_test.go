@@ -348,13 +348,15 @@ func TestSettledClockRequestsFewChecks(t *testing.T) {
 
 func TestExtremeSlotDoesNotConfirmTheClock(t *testing.T) {
 	for _, slotStart := range []time.Time{time.Unix(1<<50, 0), time.Unix(-1<<50, 0)} {
-		s := newSimulationAtPhase(t, 3*time.Second, 0, 0)
-		s.readClock()
-		s.estimator.AddSlotCheck(clock.SlotCheck{
-			SentAt: 1, ReceivedAt: 1, SlotStart: slotStart, SlotEnd: slotStart.Add(s.slotDuration), SlotDuration: s.slotDuration,
-		})
-		s.requireInvariant(0, s.isUnconfirmed)
-		s.requireWithin(2*s.slotDuration, s.isPlainInterval)
+		for phase := time.Duration(0); phase < 12*time.Second; phase += 250 * time.Millisecond {
+			s := newSimulationAtPhase(t, phase, 0, 0)
+			s.readClock()
+			s.estimator.AddSlotCheck(clock.SlotCheck{
+				SentAt: 1, ReceivedAt: 1, SlotStart: slotStart, SlotEnd: slotStart.Add(s.slotDuration), SlotDuration: s.slotDuration,
+			})
+			s.requireInvariant(0, s.isUnconfirmed)
+			s.requireWithin(2*s.slotDuration, s.isPlainInterval)
+		}
 	}
 }
 
