@@ -46,6 +46,11 @@ func classifyMode(mode string) upstreamHealth {
 	}
 }
 
+// canInterruptStream reports whether a fault can close an event stream, or keep an operator from opening one.
+func canInterruptStream(mode string) bool {
+	return classifyMode(mode) != upstreamWrong && !slices.Contains([]string{"syncing", "reorg_without_head", "inconsistent_body"}, mode)
+}
+
 // getUpstreamFaultPeriod adds one slot to the fault, the interval at which an operator probes a silent upstream.
 func (m *model) getUpstreamFaultPeriod(fault scenario.Fault) interval {
 	return interval{fault.Start, fault.End + m.scenario.Chain.SlotDuration}
@@ -90,7 +95,7 @@ func (m *model) buildUpstreamView(upstreams []int) *upstreamView {
 // No stream then closes when the upstream switches chains, so its answer looks like a minority fork's.
 func (m *model) mayLackStream(faults []scenario.Fault, instant time.Duration) bool {
 	return slices.ContainsFunc(faults, func(fault scenario.Fault) bool {
-		return fault.End <= instant && instant < m.getUpstreamFaultPeriod(fault).end+m.fetchAllowance
+		return canInterruptStream(fault.Mode) && fault.End <= instant && instant < m.getUpstreamFaultPeriod(fault).end+m.fetchAllowance
 	})
 }
 

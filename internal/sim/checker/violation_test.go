@@ -140,9 +140,13 @@ func TestMinorityForkExplainsUnresolvedForOneFetch(t *testing.T) {
 }
 
 func TestChainSwitchExplainsUnresolvedOnlyDuringAReconnection(t *testing.T) {
-	for outageSlot, expected := range map[int][]rule{124: {ruleUnresolvedCause}, 125: nil} {
+	for earlierFault, expected := range map[string][]rule{
+		"kind: upstream_down, slot: 124":          {ruleUnresolvedCause},
+		"kind: upstream_down, slot: 125":          nil,
+		"kind: upstream, mode: frozen, slot: 125": {ruleUnresolvedCause},
+	} {
 		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", fmt.Sprintf(
-			"faults=[{kind: upstream_down, targets: [0], slot: %d, duration: 1s}, {kind: upstream, mode: other_chain, targets: [0], slot: 126}]", outageSlot))
+			"faults=[{%s, targets: [0], duration: 1s}, {kind: upstream, mode: other_chain, targets: [0], slot: 126}]", earlierFault))
 		r.addCurrentQuery(126, 100).Status = duty.Unresolved
 		requireRules(t, r.checkRecords(), expected...)
 	}
