@@ -37,7 +37,7 @@ The slowest of 20 queries in the first 60 ms after a resume, with 512 abandoned 
 |-|-|-|-|
 | Backlog 511 | 22 | 25 | 19, 8.5 |
 | Close a connection unserved if the client has closed it and its request is 1 s old | 14 | 20 | 12, 14 |
-| The same with raw `accept4`, without the runtime's poller | | | 13 |
+| The same with raw `accept4`, without the runtime's poller | | | 13, 12 |
 | Backlog 128 | 5 | 14 | |
 | Backlog 128 and closing | 3 | 10 | |
 

@@ -1,7 +1,7 @@
 # Soak runs
 
-Eight runs of about ten minutes and three longer ones, with random faults on real processes. Each violation was compared
-with the faults around it. No exemption was added for these findings.
+Runs with random faults on real processes. Each violation was compared with the faults around it. Single long runs came first and
+found one defect per hour. A dozen 8-minute runs side by side, with different seeds, found the rest much sooner.
 
 | Finding | Cause | Outcome |
 |-|-|-|
@@ -9,10 +9,14 @@ with the faults around it. No exemption was added for these findings.
 | A minority or frozen root fired after a restart | Duties stopped waiting for the first vote 100 ms before their deadline | They never fire before that vote |
 | `unresolved` just after an upstream switched chains | A probe in flight was answered by the other chain | An answer after a disconnect is discarded |
 | The next epoch `unresolved` 4.5 s after a restart | An overdue prefetch was not hedged | It is hedged in the second half of an epoch |
-| Queries of up to 197 ms after a pause | See [accept-queue.md](accept-queue.md) | One of 56 ms remains in 1.7 million |
+| Queries of up to 197 ms after a pause | See [accept-queue.md](accept-queue.md) | A shorter queue left about one query of 58 ms per hour. Abandoned connections are now closed unserved. |
 | A restart failed with "address already in use", which ended the first long run after 46 minutes | The simulator's ports overlapped that host's ephemeral range | It uses lower ports. That run's other violations were not examined one by one. |
-| One `unresolved` answer 80 ms after a frozen upstream recovered | Probably its catching up contested the root | Open |
-| Sync duties `unresolved` 4.6 s after a restart | Probably the upstream that had served them went down before its identity was read again, and the set was held for 4 s | Open |
+| `unresolved` just after a frozen upstream recovered | The node had started during the freeze, so no event had announced the old head. The depth of the first `chain_reorg` was counted from slot 0, and reached every root. | It counts from the head of an earlier health response |
+| Sync duties `unresolved` 4.5 s after a restart | Their upstream went down or answered 503 before its identity was read again, and the set was held for 4 s | It is held for 1 s if another upstream is free. The first fix missed the 503. |
+| A minority fork's duties fired without a pause or restart | A tie while a recovered upstream was still in backoff | See [votes-and-leases.md](votes-and-leases.md#ties-and-dissent) |
+| A stalling subscriber never caught up | See [stalled-streams.md](stalled-streams.md) | |
+| A slot event `on_time` 175 ms too late, after a pause of 88 slots | The simulated subscriber read only 1,600 events per second | Fixed in the simulator |
+| `unresolved` when an upstream switched chains 3.5 s after it had been down | Its stream had not reconnected, so nothing closed, and its answer was a voter leaving the root. The daemon was right. | The checker accepts this cause during a reconnection. It is the only rule that these runs relaxed. |
 
 A review then showed that the fix for the pause was incomplete: if the leases expired just after the resume, no upstream was awaited.
 A pause now always starts the wait.
