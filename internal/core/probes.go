@@ -111,7 +111,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	b := m.findBoundary(sent.Epoch - 1)
 	r := &b.reports[node.index]
 	leaseEnd := m.renewLeaseByResponse(node, sent)
-	node.lease.probeLatency = m.now.Monotonic - sent.sentAt
+	node.lease.probeLatency, r.probedAt = m.now.Monotonic-sent.sentAt, m.now.Monotonic
 
 	switch {
 	case root == r.root && r.isUnsettled && sent.sentAt < max(r.settleAfter, r.repeatAfter):

@@ -32,6 +32,8 @@ type report struct {
 	// eventOrder is also zero after a chain_reorg.
 	eventOrder uint64
 	eventAt    time.Duration
+	// probedAt is when the last probe was answered, trusted or not, on the monotonic clock.
+	probedAt time.Duration
 	// isAheadOfStream is true if only a probe has shown the switch to root.
 	isAheadOfStream bool
 	// isServed is true once a duty endpoint has returned root, and so has left every earlier branch.

@@ -112,3 +112,32 @@ func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
 	f.advanceTo(testSlot, 4050*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
 }
+
+func TestStaleUpstreamIsNoMajorityWhileTheOthersAreDistrusted(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot+1, 4*time.Second)
+	for index := range 2 {
+		f.nodes[index].branch = 1
+		for range 2 {
+			f.machine.findBoundary(testEpoch - 1).reports[index].reorgCount++
+			f.machine.unsettleReport(f.machine.upstreams[index], f.machine.findBoundary(testEpoch-1), branchSwitchDelay)
+		}
+	}
+	f.machine.endLeases()
+	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot+1, 4900*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+}
+
+func TestTieWaitsForAVoterThatIsLeavingAThirdRoot(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.sendInput(upstream.Event{Upstream: 2, Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	for index := range 2 {
+		f.announceHead(index, testNode{headSlot: testSlot, branch: 1})
+	}
+	f.advanceTo(testSlot, 11*time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 2})
+	f.firedRoots = nil
+	f.advanceTo(testSlot+1, time.Second)
+	f.assertFiredRoots(duty.Root{9, 1})
+}

@@ -95,8 +95,10 @@ func (m *Machine) checkAncestor(b, previous *boundary) {
 func (m *Machine) isInElectorate(node *upstreamNode, r *report) bool {
 	if m.isVoter(node) {
 		m.waitFor(node.lease.end - m.now.Elapsed)
-		// A node that keeps failing this boundary's probe must not block the others, unless its events name the root.
-		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3 || (r.eventAt != 0 && m.now.Monotonic < r.eventAt+m.getLeaseDuration())
+		// A node that keeps failing this boundary's probe must not block the others. One whose answers are only
+		// distrusted still counts, or else a stale upstream would be a majority of one.
+		answeredAt := max(r.eventAt, r.probedAt)
+		return r.leaseEnd > m.now.Elapsed || r.probeJob.failureCount < 3 || (answeredAt != 0 && m.now.Monotonic < answeredAt+m.getLeaseDuration())
 	}
 	// A node that was on another chain before a pause may have returned since.
 	isChainUnknown := node.spec == nil || (!isSameChain(node.spec, m.spec) && node.specOrder < node.lease.minOrder)
@@ -135,7 +137,7 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 		}
 	}
 	isTied := best.root != b.root && best.voteCount == candidates[0].voteCount && b.verifiedRoot == b.root
-	isAwaited := isTied && m.awaitTieBreak(b)
+	isAwaited := isTied && (m.awaitTieBreak(b) || m.hasUndecidedVoter(b, best.root))
 	switch b.isTied = isTied; {
 	case isAwaited:
 	case best.root == b.root || b.root.IsZero() || b.awaitsFirstReports || best.latestOrder > b.supportedOrder:
