@@ -19,20 +19,20 @@ type receivedEvents struct {
 	lastHead, lastReorg sentEvent
 	// hasOneReorg is true if exactly one chain_reorg has followed lastHead.
 	hasOneReorg bool
-	// informedAt is the send time of the last event after which no duty endpoint can mislead the process.
-	informedAt time.Time
+	// conclusiveReorgs holds the events since lastHead after which no duty endpoint can mislead the process.
+	conclusiveReorgs []sentEvent
 }
 
 func (p *process) recordEvent(event sentEvent) {
 	switch received := &p.network.received[event.Upstream]; event.Kind {
 	case upstream.Head:
-		received.lastHead, received.informedAt, received.hasOneReorg = event, event.sentAt, false
+		received.lastHead, received.conclusiveReorgs, received.hasOneReorg = event, nil, false
 	case upstream.ChainReorg:
 		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
 		view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
 		if fault := view.FindFault(beaconnode.FaultOldBranch); event.isContiguous && (fault == nil || fault.Delay < maxAmbiguousSwitchDelay) {
-			received.informedAt = event.sentAt
+			received.conclusiveReorgs = append(received.conclusiveReorgs, event)
 		}
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && p.now.Sub(event.sentAt) > maxEventDelay {
 			// Events that waited during a pause look simultaneous, so the endpoints are distrusted for one slot.
@@ -49,10 +49,17 @@ func (p *process) recordEvent(event sentEvent) {
 // getInformedTime returns the send time of the upstream's last event that rules out its earlier roots of boundary.
 func (p *process) getInformedTime(index int, boundary duty.Epoch) time.Time {
 	received := &p.network.received[index]
-	if p.isCertainReorg(&received.lastReorg, boundary) {
-		return getLaterTime(received.informedAt, received.lastReorg.sentAt)
+	informedAt := received.lastHead.sentAt
+	for _, event := range received.conclusiveReorgs {
+		formerHead := p.upstreams[index].node.GetView(beaconnode.EndpointEvents, event.sentAt.Add(-1)).Head
+		if formerHead.Slot+1 < p.chain.GetFirstSlot(boundary)+duty.Slot(event.Depth) {
+			informedAt = event.sentAt
+		}
 	}
-	return received.informedAt
+	if p.isCertainReorg(&received.lastReorg, boundary) {
+		return getLaterTime(informedAt, received.lastReorg.sentAt)
+	}
+	return informedAt
 }
 
 // isCertainReorg reports whether the event's depth reaches boundary from either head, and no other reorg overlaps it.
