@@ -58,6 +58,14 @@ func getRoute(r *upstream.Request) route {
 	return route{r.Kind, r.Endpoint}
 }
 
+// getRequestSize returns the number of validators in the request, as a factor for the delays per validator.
+func getRequestSize(r *upstream.Request) time.Duration {
+	if r.Kind == upstream.LookUpValidators || (r.Kind == upstream.FetchDuties && r.Endpoint != dutyset.ProposerEndpoint) {
+		return time.Duration(r.Registry.GetValidatorCount())
+	}
+	return 0
+}
+
 // tokenBucket is a rate limit, stored as the time at which the bucket is full again.
 type tokenBucket struct{ fullAt time.Duration }
 
@@ -97,12 +105,10 @@ func (m *Machine) isAttemptDue(j *job, template *upstream.Request, node *upstrea
 	if len(j.inFlight) == 0 {
 		return true, false
 	}
-	var size time.Duration
-	if template.Kind == upstream.LookUpValidators || (template.Kind == upstream.FetchDuties && template.Endpoint != dutyset.ProposerEndpoint) {
-		size = time.Duration(template.Registry.GetValidatorCount())
-	}
-	lastSentAt := j.inFlight[len(j.inFlight)-1].sentAt
-	if m.waitUntil(lastSentAt + stallDelay + size*stallDelayPerValidator) {
+	size := getRequestSize(template)
+	// Time in the upstream's queue is no sign of a slow attempt.
+	serviceAt := j.inFlight[len(j.inFlight)-1].sentAt + node.load.getQueueDelay()
+	if m.waitUntil(serviceAt + stallDelay + size*stallDelayPerValidator) {
 		return true, false
 	}
 	if !isUrgent || len(j.inFlight) == maxRequestsPerJob || !m.waitUntil(m.hedgeBudget.fullAt-hedgeBurst*hedgeInterval) {
@@ -115,7 +121,7 @@ func (m *Machine) isAttemptDue(j *job, template *upstream.Request, node *upstrea
 	if !m.waitUntil(node.load.hedgesDelayedUntil) {
 		delay += overloadHedgeDelay
 	}
-	return m.waitUntil(lastSentAt + delay), true
+	return m.waitUntil(serviceAt + delay), true
 }
 
 func (m *Machine) markResponseStarted(requestID uint64) {
@@ -137,6 +143,7 @@ func (m *Machine) applyResponse(response upstream.Response) {
 		m.applyFailure(node, sent, response)
 		return
 	}
+	m.recordLatency(node, sent)
 	switch sent.Kind {
 	case upstream.FetchSpec:
 		m.applySpec(node, sent, response.Spec)
@@ -200,14 +207,18 @@ func (m *Machine) resetJob(j *job) {
 	*j = job{}
 }
 
-// completeAttempt is resetJob for information that ages: attempts sent after the answered one stay in flight.
+// completeAttempt is resetJob for information that ages: attempts sent after the answered one stay in flight,
+// unless they lengthen a queue.
 func (m *Machine) completeAttempt(answered *request) {
 	j := answered.job
-	olderCount := 0
-	for olderCount < len(j.inFlight) && j.inFlight[olderCount].ID < answered.ID {
-		olderCount++
+	cancelCount := 0
+	for cancelCount < len(j.inFlight) && j.inFlight[cancelCount].ID < answered.ID {
+		cancelCount++
 	}
-	m.cancelRequests(j, 0, olderCount)
+	if m.upstreams[answered.Upstream].load.getQueueDelay() > 0 {
+		cancelCount = len(j.inFlight)
+	}
+	m.cancelRequests(j, 0, cancelCount)
 	*j = job{inFlight: j.inFlight}
 }
 

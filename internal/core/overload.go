@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/internal/upstream"
@@ -17,6 +18,11 @@ const (
 	maxHedgeRecovery   = 4 * time.Second
 	// refetchBurstDuration is how long other clients are expected to refetch their duties after a reorg.
 	refetchBurstDuration = 4 * time.Second
+	// An upstream has a queue if queueSampleCount consecutive responses each took at least minQueueDelay.
+	queueSampleCount = 4
+	minQueueDelay    = time.Second
+	// maxQueueDelay bounds the effect of an outage, whose requests are all answered late too.
+	maxQueueDelay = 2 * time.Second
 
 	minOverloadBackoff = 400 * time.Millisecond
 	maxRetryAfter      = 2 * time.Minute
@@ -32,6 +38,8 @@ type loadState struct {
 	hedgesDelayedUntil               time.Duration
 	// fetchBurstEnd is when the requests of a mass start or a reorg are expected to have been served.
 	fetchBurstEnd time.Duration
+	// latencies holds those of the last responses, newest first.
+	latencies [queueSampleCount]time.Duration
 }
 
 func isRejection(response *upstream.Response) bool {
@@ -61,7 +69,35 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 	}
 }
 
-// isOverloaded reports whether the node has recently rejected a request.
+// recordLatency detects an overloaded upstream whose queue is too long to reject anything.
+func (m *Machine) recordLatency(node *upstreamNode, sent *request) {
+	if sent.ID < node.lease.minOrder {
+		return // The latency can include a pause of this process.
+	}
+	load := &node.load
+	for _, attempt := range slices.Concat([]*request{sent}, sent.job.inFlight) {
+		// A hedge that is still unanswered gives a lower bound.
+		latency := m.now.Monotonic - attempt.sentAt - getRequestSize(&sent.Request)*stallDelayPerValidator
+		if attempt == sent || (attempt.ID > sent.ID && attempt.Upstream == node.index && latency >= minQueueDelay) {
+			copy(load.latencies[1:], load.latencies[:])
+			load.latencies[0] = latency
+		}
+	}
+	if load.getQueueDelay() > 0 {
+		load.overloadedUntil = max(load.overloadedUntil, m.now.Monotonic+m.addJitter(overloadDuration))
+		load.fetchBurstEnd = load.overloadedUntil
+	}
+}
+
+// getQueueDelay returns the time that every request currently waits, or zero. Another attempt would wait as long.
+func (l *loadState) getQueueDelay() time.Duration {
+	if delay := slices.Min(l.latencies[:]); delay >= minQueueDelay {
+		return min(delay, maxQueueDelay)
+	}
+	return 0
+}
+
+// isOverloaded reports whether the node has recently rejected a request or had a queue.
 func (m *Machine) isOverloaded(node *upstreamNode) bool {
 	return !m.waitUntil(node.load.overloadedUntil)
 }

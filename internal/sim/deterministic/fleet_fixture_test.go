@@ -35,6 +35,7 @@ const (
 type fleet struct {
 	*simulation
 	serviceTime time.Duration
+	queueLength int
 	seats       []*seat
 	// queues holds each upstream's admitted requests. The first is in service.
 	queues [fleetUpstreamCount][]*fleetRequest
@@ -79,7 +80,7 @@ func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
 		require.NoError(t, err)
 		s.upstreams = append(s.upstreams, server)
 	}
-	f := &fleet{simulation: s, serviceTime: time.Second / time.Duration(capacity)}
+	f := &fleet{simulation: s, queueLength: fleetQueueLength, serviceTime: time.Second / time.Duration(capacity)}
 	f.requestCounts = make([][upstream.FetchDuties + 1]int, scenario.getDuration()/time.Second)
 	for index := range fleetSize {
 		var validators []duty.Validator
@@ -191,7 +192,7 @@ func (s *seat) sendRequest(request *upstream.Request) {
 
 func (f *fleet) buildResponse(serverIndex int, request *upstream.Request, isRejected bool) upstream.Response {
 	response := newFailure(http.StatusTooManyRequests)
-	response.RetryAfter = (fleetQueueLength*f.serviceTime + time.Second).Truncate(time.Second)
+	response.RetryAfter = (time.Duration(f.queueLength)*f.serviceTime + time.Second).Truncate(time.Second)
 	if server := f.upstreams[serverIndex]; !isRejected {
 		response = server.answerRequest(request, new(server.node.GetView(getEndpoint(request), f.now)))
 	}
@@ -206,7 +207,7 @@ func (f *fleet) admitRequest(serverIndex int, request *fleetRequest) {
 	}
 	switch {
 	case request.isCancelled():
-	case len(*queue) > fleetQueueLength:
+	case len(*queue) > f.queueLength:
 		request.respond(true)
 	default:
 		if *queue = append(*queue, request); len(*queue) == 1 {

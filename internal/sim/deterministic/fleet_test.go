@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	fleetCapacity = 200
 	// fleetRoundTime is the time in which the upstreams serve one request of every process.
 	fleetRoundTime = fleetSize * time.Second / (fleetUpstreamCount * fleetCapacity)
+	// startRequestCount is genesis, spec, health and a probe for each upstream, a lookup, the sync committee and four duty sets.
+	startRequestCount = 4*fleetUpstreamCount + 6
 )
 
 func newFleetScenario(slotCount int) *Scenario {
@@ -38,14 +41,30 @@ func (f *fleet) assertResolveCost(t *testing.T, start time.Time, times []time.Du
 	}
 }
 
-func TestFleetStartsWithoutRetryStorm(t *testing.T) {
+// newStartingFleet starts in the second half of an epoch, as scenarios/per-seat.yaml does, so both epochs are needed at once.
+func newStartingFleet(t *testing.T) *fleet {
+	t.Helper()
 	s := newFleetScenario(20)
-	s.Start = s.Start.Add(19 * s.Chain.SlotDuration) // As in scenarios/per-seat.yaml, both epochs are needed at once.
-	f := newFleet(t, s, fleetCapacity)
-	times := f.measureResolveTimes(24 * time.Second)
-	// Genesis, spec, health and a probe for each upstream, then a lookup, the sync committee and four duty sets.
-	f.assertResolveCost(t, s.Start, times[1], 4*fleetUpstreamCount+6)
-	f.assertResolveCost(t, s.Start, times[0], 4*fleetUpstreamCount+6)
+	s.Start = s.Start.Add(19 * s.Chain.SlotDuration)
+	return newFleet(t, s, fleetCapacity)
+}
+
+func TestFleetStartsWithoutRetryStorm(t *testing.T) {
+	f := newStartingFleet(t)
+	for _, times := range f.measureResolveTimes(24 * time.Second) {
+		f.assertResolveCost(t, f.scenario.Start, times, startRequestCount)
+	}
+}
+
+// Hedges can keep such a queue longer than a lease, and then no probe verifies anything.
+func TestFleetStartsIfUpstreamsNeverReject(t *testing.T) {
+	f := newStartingFleet(t)
+	f.queueLength = math.MaxInt32
+	for offset, times := range f.measureResolveTimes(30 * time.Second) {
+		if limit := 2 * startRequestCount * fleetRoundTime; times[fleetSize-1] > limit {
+			t.Errorf("epoch offset %d: a process is unresolved after %s, expected at most %s", offset, times[fleetSize-1], limit)
+		}
+	}
 }
 
 func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
