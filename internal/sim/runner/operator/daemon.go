@@ -73,6 +73,7 @@ func (s *Supervisor) startDaemon() error {
 	command.Env = s.buildEnvironment()
 	s.recordAction(history.ProcessStarted, 0)
 	daemon, err := process.Start(command, s.getStatePath(logFileName), s.handleExit)
+	s.executedAt = s.shard.Clock.Now()
 	s.daemon.Store(daemon)
 	return err
 }

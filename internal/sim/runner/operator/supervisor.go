@@ -36,9 +36,11 @@ type Supervisor struct {
 	// dataMutex keeps the data directory from being replaced while it is listed or copied.
 	dataMutex sync.RWMutex
 
-	mutex           sync.Mutex // Guards the fields below.
-	activeFaults    []scenario.Fault
-	startedAt       time.Duration
+	mutex        sync.Mutex // Guards the fields below.
+	activeFaults []scenario.Fault
+	startedAt    time.Duration
+	// executedAt is when the fork returned, which is over a second later if hundreds of daemons start at once.
+	executedAt      time.Duration
 	writtenSettings *faultSettings
 }
 
@@ -120,7 +122,7 @@ func (s *Supervisor) reconcileDaemon(sinceGenesis time.Duration) error {
 func (s *Supervisor) reloadFaultFile() error {
 	isChanged, err := s.writeFaultFile()
 	if daemon := s.daemon.Load(); isChanged && daemon != nil {
-		time.Sleep(s.startedAt + signalHandlerDelay - s.shard.Clock.Now())
+		time.Sleep(s.executedAt + signalHandlerDelay - s.shard.Clock.Now())
 		daemon.SendSignal(syscall.SIGUSR1)
 	}
 	return err
@@ -133,8 +135,9 @@ func (s *Supervisor) trackHostOffset(ctx context.Context) {
 	for clock.WaitUntil(ctx, s.getNextPeriodicTime(hostOffsetInterval)) {
 		if offset := clock.GetHostOffset(); (offset - appliedOffset).Abs() >= maxHostOffsetChange {
 			s.mutex.Lock()
-			// An external full disk fails the write, which the next iteration repeats.
-			if s.reloadFaultFile() == nil {
+			// In a mass start, a daemon can need longer than signalHandlerDelay. An external full disk fails the write.
+			// The next iteration repeats both cases.
+			if clock.Now() >= s.executedAt+hostOffsetInterval && s.reloadFaultFile() == nil {
 				appliedOffset = offset
 			}
 			s.mutex.Unlock()
