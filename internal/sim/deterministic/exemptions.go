@@ -190,11 +190,11 @@ func (s *simulation) isRootStable(dutyType duty.Type, epoch duty.Epoch, since ti
 	return true
 }
 
-// mayBePredicted reports whether a recent reorg has emptied the epoch before proposers without lookahead. Until every
+// mayBePredicted reports whether a recent reorg has emptied the epoch before duties without lookahead. Until every
 // upstream has certainly entered epoch, a prediction from the old branch names the same root.
 func (s *simulation) mayBePredicted(dutyType duty.Type, epoch duty.Epoch, since time.Time) bool {
 	return epoch > 0 && s.chain.GetDependentEpoch(dutyType, epoch) == epoch && s.hadReorg(since.Add(-s.getSlotDuration()-leaseMargin)) &&
-		s.chain.GetCanonicalRoot(dutyType, epoch, s.now) == s.chain.GetCanonicalRoot(dutyType, epoch-1, s.now)
+		s.chain.GetCanonicalRoot(dutyType, epoch, s.now) == s.chain.GetCanonicalRoot(duty.Attester, epoch, s.now)
 }
 
 func (s *simulation) hadReorg(since time.Time) bool {

@@ -42,7 +42,12 @@ func (p *process) recordEvent(event sentEvent) {
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && epoch <= p.scenario.Chain.FuluEpoch && epoch > p.chain.GetEpoch(p.chain.GetSlot(event.sentAt)) {
 			p.counts[CountBoundaryReorgs]++
 		}
-	case upstream.StreamOpened, upstream.StreamClosed:
+	case upstream.StreamClosed:
+		// The last events of a stream that closed during a pause can be of any age, unless their slot is recent.
+		if p.now.Sub(event.sentAt) > maxEventDelay && p.chain.GetSlot(p.now) >= max(received.lastHead.Slot, received.lastReorg.Slot)+2 {
+			*received = receivedEvents{}
+		}
+	case upstream.StreamOpened:
 	}
 }
 
