@@ -75,6 +75,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 		return func() {}
 	}
 	p.isPaused = true
+	start := o.now
 	clockBefore, isCheckingClock := p.sampledClock, o.now.Before(o.liveness.clockRecoveryEnd)
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
@@ -89,6 +90,9 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			if !p.hasConfirmedClock && o.needsSlotBoundary() {
 				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
 				o.exemptFor(o.chain.GetSlotStart(o.chain.GetSlot(o.now)+1).Sub(o.now) + 2*MaxDrift + o.getProcessRecoveryTime())
+			}
+			if o.now.Sub(start) <= maxUnnoticedPause {
+				p.lastShortPause.start, p.lastShortPause.end = start, o.now
 			}
 			p.resumeTasks()
 		}

@@ -50,7 +50,11 @@ func (p *process) checkSubmitted(records []record.Record) {
 			p.foreignValidators[header.ID] = p.getForeignValidators(p.getIdentity(header.Type, header.Slot))
 		}
 		dueTime := p.chain.GetDueTime(header.Type, header.Slot)
-		if p.now.Before(getLaterTime(p.chain.GetSlotStart(header.Slot), dueTime.Add(-MaxDrift-p.getExcessUncertainty()))) && p.isClockGuaranteed() {
+		earliest := p.chain.GetSlotStart(header.Slot)
+		if header.ID.Incarnation == p.firings.incarnation { // A recovered record has been saved before.
+			earliest = getLaterTime(earliest, dueTime.Add(-MaxDrift-p.getExcessUncertainty()))
+		}
+		if p.now.Before(earliest) && p.isClockGuaranteed() {
 			p.reportViolation("P2 early record", "%s of slot %d is saved %s before its due time", header.Type, header.Slot, dueTime.Sub(p.now))
 		}
 	}

@@ -60,8 +60,12 @@ func (p *process) checkOutageQuery() {
 }
 
 // getLeaseStart returns the earliest true time whose state an answer may reflect.
-func (s *simulation) getLeaseStart() time.Time {
-	return s.now.Add(-s.getSlotDuration() - leaseMargin - maxEventDelay)
+func (p *process) getLeaseStart() time.Time {
+	start := p.now.Add(-p.getSlotDuration() - leaseMargin - maxEventDelay)
+	if pause := p.lastShortPause; start.After(pause.start) && start.Before(pause.end) {
+		return pause.start.Add(-maxEventDelay) // An event that waited during the pause is dated at its end.
+	}
+	return start
 }
 
 func (p *process) checkValidatorQuery(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) {

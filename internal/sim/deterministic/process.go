@@ -20,6 +20,8 @@ const (
 	retentionSlots         = 100
 	// restartDelay is how long a supervisor waits after the process has exited with an error.
 	restartDelay = 5 * time.Second
+	// maxUnnoticedPause is the machine's longest sleep plus the wake-up delay from which it assumes a pause.
+	maxUnnoticedPause = 1500 * time.Millisecond
 	// maxStepsPerSecond detects a busy loop. Catching up after a pause takes one step per slot.
 	maxStepsPerSecond = 2000
 )
@@ -39,6 +41,8 @@ type process struct {
 	timerID int
 
 	isPaused bool
+	// lastShortPause is the last pause of at most maxUnnoticedPause.
+	lastShortPause struct{ start, end time.Time }
 	// blockedTasks became runnable during the pause.
 	blockedTasks []func()
 
