@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -46,6 +47,12 @@ func GenerateScenario(seed uint64, slotCount int) *Scenario {
 	faults.generateEpisodes()
 	faults.addBoundaryReorgs()
 	faults.addInitialClockError()
+	// Without a date, a clock that is wrong from the store's creation can pass the first slot check.
+	if g.drawBool(0.3) && !slices.ContainsFunc(s.Operators[:], func(o Operator) bool { return o.InitialClockError != 0 }) {
+		for _, index := range faults.drawTargets(len(s.Upstreams)) {
+			s.Upstreams[index].OmitsDate = true
+		}
+	}
 	return s
 }
 

@@ -27,7 +27,9 @@ func (s *simulation) checkSlot(slot duty.Slot) {
 		isFetchable := health != majorityFaulty && s.isRootStable(dutyType, epoch, stableSince)
 		for _, o := range s.operators {
 			var required validatorSet
-			if o.isHealthySince(healthySince) && isFetchable || o.isHealthySince(slotStart) && o.isStillResolved(key) {
+			isSyncType := dutyType == duty.SyncMessage || dutyType == duty.SyncContribution
+			if o.isHealthySince(healthySince) && isFetchable && (isSyncType || !o.process.mayDistrustRoot(dutyType, epoch, slotStart)) ||
+				o.isHealthySince(slotStart) && o.isStillResolved(key) {
 				required = ^o.getFencedValidators(key, maxRetryTime+slotStart.Sub(healthySince))
 			}
 			o.checkDuties(key, assigned&o.validators, required)
@@ -101,7 +103,8 @@ func (p *process) checkQueryLiveness() {
 		}
 		for dutyType := range duty.TypeCount {
 			key := dutyKey{dutyType, queried}
-			if !p.chain.IsEnabled(dutyType, p.chain.GetEpoch(queried)) || !p.isRootStable(dutyType, p.chain.GetEpoch(queried), stableSince) {
+			if !p.chain.IsEnabled(dutyType, p.chain.GetEpoch(queried)) || !p.isRootStable(dutyType, p.chain.GetEpoch(queried), stableSince) ||
+				p.mayDistrustRoot(dutyType, p.chain.GetEpoch(queried), p.now) {
 				continue
 			}
 			p.checkResolved(key)

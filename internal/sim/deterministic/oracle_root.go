@@ -35,8 +35,7 @@ func (p *process) recordEvent(event sentEvent) {
 			received.conclusiveReorgs = append(received.conclusiveReorgs, event)
 		}
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && p.now.Sub(event.sentAt) > maxEventDelay {
-			// Events that waited during a pause look simultaneous, so the endpoints are distrusted for one slot.
-			p.exemptFor(p.getSlotDuration() + maxRetryTime)
+			p.delayedReorg, p.delayedReorgAt = event, p.now
 		}
 		epoch := p.chain.GetEpoch(p.chain.GetSlot(event.sentAt.Add(time.Second)))
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && epoch <= p.scenario.Chain.FuluEpoch && epoch > p.chain.GetEpoch(p.chain.GetSlot(event.sentAt)) {
@@ -49,6 +48,13 @@ func (p *process) recordEvent(event sentEvent) {
 		}
 	case upstream.StreamOpened:
 	}
+}
+
+// mayDistrustRoot reports whether the duties' root is within reach of a chain_reorg without a head event that waited
+// during a pause. Such events look simultaneous, so a probe's new root is distrusted for one slot.
+func (p *process) mayDistrustRoot(dutyType duty.Type, epoch duty.Epoch, since time.Time) bool {
+	return since.Before(p.delayedReorgAt.Add(p.getSlotDuration()+maxRetryTime)) &&
+		p.delayedReorg.Slot < p.chain.GetFirstSlot(p.chain.GetDependentEpoch(dutyType, epoch))+duty.Slot(p.delayedReorg.Depth)
 }
 
 // getInformedTime returns the send time of the upstream's last event that rules out its earlier roots of boundary.

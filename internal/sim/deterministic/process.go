@@ -40,6 +40,10 @@ type process struct {
 	// timerID identifies the last armed timer. Earlier ones are ignored.
 	timerID int
 
+	// delayedReorg is the last chain_reorg without a head event that waited during a pause, until delayedReorgAt.
+	delayedReorg   sentEvent
+	delayedReorgAt time.Time
+
 	isPaused bool
 	// lastShortPause is the last pause of at most maxUnnoticedPause.
 	lastShortPause struct{ start, end time.Time }

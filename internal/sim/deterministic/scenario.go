@@ -35,6 +35,8 @@ type Scenario struct {
 type Upstream struct {
 	ClockOffset time.Duration
 	V1Only      bool
+	// OmitsDate leaves the Date header out of health responses.
+	OmitsDate bool
 	// SendsHeadFirst sends a reorg's head event before its chain_reorg event.
 	SendsHeadFirst bool
 	// Faults must have a Start and an End.
@@ -95,7 +97,7 @@ func (s *Scenario) String() string {
 		fmt.Fprintf(&text, "%.6f plan: reorg of depth %d, lower head %t, revert %t\n", getSeconds(reorg.Time), reorg.Depth, reorg.LowerHead, reorg.Revert)
 	}
 	for index, upstream := range s.Upstreams {
-		fmt.Fprintf(&text, "upstream %d: clock offset %s, v1 only %t\n", index, upstream.ClockOffset, upstream.V1Only)
+		fmt.Fprintf(&text, "upstream %d: clock offset %s, v1 only %t, omits date %t\n", index, upstream.ClockOffset, upstream.V1Only, upstream.OmitsDate)
 		for _, f := range upstream.Faults {
 			fmt.Fprintf(&text, "%.6f plan: until %.3f upstream %d %s, endpoint %q, status %d, depth %d, delay %s\n",
 				getSeconds(f.Start), getSeconds(f.End), index, f.Kind, f.Endpoint, f.StatusCode, f.Depth, f.Delay)

@@ -87,10 +87,11 @@ func (u *upstreamServer) answerRequest(request *upstream.Request, view *beaconno
 	case upstream.FetchSpec:
 		return upstream.Response{Spec: buildSpec(view.Chain)}
 	case upstream.FetchHealth:
-		return upstream.Response{Health: upstream.Health{
-			HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing),
-			Date: u.now.Add(u.config.ClockOffset).Truncate(time.Second),
-		}}
+		health := upstream.Health{HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing)}
+		if !u.config.OmitsDate {
+			health.Date = u.now.Add(u.config.ClockOffset).Truncate(time.Second)
+		}
+		return upstream.Response{Health: health}
 	case upstream.LookUpValidators:
 		return upstream.Response{Registry: lookUpValidators(request, view)}
 	}
