@@ -186,3 +186,35 @@ func TestProbeThatAChainReorgExplainsKeepsItsHeadForTheNextBoundary(t *testing.T
 		t.Errorf("the root in use is %x, expected the event's block 0b01", root[:2])
 	}
 }
+
+func TestOldBranchDoesNotOverruleTheRevertOfAnUnannouncedReorg(t *testing.T) {
+	for isReconnected, expected := range map[bool]duty.Root{false: unresolvedRoot, true: {9}} {
+		f := newFixture(t, 1, 0)
+		f.nodes[0].branch = 1
+		f.advanceTo(testSlot+2, 3*time.Second)
+		if isReconnected {
+			f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+			f.advanceTo(testSlot+2, 4*time.Second)
+		}
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+		f.announceHead(0, testNode{headSlot: testSlot})
+		if !isReconnected {
+			f.nodes[0].branch, f.isHeld = 1, nil // The endpoints have yet to switch.
+		}
+		f.advanceTo(testSlot+2, 9*time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
+	}
+}
+
+func TestRootsFromBothSidesOfARevertAreNotOnOneBranch(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	m, node := f.machine, f.machine.upstreams[0]
+	earlier, later := m.findBoundary(testEpoch-1), m.findBoundary(testEpoch)
+	m.unsettleReport(node, later, 0)
+	for range 2 {
+		m.setRoot(node, earlier, duty.Root{9, 1}, m.advanceOrder())
+	}
+	if m.setRoot(node, later, duty.Root{10}, m.advanceOrder()); areOnOneBranch(&earlier.reports[0], &later.reports[0]) {
+		t.Error("R(9) of branch 1 and R(10) of branch 0 count as one branch")
+	}
+}

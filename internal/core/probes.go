@@ -101,7 +101,7 @@ func isImpliedBy(earlier, later *report) bool {
 // different branches, so both must have been repeated after both roots were known.
 func areOnOneBranch(earlier, later *report) bool {
 	return isImpliedBy(earlier, later) ||
-		(min(earlier.order, later.order) > max(earlier.knownOrder, later.knownOrder) && !earlier.isUnsettled && !later.isUnsettled)
+		(min(earlier.order, later.order) > max(earlier.heldOrder, later.heldOrder) && !earlier.isUnsettled && !later.isUnsettled)
 }
 
 func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) {

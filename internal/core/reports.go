@@ -24,6 +24,8 @@ type report struct {
 	knownOrder uint64
 	// knownAt is that time on the monotonic clock.
 	knownAt time.Duration
+	// heldOrder is when root was first received or last settled. The upstream is not known to have left it since.
+	heldOrder uint64
 	// adoptedOrder is when the upstream switched to root from another root. It breaks ties.
 	adoptedOrder uint64
 	leaseEnd     time.Duration
@@ -115,12 +117,13 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 	// A stream can lag behind the probes. If a probe has shown the upstream leaving root, and the event can be older
 	// than that answer, only another probe can tell whether the upstream has returned.
 	earliestEventTime := m.now.Elapsed - m.now.Latest.Sub(m.spec.SlotStart(event.Slot)) - m.config.MaxDrift
-	if root != r.root && r.hasAbandoned(root) && r.isAheadOfStream && earliestEventTime < r.reportedAt {
+	if root != r.root && r.hasAbandoned(root) && r.isAheadOfStream && earliestEventTime < r.reportedAt && node.stream.openedOrder < r.adoptedOrder {
 		m.unsettleReport(node, b, branchSwitchDelay)
+		r.repeatAfter = m.now.Monotonic + m.spec.SlotDuration // After a return, the endpoints can serve the old branch.
 		return
 	}
 	m.setRoot(node, b, root, event.order)
-	r.eventOrder, r.eventAt, r.isAheadOfStream = event.order, event.receivedAt, false
+	r.eventOrder, r.eventAt, r.isAheadOfStream, r.repeatAfter = event.order, event.receivedAt, false, 0
 	r.leaseEnd = max(r.leaseEnd, event.leaseEnd)
 }
 
@@ -187,6 +190,9 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 	}
 	if root != r.root {
 		r.knownOrder, r.knownAt, r.isServed, r.repeatAfter = m.order, m.now.Monotonic, false, 0
+	}
+	if root != r.root || r.isUnsettled {
+		r.heldOrder = m.order
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
 }
