@@ -36,6 +36,7 @@ type Options struct {
 // Run runs the daemon until ctx is cancelled or the process receives SIGTERM or SIGINT, and then returns nil.
 // The process must exit after Run returns: a start-up or reload that is in progress is not awaited.
 func Run(ctx context.Context, options Options) error {
+	increaseMonitorTimerSlack()
 	ctx, signals := installSignalHandlers(ctx)
 	logs := startLogWriter(options.LogOutput)
 	defer logs.flushAndStop()
@@ -97,7 +98,7 @@ func (d *daemon) newScheduler(config scheduler.Config) (*scheduler.Scheduler, er
 		return nil, fmt.Errorf("--validators: %w", err)
 	}
 	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
-	tuneRuntime()
+	tuneGarbageCollector()
 	return scheduler.New(config)
 }
 

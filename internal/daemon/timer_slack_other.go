@@ -2,4 +2,4 @@
 
 package daemon
 
-func increaseTimerSlack() {}
+func increaseMonitorTimerSlack() {}
