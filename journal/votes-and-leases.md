@@ -57,5 +57,6 @@ recovered 2 to 5 s earlier, but the node was still in backoff. Another forked, t
 | In a tie, ask the absent upstreams at once and keep the root until they vote, fail or stay silent for 3 s | Chosen. A dead upstream refuses the connection at once, so a real reorg loses almost no time. |
 
 An audit gave three healthy upstreams the same reorg after 19, 91 and 112 ms. The probes that the first report triggered confirmed
-the old root at the other two, and it was served for 25 ms more. A split vote now confirms an abandoned root only after 400 ms.
+the old root at the other two, and it was served for 25 ms more. A split vote now confirms an abandoned root by reports from 400 ms later.
+The first version only delayed the verdict, so followers whose event was lost were never asked again.
 One second would cover more of real block propagation, but every minority fork would then cost that much `unresolved` time.

@@ -22,7 +22,7 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 						// For 400 ms the fork looks like a reorg that the other upstreams have yet to see.
 						f.sleepUntil(faultSlot, 390*time.Millisecond)
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
-						f.sleepUntil(faultSlot, 410*time.Millisecond)
+						f.sleepUntil(faultSlot, 450*time.Millisecond) // The others have answered a probe.
 					}
 					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
 					f.sleepUntil(boundarySlot+34, 0)

@@ -218,3 +218,13 @@ func TestRootsFromBothSidesOfARevertAreNotOnOneBranch(t *testing.T) {
 		t.Error("R(9) of branch 1 and R(10) of branch 0 count as one branch")
 	}
 }
+
+func TestReorgUnverifiesTheRootWhileTheUpstreamsIdentityIsPending(t *testing.T) {
+	for branch, expected := range []duty.Root{{9}, unresolvedRoot} {
+		f := newFixture(t, 1, 0)
+		f.isHeld = func(upstream.Request) bool { return true }
+		f.machine.upstreams[0].needsSpec = true // A request failed while the stream was reconnecting.
+		f.announceHead(0, testNode{headSlot: testSlot, branch: byte(branch)})
+		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
+	}
+}

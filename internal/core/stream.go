@@ -66,6 +66,17 @@ func (m *Machine) applyEarlyEvents() {
 	}
 }
 
+// unsettleContradictedReports withdraws the node's roots that an event may have replaced, until the event is applied.
+func (m *Machine) unsettleContradictedReports(node *upstreamNode, event upstream.Event) {
+	head := headEvent{Event: event}
+	for _, b := range m.boundaries {
+		root, r := head.getRoot(m.spec, b.epoch), &b.reports[node.index]
+		if !r.root.IsZero() && root != r.root && (!root.IsZero() || event.Kind == upstream.ChainReorg) {
+			m.unsettleReport(node, b, 0)
+		}
+	}
+}
+
 // maintainStream reconnects a closed stream, and closes one that has stopped announcing new heads.
 func (m *Machine) maintainStream(node *upstreamNode) {
 	stream := &node.stream
@@ -95,6 +106,7 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 		if node.stream.earlyEvents = append(node.stream.earlyEvents, event); len(node.stream.earlyEvents) > maxEarlyEventCount {
 			node.stream.earlyEvents = node.stream.earlyEvents[1:]
 		}
+		m.unsettleContradictedReports(node, event)
 		m.recheckRoots(node)
 	case !isSameChain(node.spec, m.spec):
 		m.recheckRoots(node)

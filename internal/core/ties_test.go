@@ -84,3 +84,11 @@ func TestMajorityConfirmsAnAbandonedRootOnlyAfterThePropagationDelay(t *testing.
 	f.advanceTo(testSlot, 3*time.Second+reorgPropagationDelay)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
+
+func TestSplitVoteIsRepeatedAfterThePropagationDelay(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.nodes[1].branch, f.nodes[2].branch = 1, 1 // Their events are lost.
+	f.advanceTo(testSlot, 3*time.Second+reorgPropagationDelay)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+}

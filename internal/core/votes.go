@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// reorgPropagationDelay is how long after one upstream the others are expected to have seen a reorg. Until then, only
-// a unanimous vote confirms the root that it has left.
+// reorgPropagationDelay is how long after one upstream the others are expected to have seen a reorg. In a split
+// vote, only later reports confirm the root that it has left.
 const reorgPropagationDelay = 400 * time.Millisecond
 
 // boundary is the vote on R(epoch).
@@ -22,7 +22,7 @@ type boundary struct {
 	supportedOrder uint64
 	// contestedOrder is when root came into doubt. Only later reports confirm a root. Zero means no doubt.
 	contestedOrder uint64
-	// dissentEnd is reorgPropagationDelay after root came into doubt, on the monotonic clock.
+	// dissentEnd is reorgPropagationDelay after root came into doubt, on the monotonic clock. It is zero once applied.
 	dissentEnd time.Duration
 	// reorgAt is when a chain_reorg last put root in doubt, on the monotonic clock. Zero means never.
 	reorgAt time.Duration
@@ -152,7 +152,7 @@ func (m *Machine) selectRoot(b *boundary, hasVoter bool) {
 // verifyRoot leases the root in use if a strict majority has confirmed it since it was last contested. While it is
 // verified and uncontested, upstreams without a current report abstain, so one that rejoins does not interrupt it.
 func (m *Machine) verifyRoot(b *boundary) {
-	var electorateSize, reportCount, confirmationCount int
+	var electorateSize, reportCount, dissentCount, confirmationCount int
 	var leaseEnd time.Duration
 	for index, node := range m.upstreams {
 		r := &b.reports[index]
@@ -164,7 +164,9 @@ func (m *Machine) verifyRoot(b *boundary) {
 			continue
 		}
 		reportCount++
-		if r.root == b.root && !r.isUnsettled && r.order >= b.contestedOrder && (!node.head.isStalled || !m.hasMovingDissenter(b)) {
+		if r.root != b.root || r.isUnsettled {
+			dissentCount++
+		} else if r.order >= b.contestedOrder && (!node.head.isStalled || !m.hasMovingDissenter(b)) {
 			confirmationCount++
 			leaseEnd = max(leaseEnd, r.leaseEnd)
 		}
@@ -173,8 +175,11 @@ func (m *Machine) verifyRoot(b *boundary) {
 		electorateSize = reportCount
 	}
 	b.leaseEnd = 0
-	mayBeOutdated := b.verifiedRoot == b.root && b.contestedOrder != 0 && confirmationCount < reportCount && !m.waitUntil(b.dissentEnd)
-	if 2*confirmationCount > electorateSize && !mayBeOutdated && !m.waitFor(leaseEnd-m.now.Elapsed) {
+	if b.dissentEnd != 0 && b.contestedOrder != 0 && b.verifiedRoot == b.root && 0 < dissentCount && dissentCount < reportCount {
+		if m.waitUntil(b.dissentEnd) {
+			b.contestedOrder, b.dissentEnd = m.advanceOrder(), 0
+		}
+	} else if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
 		b.leaseEnd, b.contestedOrder, b.verifiedRoot = leaseEnd, 0, b.root
 	}
 	b.awaitsFirstReports = b.verifiedRoot.IsZero() && reportCount < electorateSize
