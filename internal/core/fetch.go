@@ -7,6 +7,9 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
+// admissionDelay is the age from which an attempt that was not rejected counts as being ahead of any new request.
+const admissionDelay = 700 * time.Millisecond
+
 // fetchDuties requests the sets that are missing, orphaned or incomplete. Duties that are due soonest go first.
 func (m *Machine) fetchDuties() {
 	registry := m.validators.registry
@@ -42,11 +45,16 @@ func (m *Machine) isPrefetchOverdue() bool {
 }
 
 // isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the same
-// endpoint's current epoch is being fetched, unless the next epoch is about to start.
+// endpoint's current epoch still has to be admitted by an upstream, unless the next epoch is about to start.
 func (m *Machine) isPrefetchAllowed(t *track) bool {
 	current := m.findTrack(t.endpoint, t.epoch-1)
 	isCurrentFetching := current != nil && (!current.isUsable() || (len(current.fetchJob.inFlight) > 0 && current.fetchJob.failureCount == 0))
-	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t))
+	// A sync committee is awaited, because it can be reused.
+	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t) || (!t.isRootless && m.isAdmitted(&current.fetchJob)))
+}
+
+func (m *Machine) isAdmitted(j *job) bool {
+	return len(j.inFlight) > 0 && m.waitUntil(j.inFlight[0].sentAt+admissionDelay+getRequestSize(&j.inFlight[0].Request)*stallDelayPerValidator)
 }
 
 // isPrefetchTime reports whether this process's random time in the first half of the epoch has passed.

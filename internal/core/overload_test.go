@@ -76,6 +76,21 @@ func TestSyncSetIsReusedOnceWithinItsPeriod(t *testing.T) {
 	}
 }
 
+func TestNextEpochIsRequestedOnceTheCurrentOneIsAdmitted(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	isNextRequested := func() bool {
+		return slices.ContainsFunc(f.pending, selectFetches(dutyset.AttesterEndpoint, testEpoch+1))
+	}
+	if f.advanceBy(admissionDelay - time.Millisecond); isNextRequested() {
+		t.Errorf("the next epoch was requested less than %s after the current one", admissionDelay)
+	}
+	if f.advanceBy(2 * time.Millisecond); !isNextRequested() {
+		t.Errorf("the next epoch was not requested %s after the current one", admissionDelay)
+	}
+}
+
 func TestRetryAfterReplacesExponentialBackoff(t *testing.T) {
 	// Each interval includes up to 50% jitter, and up to one polling step.
 	for retryAfter, expected := range map[time.Duration]time.Duration{time.Second: time.Second, 0: maxBackoff} {
