@@ -39,9 +39,9 @@ Tried and dropped:
 | On top of that, no exponential backoff after a 429 | 11.4-12.8 s |
 | Hold a sync committee set for 16 s, not 4 s, before asking another upstream | 15.3-18.4 s against 14.3-16.8 s |
 
-## What remains
+## After these changes
 
-The last process is 1.3 to 2.2 times later than capacity allows. Routine probes and health requests use about half of
+The last process was 1.3 to 2.2 times later than capacity allows. Routine probes and health requests use about half of
 this capacity at 2 s slots, a rejected request waits 1 to 1.5 s for `Retry-After`, and a start has four dependent
 stages. Where the queue dominates the latency (12 s slots, 50 requests/s per upstream), a reorg takes 12.9-13.3 s against
-10 s.
+10 s. [Mass starts and refetches](fleet-resolve.md) continues from here.
