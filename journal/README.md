@@ -34,3 +34,4 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
+| | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |

@@ -27,7 +27,7 @@ that the server had already written.
 | Reset the connection at shutdown | Established sockets stall too | Rejected |
 | Set the buffer before connecting | Clean on loopback, but 2 of 120 subscribers still stalled between machines | Rejected: it also changes only the test |
 | Clients reconnect after 1 s of silence while they are behind | Written for `client` and the simulator, not measured | Rejected: every client would need it, and in the simulator it would hide a daemon that stalls a replay |
-| The daemon limits the timeout to 1 s | See the table. With stalls of 30 to 36 s, none of 120 connections was aborted. | **Kept** |
+| The daemon limits the timeout to 1 s | None of the 120 slow subscribers stalled. On loopback, with stalls of 30 to 36 s, none of 120 connections was aborted. | **Kept** |
 
 ## Cost
 

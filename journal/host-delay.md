@@ -1,0 +1,79 @@
+# What the machines add to lag and query time
+
+## Problem
+
+On separate machines, excess lag had a p99 of 6 to 13 ms against a target of 5 ms, and 18 remote queries took over 50 ms in two runs
+with faults. The question was how much of that is dutyd's.
+
+`experiments/hostdelay` runs beside a simulation and measures what any program pays: a sleep at real-time priority, the same sleep
+followed by one block's `fdatasync` (the *floor* of a durable firing), and the round trip of one byte over TCP.
+
+## Lag
+
+Each row is one run of `bifrost` on 12 operator machines, as they were allocated. Times are in milliseconds.
+
+| Variant | Attestations' excess lag p50 / p99 | Highest steal time of a machine |
+|-|-|-|
+| 4 cores, store on a loop device, which the power-loss fault needs | 2.0 / 27 | 31% |
+| 4 cores, store on the virtual disk, busy loops half of the time | 1.4 / 6.7 | 4% |
+| 4 cores, virtual disk, `a9a3e6f` | 1.2 / 6.9 | 7% |
+| 8 cores, virtual disk, `a9a3e6f`, two runs | 1.4 / 5.3 and 1.4 / 6.5 | 5% and 15% |
+
+The tail belongs to single machines, and follows their steal time. These are machines of the last three runs:
+
+| Steal time | Timer p99 | Floor p99 | From due time to receipt, p99 |
+|-|-|-|-|
+| 0.2% | 0.2 | 1.2 | 2.3 |
+| 0.5% | 0.3 | 1.6 | 3.1 |
+| 1.4% | 0.6 | 2.6 | 3.2 |
+| 3.9% | 1.3 | 3.7 | 5.8 |
+| 7.5% | 2.1 | 4.9 | 11 |
+| 15% | 3.4 | 12 | 15 |
+
+A halted virtual CPU waits for its host at every wake-up, and a firing has several: the timer, the disk's completions, the subscriber.
+Four operators hold most duties, so one such machine sets the p99 of the whole collective.
+
+| Option | Result | Decision |
+|-|-|-|
+| The virtual disk instead of the loop device | p50 falls by about 0.6 ms | Kept for runs without faults |
+| 8 cores instead of 4 | No gain: the machines are 3 to 12% busy | Rejected |
+| An idle-priority busy loop per CPU, so that none halts, switched every 16 s within one run | All firings' p50 1.38 to 1.26, but p99 5.4 to 5.8, and on the quietest machine 2.2 to 6.1 | Rejected |
+| Select machines by their floor before the run | See [the benchmarks](../docs/benchmarks.md#whole-collective) | Kept, and stated there |
+
+The first guess was that the simulator's own late timer, 7 to 8 ms at p99, was the floor. That figure is the worst of 500 samples per
+second, so it is roughly a p99.998.
+
+## Remote queries
+
+The machines' network is a tunnel in user space. With no daemon involved, one byte's round trip within a site has a p99 of 4 to 13 ms and
+stalls of up to 85 ms, often towards all peers of a machine at once. The longest come with bulk transfers. In a run with faults, 317 of
+the 332 queries above 30 ms ended within 150 ms of such a stall on the same path.
+
+The observers used to run the simulated beacon nodes too, so queries shared a tunnel with every duty response. Upstreams now have their
+own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, so the margin is thin. Subtracting the
+network's stalls in the checker was not done: it would weaken P3.
+
+A variant with 120 slow subscribers, which catch up at the same instant, had 21 and 18 slow queries in two runs. Of the 18, nine coincided
+with a stall. Nine took 215 to 241 ms during the catch-up, which fits one lost packet and TCP's minimum timeout; that was not confirmed.
+
+## Lag under faults
+
+A restarted operator fires what is still inside its window, up to 0.97 s late. Excess lag compares that with a scheduler whose fourth
+operator was on time, so the late firing raises it, while the same operator's silence would not. Nothing was changed: quorum lag is never
+worse for the late firing. The lag of the three live operators is `undisturbed_excess_lag_ms`, and the benchmarks give both.
+
+## Earlier runs
+
+| Run | Machines × cores | Commit | Clock | Excess lag p50 / p99: proposals | Attestations | Aggregations | Attestations' quorum lag p50 / p99 | Duties | No quorum, with exempt | Violations |
+|-|-|-|-|-|-|-|-|-|-|-|
+| `bifrost` | 1 × 8 | `d3de957` | 0 | 1.2 / 3.7 | 1.1 / 3.5 | 1.1 / 2.9 | 270 / 464 | 225,600 | 0 | 0 |
+| `bifrost` | 16 × 4 | `422e6cc` | 45 | 2.1 / 7.6 | 2.1 / 6.9 | 2.0 / 6.5 | 271 / 466 | 225,600 | 0 | 0 |
+| `bifrost` | 16 × 4 | `083e808` | 46 | 2.0 / 12 | 2.0 / 8.3 | 2.0 / 8.2 | 272 / 465 | 225,600 | 0 | 0 |
+| `bifrost`, remote | 16 × 4 | `422e6cc` | 47 | 3.3 / 13 | 4.5 / 13 | 4.6 / 13 | 275 / 468 | 225,600 | 0 | 0 |
+| `bifrost-12s` | 16 × 4 | `cb5e8ae` | 45 | 2.0 / 8.2 | 2.0 / 7.3 | 1.9 / 6.0 | 282 / 453 | 338,400 | 0 | 0 |
+| `bifrost-10x` | 52 × 8 | `cb5e8ae` | 60 | 1.9 / 5.9 | 1.8 / 7.6 | 1.8 / 7.0 | 240 / 490 | 1,665,600 | 0 | 0 |
+| `bifrost-faults-external`, remote | 16 × 4 | `62bc118` | 46 | 2.5 / 251 | 3.4 / 58 | 3.3 / 11 | 280 / 490 | 592,200 | 0 | **13** |
+| The same | 16 × 4 | `d3de957` | 45 | 3.2 / 25 | 3.7 / 61 | 3.6 / 33 | 291 / 492 | 592,200 | 0 | **6** |
+| The same, upgrade from `b23fd4f`, separate upstreams | 16 × 4, 4 × 2 | near `997b817` | 45 | 2.5 / 106 | 3.0 / 44 | 2.9 / 9.5 | 279 / 490 | 592,200 | 0 | 0 |
+
+Two more runs were void, because some shards were started late or not at all.
