@@ -2,8 +2,9 @@
 // It has no I/O, lock, goroutine or clock of its own, so a seeded simulation can drive the production logic.
 //
 // R(e), the root of the last block before epoch e, is called the root of boundary e. Upstreams report boundary
-// roots (reports.go), votes choose the canonical ones (votes.go), tracks hold the duty sets that depend on them
-// (tracks.go), and the slot cursor (slots.go) turns those into batches (batch.go) that fire (firing.go).
+// roots (reports.go) by events (head_events.go) and probes (probes.go), votes choose the canonical ones (votes.go),
+// tracks hold the duty sets that depend on them (tracks.go), and the slot cursor (slots.go) turns those into batches
+// (batch.go) that fire (firing.go).
 package core
 
 import (

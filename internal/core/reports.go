@@ -5,11 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
 )
-
-// branchSwitchDelay is how long after an event an upstream's duty endpoints are expected to serve the old branch.
-const branchSwitchDelay = time.Second
 
 // report is one upstream's root of one boundary. Times that end trust are on the Elapsed clock. eventAt and
 // settleAfter end distrust, so they are on the monotonic clock, which a forward step does not advance.
@@ -60,124 +56,6 @@ func (r *report) withdrawConfirmation(settleAfter time.Duration) {
 	r.isUnsettled, r.settleAfter = true, max(r.settleAfter, settleAfter)
 }
 
-// headEvent is a head or chain_reorg event with the dates that it gives to the roots it names.
-type headEvent struct {
-	upstream.Event
-	order uint64
-	// receivedAt is on the monotonic clock, and the other times are on the Elapsed clock.
-	receivedAt, receivedElapsed, leaseEnd time.Duration
-}
-
-// getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
-func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty.Root {
-	switch headEpoch := spec.EpochOf(e.Slot); {
-	case boundaryEpoch > headEpoch:
-		return e.Block
-	case boundaryEpoch == headEpoch:
-		return e.CurrentRoot
-	case boundaryEpoch+1 == headEpoch:
-		return e.PreviousRoot
-	default:
-		return duty.Root{}
-	}
-}
-
-func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
-	m.clock.AddHead(node.index, m.spec.SlotStart(event.Slot))
-	m.now = m.clock.Read(m.now.Sample)
-	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
-	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	m.moveHead(node, event, m.renewLeaseByEvent(node, happenedAt))
-	for index, b := range m.boundaries {
-		formerRoot := b.reports[node.index].root
-		m.reportHeadRoot(node, b)
-		// A head beyond the cursor's epoch does not name the first boundary, which the same reorg may have changed.
-		if index > 0 && !formerRoot.IsZero() && formerRoot != b.reports[node.index].root && node.lastHead.getRoot(m.spec, b.epoch-1).IsZero() {
-			m.unsettleReport(node, m.boundaries[index-1], branchSwitchDelay)
-		}
-	}
-}
-
-// moveHead records the head that event announces. The roots that it names are confirmed until leaseEnd.
-func (m *Machine) moveHead(node *upstreamNode, event upstream.Event, leaseEnd time.Duration) {
-	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: leaseEnd}
-	if event.Slot != node.head.slot || (event.Block != node.head.block && !node.head.block.IsZero()) {
-		node.head.moveTo(event.Slot, event.Block, m.now.Monotonic)
-	}
-	node.head.block, node.head.eventOrder, node.stream.announcedSlot = event.Block, m.advanceOrder(), event.Slot
-}
-
-// reportHeadRoot applies the node's last head event to one boundary.
-func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
-	event, r := &node.lastHead, &b.reports[node.index]
-	root := event.getRoot(m.spec, b.epoch)
-	if root.IsZero() {
-		return
-	}
-	// A stream can lag behind the probes. If a probe has shown the upstream leaving root, and the event can be older
-	// than that answer, only another probe can tell whether the upstream has returned.
-	earliestEventTime := m.now.Elapsed - m.now.Latest.Sub(m.spec.SlotStart(event.Slot)) - m.config.MaxDrift
-	if root != r.root && r.hasAbandoned(root) && r.isAheadOfStream && earliestEventTime < r.reportedAt && node.stream.openedOrder < r.adoptedOrder {
-		m.unsettleReport(node, b, branchSwitchDelay)
-		r.repeatAfter = m.now.Monotonic + m.spec.SlotDuration // After a return, the endpoints can serve the old branch.
-		return
-	}
-	m.setRoot(node, b, root, event.order)
-	r.eventOrder, r.eventAt, r.isAheadOfStream, r.repeatAfter = event.order, event.receivedAt, false, 0
-	r.leaseEnd = max(r.leaseEnd, event.leaseEnd)
-}
-
-// applyChainReorg unsettles the roots that the reorg's depth can reach, unless its head event came first.
-// The new head is itself the root of every later boundary.
-func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
-	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
-		return
-	}
-	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health
-	// response can already have shown the new head, unless it is older than any event on this connection could be.
-	lowerHeadSlot := min(event.Slot, node.head.slot)
-	if node.head.eventOrder > node.stream.openedOrder || m.now.Monotonic < node.head.seenAt+branchSwitchDelay {
-		lowerHeadSlot = min(lowerHeadSlot, node.stream.announcedSlot)
-	}
-	higherHeadSlot := max(event.Slot, node.head.slot)
-	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
-	node.stream.branchSwitchEnd, node.replacedHead = m.now.Monotonic+branchSwitchDelay, node.lastHead
-	m.moveHead(node, event, node.lastHead.leaseEnd)
-	for _, b := range m.boundaries {
-		if !node.lastHead.getRoot(m.spec, b.epoch).IsZero() {
-			m.reportHeadRoot(node, b)
-		} else if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
-			if b.contestedOrder == 0 {
-				b.reorgAt = m.now.Monotonic
-			}
-			m.unsettleReport(node, b, branchSwitchDelay)
-			r := &b.reports[node.index]
-			// A probe can overtake the event, but a head event of another block precedes it.
-			mayBeNewRoot := r.isAheadOfStream || (r.eventOrder == 0 && m.now.Monotonic-r.knownAt < branchSwitchDelay)
-			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
-			r.isAheadOfStream, r.repeatAfter = false, 0 // A second reorg can return to root.
-			if r.reorgCount == 1 && !mayBeNewRoot && m.reachesBoundary(higherHeadSlot, event.Depth, b) {
-				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
-			}
-			m.resetJob(&r.probeJob)
-		}
-	}
-}
-
-// reachesBoundary reports whether a reorg of depth slots from headSlot includes the last slot before the boundary.
-func (m *Machine) reachesBoundary(headSlot duty.Slot, depth uint64, b *boundary) bool {
-	return headSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(depth), headSlot)
-}
-
-// reportReplacedRoot applies the node's last chain_reorg to a boundary that the cursor reaches later, as after a pause.
-func (m *Machine) reportReplacedRoot(node *upstreamNode, b *boundary) {
-	reorg, r, root := &node.lastHead, &b.reports[node.index], node.replacedHead.getRoot(m.spec, b.epoch)
-	if reorg.Kind == upstream.ChainReorg && r.root.IsZero() && !root.IsZero() && m.reachesBoundary(max(reorg.Slot, node.replacedHead.Slot), reorg.Depth, b) {
-		m.setRoot(node, b, root, reorg.order)
-		r.isUnsettled, r.reorgCount, r.repeatAfter = true, 1, reorg.receivedAt+m.getLeaseDuration()
-	}
-}
-
 // setRoot records the node's settled root of a boundary, as known at order.
 func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order uint64) {
 	r := &b.reports[node.index]
@@ -208,17 +86,5 @@ func (m *Machine) unsettleReport(node *upstreamNode, b *boundary, delay time.Dur
 func (m *Machine) recheckRoots(node *upstreamNode) {
 	for _, b := range m.boundaries {
 		b.reports[node.index].recheckOrder = m.advanceOrder()
-	}
-}
-
-// forgetEvents stops the node's events from overruling probes. The last events of a stream that closed during a pause
-// can be of any age, unless their slot is recent.
-func (m *Machine) forgetEvents(node *upstreamNode) {
-	if m.now.Earliest.Before(m.spec.SlotStart(node.lastHead.Slot + 2)) {
-		return
-	}
-	node.lastHead = headEvent{}
-	for _, b := range m.boundaries {
-		b.reports[node.index].eventOrder, b.reports[node.index].eventAt = 0, 0
 	}
 }

@@ -66,17 +66,6 @@ func (m *Machine) applyEarlyEvents() {
 	}
 }
 
-// unsettleContradictedReports withdraws the node's roots that an event may have replaced, until the event is applied.
-func (m *Machine) unsettleContradictedReports(node *upstreamNode, event upstream.Event) {
-	head := headEvent{Event: event}
-	for _, b := range m.boundaries {
-		root, r := head.getRoot(m.spec, b.epoch), &b.reports[node.index]
-		if !r.root.IsZero() && root != r.root && (!root.IsZero() || event.Kind == upstream.ChainReorg) {
-			m.unsettleReport(node, b, 0)
-		}
-	}
-}
-
 // maintainStream reconnects a closed stream, and closes one that has stopped announcing new heads.
 func (m *Machine) maintainStream(node *upstreamNode) {
 	stream := &node.stream

@@ -168,7 +168,7 @@ func (m *Machine) findProbedAncestor(node *upstreamNode, epoch duty.Epoch, root 
 	if areOnOneBranch(earlier, later) {
 		return earlier.root
 	}
-	bothKnownOrder := max(earlier.heldOrder, later.heldOrder)
-	earlier.recheckOrder, later.recheckOrder = max(earlier.recheckOrder, bothKnownOrder+1), max(later.recheckOrder, bothKnownOrder+1)
+	bothHeldOrder := max(earlier.heldOrder, later.heldOrder)
+	earlier.recheckOrder, later.recheckOrder = max(earlier.recheckOrder, bothHeldOrder+1), max(later.recheckOrder, bothHeldOrder+1)
 	return duty.Root{}
 }
