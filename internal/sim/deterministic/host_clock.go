@@ -13,7 +13,8 @@ type hostClock struct {
 	hasBootClock bool
 	// offset keeps the wall clock within MaxDrift. faultOffset is the sum of the active FaultWrongClock steps.
 	offset, faultOffset time.Duration
-	// steppedForwardAt is the true time of the last forward step of faultOffset.
+	// steppedForwardAt is the true time of the last forward step of faultOffset. It can be the end of a pause of the
+	// virtual machine, so earlier events have an unknown age.
 	steppedForwardAt time.Time
 	// suspendedDuration is the time for which the monotonic clock has been stopped.
 	suspendedDuration time.Duration

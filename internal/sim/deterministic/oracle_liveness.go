@@ -97,6 +97,11 @@ func (p *process) checkQueryLiveness() {
 		p.couldAppearFrozen(p.now.Add(-maxRetryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-maxRetryTime).Before) {
 		return
 	}
+	// Before an upstream's first head event, a block that arrives after an epoch boundary looks like a reorg.
+	lacksHead := slices.ContainsFunc(p.network.received, func(received receivedEvents) bool { return received.lastHead.sentAt.IsZero() })
+	if epoch := p.chain.GetEpoch(slot); lacksHead && p.chain.GetCanonicalRoot(duty.Attester, epoch+1, stableSince) != p.chain.GetCanonicalRoot(duty.Attester, epoch+1, p.now) {
+		return
+	}
 	for _, queried := range [...]duty.Slot{slot + 1, slot + duty.Slot(p.scenario.Chain.SlotsPerEpoch/4)} {
 		if queried > slot+1 && !p.isHealthySince(healthySince.Add(-maxRetryTime)) {
 			return // A prefetch is not hedged.

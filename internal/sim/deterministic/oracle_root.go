@@ -24,13 +24,16 @@ type receivedEvents struct {
 }
 
 func (p *process) recordEvent(event sentEvent) {
+	view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
+	if view.HasFault(beaconnode.FaultOtherChain) && event.Kind != upstream.StreamClosed {
+		return
+	}
 	switch received := &p.network.received[event.Upstream]; event.Kind {
 	case upstream.Head:
 		received.lastHead, received.conclusiveReorgs, received.hasOneReorg = event, nil, false
 	case upstream.ChainReorg:
 		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
-		view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
 		if fault := view.FindFault(beaconnode.FaultOldBranch); event.isContiguous && (fault == nil || fault.Delay < maxAmbiguousSwitchDelay) {
 			received.conclusiveReorgs = append(received.conclusiveReorgs, event)
 		}
@@ -68,7 +71,10 @@ func (p *process) getInformedTime(index int, boundary duty.Epoch) time.Time {
 		}
 	}
 	if p.isCertainReorg(&received.lastReorg, boundary) {
-		return getLaterTime(informedAt, received.lastReorg.sentAt)
+		informedAt = getLaterTime(informedAt, received.lastReorg.sentAt)
+	}
+	if informedAt.Before(p.clock.steppedForwardAt) {
+		return time.Time{}
 	}
 	return informedAt
 }
@@ -104,7 +110,6 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 	}
 	for index, server := range p.upstreams {
 		namedAt := p.getNamingTime(index, p.chain.GetDependentEpoch(dutyType, epoch))
-		// A large forward step can be the end of a pause of the virtual machine, after which earlier events are outdated.
 		if namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && p.chain.GetCanonicalRoot(dutyType, epoch, namedAt) == canonicalRoot &&
 			!server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
 			replacementCount++
