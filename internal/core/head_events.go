@@ -37,13 +37,26 @@ func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
+	previousRoot := node.lastHead.getRoot(m.spec, getPreviousEpoch(m.spec.EpochOf(event.Slot)))
 	m.moveHead(node, event, m.renewLeaseByEvent(node, happenedAt))
+	if !previousRoot.IsZero() && previousRoot != event.PreviousRoot {
+		m.unsettleUnnamedRoots(node)
+	}
 	for index, b := range m.boundaries {
 		formerRoot := b.reports[node.index].root
 		m.reportHeadRoot(node, b)
 		// A head beyond the cursor's epoch does not name the first boundary, which the same reorg may have changed.
 		if index > 0 && !formerRoot.IsZero() && formerRoot != b.reports[node.index].root && node.lastHead.getRoot(m.spec, b.epoch-1).IsZero() {
 			m.unsettleReport(node, m.boundaries[index-1], branchSwitchDelay)
+		}
+	}
+}
+
+// unsettleUnnamedRoots handles a reorg whose head is so far beyond the cursor that it does not name every boundary.
+func (m *Machine) unsettleUnnamedRoots(node *upstreamNode) {
+	for _, b := range m.boundaries {
+		if node.lastHead.getRoot(m.spec, b.epoch).IsZero() {
+			m.unsettleReport(node, b, branchSwitchDelay)
 		}
 	}
 }
@@ -81,6 +94,9 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 // The new head is itself the root of every later boundary.
 func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
+		if node.lastHead.Kind == upstream.Head {
+			m.unsettleUnnamedRoots(node)
+		}
 		return
 	}
 	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health

@@ -141,3 +141,19 @@ func TestTieWaitsForAVoterThatIsLeavingAThirdRoot(t *testing.T) {
 	f.advanceTo(testSlot+1, time.Second)
 	f.assertFiredRoots(duty.Root{9, 1})
 }
+
+func TestReorgBeyondTheCursorUnverifiesItsBoundaries(t *testing.T) {
+	for _, hasEarlierHead := range []bool{false, true} {
+		f := newFixture(t, 1, 0)
+		f.isHeld = func(upstream.Request) bool { return true }
+		node := testNode{headSlot: testSlot + 64}
+		if hasEarlierHead {
+			f.announceHead(0, node)
+		}
+		node.branch = 1
+		if f.announceHead(0, node); !hasEarlierHead {
+			f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: node.headSlot, Block: f.machine.upstreams[0].lastHead.Block, Depth: 200})
+		}
+		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	}
+}
