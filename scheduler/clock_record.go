@@ -35,7 +35,7 @@ func (a *actor) maintainClockRecord() {
 		var bootTime time.Time
 		reading := a.readClock()
 		if reading.Confirmed && reading.Latest.Sub(reading.Earliest) <= 2*a.config.MaxDrift+clockRecordTolerance {
-			bootTime = computeBootTime(reading.Estimate)
+			bootTime = computeBootTime(reading.GetMidpoint())
 		} else if !reading.Contradicted {
 			continue
 		}

@@ -71,6 +71,9 @@ func (r Reading) Advance(sample Sample) Reading {
 	return r
 }
 
+// GetMidpoint returns the time with the least possible error. Estimate can be further from an end of the interval.
+func (r Reading) GetMidpoint() time.Time { return r.Earliest.Add(r.Latest.Sub(r.Earliest) / 2) }
+
 // GetDeadline returns the wall clock time at which Latest reaches slotEnd.
 func (r Reading) GetDeadline(slotEnd time.Time) time.Time {
 	return slotEnd.Add(r.Wall.Sub(r.Latest))

@@ -21,7 +21,7 @@ func (p *process) updateClockRecord() {
 	if p.reading.Contradicted {
 		p.disk.recordedBootTime = time.Time{}
 	} else if p.reading.Confirmed && p.getExcessUncertainty() == 0 {
-		p.disk.recordedBootTime = p.readClock().Estimate.Add(-p.clock.readUptime())
+		p.disk.recordedBootTime = p.readClock().GetMidpoint().Add(-p.clock.readUptime())
 		p.disk.mayHaveWrongClockRecord = !p.isClockGuaranteed()
 	}
 }
