@@ -87,6 +87,10 @@ func (o *operator) exemptStart(historyLoss string) {
 	if o.needsSlotBoundary() {
 		o.exemptForClockRecovery()
 	}
+	if o.awaitsSlotOne(o.now) {
+		// By then the slowest upstream has reached slot 1.
+		o.scheduleAt(o.chain.GetSlotStart(1).Add(MaxDrift), func() { o.exemptFor(o.getFetchTime()) })
+	}
 	if historyLoss != "" && o.liveness.mayLackHistory {
 		o.exemptForFence()
 	}
@@ -152,7 +156,9 @@ func (s *simulation) getUpstreamHealth(since time.Time) upstreamHealth {
 // an upstream was on a minority fork. An operator cannot tell that from a frozen majority and a reorg.
 func (s *simulation) couldAppearFrozen(since time.Time, slotCount duty.Slot) bool {
 	firstSlot := min(s.chain.GetHead(since).Slot, max(s.chain.GetSlot(since), slotCount)-slotCount)
-	if !s.hadUpstreamFault(s.chain.GetSlotStart(firstSlot), beaconnode.FaultMinorityFork) {
+	hadFault := func(kind beaconnode.FaultKind) bool { return s.hadUpstreamFault(s.chain.GetSlotStart(firstSlot), kind) }
+	// Behind a stalled stream, a frozen upstream's last move is seen late, and it then looks like a fork.
+	if !hadFault(beaconnode.FaultMinorityFork) && (!hadFault(beaconnode.FaultFrozen) || !hadFault(beaconnode.FaultStreamStalled)) {
 		return false
 	}
 	for instant := since; instant.Before(s.now); {

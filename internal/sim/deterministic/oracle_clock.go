@@ -1,6 +1,9 @@
 package deterministic
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // isClockGuaranteed reports whether the process has the information to bound true time. A suspend while the wall clock
 // is wrong or steps leaves the process no correct clock, unless the host has a boot clock.
@@ -29,7 +32,12 @@ func (p *process) trackClockGuarantee() {
 		p.mayTrustWrongClock = p.hadUpstreamFault(p.now.Add(-p.getClockRecoveryTime())) || p.mayHoldMeasurement(p.waivedAt)
 	}
 	p.hasAmbiguousSuspend = p.hasAmbiguousSuspend && (p.now.Before(p.liveness.clockRecoveryEnd) || p.now.Before(p.liveness.exemptUntil))
-	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed
+	p.hasConfirmedClock = p.hasConfirmedClock || p.reading.Confirmed && !p.awaitsSlotOne(p.reading.Earliest)
+}
+
+// awaitsSlotOne reports whether no clock can be confirmed at instant: without a date, slot 0 gives no lower bound.
+func (s *simulation) awaitsSlotOne(instant time.Time) bool {
+	return instant.Before(s.chain.GetSlotStart(1)) && slices.ContainsFunc(s.scenario.Upstreams, func(u Upstream) bool { return u.OmitsDate })
 }
 
 // getFenceTime returns the latest time by which the operator can date a fence that is requested now.

@@ -93,13 +93,8 @@ func (p *process) checkQueryLiveness() {
 	if health != allHealthy {
 		stableSince, healthySince = recoveryStart, recoveryStart
 	}
-	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) ||
+	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) || p.maySuspectReorg() ||
 		p.couldAppearFrozen(p.now.Add(-maxRetryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-maxRetryTime).Before) {
-		return
-	}
-	// Before an upstream's first head event, a block that arrives after an epoch boundary looks like a reorg.
-	lacksHead := slices.ContainsFunc(p.network.received, func(received receivedEvents) bool { return received.lastHead.sentAt.IsZero() })
-	if epoch := p.chain.GetEpoch(slot); lacksHead && p.chain.GetCanonicalRoot(duty.Attester, epoch+1, stableSince) != p.chain.GetCanonicalRoot(duty.Attester, epoch+1, p.now) {
 		return
 	}
 	for _, queried := range [...]duty.Slot{slot + 1, slot + duty.Slot(p.scenario.Chain.SlotsPerEpoch/4)} {
@@ -127,10 +122,20 @@ func (p *process) checkQueryLiveness() {
 func (p *process) checkQueryContinuity() {
 	key := dutyKey{duty.Attester, p.chain.GetSlot(p.now) + 1}
 	since := p.liveness.resolvedAt[p.getResolutionKey(key)].Add(-p.getUpstreamRecoveryTime())
-	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(p.now.Add(-p.getUpstreamRecoveryTime())) &&
+	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(p.now.Add(-p.getUpstreamRecoveryTime())) && !p.maySuspectReorg() &&
 		slices.ContainsFunc(p.upstreams, func(u *upstreamServer) bool { return !u.hadFault(since) }) {
 		p.checkResolved(key)
 	}
+}
+
+// maySuspectReorg reports whether an upstream has just announced a reorg of its own, or has sent no head event yet
+// while a block that arrived after the epoch's boundary looks like one.
+func (p *process) maySuspectReorg() bool {
+	since, nextEpoch := p.now.Add(-p.getFetchTime()), p.chain.GetEpoch(p.chain.GetSlot(p.now))+1
+	hasLateBlock := p.chain.GetCanonicalRoot(duty.Attester, nextEpoch, since) != p.chain.GetCanonicalRoot(duty.Attester, nextEpoch, p.now)
+	return slices.ContainsFunc(p.network.received, func(received receivedEvents) bool {
+		return received.lastReorg.sentAt.After(since) || hasLateBlock && received.lastHead.sentAt.IsZero()
+	})
 }
 
 func (p *process) checkResolved(key dutyKey) {
