@@ -37,6 +37,9 @@ func TestQueryResults(t *testing.T) {
 		if result := s.QueryDuty(duty.Attester, boundarySlot, 9999); result.Reason != duty.ReasonUnknownValidator {
 			t.Errorf("unmanaged validator: %+v, expected unknown_validator", result)
 		}
+		if result := s.QueryClusterDuties(duty.Attester, boundarySlot, "misspelled"); result.Status != duty.NotAssigned || result.Reason != duty.ReasonUnknownValidator {
+			t.Errorf("unmanaged cluster: %+v, expected not_assigned with unknown_validator", result)
+		}
 		cluster := s.QueryClusterDuties(duty.Attester, boundarySlot, f.config.Validators[index].Cluster).Definitions
 		if cluster.Len() == 0 || cluster.At(0).ValidatorIndex != index || cluster.At(cluster.Len()-1).ValidatorIndex/4 != index/4 {
 			t.Errorf("cluster query returned %d definitions, expected those of validator %d's cluster", cluster.Len(), index)

@@ -43,6 +43,9 @@ func (s *Snapshot) QueryDuties(elapsed time.Duration, dutyType duty.Type, slot d
 	view := entry.set.GetView(s.Registry, slot)
 	if clusterID != "" {
 		all, cluster := view, record.NewClusterKey(clusterID)
+		if !s.Registry.HasCluster(cluster) {
+			return duty.SetResult{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
+		}
 		view = all.Filter(func(rowIndex int) bool { return all.GetCluster(s.Registry, rowIndex) == cluster })
 	}
 	if view.Len() == 0 {

@@ -161,3 +161,9 @@ func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
 func findEntry(entries []listEntry, name validatorName) (int, bool) {
 	return sort.Find(len(entries), func(position int) int { return compareNames(&name, &entries[position].validatorName) })
 }
+
+// HasCluster reports whether the validator list names the cluster.
+func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
+	_, found := r.clusterNames[cluster]
+	return found
+}

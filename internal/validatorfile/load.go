@@ -68,6 +68,9 @@ func listFiles(path string, logger *slog.Logger) ([]string, error) {
 			return nil, fmt.Errorf("%s: no validator file; subdirectories and backup files such as %q are not read", path, skippedNames[0])
 		}
 		logger.Warn("skipped subdirectories and backup files", "directory", path, "count", len(skippedNames), "first", skippedNames[0])
+	} else if len(paths) == 0 {
+		// An error would keep the last removed file's validators firing after they have moved to another node.
+		logger.Warn("the validator directory is empty, so no validator is scheduled", "directory", path)
 	}
 	return paths, nil
 }

@@ -24,6 +24,8 @@ type textParser struct {
 	titleCount              int
 	// titleErr says why the first title line is not a validator.
 	titleErr error
+	// hasUnknownHeader is true after a line that can be a header but does not say which of two columns is the validator.
+	hasUnknownHeader bool
 	// cluster is the previous row's cluster ID, which consecutive rows share.
 	cluster string
 }
@@ -76,6 +78,7 @@ func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
 func (p *textParser) parseLine(line string) error {
 	fields, err := p.splitter.splitFields(line)
 	if err != nil || len(fields) == 0 {
+		p.hasUnknownHeader = p.hasUnknownHeader || !p.hasRow() && isRowNumberHeader(line)
 		return err
 	}
 	row := fields
@@ -92,6 +95,9 @@ func (p *textParser) parseLine(line string) error {
 	if err != nil {
 		return err
 	}
+	if p.hasUnknownHeader && cluster != "" && strings.Trim(cluster, "0123456789") == "" {
+		return fmt.Errorf("either %s or %s can be the validator index; name the columns in a header row such as \"validator,cluster\"", row[0], cluster)
+	}
 	if cluster != p.cluster {
 		p.cluster = strings.Clone(cluster) // A substring would retain the whole line.
 	}
@@ -102,7 +108,7 @@ func (p *textParser) parseLine(line string) error {
 // parseHeading accepts fields as a header or a title, and otherwise returns validatorErr.
 func (p *textParser) parseHeading(fields []string, validatorErr error) error {
 	if layout, isHeader := parseHeader(fields); isHeader {
-		p.layout, p.hasHeader = layout, true
+		p.layout, p.hasHeader, p.hasUnknownHeader = layout, true, len(fields) == 1
 		return nil
 	}
 	if fields[0] == "[" || strings.HasPrefix(fields[0], "{") {
@@ -114,8 +120,15 @@ func (p *textParser) parseHeading(fields []string, validatorErr error) error {
 	if p.titleCount++; p.titleCount > maxTitleLines {
 		return fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, validatorErr)
 	}
+	p.hasUnknownHeader = len(fields) > 1
 	if p.titleErr == nil {
 		p.titleErr = p.list.locateError(p.line, validatorErr)
 	}
 	return nil
+}
+
+// isRowNumberHeader reports whether a comment line is a header whose first column is named "#".
+func isRowNumberHeader(line string) bool {
+	rest, found := strings.CutPrefix(strings.ReplaceAll(line, `"`, ""), "#")
+	return found && strings.IndexAny(rest, ",;\t") == 0
 }
