@@ -104,6 +104,57 @@ The fixes shifted the timing of every seed, and 7 other seeds of 10,100 failed a
 | 6766 | Two upstreams were last seen on another chain before a suspend, so the third, on a minority fork, was a majority of one. | They are now awaited after a pause. The seed also passes without this change on the later code, so no test pins it. |
 | 2494, 6431 | A `chain_reorg` followed its own head event, and the new root was distrusted for a lease. | Fixed: a root that was just learned is not distrusted for that long. |
 | 673 | Without a boot clock, a step came 67 µs before a suspend, with no sample between them. | The oracle's existing exemption now starts at the process's last sample. |
-| 4451, 8380 | The first clock confirmation came later than the oracle allows. | Open. Both cost duties or answers, not safety. |
+| 4451, 8380 | The first clock confirmation came later than the oracle allows. | Fixed by the [boundary search and the Date header](interval-clock.md#the-first-confirmation). |
 
 The first regression test for 3282 passed without the fix, and was rewritten until it failed.
+
+## A stricter oracle
+
+The oracle accepted any root on an unverified firing, which had hidden three defects. It now checks that root, allows a start or a pause 1.2 or 4 s instead of 5 s, and the generator aims a `chain_reorg` without a head event at an epoch's last second. The state machine of `2406d3c`, which still fired an orphaned proposal there, fails 13 of 1,000 seeds of 200 slots under the final oracle.
+
+**Short runs found more per slot than long ones.** The first 30,000 seeds of 60 slots (1.8 million slots) failed 5 times; the next full sweep (10.1 million) failed 5 times too. A short run has proportionally more starts and boundary reorgs. Seven rounds followed, on 48 cores for 44 minutes with 10 to 1,000 slots per seed and mostly new seeds in each round. Every failure was replayed, because a fix shifts the timing and a seed can then pass by chance: 5501089 and 16002227 did, with their causes still present.
+
+### Defects in the daemon
+
+Their tests are in `internal/core/{orphans,resume}_test.go`, `internal/clock/slot_check_test.go` and `TestSeedsThatFoundDefects`. Seeds are given as seed/slots.
+
+| Seeds | Symptom | Cause | Fix |
+|-|-|-|-|
+| 209926/60 | Another chain's sync duties fired | The upstream switched chains and back during a pause, so the later identity matched | A held set is discarded after a pause or when its source is found on another chain |
+| 6307377/200 | Another chain's root fired and keyed a v1 set | The switch fell between two stream connections | Roots since the last proven identity are discarded. Holding every changed root for an identity request would close the window too, but not for a boundary's first report |
+| 3128/1000 | Wrong proposers fired | A prediction was in flight when a reorg emptied the previous epoch, so its root matched | Such a response needs a settled branch or an upstream that has entered the epoch |
+| 3931/1000 | Wrong proposers answered | A reorg and its revert fell between the two probes that pair R(e−1) with R(e) | Both are repeated after either was in doubt |
+| 1323561/20 | A confirmed clock 2 s slow | Only the oldest candidate was advanced by a second suspend | A recorded suspend advances all |
+| 211635/100 | A retained clock left the drift bound | Without a boot clock it followed small forward steps | It follows only recorded suspends |
+| 3849881/60, 11131418/10 | The interval missed true time by 8 and 14 µs | The clock record held an estimate at the drift bound, which then drifted | It holds the interval's midpoint |
+| 208851/60 | Stale root after a suspend | A boundary that the cursor reached later forgot the last `chain_reorg` | The reorg is replayed on it |
+| 16001935/1000 | Stale root | The cursor was two epochs behind, so the reorg's head event named none of its boundaries | They are unsettled |
+| 216170, 218973, 219036/60 | Stale root | A second stream closure looked like a pause and discarded a recent event | Only a pause does |
+| 5002525/100, 3012233/60, 2024678/30, 4025593/60 | Stale root | A root from a head event of the last second escaped the long distrust | Only a probe can overtake a `chain_reorg` |
+| 1947516/20 | Stale root | The old branch overruled a revert's head event after 1 s | After one slot; a stream that opened after the switch is trusted at once |
+| 5501089/1000, 4013162/60 | A frozen upstream verified its root alone; head events were ignored | Three distrusted answers counted as failures and removed a voter | Any recent answer keeps the vote |
+| 6431/1000, 7492/1000, 6009795/200 | An orphaned or minority root fired | A probe discarded the event that it confirmed; a revert was taken for a delayed event | The event is kept; `chain_reorg` shows that the stream has caught up |
+| 1089918/15, 6555/1000, 6301973/200 | A minority fork fired | A healthy upstream counted as frozen after empty slots: it imported a block 20 ms late, or another's health came from the old branch, or the majority had returned to its head | 1 s of propagation is allowed, an event wins for a slot, and freezing is decided anew |
+| 3526354/60, 2526109/30 | A minority fork won a three-way tie | The third upstream's endpoint had yet to switch | The tie waits for it |
+| 3502941/60, 5500283/1000 | Unresolved 1.2 s after a pause | A backoff outlasted a 1 s distrust | It ends with it |
+
+### Errors in the oracle and the fault model
+
+Each allowance is in [the manual](../docs/deterministic-simulation.md).
+
+| Seeds | Finding |
+|-|-|
+| 2066430/30, 1356703/20 | Overlapping faults moved an upstream back to a branch or head that it had left, which is a silent reorg. Overlapping `old_branch` faults are no longer drawn, and faults apply in order of their start |
+| 5316638/100, 1602253/20, 5499/1000, 1308714/20, 11056778/10, 6801807/1000 | The oracle missed the instant at which an endpoint switches, applied a shallow reorg to a deep boundary, counted another chain's events, or took a recovered record for a new one |
+| 2050165/30, 5021462/100, 6007060/200, 4304726/60 | The ambiguity of a suspend without a boot clock outlives a restart or a lost time source, and extends a fence |
+| 4011864/60, 6001638/200, 2029777/30, 1316332/20 | Ties and reverts that no operator can decide before a probe returns |
+| 2015719/30, 12012376/30, 2710335/30, 4804598/200, 2349088/30 | Events of unknown age, after a forward step or a pause |
+| 2354623/30, 4319374/60 | A duty endpoint that lags by two reorgs seems to serve the new branch |
+| 1453/1000, 2352172/30, 13007249/200, 11206214/10, 12022325/30, 12045036/30, 4319413/60, 16002227/1000 | Recovery that needs evidence which does not exist yet |
+
+### Rejected
+
+- **Dating an event at the previous step** would remove the 1.5 s that an unnoticed pause adds to a lease. It would shorten every lease by up to 1 s, which the 2 s probe lead cannot spare, and a delay in the network would remain.
+- **Keeping the events of a stream that closed during a pause** trades a stale answer from a lagging endpoint for an orphaned firing after a silent revert. Both need three coinciding faults.
+- **Exempting the whole operator** after a delayed `chain_reorg` was too wide. A review narrowed it to the roots within reach.
+- **A `Date` from every simulated upstream** left the path without one untested. The same review found this; drawing both exposed the limits of slot 1.

@@ -60,6 +60,17 @@ What failed:
 
 Four related faults were fixed, each with a test. A wrongly confirmed clock was kept after the wall clock's correction, because head-only checks could not reject it. A backward step hid a suspend from `Reading.Advance`. The candidate from before a large step followed small steps that were known not to be suspends. Two suspends with a rejected wall clock left no correct candidate.
 
+## The first confirmation
+
+Two of 10,100 seeds confirmed their first clock too late. After an outage across the first boundary, bisection needed over ten slots, and after a start before genesis slot 1 depended on a response inside a 500 ms window.
+
+| Change | Effect at 12 s slots, p50 / p99 in seconds |
+|-|-|
+| A stateless search: evenly spaced checks, at most 500 ms apart, until any boundary has been seen | With no record a correct clock is confirmed after 6.9 / 10.7 instead of 7.4 / 11.6; with upstreams that report only their head, after 6.4 / 10.7 instead of 7.4 / 51.0. At 2 s slots the median rose from 0.06 to 0.17 |
+| The `Date` header bounds an upstream's clock to a second at any phase, also before genesis | A clock and record that are both +5 s wrong are confirmed in 0 of 1,000 seeds, against 14.7 / 20.4 without it |
+
+A proxy can set the header, so a contradicting date rejects nothing. It only requires checks on both sides of a boundary.
+
 ## Sampling
 
 `time.Now` reads the wall clock and then the monotonic clock. A process that is paused between the two would see a step and its reversal. `host.Clock.Now` brackets the call with a second monotonic read and repeats it after a gap of over 100 µs. This is a precaution; the fault was not observed.

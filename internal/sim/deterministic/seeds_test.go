@@ -49,8 +49,8 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsThatFoundDefects(t *testing.T) {
-	for _, seed := range []uint64{2494, 3282, 6431, 6766} {
-		runSeed(t, seed, 1000)
+	for seed, slotCount := range map[uint64]int{2494: 1000, 3282: 1000, 6431: 1000, 6766: 1000, 3849881: 60, 11131418: 10} {
+		runSeed(t, seed, slotCount)
 	}
 }
 
