@@ -156,9 +156,13 @@ func (s *simulation) getUpstreamHealth(since time.Time) upstreamHealth {
 // an upstream was on a minority fork. An operator cannot tell that from a frozen majority and a reorg.
 func (s *simulation) couldAppearFrozen(since time.Time, slotCount duty.Slot) bool {
 	firstSlot := min(s.chain.GetHead(since).Slot, max(s.chain.GetSlot(since), slotCount)-slotCount)
-	hadFault := func(kind beaconnode.FaultKind) bool { return s.hadUpstreamFault(s.chain.GetSlotStart(firstSlot), kind) }
-	// Behind a stalled stream, a frozen upstream's last move is seen late, and it then looks like a fork.
-	if !hadFault(beaconnode.FaultMinorityFork) && (!hadFault(beaconnode.FaultFrozen) || !hadFault(beaconnode.FaultStreamStalled)) {
+	forkSince := s.chain.GetSlotStart(firstSlot)
+	looksLikeFork := func(u *upstreamServer) bool {
+		// Behind its stalled stream, a frozen upstream's last move is seen late. It cannot win the vote.
+		return u.hadFault(forkSince, beaconnode.FaultMinorityFork) ||
+			slotCount == stalledHeadSlots && u.hadFault(forkSince, beaconnode.FaultFrozen) && u.hadFault(forkSince, beaconnode.FaultStreamStalled)
+	}
+	if !slices.ContainsFunc(s.upstreams, looksLikeFork) {
 		return false
 	}
 	for instant := since; instant.Before(s.now); {
