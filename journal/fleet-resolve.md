@@ -14,7 +14,7 @@ The virtual-time fleet of [probe-bursts.md](probe-bursts.md), with the capacity 
 2.5 s. A time is that of the last process to resolve both epochs, as the median of 6 to 18 seeds. Seeds differ by about 1 s at
 the start and 0.6 s after a reorg, so small gains show better in the served requests. There are 625 processes unless stated.
 
-The model predicted 12.3 s and 3.6 s. The first real run of 5,000 processes then took 12.5 s and 3.8 s.
+The model predicted 12.3 s and 3.6 s. The first real run, of 4,750 processes, then took 12.5 s and 3.8 s.
 
 | | Start, s | Sent / served | Reorg, s | Sent / served |
 |-|-|-|-|-|
@@ -35,10 +35,13 @@ after a reorg.
 | Hedges are delayed per upstream and for as long as it had been rejecting, not for 8 to 12 s | 12.8 s, 16.6 | 5.0 s, 4.7 |
 | Spec requests stay hedged after a 429 | 13.1 s, 17.0. It gains 0.3 s with the next row. | |
 | That delay ends after at most 4 s, and `Retry-After` replaces exponential backoff | 13.1 s against 12.3 s. The first alone gives most of it. | |
-| Detect a queue from latency (below) | 17.2 served against 16.3 | |
+| Detect a queue from latency (below) | No change: these upstreams reject | |
 | Request the next epoch once the current one has gone 700 ms without a rejection (1,250 processes) | No change | 3.8 s against 3.5 s |
 
-The fourth and fifth cost a little at the start, and were kept for the reorg. A process cannot wait for a 429 after a reorg,
+Unrelated fixes to the votes, which landed meanwhile, probably account for the step from 12.3 s to 11.8 s: they came with one
+probe fewer per process.
+
+The fourth and fifth changes cost a little at the start, and were kept for the reorg. A process cannot wait for a 429 after a reorg,
 because the burst is over in 3 s. It assumes that every other client has seen the same reorg. That assumption delays only
 routine requests, so an idle upstream still gets every urgent hedge.
 
