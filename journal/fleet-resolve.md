@@ -86,6 +86,28 @@ processes and all changes the times are 13.1 s and 3.1 s, and a lease lapses aga
 
 Wrong guess: that the routine load had to fall. It is unchanged at 49 requests per process and epoch. It only had to yield.
 
+## Runs on separate machines
+
+Every run is listed. All have 8 cores per machine, 1,250 processes per upstream and seed 1. Times from the logs cover every
+process, but at the start only the current epoch. The first run had two upstreams per machine, and the second a 40 s warmup.
+
+| Processes, commit | Start: sampled / p50 / last, s | Reorg: sampled / p50 / p99 / last, s | Requests per process | Violations |
+|-|-|-|-|-|
+| 40,000, `ba6fc50` before a rebase | 62 | 12.1 | | 71, from [packet loss](upstream-connections.md) |
+| 40,000, `083e808` | 17.2, with a floor of 7.5 | 4.9 | 55 and 14 | 16, all on one machine that stalled for 618 ms |
+| 5,000, `751b5a5` | 10.5 / 7.9 / 12.5 | 2.7 / 2.3 / 3.2 / 3.8 | 39 and 11 | 5,128, all from one aborted shard |
+| 5,000, `a9a3e6f` before a rebase | 10.6 / 7.5 / 12.6 | 2.8 / 2.4 / 3.2 / 3.7 | 38 and 11 | 0 |
+| 40,000, `09579e0` | 12.2 / 8.5 / 12.9 | 3.85 / 2.5 / 3.5 / 4.4 | 40 and 12 | 0 |
+
+- The shard aborted because the simulator killed a daemon with SIGUSR1. It allowed 250 ms for the signal handler from before
+  the fork, and 250 forks at once take up to 1.8 s. The delay now starts after the fork, and host offsets wait 2 s.
+- Sampling underestimates: at 250 queries per second it missed the last second of the reorg. Hence the logs.
+- For the last run 192 machines were started. Eight were left out before it began: four that the network reported as
+  unresponsive, and four more to keep the sites equal, of which two had much steal time. Operator machines opened a
+  connection to their upstreams every few seconds until the launch, because this network delays the first packet to an idle peer.
+- In that run 183 processes needed more than 3.75 s after the reorg. 166 of them used one upstream machine, which had 11,347
+  TCP retransmission timeouts during the run; the median machine had 5. The other 17 alone would still miss the target.
+
 ## Limits
 
 - The queue is empty after about 10.3 s and 2.9 s. The rest is the latency of the last requests, whose maximum grows with
