@@ -55,6 +55,8 @@ test-eventsource:
 
 # The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
 LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
+# Lodestar reads each LODESTAR_ variable as a flag, and refuses unknown ones.
+unexport LODESTAR_DIR
 test-lodestar: build
 	test/lodestar/install.sh "$(LODESTAR_DIR)"
 	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
