@@ -14,7 +14,9 @@ attests, so tolerance must not hide typing errors. The list is also read before 
 | Columns `index` and `pubkey` | The key is used | `index` can be a row number. |
 | Deposit data beside a cluster lock | Merged, with the lock's cluster | Both list the same keys, and only one has a cluster. |
 | `list.txt~` in a directory | Not read | It would keep a removed validator. |
-| An empty file | Valid, with a warning | An operator can have no validators yet. A failed export looks the same. |
+| An empty file | Error; a comment line makes it valid | It was valid at first, but a failed export then removed every validator on a reload. |
+| An empty directory | Valid, with a warning | An error would keep the last removed file's validators firing. |
+| Two numbers under `#,Validator`, `cluster,validators` or a one-column header | Error | The header was skipped as a comment or a title, so the row or cluster number was scheduled as the validator. Altered copies did not find this, because they keep the sample's column names. |
 
 195 mechanically altered copies of five samples (encodings, delimiters, title rows, stray text) found two kinds of silent
 misread, now tests. Any text was accepted as an SSV owner address, so a leading space made a different cluster. And the
