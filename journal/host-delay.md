@@ -38,7 +38,7 @@ Four operators hold most duties, so one such machine sets the p99 of the whole c
 | The virtual disk instead of the loop device | p50 falls by about 0.6 ms | Kept for runs without faults |
 | 8 cores instead of 4 | No gain: the machines are 3 to 12% busy | Rejected |
 | An idle-priority busy loop per CPU, so that none halts, switched every 16 s within one run | All firings' p50 1.38 to 1.26, but p99 5.4 to 5.8, and on the quietest machine 2.2 to 6.1 | Rejected |
-| Select machines by their floor before the run | See [the benchmarks](../docs/benchmarks.md#whole-collective) | Kept, and stated there |
+| Select machines by their floor before the run | The best 12 of 36 had a floor of 2.4 to 3.4. Ten minutes later it was 2.3 to 5.4, and the middle 12 did as well. | No gain |
 
 The first guess was that the simulator's own late timer, 7 to 8 ms at p99, was the floor. That figure is the worst of 500 samples per
 second, so it is roughly a p99.998.
@@ -50,8 +50,9 @@ stalls of up to 85 ms, often towards all peers of a machine at once. The longest
 the 332 queries above 30 ms ended within 150 ms of such a stall on the same path.
 
 The observers used to run the simulated beacon nodes too, so queries shared a tunnel with every duty response. Upstreams now have their
-own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, so the margin is thin. Subtracting the
-network's stalls in the checker was not done: it would weaken P3.
+own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, and that was not enough:
+the two [final remote runs](../docs/benchmarks.md#whole-collective) had 1 and 10 slow queries, each during a stall. Subtracting the network's
+stalls in the checker was not done: it would weaken P3.
 
 A variant with 120 slow subscribers, which catch up at the same instant, had 21 and 18 slow queries in two runs. Of the 18, nine coincided
 with a stall. Nine took 215 to 241 ms during the catch-up, which fits one lost packet and TCP's minimum timeout; that was not confirmed.
