@@ -158,3 +158,16 @@ Each allowance is in [the manual](../docs/deterministic-simulation.md).
 - **Keeping the events of a stream that closed during a pause** trades a stale answer from a lagging endpoint for an orphaned firing after a silent revert. Both need three coinciding faults.
 - **Exempting the whole operator** after a delayed `chain_reorg` was too wide. A review narrowed it to the roots within reach.
 - **A `Date` from every simulated upstream** left the path without one untested. The same review found this; drawing both exposed the limits of slot 1.
+
+### Outcome
+
+| Commit | Seeds × slots | Failures |
+|-|-|-|
+| Before these fixes | 30,000 × 60 | 5 |
+| After the first three | 10,100 × 1,000 | 5 |
+| `7ae6a62` | 10,104 × 1,000; 100,000 × 40; 70,000 × 25 | 0; 1; 0 |
+| `1666ddd` | 10,100 × 1,000; 100,000 × 40 | 0; 1 |
+
+Other full sweeps were stopped early for newer code; one of them had failed seeds 3931 and 5499. Seeds 1 to 10,100 were used to find defects, so the short runs on new seeds are the independent result. The last hunting round still found one defect in the daemon, so rarer ones probably remain.
+
+The remaining failure is seed 20092999/40. The midpoint in the clock record makes it rarer but cannot remove it: any retained clock near the drift bound leaves it at its rate error. Widening a retained clock's interval would fix that, and would shrink the 167 ms aggregation window of a 2 s slot to nothing after 14 minutes of a wrong wall clock.
