@@ -1,7 +1,7 @@
 # Independent review of the Beacon API client
 
 The client had met one real node (Lodestar 1.5.1, Altair), and the simulated node shares its protocol assumptions. A
-reviewer who wrote none of the code read `internal/beacon`, the validation in `internal/dutyset` and the protocol
+model that wrote none of the code read `internal/beacon`, the validation in `internal/dutyset` and the protocol
 assumptions in `internal/core` against the sources below, on 2027-01-08.
 
 **All server behaviour here was read, not observed.** The tests use fixtures written from that reading. Each fix has a
