@@ -41,6 +41,9 @@ side-by-side runs of `stream-40k` on slower machines.
 | No thread | 1.4, 1.5 | 2.3, 2.5 | 0.90, 0.96 | 0.47-0.63 |
 | **The monitor thread** | 1.6, 1.6 | 2.6, 2.5 | 0.88, 0.95 | 0.40-0.49 |
 
+At 20,000 queries/s, the final commit used 2 to 6% more CPU than `b23fd4f` in each of three pairs, probably for this change, and its median
+query took 0.39-0.43 ms instead of 0.48-0.58.
+
 The first version left the slack on a spare thread too, which had inherited it from the runtime's template thread. `/proc/TID/timerslack_ns`
 showed that. Now 15 of 16 daemons had it on the monitor alone.
 
