@@ -51,7 +51,8 @@ the 332 queries above 30 ms ended within 150 ms of such a stall on the same path
 
 The observers used to run the simulated beacon nodes too, so queries shared a tunnel with every duty response. Upstreams now have their
 own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, and that was not enough:
-the two [final remote runs](../docs/benchmarks.md#whole-collective) had 1 and 10 slow queries, each during a stall. Subtracting the network's
+the four [final remote runs](../docs/benchmarks.md#whole-collective) had 0, 1, 10 and 10 slow queries, each during a stall. Some took three
+times as long as the stall of the probe's own connection; that difference is unexplained. Subtracting the network's
 stalls in the checker was not done: it would weaken P3.
 
 A variant with 120 slow subscribers, which catch up at the same instant, had 21 and 18 slow queries in two runs. Of the 18, nine coincided
