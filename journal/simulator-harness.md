@@ -40,3 +40,8 @@ the runner and kills the group at end of file. That covers SIGKILL of the runner
 `bifrost` writes 4.8 MiB for 80,000 events, 55,000 stored records and 256,000 queries. A 1,000-process cut of `per-seat` writes 1.1 MiB. A
 first cut wrote 3.2 MiB, because it kept a sync committee of 512 among 1,000 validators, 40 times the share in the full scenario. That is why
 `chain.sync_committee_size` exists.
+
+## One machine with 8 cores
+
+`bifrost` on one 8-core virtual machine, built from `d3de957` before that commit was rebased, had no violation and an excess lag p99 of
+3.7, 3.5 and 2.9 ms for proposals, attestations and aggregations. The simulator's own idle timer was up to 7.6 ms late.

@@ -20,3 +20,14 @@ found one defect per hour. A dozen 8-minute runs side by side, with different se
 
 A review then showed that the fix for the pause was incomplete: if the leases expired just after the resume, no upstream was awaited.
 A pause now always starts the wait.
+
+## Runs
+
+| Code | Runs | With a violation |
+|-|-|-|
+| `dba1bae`, `d3de957` | One of 36 minutes and one of 24, both stopped early | 2 |
+| `b23fd4f` | 12 of 8 minutes | 6 |
+| `5b8df96` | 19 of 8 minutes, 2 of 25 | 8 and 1 |
+| After the tie, reorg depth, held set and accept queue fixes | 21 of 8 minutes, three of them with seeds that had failed | 0 |
+| `5c99aad` | 6 of 20 minutes, 6 of one hour | 0 |
+| `09579e0` | 6 of one hour | 0 |

@@ -46,7 +46,7 @@ first root. Any duty response that names the boundary's root now serves as the f
 
 ## Ties and dissent
 
-Three short soak runs of about twenty fired a minority fork's duties in the same way. One upstream of three had been down and had
+Three of 19 short soak runs fired a minority fork's duties in the same way. One upstream of three had been down and had
 recovered 2 to 5 s earlier, but the node was still in backoff. Another forked, the vote was one to one, and the newer root won.
 
 | Option | Result |
