@@ -9,9 +9,25 @@ import (
 )
 
 func TestCommitToADeletedLogFailsOnce(t *testing.T) {
-	n := newDiskNode(t)
-	n.fireSlots(1, 2)
-	require.NoError(t, os.RemoveAll(n.options.DataDir))
-	requireErrorText(t, n.Commit(record.Commit{}), "deleted")
-	requireRecreatedDirectory(t, n)
+	for name, test := range map[string]struct{ isRotating, isDirectoryReplaced bool }{
+		"deleted":                  {},
+		"deleted during rotation":  {isRotating: true},
+		"replaced":                 {isDirectoryReplaced: true},
+		"replaced during rotation": {isRotating: true, isDirectoryReplaced: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newDiskNode(t)
+			n.fireSlots(1, 2)
+			if test.isRotating {
+				require.NoError(t, n.Maintain(2))
+				requireEqual(t, "next log is prepared", n.next != nil && n.next.isLogLinked, true)
+			}
+			require.NoError(t, os.RemoveAll(n.options.DataDir))
+			if test.isDirectoryReplaced {
+				require.NoError(t, os.Mkdir(n.options.DataDir, 0o700))
+			}
+			requireErrorText(t, n.Commit(record.Commit{}), "deleted")
+			requireRecreatedDirectory(t, n)
+		})
+	}
 }

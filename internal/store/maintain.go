@@ -73,15 +73,15 @@ func (s *Store) removeSegment(removed *segment) error {
 	return nil
 }
 
-// abandonDeletedLog stops commits to a log that was deleted while this process had it open.
+// abandonDeletedLog stops commits to a log that was deleted while this process had it open, and to the next one.
 // It takes the lock again, because the directory may have been replaced too.
 func (s *Store) abandonDeletedLog() error {
-	if s.active == nil || !s.active.hasCheckpoint() {
+	if s.active == nil || s.active.files[logFile] == nil {
 		return nil
 	}
 	reader, err := s.catalog.fileSystem.OpenReader(s.catalog.getPath(fileID{s.active.segment.number, logFile}))
 	if errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(s.abandonLog(s.active), s.abandonLog(s.ensureNextSegment()), s.unlockDirectory(), s.lockDirectory())
+		return errors.Join(s.abandonLog(s.active), s.abandonLog(s.next), s.unlockDirectory(), s.lockDirectory())
 	}
 	if err != nil {
 		return err

@@ -118,14 +118,18 @@ func (s *Store) syncActiveLog() error {
 		err = s.linkLog(s.active)
 	}
 	if err != nil {
-		return errors.Join(err, s.abandonLog(s.active))
+		return errors.Join(err, s.abandonDeletedLog(), s.abandonLog(s.active))
 	}
 	return nil
 }
 
 // abandonLog stops using a log after a failure: the kernel may have dropped its dirty pages, and a later sync would
 // succeed without them. A log without a commit is replaced, so that retries on a failing disk add no segments.
+// w can be nil.
 func (s *Store) abandonLog(w *segmentWriter) error {
+	if w == nil {
+		return nil
+	}
 	if w.hasCheckpoint() {
 		return s.sealActiveSegment()
 	}
