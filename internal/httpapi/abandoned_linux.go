@@ -12,14 +12,10 @@ const abandonedAge = time.Second
 
 // isAbandoned reports whether the client has closed a connection whose request has waited for abandonedAge.
 func isAbandoned(connection *net.TCPConn) bool {
-	rawConnection, err := connection.SyscallConn()
-	if err != nil {
-		return false
-	}
 	var info *unix.TCPInfo
-	controlErr := rawConnection.Control(func(descriptor uintptr) {
-		info, err = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	err := controlSocket(connection, func(descriptor int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
 	})
-	return controlErr == nil && err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT &&
-		time.Duration(info.Last_data_recv)*time.Millisecond >= abandonedAge
+	return err == nil && info.State == unix.BPF_TCP_CLOSE_WAIT && time.Duration(info.Last_data_recv)*time.Millisecond >= abandonedAge
 }

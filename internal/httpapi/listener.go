@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -17,12 +16,7 @@ const (
 )
 
 func setBacklog(listener *net.TCPListener) error {
-	rawListener, err := listener.SyscallConn()
-	if err != nil {
-		return err
-	}
-	controlErr := rawListener.Control(func(descriptor uintptr) { err = unix.Listen(int(descriptor), listenBacklog) })
-	return errors.Join(controlErr, err)
+	return controlSocket(listener, func(descriptor int) error { return unix.Listen(descriptor, listenBacklog) })
 }
 
 // growDescriptorTable blocks for about 20 ms. It has no effect if RLIMIT_NOFILE keeps the table small anyway.

@@ -7,8 +7,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"bifrost.internal/dutyd/test/require"
 )
 
 func TestStreamRetransmitsAtLeastOncePerSecond(t *testing.T) {
@@ -20,12 +18,11 @@ func TestStreamRetransmitsAtLeastOncePerSecond(t *testing.T) {
 		t.Fatalf("stream count is %d, expected 1", streamCount)
 	}
 	for opened := range f.streams.streams {
-		rawConnection, err := opened.connection.(*net.TCPConn).SyscallConn()
-		require.NoError(t, err)
 		var milliseconds int
-		require.NoError(t, rawConnection.Control(func(descriptor uintptr) {
-			milliseconds, err = unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
-		}))
+		err := controlSocket(opened.connection.(*net.TCPConn), func(descriptor int) (err error) {
+			milliseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+			return err
+		})
 		if errors.Is(err, unix.ENOPROTOOPT) {
 			t.Skip("the kernel has no TCP_RTO_MAX_MS")
 		} else if err != nil || milliseconds != 1000 {
