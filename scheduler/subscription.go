@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 var (
@@ -33,7 +34,11 @@ func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
 
 // Subscribe opens a subscription, which the caller must close. It can be called before Run.
+// A Cluster that is not in the validator list is logged but accepted, since a later list can add it.
 func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	cursor, err := s.log.Subscribe(options)
+	if err == nil && options.Cluster != "" && !s.snapshot.Load().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
+		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
+	}
 	return (*Subscription)(cursor), err
 }

@@ -18,11 +18,12 @@ import (
 // Telemetry holds one scheduler's metrics and log state.
 // ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest is safe for concurrent use.
 type Telemetry struct {
-	logger     *slog.Logger
-	metrics    *metrics
-	registerer prometheus.Registerer
-	eventLog   eventLogger
-	statusLog  statusLogger
+	logger        *slog.Logger
+	metrics       *metrics
+	registerer    prometheus.Registerer
+	eventLog      eventLogger
+	statusLog     statusLogger
+	subscriberLog *subscriberLogger
 }
 
 // New registers the metrics with registerer, which may be nil. Each scrape calls getStatus once.
@@ -33,7 +34,10 @@ func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func()
 			return nil, fmt.Errorf("register metrics: %w", err)
 		}
 	}
-	return &Telemetry{logger: logger, metrics: metrics, registerer: registerer, eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger)}, nil
+	return &Telemetry{
+		logger: logger, metrics: metrics, registerer: registerer,
+		eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger), subscriberLog: newSubscriberLogger(logger),
+	}, nil
 }
 
 // Close unregisters the metrics, so that another scheduler can use the registerer.

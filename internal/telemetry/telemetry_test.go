@@ -199,3 +199,15 @@ func TestRequestResults(t *testing.T) {
 		f.assertLogs()
 	})
 }
+
+func TestUnknownClusterWarningsAreRateLimited(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		for range 100 {
+			f.ObserveUnknownCluster("signer", "Alpha")
+		}
+		f.assertLogs(slices.Repeat([]string{"subscriber=signer cluster=Alpha suppressed_count=0"}, transitionBurst)...)
+		time.Sleep(transitionInterval)
+		f.ObserveUnknownCluster("signer", "Beta")
+		f.assertLogs("cluster=Beta suppressed_count=96")
+	})
+}
