@@ -111,6 +111,10 @@ event, and delivering it could fire a duty twice. No rule on IDs serves both cas
 model now expects exactly that. `TestRestoredBackupRepeatsNoFiredEvent` covers the other case. The running process's
 events and slot events are never skipped.
 
+Ordered incarnations would remove it: derive each from `earliest`, and after a lost history open no slot until `earliest` has passed the
+`latest` of the start. That was not built. It delays the first slot event after every reboot by 2 × `max-drift`, which can turn it into
+`missed`. It helps only if the clocks are within `max-drift`, and then the case already needs two starts, a lost disk and a step within 1 s.
+
 ## A wrong suspicion
 
 The first `EventSource` test never resumed after a restart, and the suspect was the unterminated chunked body. Against a
