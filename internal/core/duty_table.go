@@ -10,10 +10,12 @@ var dutyTable = [duty.TypeCount]struct {
 	endpoint dutyset.Endpoint
 	// isUniquePerEpoch identifies a duty by (validator, epoch) instead of (validator, slot).
 	isUniquePerEpoch bool
+	// isFencedFromSlotStart ignores the offset in a fence, because an earlier process may have had a lower one.
+	isFencedFromSlotStart bool
 	// isRequired refuses a configuration that leaves the type no window, instead of disabling the type.
 	isRequired bool
 }{
-	duty.Proposer:         {endpoint: dutyset.ProposerEndpoint, isRequired: true},
+	duty.Proposer:         {endpoint: dutyset.ProposerEndpoint, isRequired: true, isFencedFromSlotStart: true},
 	duty.Attester:         {endpoint: dutyset.AttesterEndpoint, isRequired: true, isUniquePerEpoch: true},
 	duty.Aggregator:       {endpoint: dutyset.AttesterEndpoint, isRequired: true},
 	duty.SyncMessage:      {endpoint: dutyset.SyncEndpoint},

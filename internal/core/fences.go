@@ -68,8 +68,8 @@ func (m *Machine) getFenceEnd(fence *record.Fence) time.Time {
 // markFenced excludes the rows that a fence bars.
 func (m *Machine) markFenced(dutyType duty.Type, slot duty.Slot, rows *record.Rows, exclusions *exclusionList) {
 	dueTime := m.getIdealTime(dutyType, slot)
-	if dutyType == duty.Proposer {
-		dueTime = m.spec.SlotStart(slot) // The earlier process may have had a lower offset, and a second proposal is slashable.
+	if dutyTable[dutyType].isFencedFromSlotStart {
+		dueTime = m.spec.SlotStart(slot)
 	}
 	for index := range m.fences.active {
 		fence := &m.fences.active[index]

@@ -48,11 +48,12 @@ func (m *Machine) startWrite() {
 	}
 }
 
-// awaitsVote holds due duties back while the first vote on their root is open.
+// awaitsVote holds due duties back while the first vote on their root is open, or its chain is unknown.
 // The fastest upstream may be on a minority fork, and a record under its root would spend the identities.
 func (m *Machine) awaitsVote(dutyType duty.Type) bool {
 	t := m.findDutyTrack(dutyType, m.cursor.slot)
-	return !t.isRootless && m.findBoundary(t.boundary).awaitsFirstReports
+	b := m.findBoundary(t.boundary)
+	return !t.isRootless && (b.awaitsFirstReports || b.identifiedRoot != b.root)
 }
 
 // takeBatch enters the batch of the cursor's slot in the ledger, reports its excluded duties as missed, and returns

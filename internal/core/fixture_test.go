@@ -37,6 +37,7 @@ type fixture struct {
 
 	closedStreamCount int
 	firedRoots        []duty.Root
+	missed            []record.Record
 }
 
 // testNode is an upstream's view. R(e) is named by e and a branch, which is 0 before forkEpoch.
@@ -92,6 +93,8 @@ func (f *fixture) sendInput(input Input) {
 		for _, published := range effects.Publish {
 			if published.Header.Status == duty.Fired {
 				f.firedRoots = append(f.firedRoots, published.Header.DependentRoot)
+			} else if published.Header.Status == duty.Missed {
+				f.missed = append(f.missed, published)
 			}
 		}
 		if effects.Store != nil {
@@ -183,6 +186,17 @@ func (f *fixture) answerFetch(endpoint dutyset.Endpoint, epoch duty.Epoch, root 
 	request := f.pending[index]
 	f.pending = slices.Delete(f.pending, index, index+1)
 	f.sendInput(upstream.Response{RequestID: request.ID, Set: f.buildSet(request, root), ProposerV1: endpoint == dutyset.ProposerEndpoint})
+}
+
+// failPendingRequests answers every held request with failure, and returns their count.
+func (f *fixture) failPendingRequests(failure upstream.Response) int {
+	requests := f.pending
+	f.pending = nil
+	for _, request := range requests {
+		failure.RequestID = request.ID
+		f.sendInput(failure)
+	}
+	return len(requests)
 }
 
 // assertVerifiedRoot checks the dependent root of a query's answer. The zero root means unresolved.

@@ -37,18 +37,17 @@ func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
 	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	previousRoot := node.lastHead.getRoot(m.spec, getPreviousEpoch(m.spec.EpochOf(event.Slot)))
+	previousEpoch := getPreviousEpoch(m.spec.EpochOf(event.Slot))
+	previousRoot := node.lastHead.getRoot(m.spec, previousEpoch)
+	if b := m.findBoundary(previousEpoch); b != nil && (previousRoot.IsZero() || previousRoot == event.PreviousRoot) {
+		previousRoot = b.reports[node.index].root // A probe can be newer than the last event.
+	}
 	m.moveHead(node, event, m.renewLeaseByEvent(node, happenedAt))
 	if !previousRoot.IsZero() && previousRoot != event.PreviousRoot {
 		m.unsettleUnnamedRoots(node)
 	}
-	for index, b := range m.boundaries {
-		formerRoot := b.reports[node.index].root
+	for _, b := range m.boundaries {
 		m.reportHeadRoot(node, b)
-		// A head beyond the cursor's epoch does not name the first boundary, which the same reorg may have changed.
-		if index > 0 && !formerRoot.IsZero() && formerRoot != b.reports[node.index].root && node.lastHead.getRoot(m.spec, b.epoch-1).IsZero() {
-			m.unsettleReport(node, m.boundaries[index-1], branchSwitchDelay)
-		}
 	}
 }
 

@@ -42,6 +42,29 @@ func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
 	node.recheckSpecOrder = max(node.recheckSpecOrder, order)
 }
 
+// getMinSpecOrder returns the order after which the node's identity must be requested to cover an answer. The request
+// of that answer has sentOrder, and it arrived at receivedOrder.
+func (n *upstreamNode) getMinSpecOrder(sentOrder, receivedOrder uint64) uint64 {
+	if n.stream.phase == streamOpen && n.stream.openedOrder < sentOrder {
+		return n.stream.openedOrder // One connection leads to one node, so any identity that was read during it holds.
+	}
+	return receivedOrder
+}
+
+// identifyRoot establishes that the root in use is of this chain. Without an open stream, nothing shows that an
+// address has started to lead to another chain's node, so the identity is read again while the duties are fetched.
+func (m *Machine) identifyRoot(b *boundary) {
+	for _, node := range m.upstreams {
+		if r := &b.reports[node.index]; b.identifiedRoot != b.root && r.root == b.root {
+			if minOrder := node.getMinSpecOrder(r.knownOrder, r.knownOrder); node.chainOrder > minOrder {
+				b.identifiedRoot = b.root
+			} else {
+				m.recheckSpec(node, minOrder)
+			}
+		}
+	}
+}
+
 // discardUncheckedRoots discards the roots that the node may have reported from the other chain on which it was just
 // found. Between two stream connections, nothing announces such a switch.
 func (m *Machine) discardUncheckedRoots(node *upstreamNode) {

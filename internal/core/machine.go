@@ -8,6 +8,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -24,6 +25,8 @@ const (
 	maxSleep = time.Second
 	// pauseThreshold is the wake-up delay from which the process counts as having been paused.
 	pauseThreshold = 500 * time.Millisecond
+	// bufferedEventDelay is how long the cursor waits after a pause for the events that are in the sockets' buffers.
+	bufferedEventDelay = 20 * time.Millisecond
 )
 
 // Config holds the state that a process starts with.
@@ -112,6 +115,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	case m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold:
 		m.requireNewProbes()
 		m.startElection() // Buffered events arrive one upstream at a time, before any response.
+		m.cursor.resumeAt = cmp.Or(m.cursor.resumeAt, m.now.Monotonic+bufferedEventDelay)
 	}
 	m.applyInput(input)
 	if !m.isStopped {

@@ -25,12 +25,7 @@ func (f *fixture) countRequests(isSelected func(upstream.Request) bool) *int {
 
 // rejectPending answers every held request with 429, and returns their count.
 func (f *fixture) rejectPending(retryAfter time.Duration) int {
-	rejected := slices.Clone(f.pending)
-	f.pending = nil
-	for _, r := range rejected {
-		f.sendInput(upstream.Response{RequestID: r.ID, Err: errors.New("queue is full"), StatusCode: statusTooManyRequests, RetryAfter: retryAfter})
-	}
-	return len(rejected)
+	return f.failPendingRequests(upstream.Response{Err: errors.New("queue is full"), StatusCode: statusTooManyRequests, RetryAfter: retryAfter})
 }
 
 func TestStartReadsEachIdentityOnce(t *testing.T) {

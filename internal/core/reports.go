@@ -67,7 +67,7 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		r.isAheadOfStream = r.reorgCount == 0
 	}
 	if root != r.root {
-		r.knownOrder, r.knownAt, r.isServed, r.repeatAfter = m.order, m.now.Monotonic, false, 0
+		r.knownOrder, r.knownAt, r.isServed, r.repeatAfter = m.advanceOrder(), m.now.Monotonic, false, 0
 	}
 	if root != r.root || r.isUnsettled {
 		r.heldOrder = m.order

@@ -1,12 +1,14 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -155,5 +157,57 @@ func TestReorgBeyondTheCursorUnverifiesItsBoundaries(t *testing.T) {
 			f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: node.headSlot, Block: f.machine.upstreams[0].lastHead.Block, Depth: 200})
 		}
 		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	}
+}
+
+func TestMissedEventsOfAPauseDoNotListAnAbandonedBranch(t *testing.T) {
+	for branch, expected := range map[byte]duty.Reason{0: duty.ReasonDeadline, 1: duty.ReasonUnresolved} {
+		f := newFixture(t, 3, 0)
+		f.isHeld, f.missed = func(upstream.Request) bool { return true }, nil
+		f.pauseFor(3 * testSlotDuration)
+		f.sendInput(Wakeup{}) // The timer precedes the buffered events.
+		f.advanceTo(testSlot+3, 3005*time.Millisecond)
+		f.announceHead(0, testNode{headSlot: testSlot + 2, branch: branch})
+		f.advanceTo(testSlot+3, 3100*time.Millisecond)
+		index := slices.IndexFunc(f.missed, func(r record.Record) bool { return r.Header.Slot == testSlot+1 && r.Header.Type == duty.Proposer })
+		if index < 0 {
+			t.Fatalf("branch %d: the proposal of slot %d is not reported missed", branch, testSlot+1)
+		}
+		if r := f.missed[index]; r.Header.Reason != expected || (r.Rows == nil) != (expected == duty.ReasonUnresolved) {
+			t.Errorf("branch %d: the reason is %s with rows %v, expected %s", branch, r.Header.Reason, r.Rows, expected)
+		}
+	}
+}
+
+func TestBufferedReorgPrecedesTheFiringAfterAPause(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld, f.firedRoots = func(upstream.Request) bool { return true }, nil
+	f.pauseFor(testSlotDuration)
+	f.sendInput(Wakeup{})
+	f.advanceTo(testSlot+1, 3005*time.Millisecond)
+	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})
+	f.advanceTo(testSlot+1, 4*time.Second)
+	if slices.Contains(f.firedRoots, duty.Root{9}) {
+		t.Error("a proposal fired under the root that the buffered event replaces")
+	}
+}
+
+func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
+	for genesisRoot, expected := range map[duty.Root]duty.Root{{1}: {9, 1}, {2}: unresolvedRoot} {
+		f := newFixture(t, 1, 0)
+		f.areStreamsLate = true // The stream never opens again.
+		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.advanceTo(testSlot, 5*time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.advanceTo(testSlot+2, time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+		f.isHeld = nil
+		f.advanceTo(testSlot+2, 2*time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
+		if hasFired := slices.Contains(f.firedRoots, duty.Root{9, 1}); hasFired == expected.IsZero() {
+			t.Errorf("genesis root %x: the new root has fired: %t", genesisRoot[0], hasFired)
+		}
 	}
 }

@@ -23,11 +23,7 @@ type heldSet struct {
 }
 
 func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, set *dutyset.Set) {
-	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: m.advanceOrder(), receivedAt: m.now.Monotonic}
-	if stream := &node.stream; stream.phase == streamOpen && stream.openedOrder < sent.ID {
-		// One connection leads to one node, so any identity that was read during it holds.
-		t.heldSet.minSpecOrder = stream.openedOrder
-	}
+	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: node.getMinSpecOrder(sent.ID, m.advanceOrder()), receivedAt: m.now.Monotonic}
 	m.recheckSpec(node, t.heldSet.minSpecOrder)
 	m.cancelRequests(&t.fetchJob, 0, len(t.fetchJob.inFlight))
 	m.delayRetry(&t.fetchJob)

@@ -16,6 +16,8 @@ type slotCursor struct {
 	incarnation uint64
 	// sequence is the last sequence number used in the slot.
 	sequence uint32
+	// resumeAt is bufferedEventDelay after a pause, on the monotonic clock. It is zero once the cursor has caught up.
+	resumeAt time.Duration
 }
 
 func (m *Machine) getEpoch() duty.Epoch { return m.spec.EpochOf(m.cursor.slot) }
@@ -39,10 +41,13 @@ func (m *Machine) startCursor() {
 }
 
 // advanceCursor opens the slot, fires what is due and closes the slot at its deadline. It closes at most one slot
-// per step, and returns false if it did.
+// per step, and returns false while the cursor may be behind.
 func (m *Machine) advanceCursor() bool {
 	if !m.now.Confirmed || !m.storage.isHistoryLoaded {
 		return true
+	}
+	if !m.waitUntil(m.cursor.resumeAt) {
+		return false
 	}
 	if !m.cursor.isOpen && m.waitFor(m.getStartDelay(m.cursor.slot)) {
 		m.cursor.isOpen = true
@@ -60,6 +65,7 @@ func (m *Machine) advanceCursor() bool {
 		m.effects.WakeAfter = 0
 		return false
 	}
+	m.cursor.resumeAt = 0
 	m.prepareBatches()
 	return true
 }
@@ -76,18 +82,26 @@ func (m *Machine) closeSlot() {
 	}
 	slot, epoch := m.cursor.slot, m.getEpoch()
 	for dutyType := range duty.TypeCount {
-		if m.hasDuties(dutyType, slot) {
+		t := m.findDutyTrack(dutyType, slot)
+		isInDoubt := m.isContestedAfterPause(t)
+		if m.hasDuties(dutyType, slot) && !isInDoubt {
 			if rows := m.takeBatch(dutyType, false); rows != nil {
 				m.publishMissed(dutyType, reason, rows)
 			}
 		}
-		if getDependency(m.spec, dutyTable[dutyType].endpoint, epoch).exists && m.hasWindow(m.spec, dutyType, epoch) && !m.isResolved(m.findDutyTrack(dutyType, slot)) {
+		if getDependency(m.spec, dutyTable[dutyType].endpoint, epoch).exists && m.hasWindow(m.spec, dutyType, epoch) && (isInDoubt || !m.isResolved(t)) {
 			m.publishMissed(dutyType, duty.ReasonUnresolved, nil)
 		}
 	}
 	m.batches[slot%2], m.effects.Prepare = slotBatches{}, nil
 	m.cursor.slot, m.cursor.isOpen, m.cursor.sequence = slot+1, false, 0
 	m.ledger.pruneEntries(m.spec, m.cursor.slot)
+}
+
+// isContestedAfterPause reports whether the cursor is catching up, and an upstream has left the track's root.
+// The vote takes a round trip, which the slots of the pause do not wait for. t can be nil.
+func (m *Machine) isContestedAfterPause(t *track) bool {
+	return m.cursor.resumeAt != 0 && t != nil && !t.isRootless && m.findBoundary(t.boundary).contestedOrder != 0
 }
 
 // isResolved reports whether the track's duties are known for every managed validator. t can be nil.

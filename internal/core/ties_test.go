@@ -10,14 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
-// failPendingRequests fails the held requests as a refused connection does.
-func (f *fixture) failPendingRequests() {
-	requests := f.pending
-	f.pending = nil
-	for _, request := range requests {
-		f.sendInput(upstream.Response{RequestID: request.ID, Err: errors.New("connection refused")})
-	}
-}
+var connectionRefused = upstream.Response{Err: errors.New("connection refused")}
 
 // disconnectUpstream closes the upstream's stream and refuses its requests until offset into slot.
 func (f *fixture) disconnectUpstream(index int, slot duty.Slot, offset time.Duration) {
@@ -25,7 +18,7 @@ func (f *fixture) disconnectUpstream(index int, slot duty.Slot, offset time.Dura
 	f.sendInput(upstream.Event{Upstream: index, Kind: upstream.StreamClosed})
 	for remaining := f.spec.SlotStart(slot).Add(offset).Sub(f.sample.Wall); remaining >= 0; remaining -= 100 * time.Millisecond {
 		f.advanceTo(slot, offset-remaining)
-		f.failPendingRequests()
+		f.failPendingRequests(connectionRefused)
 	}
 }
 
@@ -51,7 +44,7 @@ func TestTieWaitsForAnUpstreamThatMayHaveRecovered(t *testing.T) {
 
 func TestTieGoesToTheNewerRootIfTheAbsentUpstreamStillFails(t *testing.T) {
 	f := newTiedFixture(t)
-	f.failPendingRequests()
+	f.failPendingRequests(connectionRefused)
 	f.advanceTo(testSlot+2, time.Second)
 	f.assertFiredRoots(duty.Root{9, 1})
 }

@@ -30,6 +30,8 @@ type boundary struct {
 	leaseEnd time.Duration
 	// verifiedRoot is the last root that was verified, if any.
 	verifiedRoot duty.Root
+	// identifiedRoot is the last root in use that was known to be of this chain.
+	identifiedRoot duty.Root
 	// ancestorRoot is the previous boundary's root that was last verified together with root, if any.
 	ancestorRoot duty.Root
 	// isOrphaned is true if the previous boundary has left ancestorRoot, while the replacement of root is unknown.
@@ -70,6 +72,7 @@ func (m *Machine) tallyVotes() {
 		if m.selectRoot(b, hasVoter); b.root != formerRoot {
 			b.ancestorRoot, b.isOrphaned = duty.Root{}, false
 		}
+		m.identifyRoot(b)
 		m.verifyRoot(b)
 		if index > 0 {
 			m.checkAncestor(b, m.boundaries[index-1])
@@ -179,7 +182,7 @@ func (m *Machine) verifyRoot(b *boundary) {
 		if m.waitUntil(b.dissentEnd) {
 			b.contestedOrder, b.dissentEnd = m.advanceOrder(), 0
 		}
-	} else if 2*confirmationCount > electorateSize && !m.waitFor(leaseEnd-m.now.Elapsed) {
+	} else if 2*confirmationCount > electorateSize && b.identifiedRoot == b.root && !m.waitFor(leaseEnd-m.now.Elapsed) {
 		b.leaseEnd, b.contestedOrder, b.verifiedRoot = leaseEnd, 0, b.root
 	}
 	b.awaitsFirstReports = b.verifiedRoot.IsZero() && reportCount < electorateSize
