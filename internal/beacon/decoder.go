@@ -32,8 +32,10 @@ type decoder struct {
 	// unquoted is the reused buffer for strings with escape sequences.
 	unquoted []byte
 
-	body                    io.Reader
+	body                    *bufio.Reader
 	byteCount, maxByteCount int64
+	// isRowAligned enables readCompactRows.
+	isRowAligned bool
 }
 
 // decodeBody requires that body is one JSON value within the size limits, and that decode consumes it.
@@ -55,7 +57,7 @@ func decodeBody(body io.Reader, maxRowCount int, decode func(*decoder) error) er
 
 // Read supplies the tokenizer and enforces the size limits.
 func (d *decoder) Read(buffer []byte) (int, error) {
-	count, err := d.body.Read(buffer[:min(len(buffer), maxReadBufferBytes)])
+	count, err := d.readBody(buffer)
 	if d.byteCount += int64(count); d.byteCount > d.maxByteCount {
 		return 0, fmt.Errorf("response body exceeds the limit of %d bytes", d.maxByteCount)
 	}

@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"encoding"
 	"errors"
 	"fmt"
 
@@ -15,6 +16,9 @@ type dutyReader struct {
 	// definition is reused for every row.
 	definition    duty.Definition
 	dependentRoot duty.Root
+	// layout has the scalar members in the order of the first row.
+	layout    compactRow
+	hasLayout bool
 }
 
 func newDutyReader(endpoint dutyset.Endpoint, addDuty func(*duty.Definition) error) *dutyReader {
@@ -29,17 +33,36 @@ func newDutyReader(endpoint dutyset.Endpoint, addDuty func(*duty.Definition) err
 }
 
 func (r *dutyReader) readResponse(d *decoder) error {
+	d.isRowAligned = true
 	return d.readObject(r.responseMembers, func(name string) error {
 		if name == "dependent_root" {
 			return r.readDependentRoot(d)
 		}
-		return d.readArray(func() error {
-			if err := d.readObject(r.rowMembers, func(name string) error { return r.readRowMember(d, name) }); err != nil {
-				return err
-			}
-			return r.addDuty(&r.definition)
-		})
+		return d.readArray(func() error { return r.readRows(d) })
 	})
+}
+
+// readRows reads one row, and then the buffered rows that have the layout of the first one.
+func (r *dutyReader) readRows(d *decoder) error {
+	err := d.readObject(r.rowMembers, func(name string) error {
+		target := r.getTarget(name)
+		if target == nil {
+			return readSyncCommitteeIndices(d, &r.definition.SyncCommitteeIndices)
+		}
+		if !r.hasLayout {
+			r.layout.addMember(name, target)
+		}
+		return d.readText(target)
+	})
+	if err != nil {
+		return err
+	}
+	r.hasLayout = true
+	addRow := func() error { return r.addDuty(&r.definition) }
+	if err := addRow(); err != nil || len(r.layout) < len(r.rowMembers) {
+		return err
+	}
+	return d.readCompactRows(r.layout, addRow)
 }
 
 func (r *dutyReader) readDependentRoot(d *decoder) error {
@@ -56,25 +79,26 @@ func (r *dutyReader) readDependentRoot(d *decoder) error {
 	return nil
 }
 
-func (r *dutyReader) readRowMember(d *decoder, name string) error {
+// getTarget returns the field for a row's member, or nil if that is not a scalar.
+func (r *dutyReader) getTarget(name string) encoding.TextUnmarshaler {
 	definition := &r.definition
 	switch name {
 	case "pubkey":
-		return d.readText(&definition.PublicKey)
+		return &definition.PublicKey
 	case "validator_index":
-		return d.readText(&definition.ValidatorIndex)
+		return &definition.ValidatorIndex
 	case "slot":
-		return d.readText(&definition.Slot)
+		return &definition.Slot
 	case "committee_index":
-		return d.readText((*decimal)(&definition.CommitteeIndex))
+		return (*decimal)(&definition.CommitteeIndex)
 	case "committee_length":
-		return d.readText((*decimal)(&definition.CommitteeLength))
+		return (*decimal)(&definition.CommitteeLength)
 	case "committees_at_slot":
-		return d.readText((*decimal)(&definition.CommitteesAtSlot))
+		return (*decimal)(&definition.CommitteesAtSlot)
 	case "validator_committee_index":
-		return d.readText((*decimal)(&definition.ValidatorCommitteeIndex))
+		return (*decimal)(&definition.ValidatorCommitteeIndex)
 	default:
-		return readSyncCommitteeIndices(d, &definition.SyncCommitteeIndices)
+		return nil
 	}
 }
 

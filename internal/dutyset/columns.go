@@ -15,9 +15,6 @@ import (
 
 // The methods in this file modify a registry, and run only before it is published.
 
-// cancellationInterval is the number of comparisons or swaps between two checks of a context.
-const cancellationInterval = 4096
-
 // copyColumns replaces the shared members with a copy that has capacity for extraCount more validators.
 func (r *Registry) copyColumns(extraCount int) {
 	r.lifetimes = copyColumn(r.lifetimes, extraCount)
@@ -70,9 +67,6 @@ func (r *Registry) countUnscheduled() {
 	}
 }
 
-// sortEntry holds the first 32 bits of a sort key, so that most comparisons do not access the columns.
-type sortEntry struct{ prefix, position uint32 }
-
 // sortColumns sorts the columns by index and builds positionsByKey. Indices and public keys must be unique.
 func (r *Registry) sortColumns(ctx context.Context) error {
 	order := make([]sortEntry, len(r.indices))
@@ -82,7 +76,7 @@ func (r *Registry) sortColumns(ctx context.Context) error {
 	if err := r.sortUnique(ctx, order, func(a, b uint32) int { return cmp.Compare(r.indices[a], r.indices[b]) }); err != nil {
 		return err
 	}
-	if err := r.permuteColumns(ctx, order); err != nil {
+	if err := applyOrder(ctx, order, r.swapRows); err != nil {
 		return err
 	}
 	for position := range r.publicKeys {
@@ -100,21 +94,7 @@ func (r *Registry) sortColumns(ctx context.Context) error {
 
 // sortUnique sorts order by prefix, then by comparePositions. It fails if two validators compare equal.
 func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePositions func(a, b uint32) int) error {
-	var err error
-	comparisonCount := 0
-	slices.SortFunc(order, func(a, b sortEntry) int {
-		if err != nil {
-			// Once all entries compare equal, the sort ends in linear time.
-			return 0
-		}
-		if comparisonCount++; comparisonCount%cancellationInterval == 0 {
-			err = ctx.Err()
-		}
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
-		}
-		return comparePositions(a.position, b.position)
-	})
+	err := sortEntries(ctx, order, comparePositions)
 	for rank := 1; rank < len(order) && err == nil; rank++ {
 		if a, b := order[rank-1], order[rank]; a.prefix == b.prefix && comparePositions(a.position, b.position) == 0 {
 			err = fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s",
@@ -124,22 +104,9 @@ func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePosi
 	return err
 }
 
-// permuteColumns moves the validator at order[i].position to position i, in place. It overwrites order.
-func (r *Registry) permuteColumns(ctx context.Context, order []sortEntry) error {
-	swapCount := 0
-	for start := range uint32(len(order)) {
-		target := start
-		for source := order[target].position; source != start; source = order[target].position {
-			r.indices[target], r.indices[source] = r.indices[source], r.indices[target]
-			r.publicKeys[target], r.publicKeys[source] = r.publicKeys[source], r.publicKeys[target]
-			r.clusters[target], r.clusters[source] = r.clusters[source], r.clusters[target]
-			r.lifetimes[target], r.lifetimes[source] = r.lifetimes[source], r.lifetimes[target]
-			order[target].position, target = target, source
-			if swapCount++; swapCount%cancellationInterval == 0 && ctx.Err() != nil {
-				return ctx.Err()
-			}
-		}
-		order[target].position = target
-	}
-	return nil
+func (r *Registry) swapRows(a, b uint32) {
+	r.indices[a], r.indices[b] = r.indices[b], r.indices[a]
+	r.publicKeys[a], r.publicKeys[b] = r.publicKeys[b], r.publicKeys[a]
+	r.clusters[a], r.clusters[b] = r.clusters[b], r.clusters[a]
+	r.lifetimes[a], r.lifetimes[b] = r.lifetimes[b], r.lifetimes[a]
 }

@@ -40,7 +40,7 @@ func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
 	next.conflicts = maps.Collect(maps.All(registry.conflicts))
 	count := len(registry.unconfirmed)
-	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
+	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(2 * count))}
 	builder.bucketStarts = make([]uint32, 1<<builder.bucketBits+2)
 	for position := range registry.unconfirmed {
 		builder.bucketStarts[builder.getBucket(&registry.unconfirmed[position].validatorName)+1]++
@@ -51,8 +51,8 @@ func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	return builder
 }
 
-// getBucket preserves the order of compareNames. Public keys are nearly uniform, so a bucket holds only a few, which
-// saves most cache misses of a binary search. Indices share the last bucket.
+// getBucket preserves the order of compareNames. Public keys are uniform except for their flag bits, so a bucket
+// holds only a few, which saves most cache misses of a binary search. Indices share the last bucket.
 func (b *LookupBuilder) getBucket(name *validatorName) uint32 {
 	if name.index != 0 {
 		return 1 << b.bucketBits

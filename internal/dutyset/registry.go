@@ -4,7 +4,9 @@ package dutyset
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -65,6 +67,14 @@ func compareNames(a, b *validatorName) int {
 		return cmp.Compare(a.index, b.index)
 	}
 	return bytes.Compare(a.publicKey[:], b.publicKey[:])
+}
+
+// getSortPrefix preserves the order of compareNames. Public keys have the lower half of its range, and indices the upper.
+func (n *validatorName) getSortPrefix() uint32 {
+	if n.index != 0 {
+		return 1<<31 | uint32(min(n.index, math.MaxInt32))
+	}
+	return binary.BigEndian.Uint32(n.publicKey[:]) >> 1
 }
 
 type listEntry struct {

@@ -1,6 +1,7 @@
 package dutyset
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"slices"
@@ -73,8 +74,14 @@ func (r *Registry) keepConflict(previous *Registry, index duty.ValidatorIndex, a
 
 // sortUnconfirmed also removes repeated entries.
 func (r *Registry) sortUnconfirmed() error {
+	entries, order := r.unconfirmed, make([]sortEntry, len(r.unconfirmed))
+	for position := range entries {
+		order[position] = sortEntry{entries[position].getSortPrefix(), uint32(position)}
+	}
+	// Only a cancellation makes these calls fail.
+	_ = sortEntries(context.Background(), order, func(a, b uint32) int { return compareNames(&entries[a].validatorName, &entries[b].validatorName) })
+	_ = applyOrder(context.Background(), order, func(a, b uint32) { entries[a], entries[b] = entries[b], entries[a] })
 	var conflict error
-	slices.SortFunc(r.unconfirmed, func(a, b listEntry) int { return compareNames(&a.validatorName, &b.validatorName) })
 	r.unconfirmed = slices.CompactFunc(r.unconfirmed, func(a, b listEntry) bool {
 		if a.validatorName == b.validatorName && a.cluster != b.cluster {
 			conflict = r.describeConflict(a, b.cluster)
