@@ -60,3 +60,36 @@ An audit gave three healthy upstreams the same reorg after 19, 91 and 112 ms. Th
 the old root at the other two, and it was served for 25 ms more. A split vote now confirms an abandoned root by reports from 400 ms later.
 The first version only delayed the verdict, so followers whose event was lost were never asked again.
 One second would cover more of real block propagation, but every minority fork would then cost that much `unresolved` time.
+
+## One bound for every lagging endpoint
+
+After a `chain_reorg` without a head event, the lease-long distrust above applied only if the depth certainly reached a known root.
+Three cases kept 1 s: a depth that reaches the root from the lower head only, two overlapping reorgs, and no known root. An upstream
+that lagged longer got orphaned answers through, and the manual listed that as a limit.
+
+| Option | Result |
+|-|-|
+| Walk the new head's ancestors by block root, which no lag can falsify | Not built: up to 64 serial requests, and a new endpoint for one rare case |
+| Verify only by the next head event | Rejected on paper: a chain without blocks would stay unresolved |
+| Compare `old_head_block` with the last head, to notice lost events | Not built: the lease already bounds a reorg whose events are lost |
+| Fire under the probed root after 1 s as before, but verify it only by a head event or after one lease | Chosen. It removed the second reach computation. |
+
+The expected price was liveness failures in the simulation. There were none in 2,000 seeds, because an upstream that omits head events
+already counts as faulty there. The real price is up to one slot of `unresolved` answers in those three cases.
+
+## Events that waited during a pause
+
+A timer wakes the actor before the streams' goroutines have read their sockets. So after a pause across a reorg, the pause's `missed`
+events listed the old branch, a canonical proposal got no event, and the current slot could fire under the old root.
+
+| Option | Result |
+|-|-|
+| Wait for the vote before catching up | Rejected: the current slot would wait for a round trip, or for good in an outage |
+| Add a `missed` event without validators to every slot whose lease has expired | Rejected: each long pause would report proposals that did not exist |
+| Wait 20 ms for the buffered events, and report a contested root's slots as `unresolved` | Chosen. A pause without a reorg keeps its lists. |
+
+## Another chain between two connections
+
+While a stream was closed, an address could start to serve another chain without any failed request, and its roots were used until
+the stream reconnected. Holding every response until the identity is read again, as for sync duties, would add a round trip to each
+refetch. A root names its chain, so only the root is checked: the identity request follows the probe and runs beside the fetch.

@@ -95,8 +95,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 	root, r := b.root, &b.reports[node.index]
 	if r.root.IsZero() && !node.needsSpec && sent.sentAt >= r.settleAfter && m.isBoundaryRootNamed(node, t, response) {
 		// The response serves as the first probe, so a failing attester endpoint does not hold up the other duty types.
-		m.setRoot(node, b, set.DependentRoot, sent.ID)
-		r.leaseEnd, r.isServed = leaseEnd, true
+		m.setServedRoot(node, b, set.DependentRoot, sent, leaseEnd)
 	}
 	r.isServed = r.isServed || (set.DependentRoot == r.root && sent.ID > r.knownOrder)
 	received := *t

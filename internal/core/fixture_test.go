@@ -199,6 +199,15 @@ func (f *fixture) failPendingRequests(failure upstream.Response) int {
 	return len(requests)
 }
 
+// assertUnresolvedUntil advances to offset into slot, and checks the attesters of epoch every 100 ms.
+func (f *fixture) assertUnresolvedUntil(epoch duty.Epoch, slot duty.Slot, offset time.Duration) {
+	f.t.Helper()
+	for remaining := f.spec.SlotStart(slot).Add(offset).Sub(f.sample.Wall); remaining >= 0; remaining -= 100 * time.Millisecond {
+		f.advanceTo(slot, offset-remaining)
+		f.assertVerifiedRoot(duty.Attester, epoch, unresolvedRoot)
+	}
+}
+
 // assertVerifiedRoot checks the dependent root of a query's answer. The zero root means unresolved.
 func (f *fixture) assertVerifiedRoot(dutyType duty.Type, epoch duty.Epoch, expected duty.Root) {
 	f.t.Helper()

@@ -16,6 +16,13 @@ type headEvent struct {
 	order uint64
 	// receivedAt is on the monotonic clock, and the other times are on the Elapsed clock.
 	receivedAt, receivedElapsed, leaseEnd time.Duration
+	// ancestorSlot is the lowest slot at which a chain_reorg's two branches can have their common ancestor.
+	ancestorSlot duty.Slot
+}
+
+// mayReplaceRoot reports whether the event is a chain_reorg whose depth can reach the root of a boundary.
+func (e *headEvent) mayReplaceRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) bool {
+	return e.Kind == upstream.ChainReorg && e.ancestorSlot+1 < spec.FirstSlot(boundaryEpoch)
 }
 
 // getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
@@ -104,24 +111,21 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	if node.head.eventOrder > node.stream.openedOrder || m.now.Monotonic < node.head.seenAt+branchSwitchDelay {
 		lowerHeadSlot = min(lowerHeadSlot, node.stream.announcedSlot)
 	}
-	higherHeadSlot := max(event.Slot, node.head.slot)
-	ancestorSlot := lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	node.stream.branchSwitchEnd, node.replacedHead = m.now.Monotonic+branchSwitchDelay, node.lastHead
 	m.moveHead(node, event, node.lastHead.leaseEnd)
+	node.lastHead.ancestorSlot = lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	for _, b := range m.boundaries {
 		if !node.lastHead.getRoot(m.spec, b.epoch).IsZero() {
 			m.reportHeadRoot(node, b)
-		} else if ancestorSlot+1 < m.spec.FirstSlot(b.epoch) {
+		} else if node.lastHead.mayReplaceRoot(m.spec, b.epoch) {
 			if b.contestedOrder == 0 {
 				b.reorgAt = m.now.Monotonic
 			}
 			m.unsettleReport(node, b, branchSwitchDelay)
 			r := &b.reports[node.index]
-			// A probe can overtake the event, but a head event of another block precedes it.
-			mayBeNewRoot := r.isAheadOfStream || (r.eventOrder == 0 && m.now.Monotonic-r.knownAt < branchSwitchDelay)
-			r.order, r.eventOrder, r.reorgCount = m.advanceOrder(), 0, r.reorgCount+1
-			r.isAheadOfStream, r.repeatAfter = false, 0 // A second reorg can return to root.
-			if r.reorgCount == 1 && !mayBeNewRoot && m.reachesBoundary(higherHeadSlot, event.Depth, b) {
+			isOvertakenByProbe := r.isAheadOfStream && m.now.Monotonic < r.knownAt+branchSwitchDelay
+			r.order, r.eventOrder, r.reorgCount, r.isAheadOfStream = m.advanceOrder(), 0, r.reorgCount+1, false
+			if !isOvertakenByProbe {
 				r.repeatAfter = m.now.Monotonic + m.getLeaseDuration()
 			}
 			m.resetJob(&r.probeJob)
@@ -129,16 +133,12 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 	}
 }
 
-// reachesBoundary reports whether a reorg of depth slots from headSlot includes the last slot before the boundary.
-func (m *Machine) reachesBoundary(headSlot duty.Slot, depth uint64, b *boundary) bool {
-	return headSlot+1 < m.spec.FirstSlot(b.epoch)+min(duty.Slot(depth), headSlot)
-}
-
 // reportReplacedRoot applies the node's last chain_reorg to a boundary that the cursor reaches later, as after a pause.
 func (m *Machine) reportReplacedRoot(node *upstreamNode, b *boundary) {
-	reorg, r, root := &node.lastHead, &b.reports[node.index], node.replacedHead.getRoot(m.spec, b.epoch)
-	if reorg.Kind == upstream.ChainReorg && r.root.IsZero() && !root.IsZero() && m.reachesBoundary(max(reorg.Slot, node.replacedHead.Slot), reorg.Depth, b) {
-		m.setRoot(node, b, root, reorg.order)
+	if reorg, r := &node.lastHead, &b.reports[node.index]; r.root.IsZero() && reorg.mayReplaceRoot(m.spec, b.epoch) {
+		if root := node.replacedHead.getRoot(m.spec, b.epoch); !root.IsZero() {
+			m.setRoot(node, b, root, reorg.order)
+		}
 		r.isUnsettled, r.reorgCount, r.repeatAfter = true, 1, reorg.receivedAt+m.getLeaseDuration()
 	}
 }

@@ -134,8 +134,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 		m.revalidateOtherRoots(node, b, sent, root)
 	}
 	m.completeAttempt(sent)
-	m.setRoot(node, b, root, sent.ID)
-	r.leaseEnd, r.isServed = max(r.leaseEnd, leaseEnd), true
+	m.setServedRoot(node, b, root, sent, leaseEnd)
 	if previous := m.findBoundary(b.epoch - 1); previous != nil {
 		if implied := &previous.reports[node.index]; isImpliedBy(implied, r) {
 			m.setRoot(node, previous, implied.root, sent.ID)

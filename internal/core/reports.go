@@ -40,8 +40,7 @@ type report struct {
 	// isUnsettled is true if root may have changed. A probe that repeats root settles it only from settleAfter.
 	isUnsettled bool
 	settleAfter time.Duration
-	// repeatAfter replaces settleAfter for a repeated root, if later, after a reorg that must have replaced root
-	// unless the last slots before the boundary were empty.
+	// repeatAfter replaces settleAfter, if later, for a root that can be the one that a reorg has replaced.
 	repeatAfter time.Duration
 	// reorgCount counts the chain_reorg events since root was last settled.
 	reorgCount int
@@ -73,6 +72,19 @@ func (m *Machine) setRoot(node *upstreamNode, b *boundary, root duty.Root, order
 		r.heldOrder = m.order
 	}
 	r.root, r.order, r.reportedAt, r.isUnsettled, r.reorgCount = root, max(r.order, order), m.now.Elapsed, false, 0
+}
+
+// setServedRoot records the root in a duty endpoint's response. After a chain_reorg, a root that differs from the
+// replaced one shows that the endpoint has switched. If the replaced root is unknown, the response can be from that
+// branch: its root is then the best one to fire, but confirms nothing before repeatAfter.
+func (m *Machine) setServedRoot(node *upstreamNode, b *boundary, root duty.Root, sent *request, leaseEnd time.Duration) {
+	r := &b.reports[node.index]
+	reorgCount, repeatAfter, isReplacedRootUnknown := r.reorgCount, r.repeatAfter, r.reorgCount > 1 || r.root.IsZero()
+	m.setRoot(node, b, root, sent.ID)
+	r.leaseEnd, r.isServed = max(r.leaseEnd, leaseEnd), true
+	if isReplacedRootUnknown && sent.sentAt < repeatAfter {
+		r.isUnsettled, r.reorgCount, r.repeatAfter = true, reorgCount, repeatAfter
+	}
 }
 
 // unsettleReport contests the node's root of a boundary. A probe that repeats the root can restore the node's

@@ -112,7 +112,9 @@ func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
 	}
 	f.isHeld = nil
 	f.advanceTo(testSlot, 4050*time.Millisecond)
-	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
+	if proposers := f.machine.findDutyTrack(duty.Proposer, testSlot); !proposers.isUsable() || proposers.keyRoot != (duty.Root{9, 1}) {
+		t.Error("the new branch's duties cannot fire 50 ms after branchSwitchDelay")
+	}
 }
 
 func TestStaleUpstreamIsNoMajorityWhileTheOthersAreDistrusted(t *testing.T) {

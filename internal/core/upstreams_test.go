@@ -188,10 +188,32 @@ func TestProbeBetweenTwoUnannouncedBranchesIsNotTrusted(t *testing.T) {
 	f.sendInput(reorg)
 	f.nodes[0].branch = 1
 	f.sendInput(reorg)
-	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.assertUnresolvedUntil(testEpoch, testSlot+1, 2*time.Second)
 	f.nodes[0].branch = 2
-	f.advanceTo(testSlot, 6*time.Second)
+	f.advanceTo(testSlot+1, 6100*time.Millisecond) // One lease after the events.
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
+}
+
+func TestRepeatedRootIsDistrustedIfOnlyTheLowerHeadReachesIt(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot})
+	depth := uint64(testSlot - f.spec.FirstSlot(testEpoch))
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot - 2, Block: duty.Root{0, 1}, Depth: depth})
+	f.assertUnresolvedUntil(testEpoch+1, testSlot+1, 2*time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot + 1})
+	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10})
+}
+
+func TestFirstRootAfterAChainReorgFiresButIsNotVerified(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.startMachine()
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.isHeld, f.firedRoots = nil, nil
+	f.assertUnresolvedUntil(testEpoch, testSlot+1, 2*time.Second)
+	f.assertFiredRoots(duty.Root{9}, duty.Root{9}) // The proposals of both slots.
+	f.advanceTo(testSlot+1, 6100*time.Millisecond)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 
 func TestPastEpochIsNotKeyedByARootOfAnotherBranch(t *testing.T) {
@@ -239,6 +261,10 @@ func TestReorgJustBeforeABoundaryDelaysItsFirstRoot(t *testing.T) {
 	f.advanceTo(lastSlot+1, 0)
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
 	f.advanceTo(lastSlot+1, 2*time.Second)
+	if !f.machine.findDutyTrack(duty.Proposer, lastSlot+1).isUsable() {
+		t.Error("the proposal cannot fire 2.6 s after the reorg")
+	}
+	f.advanceTo(lastSlot+2, 2500*time.Millisecond) // One lease after the event.
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, duty.Root{11})
 }
 
