@@ -19,7 +19,7 @@ type candidate struct {
 	offset   time.Duration
 	accepted bool
 	// followsWall marks the wall clock minus one large step. It advances by the short suspends that the boot clock
-	// records. Without a boot clock a short suspend counts as a step, which is far more common.
+	// records.
 	followsWall bool
 	// assumesPause marks a clock that is correct only if a known step followed a pause of the virtual machine, which
 	// the boot clock does not record.
@@ -67,20 +67,19 @@ func (s *candidateSet) addPrevious(offset time.Duration) (stepped bool) {
 
 // updateWall records the wall clock's offset and reports whether it stepped further than drift explains.
 // knownStep is the part of the step that is not a suspend.
-func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration, hasBootClock bool) (stepped bool) {
+func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration) (stepped bool) {
 	step := current.offset - s.getWall().offset
 	if stepped = step.Abs() > s.getMaxExplainedStep(); stepped {
-		isKnownStep := knownStep.Abs() > stepTolerance
-		s.applyLargeStep(step, current, isKnownStep, hasBootClock && !isKnownStep)
+		s.applyLargeStep(step, current, knownStep.Abs() <= stepTolerance)
 	} else {
-		stepped = s.applySmallStep(step, knownStep, current, hasBootClock)
+		stepped = s.applySmallStep(step, knownStep, current)
 	}
 	s.mergeIntoWall()
 	return stepped
 }
 
 // applyLargeStep keeps the accepted candidates and adds the wall clock's new setting.
-func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, isKnownStep, isKnownSuspend bool) {
+func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, isKnownSuspend bool) {
 	reference := s.getReference()
 	wallWasAccepted := s.getWall().accepted
 	referenceIsWall := reference == *s.getWall()
@@ -93,7 +92,7 @@ func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, i
 		for _, c := range earlier[:copy(earlier[:], s.candidates)] {
 			if c == reference || !wallWasAccepted || isKnownSuspend {
 				c.offset, c.createdAt = c.offset+step, current.observedAt
-				c.assumesPause = c.assumesPause || isKnownStep
+				c.assumesPause = c.assumesPause || !isKnownSuspend
 				s.appendCandidate(c)
 			}
 		}
@@ -103,11 +102,11 @@ func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, i
 }
 
 // applySmallStep moves the wall clock, and reports whether its small steps add up to more than drift explains.
-func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current timedOffset, hasBootClock bool) (stepped bool) {
+func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current timedOffset) (stepped bool) {
 	for index := range s.candidates {
 		if c := &s.candidates[index]; c == s.getWall() {
 			c.offset += step
-		} else if c.followsWall && hasBootClock && step-knownStep >= minForwardStep {
+		} else if c.followsWall && step-knownStep >= minForwardStep {
 			c.offset += step - knownStep
 		}
 	}

@@ -121,7 +121,7 @@ func (e *Estimator) observeSample(sample Sample) {
 	if forwardStep > 0 {
 		e.allowSuspend(forwardStep, knownStep)
 	}
-	if e.set.updateWall(current, knownStep, sample.HasBootClock) {
+	if e.set.updateWall(current, knownStep) {
 		e.hasStepped = true
 		e.votes.discardBounds()
 		e.schedule.restart(sample.Monotonic, e.set.countAccepted())

@@ -24,7 +24,6 @@ func drawSimulation(t *rapid.T, minSourceCount int) *simulation {
 	slotDuration := rapid.SampledFrom([]time.Duration{2 * time.Second, 12 * time.Second}).Draw(t, "slotDuration")
 	s := newSimulation(t, rapid.Uint64().Draw(t, "seed"), slotDuration, rapid.IntRange(1, 4).Draw(t, "upstreamCount"), sources...)
 	s.randomizeClocks()
-	s.reportsSteps = rapid.Bool().Draw(t, "reportsSteps")
 	return s
 }
 
@@ -71,9 +70,7 @@ func TestIntervalContainsTrueTimeAcrossSuspends(t *testing.T) {
 		for range rapid.IntRange(1, 20).Draw(t, "suspendCount") {
 			s.sendRequests()
 			s.suspendHost(drawDuration(t, "suspendDuration", 0, time.Hour))
-			if s.reportsSteps {
-				s.wallError = drawDuration(t, "wallError", -maxDrift, maxDrift)
-			}
+			s.wallError = drawDuration(t, "wallError", -maxDrift, maxDrift)
 			s.requireInvariant(drawDuration(t, "runDuration", 0, time.Minute), s.containsTrueTime)
 		}
 		s.requireInvariant(32*s.slotDuration, s.containsTrueTime)

@@ -12,10 +12,8 @@ type Sample struct {
 	Wall time.Time
 	// Monotonic is positive and counts from an arbitrary origin. It stops during a suspend.
 	Monotonic time.Duration
-	// StepTotal is the sum of the wall clock's steps that are known not to be suspends.
+	// StepTotal is the sum of the wall clock's steps, without the suspends that the boot clock records.
 	StepTotal time.Duration
-	// HasBootClock is true if StepTotal includes every step, so that any other forward step is a suspend.
-	HasBootClock bool
 }
 
 // GetForwardStep returns how much further the wall clock has advanced since earlier than the monotonic clock: a
@@ -29,20 +27,17 @@ func (s Sample) GetForwardStep(earlier Sample) time.Duration {
 
 // MayFollowSuspend reports whether the monotonic clock may have stopped since earlier.
 func (s Sample) MayFollowSuspend(earlier Sample) bool {
-	return s.GetForwardStep(earlier) > 0 || s.removeKnownSteps(earlier).GetForwardStep(earlier) > 0
+	return s.GetForwardStep(earlier) > 0 || s.GetKnownSuspend(earlier) > 0
 }
 
-// GetKnownSuspend returns the duration of the suspends since earlier by the boot clock, or 0 without one.
+// GetKnownSuspend returns the duration of the suspends since earlier by the boot clock.
 func (s Sample) GetKnownSuspend(earlier Sample) time.Duration {
-	if !s.HasBootClock {
-		return 0
-	}
 	return s.removeKnownSteps(earlier).GetForwardStep(earlier)
 }
 
 // removeKnownSteps returns the sample as it would be without the known steps since earlier.
 func (s Sample) removeKnownSteps(earlier Sample) Sample {
-	return Sample{s.Wall.Add(earlier.StepTotal - s.StepTotal), s.Monotonic, earlier.StepTotal, s.HasBootClock}
+	return Sample{s.Wall.Add(earlier.StepTotal - s.StepTotal), s.Monotonic, earlier.StepTotal}
 }
 
 // Reading is a sample, an estimate of true time and an interval that contains true time.

@@ -54,12 +54,11 @@ type simulation struct {
 	drawLatency  func() time.Duration
 	upstreams    []simulatedUpstream
 	sources      []simulatedSource
-	// reportsSteps is true if the host distinguishes steps from suspends.
-	reportsSteps bool
 	// sendsDates is true if the upstreams' responses have a Date header. dateError is its offset from their clocks.
 	sendsDates bool
 	dateError  time.Duration
-	driftTotal time.Duration
+	// smoothError is the part of wallError that is not a step.
+	smoothError time.Duration
 	// trueTime counts from genesis. wallError is the wall clock minus true time.
 	trueTime, monotonic, wallError time.Duration
 	rateError                      float64
@@ -106,11 +105,13 @@ func (s *simulation) randomizeClocks() {
 // suspendHost advances true time and the wall clock, but not the monotonic clock.
 func (s *simulation) suspendHost(duration time.Duration) { s.trueTime += duration }
 
+// pauseVirtualMachine is a suspend that the boot clock does not record, followed by a step of the wall clock.
+func (s *simulation) pauseVirtualMachine(duration time.Duration) {
+	s.trueTime, s.smoothError = s.trueTime+duration, s.smoothError-duration
+}
+
 func (s *simulation) readClock() clock.Reading {
-	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic, HasBootClock: s.reportsSteps}
-	if s.reportsSteps {
-		sample.StepTotal = s.wallError - s.driftTotal
-	}
+	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic, StepTotal: s.wallError - s.smoothError}
 	s.reading = s.estimator.Read(sample)
 	return s.reading
 }
@@ -142,7 +143,7 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) (tim
 		increment := nextEventAt - s.monotonic
 		drift := time.Duration(float64(increment) * s.rateError)
 		s.monotonic, s.trueTime, s.wallError = nextEventAt, s.trueTime+increment-drift, s.wallError+drift
-		s.driftTotal += drift
+		s.smoothError += drift
 	}
 }
 

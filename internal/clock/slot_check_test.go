@@ -27,6 +27,12 @@ func runConfigurations(t *testing.T, upstreamCounts []int, test func(s *simulati
 	}
 }
 
+// runWithEachSuspend runs test with a suspend that the boot clock records, and with one that it does not.
+func runWithEachSuspend(t *testing.T, test func(s *simulation, suspend func(time.Duration))) {
+	runConfigurations(t, []int{1, 3}, func(s *simulation) { test(s, s.suspendHost) })
+	runConfigurations(t, []int{1, 3}, func(s *simulation) { test(s, s.pauseVirtualMachine) })
+}
+
 func (s *simulation) requireProblem(expected string) {
 	s.t.Helper()
 	if problem := s.estimator.GetStatus().Problem; !strings.Contains(problem, expected) || (problem == "") != (expected == "") {
@@ -87,6 +93,9 @@ func TestStepsWithinTheDriftBoundAreFollowed(t *testing.T) {
 	runConfigurations(t, []int{1, 3}, func(s *simulation) {
 		s.requireWithin(time.Second, s.isConfirmed)
 		for _, s.wallError = range []time.Duration{-maxDrift, maxDrift, 0, -maxDrift} {
+			if s.wallError == maxDrift {
+				s.requireInvariant(20*time.Second, s.hasFullWindows) // Latest follows a forward step gradually.
+			}
 			s.requireInvariant(3*s.slotDuration, s.isPlainInterval)
 		}
 	})
@@ -113,13 +122,13 @@ func TestLargeStepContinuesOnTheMonotonicClock(t *testing.T) {
 
 func TestSuspendContinuesOnTheWallClock(t *testing.T) {
 	for _, duration := range []time.Duration{5 * time.Second, time.Hour} {
-		runConfigurations(t, []int{1, 3}, func(s *simulation) {
+		runWithEachSuspend(t, func(s *simulation, suspend func(time.Duration)) {
 			s.runFor(10 * s.slotDuration)
 			for index := range s.upstreams {
 				s.sendCheck(index) // The answer arrives after the suspend and agrees with the monotonic clock.
 			}
 			elapsed := s.reading.Elapsed
-			s.suspendHost(duration)
+			suspend(duration)
 			if increment := s.readClock().Elapsed - elapsed; increment != duration {
 				s.t.Fatalf("Elapsed advanced by %s, expected %s", increment, duration)
 			}
@@ -141,26 +150,23 @@ func TestShortSuspendDoesNotOutdateUpstreamBounds(t *testing.T) {
 }
 
 func TestSuspendWithARejectedWallClockIsResolved(t *testing.T) {
-	runConfigurations(t, []int{1, 3}, func(s *simulation) {
-		s.reportsSteps = s.random.IntN(2) == 0
+	runWithEachSuspend(t, func(s *simulation, suspend func(time.Duration)) {
 		s.runFor(s.slotDuration)
 		s.wallError += 4 * time.Hour
 		s.runFor(s.slotDuration)
-		if s.reportsSteps {
-			s.suspendHost(2 * maxDrift)
-		}
+		s.suspendHost(2 * maxDrift)
 		s.requireInvariant(s.slotDuration, s.hasFullWindows)
-		s.suspendHost(time.Minute)
+		suspend(time.Minute)
 		s.requireInvariant(2*fixedLatency, s.containsTrueTime)
 		s.requireInvariant(10*s.slotDuration, s.hasFullWindows)
 	})
 }
 
-func TestStepDuringASuspendConfirmsNeitherClock(t *testing.T) {
+func TestStepDuringAVirtualMachinePauseConfirmsNeitherClock(t *testing.T) {
 	for _, step := range []time.Duration{4 * time.Hour, -4 * time.Hour} {
 		runConfigurations(t, []int{1, 3}, func(s *simulation) {
 			s.runFor(s.slotDuration)
-			s.suspendHost(time.Minute)
+			s.pauseVirtualMachine(time.Minute)
 			s.wallError += step
 			s.requireInvariant(20*s.slotDuration, s.isUnconfirmed)
 			s.wallError -= step
@@ -173,7 +179,6 @@ func TestKnownStepIsSeparatedFromASuspend(t *testing.T) {
 	for _, duration := range []time.Duration{800 * time.Millisecond, time.Minute} {
 		for _, step := range listLargeErrors() {
 			runConfigurations(t, []int{1, 3}, func(s *simulation) {
-				s.reportsSteps = true
 				s.runFor(s.slotDuration)
 				s.suspendHost(duration)
 				s.wallError += step
@@ -227,18 +232,18 @@ func TestSeriesOfShortSuspendsKeepsThePlainInterval(t *testing.T) {
 }
 
 func TestSuspendTooShortToResolveContinuesOnTheWallClock(t *testing.T) {
-	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+	runWithEachSuspend(t, func(s *simulation, suspend func(time.Duration)) {
 		s.runFor(s.slotDuration)
-		s.suspendHost(1200 * time.Millisecond)
+		suspend(1200 * time.Millisecond)
 		s.requireInvariant(4*s.slotDuration+2*fixedLatency, s.containsTrueTime)
 		s.requireInvariant(100*s.slotDuration, s.isPlainInterval)
 	})
 }
 
 func TestTieIsBrokenAfterTheWallClockWasRejected(t *testing.T) {
-	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+	runWithEachSuspend(t, func(s *simulation, suspend func(time.Duration)) {
 		s.runFor(s.slotDuration)
-		s.suspendHost(1200 * time.Millisecond)
+		suspend(1200 * time.Millisecond)
 		s.runFor(time.Second)
 		s.wallError -= 4 * time.Hour
 		s.requireInvariant(4*s.slotDuration+2*fixedLatency, s.containsTrueTime)
@@ -361,12 +366,12 @@ func TestExtremeSlotDoesNotConfirmTheClock(t *testing.T) {
 }
 
 func TestTwoSuspendsWithARejectedWallClockKeepTheCorrectClock(t *testing.T) {
-	runConfigurations(t, []int{1, 3}, func(s *simulation) {
+	runWithEachSuspend(t, func(s *simulation, suspend func(time.Duration)) {
 		s.runFor(s.slotDuration)
 		s.wallError -= 4 * time.Hour
 		s.runFor(s.slotDuration)
 		for _, duration := range []time.Duration{1200 * time.Millisecond, 3 * time.Second} {
-			s.suspendHost(duration)
+			suspend(duration)
 			s.requireInvariant(4*fixedLatency, s.containsTrueTime)
 		}
 	})
@@ -375,7 +380,6 @@ func TestTwoSuspendsWithARejectedWallClockKeepTheCorrectClock(t *testing.T) {
 func TestKnownSuspendIsNotACorrectionOfASlowWallClock(t *testing.T) {
 	for _, duration := range []time.Duration{4250 * time.Millisecond, 5 * time.Second, 5750 * time.Millisecond} {
 		runConfigurations(t, []int{1, 3}, func(s *simulation) {
-			s.reportsSteps = true
 			s.runFor(s.slotDuration)
 			s.wallError -= 5 * time.Second
 			s.runFor(4 * s.slotDuration)
@@ -389,7 +393,6 @@ func TestKnownSuspendIsNotACorrectionOfASlowWallClock(t *testing.T) {
 func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
 	for _, duration := range []time.Duration{3450 * time.Millisecond, 3900 * time.Millisecond, 6100 * time.Millisecond} {
 		runConfigurations(t, []int{1, 3}, func(s *simulation) {
-			s.reportsSteps = true
 			s.runFor(s.slotDuration)
 			s.suspendHost(duration)
 			s.wallError += 5 * time.Second
@@ -401,7 +404,6 @@ func TestTieBreakPrefersAKnownSuspendToAnAssumedPause(t *testing.T) {
 
 func TestStepBetweenTwoUnresolvedSuspendsKeepsTheCorrectClock(t *testing.T) {
 	runConfigurations(t, []int{1, 3}, func(s *simulation) {
-		s.reportsSteps = true
 		s.runFor(s.slotDuration)
 		s.suspendHost(2 * time.Second)
 		s.requireInvariant(time.Millisecond, s.containsTrueTime)
@@ -413,8 +415,10 @@ func TestStepBetweenTwoUnresolvedSuspendsKeepsTheCorrectClock(t *testing.T) {
 }
 
 func TestSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
-	s := newSimulationAtPhase(t, time.Second, 0, 0)
-	for _, s.wallError = range []time.Duration{0, time.Hour, time.Hour - 900*time.Millisecond, time.Hour, time.Hour + 900*time.Millisecond} {
-		s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
+	for _, step := range []time.Duration{5 * time.Second, time.Hour} {
+		s := newSimulationAtPhase(t, time.Second, 0, 0)
+		for _, s.wallError = range []time.Duration{0, step, step - 900*time.Millisecond, step, step + 900*time.Millisecond} {
+			s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
+		}
 	}
 }

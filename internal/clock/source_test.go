@@ -107,7 +107,7 @@ func TestLostMajorityWidensTheIntervalGradually(t *testing.T) {
 
 func TestSourcesDoNotExcludeASuspendThatChangedTheWallClockError(t *testing.T) {
 	s := startWithSources(t, maxDrift, newLocalSources(0))
-	s.suspendHost(time.Minute)
+	s.pauseVirtualMachine(time.Minute)
 	s.wallError = -maxDrift
 	s.requireInvariant(time.Second, s.containsTrueTime)
 	s.requireInvariant(time.Minute, s.hasFullWindows)
@@ -127,7 +127,7 @@ func TestStepKeepsTheEstimateFromSources(t *testing.T) {
 func TestKnownStepWithinTheDriftBoundSkipsNoWindow(t *testing.T) {
 	for _, sources := range [][]simulatedSource{nil, newLocalSources(0)} {
 		s := newSimulation(t, 1, 2*time.Second, 1, sources...)
-		s.wallError, s.reportsSteps = -maxDrift, true
+		s.wallError = -maxDrift
 		s.requireWithin(time.Minute, s.isConfirmed)
 		s.wallError = maxDrift
 		s.requireInvariant(time.Second, s.newAccuracyCondition(65*time.Millisecond))

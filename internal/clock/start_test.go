@@ -162,14 +162,6 @@ func TestCorrectionOfAConfirmedFastClockIsResolvedByHeads(t *testing.T) {
 	s.requireWithin(5*s.slotDuration, s.isPlainInterval)
 }
 
-func TestKnownSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
-	s := newSimulationAtPhase(t, time.Second, 0, 0)
-	s.reportsSteps = true
-	for _, s.wallError = range []time.Duration{0, 5 * time.Second, 5900 * time.Millisecond} {
-		s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
-	}
-}
-
 func TestAdvanceCountsASuspendDespiteABackwardStep(t *testing.T) {
 	start := convertToTime(day)
 	reading := clock.Reading{Sample: clock.Sample{Wall: start}, Latest: start}

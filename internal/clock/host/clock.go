@@ -30,10 +30,9 @@ func (c *Clock) Now() clock.Sample {
 	elapsed := now.Sub(c.start)
 	rateError := time.Duration(float64(elapsed) * settings.ClockRatePPM / 1e6)
 	return clock.Sample{
-		Wall:         now.Round(0).Add(settings.ClockOffset + rateError),
-		Monotonic:    time.Nanosecond + elapsed + rateError,
-		StepTotal:    c.steps.getStepTotal(now.Round(0).Sub(c.start)-elapsed) + settings.ClockOffset,
-		HasBootClock: c.steps.hasBootClock,
+		Wall:      now.Round(0).Add(settings.ClockOffset + rateError),
+		Monotonic: time.Nanosecond + elapsed + rateError,
+		StepTotal: c.steps.getStepTotal(now.Round(0).Sub(c.start)-elapsed) + settings.ClockOffset,
 	}
 }
 

@@ -7,9 +7,8 @@ import (
 
 // stepCounter separates the host's wall clock steps from its suspends.
 type stepCounter struct {
-	hasBootClock bool
-	// readSuspendTotal returns the time spent suspended since boot, or false if the system does not report it.
-	readSuspendTotal    func() (time.Duration, bool)
+	// readSuspendTotal returns the time spent suspended since boot.
+	readSuspendTotal    func() time.Duration
 	initialSuspendTotal time.Duration
 	cached              atomic.Pointer[clockDivergence]
 }
@@ -20,22 +19,18 @@ type clockDivergence struct {
 	total, stepTotal time.Duration
 }
 
-func newStepCounter(readSuspendTotal func() (time.Duration, bool)) *stepCounter {
-	counter := &stepCounter{readSuspendTotal: readSuspendTotal}
-	counter.initialSuspendTotal, counter.hasBootClock = readSuspendTotal()
+func newStepCounter(readSuspendTotal func() time.Duration) *stepCounter {
+	counter := &stepCounter{readSuspendTotal: readSuspendTotal, initialSuspendTotal: readSuspendTotal()}
 	counter.cached.Store(&clockDivergence{})
 	return counter
 }
 
-// getStepTotal returns the part of divergence that is known not to be suspends.
+// getStepTotal returns the part of divergence that is not suspends.
 // It makes system calls and allocates only when divergence has changed by more than sampling noise.
 func (c *stepCounter) getStepTotal(divergence time.Duration) time.Duration {
 	cached := c.cached.Load()
 	if (divergence - cached.total).Abs() > 2*maxSampleDuration {
-		cached = &clockDivergence{total: divergence}
-		if suspendTotal, ok := c.readSuspendTotal(); ok {
-			cached.stepTotal = divergence - (suspendTotal - c.initialSuspendTotal)
-		}
+		cached = &clockDivergence{total: divergence, stepTotal: divergence - (c.readSuspendTotal() - c.initialSuspendTotal)}
 		c.cached.Store(cached)
 	}
 	return cached.stepTotal

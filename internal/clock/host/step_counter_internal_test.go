@@ -1,14 +1,13 @@
 package host
 
 import (
-	"runtime"
 	"testing"
 	"time"
 )
 
 func TestStepTotalExcludesSuspends(t *testing.T) {
-	suspendTotal, reported := time.Hour, true
-	counter := newStepCounter(func() (time.Duration, bool) { return suspendTotal, reported })
+	suspendTotal := time.Hour
+	counter := newStepCounter(func() time.Duration { return suspendTotal })
 	requireStepTotal := func(divergence, expected time.Duration) {
 		t.Helper()
 		if stepTotal := counter.getStepTotal(divergence); stepTotal != expected {
@@ -19,12 +18,10 @@ func TestStepTotalExcludesSuspends(t *testing.T) {
 	requireStepTotal(time.Second, time.Second)
 	suspendTotal += time.Minute
 	requireStepTotal(time.Second+time.Minute, time.Second)
-	reported = false
-	requireStepTotal(time.Second, 0)
 }
 
-func TestOnlyLinuxReportsSuspends(t *testing.T) {
-	if suspendTotal, reported := readSuspendTotal(); reported != (runtime.GOOS == "linux") || suspendTotal < 0 {
-		t.Fatalf("readSuspendTotal() = %s, %t on %s", suspendTotal, reported, runtime.GOOS)
+func TestSuspendTotalIsPartOfTheUptime(t *testing.T) {
+	if suspendTotal, uptime := readSuspendTotal(), ReadUptime(); suspendTotal < 0 || suspendTotal >= uptime {
+		t.Fatalf("readSuspendTotal() = %s, expected a value in [0, %s)", suspendTotal, uptime)
 	}
 }

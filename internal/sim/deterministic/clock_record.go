@@ -22,7 +22,6 @@ func (p *process) updateClockRecord() {
 		p.disk.recordedBootTime = time.Time{}
 	} else if p.reading.Confirmed && p.getExcessUncertainty() == 0 {
 		p.disk.recordedBootTime = p.readClock().GetMidpoint().Add(-p.clock.readUptime())
-		p.disk.mayHaveWrongClockRecord = !p.isClockGuaranteed()
 	}
 }
 

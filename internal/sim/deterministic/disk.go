@@ -33,8 +33,6 @@ type disk struct {
 	hasBeenCorrupted bool
 	// recordedBootTime is the clock record, or zero.
 	recordedBootTime time.Time
-	// mayHaveWrongClockRecord is true if the process that wrote the record had no correct clock.
-	mayHaveWrongClockRecord bool
 }
 
 func newDisk(s *simulation, trustStore bool) (*disk, error) {

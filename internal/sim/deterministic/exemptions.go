@@ -102,12 +102,12 @@ func (o *operator) exemptForFence() {
 	o.exemptFor(3 * MaxDrift)
 }
 
-func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.getFenceTime() }
+func (o *operator) exemptValidator(index int) { o.liveness.changeTimes[index] = o.now }
 
 // isHealthySince reports whether the operator had recovered from all of its own faults at since, and has had none after.
 func (o *operator) isHealthySince(since time.Time) bool {
 	p := o.process
-	return p != nil && (p.hasConfirmedClock || o.clock.faultOffset == 0) && p.isClockGuaranteed() &&
+	return p != nil && (p.hasConfirmedClock || o.clock.faultOffset == 0) &&
 		o.liveness.activeFaultCount == 0 && !o.liveness.exemptUntil.After(since)
 }
 

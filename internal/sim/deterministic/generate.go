@@ -40,7 +40,7 @@ func GenerateScenario(seed uint64, slotCount int) *Scenario {
 	for index := range s.Operators {
 		ratePPM := drawElement(g, -maxRatePPM, 0, maxRatePPM)
 		s.Operators[index] = Operator{ClockOffset: g.drawExtremeDuration(s.getClockOffsetRange(ratePPM)), ClockRatePPM: ratePPM, TrustStore: g.drawBool(0.3)}
-		s.Operators[index].HasBootClock = g.drawBool(0.75)
+		g.drawBool(0) // This draw keeps the scenarios of the seeds in TestSeedsThatFoundDefects.
 	}
 	s.TimeSources = make([]TimeSource, drawElement(g, 0, 0, 0, 1, 3, 4))
 	faults := newFaultGenerator(g, s)

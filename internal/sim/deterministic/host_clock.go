@@ -8,9 +8,8 @@ import (
 
 // hostClock is a host's wall clock and monotonic clock, which share one oscillator.
 type hostClock struct {
-	trueTime     *eventQueue
-	ratePPM      float64
-	hasBootClock bool
+	trueTime *eventQueue
+	ratePPM  float64
 	// offset keeps the wall clock within MaxDrift. faultOffset is the sum of the active FaultWrongClock steps.
 	offset, faultOffset time.Duration
 	// steppedForwardAt is the true time of the last forward step of faultOffset. It can be the end of a pause of the
@@ -26,13 +25,9 @@ func getRateError(duration time.Duration, ratePPM float64) time.Duration {
 
 func (c *hostClock) readSample() clock.Sample {
 	rateError := getRateError(c.trueTime.elapsed, c.ratePPM)
-	sample := clock.Sample{
-		Wall:         c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
-		Monotonic:    time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
-		HasBootClock: c.hasBootClock,
+	return clock.Sample{
+		Wall:      c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
+		Monotonic: time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
+		StepTotal: c.offset + c.faultOffset,
 	}
-	if c.hasBootClock {
-		sample.StepTotal = c.offset + c.faultOffset
-	}
-	return sample
 }

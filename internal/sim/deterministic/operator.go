@@ -32,7 +32,7 @@ type operator struct {
 func newOperator(s *simulation, index int) (o *operator, err error) {
 	config := &s.scenario.Operators[index]
 	o = &operator{simulation: s, index: index, validators: initialValidators, firings: newFiringHistory()}
-	o.clock = hostClock{trueTime: &s.eventQueue, ratePPM: config.ClockRatePPM, hasBootClock: config.HasBootClock, offset: config.ClockOffset}
+	o.clock = hostClock{trueTime: &s.eventQueue, ratePPM: config.ClockRatePPM, offset: config.ClockOffset}
 	o.fastSubscriber.operator, o.slowSubscriber.operator = o, o
 	if o.disk, err = newDisk(s, config.TrustStore); err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 	}
 	p.isPaused = true
 	start := o.now
-	clockBefore, isCheckingClock := p.sampledClock, o.now.Before(o.liveness.clockRecoveryEnd)
+	isCheckingClock := o.now.Before(o.liveness.clockRecoveryEnd)
 	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
 	return func() {
 		if o.process == p {
@@ -85,7 +85,6 @@ func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
 			}
 			if isSuspend {
 				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
-				p.recordSuspend(clockBefore)
 			}
 			if !p.hasConfirmedClock && o.needsSlotBoundary() {
 				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
@@ -109,9 +108,6 @@ func (o *operator) stepClockWithinDrift() {
 func (o *operator) stepClockBeyondDrift(step time.Duration) {
 	if o.clock.faultOffset += step; step > 0 {
 		o.clock.steppedForwardAt = o.now
-	}
-	if p := o.process; p != nil && p.hasAmbiguousSuspend && o.now.Before(o.liveness.clockRecoveryEnd) {
-		p.waiveClockGuarantee()
 	}
 	o.exemptForClockRecovery()
 	o.notifyClockStep()

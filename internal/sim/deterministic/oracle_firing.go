@@ -54,7 +54,7 @@ func (p *process) checkSubmitted(records []record.Record) {
 		if header.ID.Incarnation == p.firings.incarnation { // A recovered record has been saved before.
 			earliest = getLaterTime(earliest, dueTime.Add(-MaxDrift-p.getExcessUncertainty()))
 		}
-		if p.now.Before(earliest) && p.isClockGuaranteed() {
+		if p.now.Before(earliest) {
 			p.reportViolation("P2 early record", "%s of slot %d is saved %s before its due time", header.Type, header.Slot, dueTime.Sub(p.now))
 		}
 	}
@@ -64,7 +64,7 @@ func (p *process) checkSubmitted(records []record.Record) {
 func (p *process) getForeignValidators(identity dutyKey) validatorSet {
 	foreign, dueTime := ^p.managed, p.chain.GetDueTime(identity.dutyType, identity.slot)
 	for index, addedAt := range p.addedAt {
-		if dueTime.Before(addedAt) && p.isClockGuaranteed() {
+		if dueTime.Before(addedAt) {
 			foreign |= 1 << index
 		}
 	}
@@ -125,7 +125,7 @@ func (p *process) checkFired(header *duty.Event, rows *record.Rows) {
 }
 
 func (p *process) checkInsideSlot(event *duty.Event) {
-	if offset := p.now.Sub(p.chain.GetSlotStart(event.Slot)); (offset < 0 || offset >= p.getSlotDuration()) && p.isClockGuaranteed() {
+	if offset := p.now.Sub(p.chain.GetSlotStart(event.Slot)); offset < 0 || offset >= p.getSlotDuration() {
 		p.reportViolation("P2 outside slot", "%s of slot %d has status fired %s after the slot's start", event.Type, event.Slot, offset)
 	}
 }

@@ -54,7 +54,7 @@ func (p *process) checkOutageQuery() {
 		}
 	}
 	p.counts[CountOutageQueries]++
-	if result := p.snapshot.QueryDuties(p.readClock().Elapsed, duty.Attester, p.chain.GetSlot(p.now), ""); result.Status != duty.Unresolved && p.isClockGuaranteed() {
+	if result := p.snapshot.QueryDuties(p.readClock().Elapsed, duty.Attester, p.chain.GetSlot(p.now), ""); result.Status != duty.Unresolved {
 		p.reportViolation("P3 answer without a lease", "status %s while every upstream is unreachable", result.Status)
 	}
 }

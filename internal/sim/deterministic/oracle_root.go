@@ -100,7 +100,7 @@ func (u *upstreamServer) hasAnnouncedEveryReorg(since time.Time) bool {
 // checkRootIsNotOrphaned checks the root of an unverified firing.
 func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
 	canonicalRoot := p.chain.GetCanonicalRoot(dutyType, epoch, p.now)
-	if root == canonicalRoot || !p.isClockGuaranteed() {
+	if root == canonicalRoot {
 		return
 	}
 	p.counts[CountNonCanonicalFirings]++
@@ -150,7 +150,7 @@ func (p *process) getNamingTime(index int, boundary duty.Epoch) (namedAt time.Ti
 // checkRootIsFresh checks that root is canonical, or that an upstream has held it both within one lease and since
 // the last event that the process has received from that upstream.
 func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root duty.Root) {
-	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) || !p.isClockGuaranteed() {
+	if root == p.chain.GetCanonicalRoot(dutyType, epoch, p.now) {
 		return
 	}
 	leaseStart := p.getLeaseStart()

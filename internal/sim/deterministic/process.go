@@ -57,13 +57,7 @@ type process struct {
 	// already being written when a validator is removed still fires.
 	foreignValidators map[duty.EventID]validatorSet
 
-	hasConfirmedClock, mayTrustWrongClock bool
-	// waivedAt is when mayTrustWrongClock was last set.
-	waivedAt time.Time
-	// hasAmbiguousSuspend is true until the process has had time to tell its last suspend from a step.
-	hasAmbiguousSuspend bool
-	// sampledClock is the host clock at the last step. The process sees a later step and a suspend as one change.
-	sampledClock hostClock
+	hasConfirmedClock bool
 	// stepCount counts the steps since stepWindowStart.
 	stepCount       int
 	stepWindowStart time.Duration
@@ -87,7 +81,7 @@ func (o *operator) startProcess() {
 		StoreChain: p.writer.store.GetChain(), HistoryLoss: p.writer.store.GetHistoryLoss(), Seed: o.random.Uint64(),
 		ClockHistory: o.loadClockHistory(),
 	})
-	o.process, p.mayTrustWrongClock = p, o.disk.mayHaveWrongClockRecord && !o.disk.recordedBootTime.IsZero()
+	o.process = p
 	o.exemptStart(p.writer.store.GetHistoryLoss())
 	p.stepMachine(core.Wakeup{})
 	if len(o.scenario.TimeSources) > 0 {
@@ -131,7 +125,6 @@ func (p *process) resumeTasks() {
 
 func (p *process) stepMachine(input core.Input) {
 	p.countStep()
-	p.sampledClock = p.clock
 	effects := p.machine.Step(p.clock.readSample(), input)
 	p.traceStep(input, effects)
 	p.reading = effects.Reading

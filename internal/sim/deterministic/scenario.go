@@ -49,9 +49,7 @@ type Operator struct {
 	ClockRatePPM float64
 	// InitialClockError is added to the wall clock from before the store's creation until InitialErrorDuration has passed.
 	InitialClockError, InitialErrorDuration time.Duration
-	// HasBootClock lets the host tell a step from a suspend, as CLOCK_BOOTTIME does on Linux.
-	HasBootClock bool
-	TrustStore   bool
+	TrustStore                              bool
 }
 
 // TimeSource describes an NTP server that all operators use.

@@ -68,7 +68,7 @@ func (s *subscriber) checkSlotEvent(event *duty.Event) {
 	isValid := event.Status == duty.OnTime && delay <= 2*MaxDrift+duty.LateThreshold+s.process.getExcessUncertainty() ||
 		event.Status == duty.Late && delay < s.getSlotDuration() ||
 		event.Status == duty.Missed && event.Reason != ""
-	if (delay < 0 || !isValid) && s.process.isClockGuaranteed() {
+	if delay < 0 || !isValid {
 		s.reportViolation("P1 slot status", "slot %d has status %q, %s after its start", event.Slot, event.Status, delay)
 	}
 }

@@ -17,13 +17,6 @@ const (
 type pollState struct {
 	historyStart, nextPollAt time.Duration
 	lastSample               clock.Sample
-	// measuredAt is the true time of the last poll that every source answered.
-	measuredAt time.Time
-}
-
-// mayHoldMeasurement reports whether a measurement from before instant can still narrow the interval.
-func (p *process) mayHoldMeasurement(instant time.Time) bool {
-	return len(p.scenario.TimeSources) > 0 && !p.polls.measuredAt.After(instant)
 }
 
 func (p *process) pollTimeSources() {
@@ -34,14 +27,9 @@ func (p *process) pollTimeSources() {
 	p.polls.lastSample = sample
 	if sample.Monotonic >= p.polls.nextPollAt {
 		p.polls.nextPollAt = sample.Monotonic + min(clock.ComputePollInterval(sample.Monotonic-p.polls.historyStart), maxPollInterval)
-		polledAt, isComplete := p.now, true
 		for index := range p.scenario.TimeSources {
 			measurement := p.measureTimeSource(index, sample)
 			p.sendInput(measurement.Duration, measurement)
-			isComplete = isComplete && measurement.Err == nil
-		}
-		if isComplete {
-			p.scheduleTask(2*maxPacketDelay+time.Millisecond, func() { p.polls.measuredAt = polledAt })
 		}
 	}
 	p.scheduleTask(minPollInterval, p.pollTimeSources)

@@ -1,0 +1,9 @@
+package host
+
+import "golang.org/x/sys/unix"
+
+// The boot clock counts suspends. The monotonic clock, which the Go runtime reads too, does not.
+const (
+	bootClockID      = unix.CLOCK_BOOTTIME
+	monotonicClockID = unix.CLOCK_MONOTONIC
+)
