@@ -15,16 +15,15 @@ const (
 	clockRecordInterval = time.Minute
 )
 
-// computeBootTime returns the time of the host's boot according to a clock that currently reads now.
-func computeBootTime(now time.Time) time.Time { return now.Add(-host.ReadUptime()) }
+// newInitialClockRecord records the wall clock, so that the first start detects a step.
+func newInitialClockRecord() clock.Record {
+	uptime := host.ReadUptime()
+	return clock.Record{BootTime: time.Now().Add(-uptime), ValidAt: uptime}
+}
 
 // loadClockHistory continues the clock that an earlier process recorded in this boot.
 func (s *Scheduler) loadClockHistory(openStore *store.Store) clock.History {
-	bootTime := openStore.ReadBootTime()
-	if bootTime.IsZero() {
-		return clock.History{IsLost: true}
-	}
-	return clock.History{Previous: clock.Sample{Wall: bootTime.Add(host.ReadUptime()), Monotonic: s.clock.Now().Monotonic}}
+	return openStore.ReadClockRecord().GetHistory(s.clock.Now().Monotonic, host.ReadUptime())
 }
 
 // maintainClockRecord records the clock while exactly one is confirmed, and invalidates a contradicted record.
@@ -32,19 +31,19 @@ func (a *actor) maintainClockRecord() {
 	var recordedBootTime time.Time
 	var refreshAt time.Duration
 	for range a.clockUpdates {
-		var bootTime time.Time
+		var clockRecord clock.Record
 		reading := a.readClock()
-		if reading.Confirmed && reading.Latest.Sub(reading.Earliest) <= 2*a.config.MaxDrift+clockRecordTolerance {
-			bootTime = computeBootTime(reading.GetMidpoint())
+		if reading.Confirmed && !reading.Ambiguous {
+			clockRecord = clock.NewRecord(reading, a.config.MaxDrift, host.ReadUptime())
 		} else if !reading.Contradicted {
 			continue
 		}
 		wasPaused := a.clock.Now().Wall.Sub(reading.Wall).Abs() > clockRecordTolerance
-		if wasPaused || (bootTime.Sub(recordedBootTime).Abs() <= clockRecordTolerance && reading.Monotonic < refreshAt) {
+		if wasPaused || (clockRecord.BootTime.Sub(recordedBootTime).Abs() <= clockRecordTolerance && reading.Monotonic < refreshAt) {
 			continue
 		}
-		recordedBootTime, refreshAt = bootTime, reading.Monotonic+clockRecordInterval
-		if err := a.store.WriteBootTime(bootTime); err != nil {
+		recordedBootTime, refreshAt = clockRecord.BootTime, reading.Monotonic+clockRecordInterval
+		if err := a.store.WriteClockRecord(clockRecord); err != nil {
 			a.config.Logger.Warn("clock record is outdated; the next start may wait for a slot boundary", "error", err)
 		}
 	}

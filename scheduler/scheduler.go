@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -54,7 +53,7 @@ type Scheduler struct {
 // and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
 // the directory as a lost disk and fires no attestation until the next epoch.
 func InitStore(config Config) error {
-	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir, BootTime: computeBootTime(time.Now())})
+	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir, ClockRecord: newInitialClockRecord()})
 }
 
 // New validates config and returns a scheduler. It starts no goroutine and does not open the store.

@@ -26,6 +26,13 @@ type candidate struct {
 	assumesPause bool
 	// createdAt is the monotonic time of the step that led to this setting.
 	createdAt time.Duration
+	// age is the time since the wall clock left this setting. The error grows with it, at maxRateError.
+	age time.Duration
+}
+
+// addSuspend advances the clock by a time for which the monotonic clock was stopped.
+func (c *candidate) addSuspend(duration time.Duration) {
+	c.offset, c.age = c.offset+duration, c.age+duration
 }
 
 // timedOffset is a wall clock offset and the monotonic time of its observation.
@@ -45,6 +52,8 @@ type candidateSet struct {
 	// lowest and highest are the wall clock's extremes since the last unexplained step. They detect a series of
 	// small steps in one direction.
 	lowest, highest timedOffset
+	// updatedAt is the monotonic time at which the candidates' ages hold.
+	updatedAt time.Duration
 }
 
 func (s *candidateSet) getWall() *candidate { return &s.candidates[len(s.candidates)-1] }
@@ -54,13 +63,16 @@ func (s *candidateSet) getMaxExplainedStep() time.Duration { return 2*s.maxDrift
 // resetWall sets the wall clock's offset and discards its extremes.
 func (s *candidateSet) resetWall(current timedOffset) {
 	s.getWall().offset, s.getWall().createdAt = current.offset, current.observedAt
-	s.lowest, s.highest = current, current
+	s.lowest, s.highest, s.updatedAt = current, current, current.observedAt
 }
 
-// addPrevious adds the clock of an earlier process if the wall clock has stepped since, and reports whether it has.
-func (s *candidateSet) addPrevious(offset time.Duration) (stepped bool) {
-	if stepped = (s.getWall().offset - offset).Abs() > s.getMaxExplainedStep(); stepped {
-		s.candidates = slices.Insert(s.candidates, 0, candidate{offset: offset, followsWall: true})
+// addPrevious reports whether the wall clock has stepped away from the clock of an earlier process. It adds that clock
+// unless its rate error alone explains the step.
+func (s *candidateSet) addPrevious(offset, age time.Duration) (stepped bool) {
+	previous := candidate{offset: offset, followsWall: true, age: age}
+	stepped = (s.getWall().offset - offset).Abs() > s.getMaxExplainedStep()
+	if stepped && !s.getBounds(previous).overlaps(s.getBounds(*s.getWall())) {
+		s.candidates = slices.Insert(s.candidates, 0, previous)
 	}
 	return stepped
 }
@@ -68,12 +80,16 @@ func (s *candidateSet) addPrevious(offset time.Duration) (stepped bool) {
 // updateWall records the wall clock's offset and reports whether it stepped further than drift explains.
 // knownStep is the part of the step that is not a suspend.
 func (s *candidateSet) updateWall(current timedOffset, knownStep time.Duration) (stepped bool) {
+	for index := range s.candidates {
+		s.candidates[index].age += current.observedAt - s.updatedAt
+	}
 	step := current.offset - s.getWall().offset
 	if stepped = step.Abs() > s.getMaxExplainedStep(); stepped {
 		s.applyLargeStep(step, current, knownStep.Abs() <= stepTolerance)
 	} else {
 		stepped = s.applySmallStep(step, knownStep, current)
 	}
+	s.getWall().age, s.updatedAt = 0, current.observedAt
 	s.mergeIntoWall()
 	return stepped
 }
@@ -91,8 +107,8 @@ func (s *candidateSet) applyLargeStep(step time.Duration, current timedOffset, i
 		var earlier [maxCandidateCount]candidate
 		for _, c := range earlier[:copy(earlier[:], s.candidates)] {
 			if c == reference || !wallWasAccepted || isKnownSuspend {
-				c.offset, c.createdAt = c.offset+step, current.observedAt
-				c.assumesPause = c.assumesPause || !isKnownSuspend
+				c.addSuspend(step)
+				c.createdAt, c.assumesPause = current.observedAt, c.assumesPause || !isKnownSuspend
 				s.appendCandidate(c)
 			}
 		}
@@ -107,7 +123,7 @@ func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current tim
 		if c := &s.candidates[index]; c == s.getWall() {
 			c.offset += step
 		} else if c.followsWall && step-knownStep >= minForwardStep {
-			c.offset += step - knownStep
+			c.addSuspend(step - knownStep)
 		}
 	}
 	aboveLowest := current.offset - s.lowest.offset - s.lowest.getRateMargin(current.observedAt)
@@ -121,10 +137,10 @@ func (s *candidateSet) applySmallStep(step, knownStep time.Duration, current tim
 	wall := *s.getWall()
 	switch {
 	case belowHighest > s.getMaxExplainedStep():
-		s.getWall().offset = s.highest.offset
+		s.getWall().offset, s.getWall().age = s.highest.offset, current.observedAt-s.highest.observedAt
 	case aboveLowest > s.getMaxExplainedStep():
 		// Short suspends of a correct clock also add up. The earlier setting is used only if the wall clock is rejected.
-		*s.getWall() = candidate{offset: s.lowest.offset, createdAt: wall.createdAt}
+		*s.getWall() = candidate{offset: s.lowest.offset, createdAt: wall.createdAt, age: current.observedAt - s.lowest.observedAt}
 	default:
 		return false
 	}
@@ -192,7 +208,9 @@ func (s *candidateSet) getMaxOffset() time.Duration {
 	return slices.MaxFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.offset, b.offset) }).offset
 }
 
-func (s *candidateSet) getBounds(c candidate) interval { return newInterval(c.offset, s.maxDrift) }
+func (s *candidateSet) getBounds(c candidate) interval {
+	return newInterval(c.offset, s.maxDrift+scaleDuration(c.age, maxRateError))
+}
 
 // spanAccepted returns the span of the accepted candidates, or the wall clock's bounds if none is accepted.
 func (s *candidateSet) spanAccepted() interval {

@@ -142,6 +142,23 @@ func BenchmarkSlotChecks(b *testing.B) {
 				return elapsed
 			})
 		}
+		measure("restart,head-only", func(s *simulation) time.Duration {
+			s.runFor(3 * slotDuration)
+			s.restartAfter(0)
+			for index := range s.upstreams {
+				s.upstreams[index].blockDelay = slotDuration / 6
+			}
+			elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
+			return elapsed
+		})
+		measure("absurd-slot", func(s *simulation) time.Duration {
+			s.readClock()
+			for index := range s.upstreams {
+				s.reportSlot(index, time.Unix(1<<50, 0))
+			}
+			elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
+			return elapsed
+		})
 		for _, clockError := range listLargeErrors() {
 			for _, name := range []string{"start=", "start-with-dates=", "reboot="} {
 				measure(name+clockError.String(), func(s *simulation) (lastConfirmedAt time.Duration) {

@@ -21,15 +21,6 @@ type Config struct {
 	History History
 }
 
-// History decides what confirms the first clock. One agreeing slot check can miss an error of almost a slot, so checks
-// on both sides of a slot boundary are required if IsLost is true or the wall clock has stepped away from Previous.
-type History struct {
-	// Previous is a sample of the clock that was last confirmed in this boot, or zero.
-	Previous Sample
-	// IsLost is true if a step since the last confirmed clock cannot be detected, as after a reboot.
-	IsLost bool
-}
-
 // Estimator combines clock samples, slot checks and time source measurements into readings.
 // It is deterministic and not safe for concurrent use.
 type Estimator struct {
@@ -87,9 +78,10 @@ func (e *Estimator) updateReading(sample Sample) {
 	e.reading.Estimate = sample.Wall.Add(estimate - wallOffset)
 	e.reading.Earliest = sample.Wall.Add(bounds.lower - wallOffset)
 	e.reading.Latest = sample.Wall.Add(bounds.upper - wallOffset)
-	// Several clocks that together span a slot leave no firing window and do not identify the current slot.
+	// An interval that spans a slot leaves no firing window and does not identify the current slot.
 	acceptedCount := e.set.countAccepted()
-	e.reading.Confirmed = acceptedCount == 1 || acceptedCount > 1 && bounds.getWidth() < e.votes.slotDuration
+	e.reading.Confirmed = acceptedCount > 0 && bounds.getWidth() < e.votes.slotDuration
+	e.reading.Ambiguous = acceptedCount > 1 && bounds.getWidth() > 2*e.set.maxDrift
 	e.reading.Contradicted = acceptedCount == 0 && e.votes.isContradicted(&e.set, sample.Monotonic)
 	if acceptedCount == 0 && !e.reading.Contradicted {
 		e.reading.Confirmed = e.isExemptUntilSlotOne()
@@ -110,10 +102,12 @@ func (e *Estimator) observeSample(sample Sample) {
 		e.set.resetWall(current)
 		e.schedule.restart(sample.Monotonic, 0)
 		previous := e.history.Previous
-		e.hasStepped = !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic))
+		e.hasStepped = !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic), e.history.Age)
 		if e.hasStepped || e.history.IsLost {
 			e.votes.setNeedsBoundary(true)
 			e.votes.validFrom = sample.Monotonic
+		} else if e.history.IsConfirmed {
+			e.votes.allowLateHeads()
 		}
 	}
 	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
@@ -172,9 +166,9 @@ func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate 
 		}
 	}
 
-	// An estimate within MaxDrift of both ends keeps every firing window as long as it is without sources.
-	centered := newInterval(bounds.lower+e.set.maxDrift, 0).span(newInterval(bounds.upper-e.set.maxDrift, 0))
-	return bounds, bounds.clamp(centered.clamp(estimate))
+	// At most MaxDrift before Latest, the estimate keeps every firing window as long as it is without sources. At most
+	// MaxDrift after Earliest, it makes no duty due earlier than drift explains. In a wider interval the second rule wins.
+	return bounds, bounds.clamp(min(max(estimate, bounds.upper-e.set.maxDrift), bounds.lower+e.set.maxDrift))
 }
 
 // AddSlotCheck records an upstream's answer. It must follow the first Read, and the next Read reflects it.

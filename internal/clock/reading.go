@@ -49,6 +49,8 @@ type Reading struct {
 	Elapsed time.Duration
 	// Confirmed is false while the interval cannot be relied on. Nothing is emitted then.
 	Confirmed bool
+	// Ambiguous is true if the interval spans several clocks. It narrows again once the upstreams select one.
+	Ambiguous bool
 	// Contradicted is true if the reading is unconfirmed because the upstreams contradict every known clock.
 	Contradicted bool
 }
@@ -58,16 +60,14 @@ type Reading struct {
 func (r Reading) Advance(sample Sample) Reading {
 	wallIncrement, monotonicIncrement := sample.Wall.Sub(r.Wall), sample.Monotonic-r.Monotonic
 	maxIncrement := max(wallIncrement, monotonicIncrement, sample.removeKnownSteps(r.Sample).Wall.Sub(r.Wall))
-	r.Sample = sample
+	minIncrement := min(wallIncrement, monotonicIncrement)
+	r.Sample, r.Ambiguous = sample, r.Ambiguous || maxIncrement-minIncrement >= minForwardStep
 	r.Estimate = r.Estimate.Add(monotonicIncrement)
-	r.Earliest = r.Earliest.Add(min(wallIncrement, monotonicIncrement))
+	r.Earliest = r.Earliest.Add(minIncrement)
 	r.Latest = r.Latest.Add(maxIncrement)
 	r.Elapsed += maxIncrement
 	return r
 }
-
-// GetMidpoint returns the time with the least possible error. Estimate can be further from an end of the interval.
-func (r Reading) GetMidpoint() time.Time { return r.Earliest.Add(r.Latest.Sub(r.Earliest) / 2) }
 
 // GetDeadline returns the wall clock time at which Latest reaches slotEnd.
 func (r Reading) GetDeadline(slotEnd time.Time) time.Time {

@@ -59,6 +59,8 @@ type simulation struct {
 	dateError  time.Duration
 	// smoothError is the part of wallError that is not a step.
 	smoothError time.Duration
+	// wallCorrectAt is the true time of the last reading at which the wall clock was within maxDrift.
+	wallCorrectAt time.Duration
 	// trueTime counts from genesis. wallError is the wall clock minus true time.
 	trueTime, monotonic, wallError time.Duration
 	rateError                      float64
@@ -111,6 +113,9 @@ func (s *simulation) pauseVirtualMachine(duration time.Duration) {
 }
 
 func (s *simulation) readClock() clock.Reading {
+	if s.wallError.Abs() <= maxDrift {
+		s.wallCorrectAt = s.trueTime
+	}
 	sample := clock.Sample{Wall: convertToTime(s.trueTime + s.wallError), Monotonic: s.monotonic, StepTotal: s.wallError - s.smoothError}
 	s.reading = s.estimator.Read(sample)
 	return s.reading
@@ -140,11 +145,14 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) (tim
 			}
 			nextEventAt = min(nextEventAt, s.deliveries[0].monotonic)
 		}
-		increment := nextEventAt - s.monotonic
-		drift := time.Duration(float64(increment) * s.rateError)
-		s.monotonic, s.trueTime, s.wallError = nextEventAt, s.trueTime+increment-drift, s.wallError+drift
-		s.smoothError += drift
+		s.advanceClocks(nextEventAt - s.monotonic)
 	}
+}
+
+func (s *simulation) advanceClocks(increment time.Duration) {
+	drift := time.Duration(float64(increment) * s.rateError)
+	s.monotonic, s.trueTime, s.wallError = s.monotonic+increment, s.trueTime+increment-drift, s.wallError+drift
+	s.smoothError += drift
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -185,11 +193,12 @@ func (s *simulation) isConfirmed() bool { return s.reading.Confirmed }
 
 func (s *simulation) isUnconfirmed() bool { return !s.reading.Confirmed }
 
-// hasFullWindows reports whether the reading is correct and leaves each duty the window of a plain interval.
+// hasFullWindows reports whether the reading is correct and leaves each duty the window of a plain interval, less
+// 200 ppm at each end for the time since the wall clock was correct.
 func (s *simulation) hasFullWindows() bool {
-	reading := s.reading
+	reading, rateMargin := s.reading, time.Duration(float64(s.trueTime-s.wallCorrectAt)*200e-6*(1+2*math.Abs(s.rateError)))
 	return reading.Confirmed && s.containsTrueTime() &&
-		max(reading.Latest.Sub(reading.Estimate), reading.Estimate.Sub(reading.Earliest)) <= maxDrift
+		reading.Estimate.Sub(reading.Earliest) <= maxDrift && reading.Latest.Sub(reading.Estimate) <= maxDrift+2*rateMargin
 }
 
 func (s *simulation) isPlainInterval() bool {

@@ -351,16 +351,22 @@ func TestSettledClockRequestsFewChecks(t *testing.T) {
 	})
 }
 
+// reportSlot answers a check of upstream at once, with the slot that begins at slotStart.
+func (s *simulation) reportSlot(upstream int, slotStart time.Time) {
+	s.estimator.AddSlotCheck(clock.SlotCheck{
+		Upstream: upstream, SentAt: s.monotonic, ReceivedAt: s.monotonic,
+		SlotStart: slotStart, SlotEnd: slotStart.Add(s.slotDuration), SlotDuration: s.slotDuration,
+	})
+}
+
 func TestExtremeSlotDoesNotConfirmTheClock(t *testing.T) {
 	for _, slotStart := range []time.Time{time.Unix(1<<50, 0), time.Unix(-1<<50, 0)} {
 		for phase := time.Duration(0); phase < 12*time.Second; phase += 250 * time.Millisecond {
 			s := newSimulationAtPhase(t, phase, 0, 0)
 			s.readClock()
-			s.estimator.AddSlotCheck(clock.SlotCheck{
-				SentAt: 1, ReceivedAt: 1, SlotStart: slotStart, SlotEnd: slotStart.Add(s.slotDuration), SlotDuration: s.slotDuration,
-			})
+			s.reportSlot(0, slotStart)
 			s.requireInvariant(0, s.isUnconfirmed)
-			s.requireWithin(2*s.slotDuration, s.isPlainInterval)
+			s.requireWithin(s.slotDuration+2*time.Second, s.isPlainInterval)
 		}
 	}
 }
@@ -421,4 +427,43 @@ func TestSmallStepOfARejectedWallClockIsIgnored(t *testing.T) {
 			s.requireInvariant(3*s.slotDuration, s.containsTrueTime)
 		}
 	}
+}
+
+func TestUnresolvedStepMakesNoDutyDueEarly(t *testing.T) {
+	for _, initialError := range []time.Duration{0, 5 * time.Second} {
+		s := newSimulationAtPhase(t, time.Second, initialError, 1)
+		s.requireWithin(time.Second, s.isConfirmed)
+		s.upstreams[0].unreachable = true
+		s.wallError -= 5 * time.Second
+		s.requireInvariant(time.Minute, func() bool {
+			return s.reading.Ambiguous && s.containsTrueTime() && s.reading.Estimate.Sub(s.reading.Earliest) <= maxDrift
+		})
+	}
+}
+
+func TestRetainedClockWidensByItsRateErrorAcrossRestarts(t *testing.T) {
+	for _, sign := range []time.Duration{-1, 1} {
+		s := newSimulationAtPhase(t, time.Second, sign*maxDrift, 0)
+		s.runFor(s.slotDuration)
+		s.wallError, s.rateError = s.wallError+4*time.Hour, float64(sign)*100e-6
+		for range 5 {
+			s.requireInvariant(3*s.slotDuration, s.isCorrectOrUnconfirmed)
+			s.requireInvariant(5*time.Minute, s.hasFullWindows)
+			s.restartAfter(5 * time.Minute)
+		}
+		s.wallError = 0
+		s.requireWithin(3*s.slotDuration, s.isPlainInterval)
+	}
+}
+
+func TestRetainedClockThatSpansASlotIsUnconfirmed(t *testing.T) {
+	s := newSimulationAtPhase(t, time.Second, 0, 0)
+	s.runFor(s.slotDuration)
+	s.wallError = 4 * time.Hour
+	s.runFor(7 * time.Hour)
+	s.requireInvariant(s.slotDuration, s.hasFullWindows)
+	s.requireWithin(time.Hour, s.isUnconfirmed)
+	s.requireProblem("until the wall clock is corrected")
+	s.wallError = 0
+	s.requireWithin(0, s.isPlainInterval)
 }

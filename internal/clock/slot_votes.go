@@ -57,7 +57,14 @@ func (v *slotVotes) agreesWithDate(set *candidateSet, check SlotCheck) bool {
 func (v *slotVotes) setNeedsBoundary(needsBoundary bool) {
 	for index := range v.upstreams {
 		upstream := &v.upstreams[index]
-		upstream.needsBoundary, upstream.needsSlotStart, upstream.hasContradictingDate = needsBoundary, false, false
+		upstream.needsBoundary, upstream.needsSlotStart, upstream.hasContradictingDate, upstream.allowsLateHead = needsBoundary, false, false, false
+	}
+}
+
+// allowLateHeads lets a head that is behind support the wall clock, until a clock is accepted or the wall clock steps.
+func (v *slotVotes) allowLateHeads() {
+	for index := range v.upstreams {
+		v.upstreams[index].allowsLateHead = true
 	}
 }
 
@@ -66,7 +73,7 @@ func (v *slotVotes) discardBounds() {
 	v.firstCheckAt = 0
 	for index := range v.upstreams {
 		upstream := &v.upstreams[index]
-		upstream.hasBounds, upstream.hasRetained, upstream.hasContradictingDate = false, false, false
+		upstream.hasBounds, upstream.hasRetained, upstream.hasContradictingDate, upstream.allowsLateHead = false, false, false, false
 	}
 }
 

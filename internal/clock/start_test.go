@@ -12,6 +12,17 @@ func (s *simulation) setHistory(history clock.History) {
 	s.estimator = clock.NewEstimator(clock.Config{MaxDrift: maxDrift, UpstreamCount: len(s.upstreams), History: history})
 }
 
+// restartAfter replaces the estimator after downtime, and passes on the record of its last reading.
+func (s *simulation) restartAfter(downtime time.Duration) {
+	record := clock.NewRecord(s.reading, maxDrift, s.monotonic)
+	s.advanceClocks(downtime)
+	s.setHistory(record.GetHistory(s.monotonic, s.monotonic))
+	s.deliveries = nil
+	for index := range s.upstreams {
+		s.upstreams[index].lastSentAt = 0
+	}
+}
+
 func (s *simulation) isCorrectOrUnconfirmed() bool { return s.isUnconfirmed() || s.containsTrueTime() }
 
 // newSimulationAtPhase starts at phase into a 12 s slot, with one exact upstream.
@@ -221,4 +232,42 @@ func TestFastestUpstreamThatSharesTheErrorConfirmsNoClockAfterAReboot(t *testing
 			s.requireInvariant(5*s.slotDuration, s.isUnconfirmed)
 		})
 	}
+}
+
+func TestLateBlockDoesNotDelayARestart(t *testing.T) {
+	for _, sendsDates := range []bool{false, true} {
+		for phase := time.Duration(0); phase < 12*time.Second; phase += 500 * time.Millisecond {
+			s := newSimulationAtPhase(t, time.Second, 0, 1)
+			s.sendsDates = sendsDates
+			s.runFor(s.slotDuration)
+			s.upstreams[0].blockDelay = 3 * s.slotDuration
+			s.restartAfter(phase)
+			s.requireWithin(fixedLatency+1, s.isPlainInterval)
+			s.requireInvariant(10*s.slotDuration, s.isPlainInterval)
+		}
+	}
+}
+
+func TestLateHeadSupportsNoStepAroundARestart(t *testing.T) {
+	for _, step := range []time.Duration{5 * time.Second, time.Minute} {
+		for _, stepsAfterStart := range []bool{false, true} {
+			s := newSimulationAtPhase(t, 9*time.Second, 0, 1)
+			s.runFor(s.slotDuration)
+			s.restartAfter(0)
+			if stepsAfterStart {
+				s.readClock()
+			}
+			s.wallError += step
+			s.requireInvariant(10*s.slotDuration, s.isCorrectOrUnconfirmed)
+		}
+	}
+}
+
+func TestOutdatedRecordDoesNotDelayAWallClockThatStepped(t *testing.T) {
+	s := newSimulationAtPhase(t, time.Second, 0, 0)
+	s.runFor(s.slotDuration)
+	s.rateError = 100e-6
+	s.restartAfter(day)
+	s.wallError = 0
+	s.requireWithin(s.slotDuration+time.Second, s.isPlainInterval)
 }

@@ -43,6 +43,9 @@ type upstreamClock struct {
 	// needsSlotStart is true while it does so only by evidence from just after a boundary. Slot 0 without a date gives
 	// no lower bound.
 	needsSlotStart bool
+	// allowsLateHead is true while the wall clock is one that an earlier process confirmed. A late block would not
+	// have stopped that process, so it does not delay this one.
+	allowsLateHead bool
 	// reportsClock is true once a check was not HeadOnly. Until then each late block falsifies an upper bound.
 	reportsClock bool
 }
@@ -80,6 +83,10 @@ func (u *upstreamClock) addCheck(check SlotCheck, upstreamDrift time.Duration) {
 // updateRetained applies the bounds of one check. The lower end decreases only on checks from two consecutive
 // slots, because one upper bound can result from a late block.
 func (u *upstreamClock) updateRetained(checkBounds interval) {
+	if u.hasRetained && !u.retained.widen(u.getMaxHeadLag()).overlaps(checkBounds) {
+		// No late block explains the difference, so the earlier reports say nothing about this clock.
+		u.hasRetained, u.needsBoundary = false, true
+	}
 	if !u.hasRetained {
 		u.retained, u.hasRetained = checkBounds, true
 	}
@@ -110,6 +117,8 @@ func (u *upstreamClock) getSupportedBounds() interval {
 	bounds := u.getRetainedBounds()
 	if u.needsSlotStart {
 		bounds.upper = u.getLocatedBounds().upper
+	} else if u.allowsLateHead && !u.reportsClock {
+		bounds.upper += u.getMaxHeadLag()
 	}
 	return bounds
 }
@@ -144,7 +153,11 @@ func (u *upstreamClock) getCorroboratedBounds() interval {
 	if u.reportsClock {
 		return interval{u.bounds.lower, u.secondUpper}
 	}
-	return interval{u.bounds.lower, u.secondUpper + maxHeadLagSlots*u.lastCheck.SlotDuration}
+	return interval{u.bounds.lower, u.secondUpper + u.getMaxHeadLag()}
+}
+
+func (u *upstreamClock) getMaxHeadLag() time.Duration {
+	return maxHeadLagSlots * u.lastCheck.SlotDuration
 }
 
 func (u *upstreamClock) getRateMargin(now time.Duration) time.Duration {

@@ -48,7 +48,7 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 		node.head.suspectedOrder = m.advanceOrder()
 	}
 	isCheckDue := isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime)
-	isClockAmbiguous := !m.now.Confirmed || m.now.Latest.Sub(m.now.Earliest) > 2*m.config.MaxDrift
+	isClockAmbiguous := !m.now.Confirmed || m.now.Ambiguous
 	// One upstream's response advances checkTime, but confirmation needs timely responses from half of them.
 	isCheckPending := !m.now.Confirmed && len(node.healthJob.inFlight) > 0 && node.healthJob.inFlight[0].sentAt >= node.healthReceivedAt
 	isUrgent := node.healthSentAt == 0 || isCheckPending || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)

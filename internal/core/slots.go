@@ -59,8 +59,8 @@ func (m *Machine) advanceCursor() bool {
 	case !m.waitFor(m.getDeadlineDelay()):
 		m.publishWrite()
 		m.startWrite()
-	case m.now.Latest.Sub(m.now.Earliest) <= 2*m.config.MaxDrift || m.waitFor(m.getStartDelay(m.cursor.slot+1)):
-		// A wider interval spans two clocks after a step. It can narrow again, which reopens the window.
+	case !m.now.Ambiguous || m.waitFor(m.getStartDelay(m.cursor.slot+1)):
+		// An ambiguous interval can narrow again, which reopens the window.
 		m.closeSlot()
 		m.effects.WakeAfter = 0
 		return false

@@ -5,31 +5,42 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
 )
 
 const (
 	clockRecordExtension = ".clock"
-	clockRecordSize      = sha256.Size + 8 + checksumSize
+	clockRecordSize      = sha256.Size + 3*8 + checksumSize
 )
 
-// ReadBootTime returns the value of the last WriteBootTime. It returns the zero time if the clock record is missing,
+// ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
 // unreadable, torn or from another boot.
-func (s *Store) ReadBootTime() time.Time {
+func (s *Store) ReadClockRecord() (clockRecord clock.Record) {
 	block, _ := s.clockRecord.readContent(clockRecordSize) // The checksum rejects the result of a failed read.
 	d := newDecoder(block)
 	var bootDigest [sha256.Size]byte
 	d.readBytes(bootDigest[:])
-	bootTime := time.UnixMicro(int64(d.readUint64()))
-	if d.failed || bootDigest != s.clockRecord.bootDigest {
-		return time.Time{}
+	clockRecord.BootTime = time.UnixMicro(int64(d.readUint64()))
+	if len(d.remaining) > 0 { // A record without these fields is unconfirmed and as old as the boot.
+		clockRecord.ValidAt, clockRecord.IsConfirmed = time.Duration(d.readUint64()), d.readUint64() == 1
 	}
-	return bootTime
+	if d.failed || bootDigest != s.clockRecord.bootDigest {
+		return clock.Record{}
+	}
+	return clockRecord
 }
 
-// WriteBootTime overwrites the clock record with one unsynced write. bootTime is the time of the host's boot according
-// to the confirmed clock. The zero time invalidates the record.
-func (s *Store) WriteBootTime(bootTime time.Time) error {
-	content := binary.LittleEndian.AppendUint64(s.clockRecord.bootDigest[:], uint64(bootTime.UnixMicro()))
+// WriteClockRecord overwrites the clock record with one unsynced write. The zero value invalidates it.
+func (s *Store) WriteClockRecord(clockRecord clock.Record) error {
+	var confirmedFlag uint64
+	if clockRecord.IsConfirmed {
+		confirmedFlag = 1
+	}
+	content := s.clockRecord.bootDigest[:]
+	for _, field := range [...]uint64{uint64(clockRecord.BootTime.UnixMicro()), uint64(clockRecord.ValidAt), confirmedFlag} {
+		content = binary.LittleEndian.AppendUint64(content, field)
+	}
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

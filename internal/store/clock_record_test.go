@@ -1,26 +1,30 @@
 package store
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestClockRecordIsValidUntilInvalidatedOrRebooted(t *testing.T) {
 	n, bootTime := newMemoryNode(t, 1), time.Unix(1_800_000_000, 0)
-	assertBootTime := func(expected time.Time) {
+	assertRecord := func(expected clock.Record) {
 		t.Helper()
 		n.reopenStore()
-		if actual := n.ReadBootTime(); !actual.Equal(expected) {
-			t.Fatalf("ReadBootTime() = %s, expected %s", actual, expected)
+		if actual := n.ReadClockRecord(); !actual.BootTime.Equal(expected.BootTime) || actual.ValidAt != expected.ValidAt || actual.IsConfirmed != expected.IsConfirmed {
+			t.Fatalf("ReadClockRecord() = %+v, expected %+v", actual, expected)
 		}
 	}
-	assertBootTime(time.Time{})
-	for _, written := range []time.Time{bootTime, {}, bootTime} {
-		require.NoError(t, n.WriteBootTime(written))
-		assertBootTime(written)
+	assertRecord(clock.Record{})
+	require.NoError(t, n.clockRecord.overwriteContent(binary.LittleEndian.AppendUint64(n.clockRecord.bootDigest[:], uint64(bootTime.UnixMicro()))))
+	assertRecord(clock.Record{BootTime: bootTime})
+	for _, written := range []clock.Record{{BootTime: bootTime, ValidAt: time.Hour}, {}, {BootTime: bootTime, ValidAt: -time.Hour, IsConfirmed: true}} {
+		require.NoError(t, n.WriteClockRecord(written))
+		assertRecord(written)
 	}
 	n.disk.SetBootID("second boot")
-	assertBootTime(time.Time{})
+	assertRecord(clock.Record{})
 }

@@ -13,8 +13,8 @@ import (
 	"io/fs"
 	"slices"
 	"syscall"
-	"time"
 
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -71,13 +71,13 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.createEmptyStore(options.BootTime), s.Close()); err != nil {
+	if err := errors.Join(s.createEmptyStore(options.ClockRecord), s.Close()); err != nil {
 		return fmt.Errorf("data directory %s: %w", options.DataDir, err)
 	}
 	return nil
 }
 
-func (s *Store) createEmptyStore(bootTime time.Time) error {
+func (s *Store) createEmptyStore(clockRecord clock.Record) error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
@@ -87,8 +87,8 @@ func (s *Store) createEmptyStore(bootTime time.Time) error {
 		return err
 	}
 	err := s.Commit(record.Commit{})
-	if err == nil && !bootTime.IsZero() {
-		err = s.WriteBootTime(bootTime)
+	if err == nil && !clockRecord.BootTime.IsZero() {
+		err = s.WriteClockRecord(clockRecord)
 	}
 	if err != nil && s.active != nil {
 		return errors.Join(err, s.removeSegment(s.active.segment), s.removeFile(s.marker.path))

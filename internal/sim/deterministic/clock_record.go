@@ -10,18 +10,15 @@ func (c *hostClock) readUptime() time.Duration { return c.readSample().Monotonic
 
 // loadClockHistory reads the clock record as the scheduler does.
 func (o *operator) loadClockHistory() clock.History {
-	if o.disk.recordedBootTime.IsZero() {
-		return clock.History{IsLost: true}
-	}
-	return clock.History{Previous: clock.Sample{Wall: o.disk.recordedBootTime.Add(o.clock.readUptime()), Monotonic: o.clock.readSample().Monotonic}}
+	return o.disk.clockRecord.GetHistory(o.clock.readSample().Monotonic, o.clock.readUptime())
 }
 
 // updateClockRecord writes the clock record as the scheduler does.
 func (p *process) updateClockRecord() {
 	if p.reading.Contradicted {
-		p.disk.recordedBootTime = time.Time{}
-	} else if p.reading.Confirmed && p.getExcessUncertainty() == 0 {
-		p.disk.recordedBootTime = p.readClock().GetMidpoint().Add(-p.clock.readUptime())
+		p.disk.clockRecord = clock.Record{}
+	} else if p.reading.Confirmed && !p.reading.Ambiguous {
+		p.disk.clockRecord = clock.NewRecord(p.reading, MaxDrift, p.clock.readUptime())
 	}
 }
 

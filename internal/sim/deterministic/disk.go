@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
@@ -31,8 +32,7 @@ type disk struct {
 	faultCounts      map[FaultKind]int
 	stalledUntil     time.Time
 	hasBeenCorrupted bool
-	// recordedBootTime is the clock record, or zero.
-	recordedBootTime time.Time
+	clockRecord      clock.Record
 }
 
 func newDisk(s *simulation, trustStore bool) (*disk, error) {
@@ -91,7 +91,7 @@ func (d *disk) crashStore(openStore *store.Store, pending *record.Operation) {
 // losePower empties the runtime directory in half of the cases, as on a tmpfs.
 func (d *disk) losePower() {
 	d.fileSystem.LosePower()
-	d.recordedBootTime = time.Time{}
+	d.clockRecord = clock.Record{}
 	if d.random.drawBool(0.5) {
 		d.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
 	}

@@ -10,7 +10,7 @@ func (s *simulation) awaitsSlotOne(instant time.Time) bool {
 	return instant.Before(s.chain.GetSlotStart(1)) && slices.ContainsFunc(s.scenario.Upstreams, func(u Upstream) bool { return u.OmitsDate })
 }
 
-// getExcessUncertainty returns how much wider than the drift bound an unresolved clock step has made the interval.
+// getExcessUncertainty returns how much wider than the drift bound a clock step has made the interval.
 func (p *process) getExcessUncertainty() time.Duration {
 	reading := p.readClock()
 	return max(reading.Latest.Sub(reading.Earliest)-2*MaxDrift, 0)

@@ -52,7 +52,7 @@ func (p *process) checkSubmitted(records []record.Record) {
 		dueTime := p.chain.GetDueTime(header.Type, header.Slot)
 		earliest := p.chain.GetSlotStart(header.Slot)
 		if header.ID.Incarnation == p.firings.incarnation { // A recovered record has been saved before.
-			earliest = getLaterTime(earliest, dueTime.Add(-MaxDrift-p.getExcessUncertainty()))
+			earliest = getLaterTime(earliest, dueTime.Add(-MaxDrift))
 		}
 		if p.now.Before(earliest) {
 			p.reportViolation("P2 early record", "%s of slot %d is saved %s before its due time", header.Type, header.Slot, dueTime.Sub(p.now))

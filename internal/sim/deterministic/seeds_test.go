@@ -49,7 +49,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsThatFoundDefects(t *testing.T) {
-	for seed, slotCount := range map[uint64]int{2494: 1000, 3282: 1000, 6431: 1000, 6766: 1000, 3849881: 60, 11131418: 10} {
+	for seed, slotCount := range map[uint64]int{2494: 1000, 3282: 1000, 6431: 1000, 6766: 1000, 3849881: 60, 11131418: 10, 20092999: 40} {
 		runSeed(t, seed, slotCount)
 	}
 }
