@@ -97,8 +97,10 @@ func (f *faultGenerator) addUpstreamFault(start time.Time, duration time.Duratio
 	var faults []beaconnode.Fault
 	switch fault.Kind {
 	case beaconnode.FaultOtherChain:
-		// A node changes its chain in a restart. Its streams close before the new process answers.
-		faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(maxEventDelay)})
+		// A restart fails requests before the new process answers. A proxy's switch, in odd seeds, only closes the streams.
+		if s.Seed%2 == 0 {
+			faults = append(faults, beaconnode.Fault{Kind: beaconnode.FaultCutOff, Start: start, End: start.Add(maxEventDelay)})
+		}
 		fault.End = fault.End.Add(maxRetryTime)
 	case beaconnode.FaultError, beaconnode.FaultHang:
 		fault.StatusCode = drawElement(f.generator, 400, 429, 500, 503)

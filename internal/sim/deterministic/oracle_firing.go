@@ -89,6 +89,8 @@ func (p *process) checkPublished(records []record.Record) {
 			p.reportViolation("P2 changed outcome", "event %s is published as missed after it fired", header.ID)
 		case header.Voided:
 			p.counts[CountVoidRecords]++
+		case header.Reason == duty.ReasonDeadline && header.ID.Incarnation == p.firings.incarnation:
+			p.checkMissedRoot(header)
 		case header.Reason == duty.ReasonAlreadyFired:
 			p.counts[CountMovedAttestations] += len(rows.Validators)
 		case header.Reason == duty.ReasonHistoryUnknown && rows != nil: // A corrupt record has no rows.

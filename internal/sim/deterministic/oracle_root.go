@@ -6,20 +6,15 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/upstream"
 )
-
-// maxAmbiguousSwitchDelay is how long an upstream may serve the old branch after a chain_reorg without a head event,
-// unless isCertainReorg holds.
-const maxAmbiguousSwitchDelay = time.Second
 
 // receivedEvents is what one upstream has told a process.
 type receivedEvents struct {
 	lastHead, lastReorg sentEvent
 	// hasOneReorg is true if exactly one chain_reorg has followed lastHead.
 	hasOneReorg bool
-	// conclusiveReorgs holds the events since lastHead after which no duty endpoint can mislead the process.
+	// conclusiveReorgs holds the events since lastHead whose depth is meaningful.
 	conclusiveReorgs []sentEvent
 }
 
@@ -34,7 +29,7 @@ func (p *process) recordEvent(event sentEvent) {
 	case upstream.ChainReorg:
 		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
-		if fault := view.FindFault(beaconnode.FaultOldBranch); event.isContiguous && (fault == nil || fault.Delay < maxAmbiguousSwitchDelay) {
+		if event.isContiguous {
 			received.conclusiveReorgs = append(received.conclusiveReorgs, event)
 		}
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && p.now.Sub(event.sentAt) > maxEventDelay {
@@ -70,24 +65,10 @@ func (p *process) getInformedTime(index int, boundary duty.Epoch) time.Time {
 			informedAt = event.sentAt
 		}
 	}
-	if p.isCertainReorg(&received.lastReorg, boundary) {
-		informedAt = getLaterTime(informedAt, received.lastReorg.sentAt)
-	}
 	if informedAt.Before(p.clock.steppedForwardAt) {
 		return time.Time{}
 	}
 	return informedAt
-}
-
-// isCertainReorg reports whether the event's depth reaches boundary from either head, and no other reorg overlaps it.
-func (p *process) isCertainReorg(event *sentEvent, boundary duty.Epoch) bool {
-	since := event.sentAt.Add(-p.getSlotDuration() - leaseMargin)
-	isOverlapping := func(reorg chain.Reorg) bool {
-		return reorg.Time.After(since) && !reorg.Time.After(p.now) && !reorg.Time.Equal(event.sentAt)
-	}
-	higherHeadSlot := max(event.Slot, p.chain.GetHead(event.sentAt.Add(-1)).Slot)
-	return event.isContiguous && higherHeadSlot+1 < p.chain.GetFirstSlot(boundary)+duty.Slot(event.Depth) &&
-		p.upstreams[event.Upstream].hasAnnouncedEveryReorg(since) && !slices.ContainsFunc(p.scenario.Chain.Reorgs, isOverlapping)
 }
 
 // hasAnnouncedEveryReorg reports whether the upstream's only faults since then are in how it switches branches.
@@ -120,6 +101,16 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 	}
 	if p.getUpstreamHealth(since) != majorityFaulty && !p.wasCanonical(dutyType, epoch, root, since) && !p.mayWinTie(dutyType, epoch, root) {
 		p.reportViolation("P2 minority root", "%s of epoch %d fired under root %s, which no majority has held for %s", dutyType, epoch, formatRoot(root), p.now.Sub(since))
+	}
+}
+
+// checkMissedRoot checks that duties that are reported missed, as after a pause, are not those of a branch that every
+// upstream had left before their slot.
+func (p *process) checkMissedRoot(event *duty.Event) {
+	since := event.SlotStart.Add(-maxEventDelay)
+	if !event.DependentRoot.IsZero() && !p.wasCanonical(event.Type, event.Epoch, event.DependentRoot, since) &&
+		!p.hadUpstreamFault(since.Add(-p.getUpstreamRecoveryTime())) && !p.hadUpstreamFault(p.liveness.exemptSince.Add(-p.getUpstreamRecoveryTime())) {
+		p.reportViolation("P1 orphaned miss", "%s of slot %d is missed under root %s", event.Type, event.Slot, formatRoot(event.DependentRoot))
 	}
 }
 
