@@ -73,15 +73,14 @@ func (s *Store) removeSegment(removed *segment) error {
 	return nil
 }
 
-// abandonDeletedLog stops commits to a log that was deleted while this process had it open, and to the next one.
-// It takes the lock again, because the directory may have been replaced too.
+// abandonDeletedLog stops commits to a log that was deleted or moved while this process had it open.
 func (s *Store) abandonDeletedLog() error {
-	if s.active == nil || s.active.files[logFile] == nil {
+	if s.active == nil || !s.active.hasCheckpoint() {
 		return nil
 	}
 	reader, err := s.catalog.fileSystem.OpenReader(s.catalog.getPath(fileID{s.active.segment.number, logFile}))
 	if errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(s.abandonLog(s.active), s.abandonLog(s.next), s.unlockDirectory(), s.lockDirectory())
+		return s.abandonDirectory()
 	}
 	if err != nil {
 		return err

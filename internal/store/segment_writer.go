@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+
+	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 // segmentWriter holds the open files of a segment that this process created.
@@ -117,10 +119,18 @@ func (s *Store) syncActiveLog() error {
 	if err == nil {
 		err = s.linkLog(s.active)
 	}
-	if err != nil {
-		return errors.Join(err, s.abandonDeletedLog(), s.abandonLog(s.active))
+	switch {
+	case errors.Is(err, vfs.ErrDeleted):
+		return errors.Join(err, s.abandonDirectory())
+	case err != nil:
+		return errors.Join(err, s.abandonLog(s.active))
 	}
 	return nil
+}
+
+// abandonDirectory follows the deletion of the active log. The next log and the locked directory may be deleted too.
+func (s *Store) abandonDirectory() error {
+	return errors.Join(s.abandonLog(s.active), s.abandonLog(s.next), s.unlockDirectory(), s.lockDirectory())
 }
 
 // abandonLog stops using a log after a failure: the kernel may have dropped its dirty pages, and a later sync would

@@ -31,6 +31,17 @@ func (f osFile) WriteBuffers(offset int64, buffers ...[]byte) error {
 	return nil
 }
 
+func (f osFile) Sync() error { return errors.Join(f.syncData(), f.checkLinked()) }
+
+// checkLinked fails for a deleted file, whose sync succeeds although nothing in it is durable.
+func (f osFile) checkLinked() error {
+	var status unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &status); err != nil || status.Nlink > 0 {
+		return os.NewSyscallError("fstat", err)
+	}
+	return &fs.PathError{Op: "sync", Path: f.Name(), Err: ErrDeleted}
+}
+
 // skipBytes returns buffers without their first length bytes. It does not modify its argument.
 func skipBytes(buffers [][]byte, length int) [][]byte {
 	for index, buffer := range buffers {

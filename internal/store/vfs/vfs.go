@@ -10,6 +10,9 @@ import (
 // ErrLocked means that another process, or another store in this process, holds the directory lock.
 var ErrLocked = errors.New("locked by another dutyd process")
 
+// ErrDeleted means that a synced file no longer has a directory entry.
+var ErrDeleted = errors.New("file has been deleted")
+
 // FileSystem holds every operation through which the store reaches its host. It is safe for concurrent use.
 // A missing file or directory is an error that matches fs.ErrNotExist.
 type FileSystem interface {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"bifrost.internal/dutyd/internal/record"
@@ -30,4 +31,21 @@ func TestCommitToADeletedLogFailsOnce(t *testing.T) {
 			requireRecreatedDirectory(t, n)
 		})
 	}
+}
+
+func TestCommitToALogReplacedByItsCopyFailsOnce(t *testing.T) {
+	n := newDiskNode(t)
+	expected := n.fireSlots(1, 2)
+	require.NoError(t, n.Maintain(2))
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(n.options.DataDir)))
+	require.NoError(t, os.RemoveAll(n.options.DataDir))
+	require.NoError(t, os.Rename(copyDirectory, n.options.DataDir))
+	requireErrorText(t, n.Commit(record.Commit{}), "deleted")
+	expected = append(expected, n.fireSlots(3, 3)...)
+	requireErrorText(t, Init(n.options), "locked")
+	n.reopenStore()
+	events, err := n.loadEvents(0)
+	require.NoError(t, err)
+	requireEqual(t, "history", events, expected)
 }
