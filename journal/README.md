@@ -36,3 +36,4 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
+| | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |
