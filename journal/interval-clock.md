@@ -14,7 +14,7 @@ All arithmetic is on offsets: a time minus the monotonic clock. The offset of a 
 - A check that is sent when a hypothetical clock reaches a slot boundary compares the upstream with that clock. Two such checks, just outside the allowed range, test a clock as sharply as the latency permits. Bisection is used only while something is wrong.
 - The wall clock and its settings before large steps are candidates. Votes accept or reject candidates and never move one, because upstreams are not time sources.
 
-A rejected wall clock leaves the node on the monotonic clock, with the same ± `max-drift`. Widening that at 100 ppm would close the 167 ms aggregation window of 2 s slots after 28 minutes, so it is not widened, and slot checks keep testing it.
+A rejected wall clock leaves the node on the monotonic clock. At first its interval was not widened, to keep the 167 ms aggregation window of 2 s slots open. [That was reversed](#caveats-that-were-faults).
 
 ## What failed
 
@@ -70,6 +70,26 @@ Two of 10,100 seeds confirmed their first clock too late. After an outage across
 | The `Date` header bounds an upstream's clock to a second at any phase, also before genesis | A clock and record that are both +5 s wrong are confirmed in 0 of 1,000 seeds, against 14.7 / 20.4 without it |
 
 A proxy can set the header, so a contradicting date rejects nothing. It only requires checks on both sides of a boundary.
+
+## Caveats that were faults
+
+The release check counts a caveat that excuses a wrong result under default settings as a fault. Each fix below has a test that fails when the fix alone is undone, except the macOS one, which has been compiled but not run.
+
+| Caveat | Cause | Fix | Effect and cost |
+|-|-|-|-|
+| A duty can be saved early while a step is unresolved | In an interval that spans two clocks, the estimate followed the older one, even if that was ahead | The estimate is at most `max-drift` after `earliest`. One `min` replaces the span | After a backward step, duties are late or missed until it is resolved: a median of 3.7 s for −5 s at 12 s slots |
+| A retained clock's rate error is not added | See the design above. Seed 20092999/40 missed true time by 9 µs, and a day at 100 ppm is 8.6 s, of which slot checks notice only what exceeds 1 s | Each candidate has an age, and the clock record carries it to the next process | A wall clock that stays wrong now closes the windows: for aggregations after 2.4 h at 12 s slots and 7 min at 2 s. The promises do not cover that clock, and P2 wins |
+| Outside Linux a suspend can confirm a wrong clock | I had assumed that only Linux has a boot clock. On macOS, `CLOCK_MONOTONIC_RAW` counts sleep and `CLOCK_UPTIME_RAW`, which Go reads, does not. No other system builds | Both systems read a boot clock, and the mode without one is deleted | The oracle lost its only exemption from clock safety |
+| A late block delays a start if upstreams report only their head | A restart asked more of a clock than the running process had | The record says whether the clock was confirmed. If so, and without a step, a head may lag 32 slots, as while running | With blocks half a slot late, p99 falls from over 40 slots to 0.4 s. With blocks 1/6 slot late, from 1.5 s |
+| One absurd slot report delays a start by two boundaries | Retained bounds moved outward only on checks from two consecutive slots | A report over 32 slots from the retained bounds replaces them, and needs one boundary | p50 / p99 at 12 s slots fall from 17.0 / 22.7 to 7.1 / 11.2 s |
+
+What failed or was rejected:
+
+- **Keeping the sources' estimate in a wide interval**, instead of raising it to `earliest + max-drift`. After a forward step with the sources lost, the interval is 1 s plus the rate error wide, and `latest` closed the aggregation window before the estimate opened it: 2 of 1,500 seeds.
+- **The oracle never needed its allowance for early records.** With the old estimate and no allowance, 5,000 seeds of 40 slots pass: a seed's older clock is always the right one. Only the unit test covers that fix.
+- **Bounding a retained clock by slot checks** would keep the windows open, but makes upstreams time sources. The first version that did so selected a clock 4 h ahead.
+- **Letting an agreeing `Date` excuse a late head** would cover a first start too. A proxy on the same host shares the wall clock's error, so any clock up to 32 slots fast would be confirmed for good.
+- **Requiring a boundary whenever `Date` is missing** would remove the early slot 0 and the early duties of a clock that was wrong at `init`, and some code. It costs every correct clock slot 0, and 6.9 s at each start. Those errors break the stated assumption, and the first answer cannot reveal them, so they stay limits.
 
 ## Sampling
 

@@ -146,7 +146,7 @@ func BenchmarkSlotChecks(b *testing.B) {
 			s.runFor(3 * slotDuration)
 			s.restartAfter(0)
 			for index := range s.upstreams {
-				s.upstreams[index].blockDelay = slotDuration / 6
+				s.upstreams[index].blockDelay = slotDuration / 2
 			}
 			elapsed, _ := s.runUntil(40*slotDuration, s.isConfirmed)
 			return elapsed
