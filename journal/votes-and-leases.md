@@ -93,3 +93,18 @@ events listed the old branch, a canonical proposal got no event, and the current
 While a stream was closed, an address could start to serve another chain without any failed request, and its roots were used until
 the stream reconnected. Holding every response until the identity is read again, as for sync duties, would add a round trip to each
 refetch. A root names its chain, so only the root is checked: the identity request follows the probe and runs beside the fetch.
+
+A second audit then switched the address while the stream stayed open on the former backend, as a proxy's reload does. The wrong
+assumption was that one connection vouches for the others. Now only an event, or a start that has just read the identity, vouches for a
+root, and every later sync committee is followed by an identity request: two more requests per two epochs. The refetch waits for that
+identity after all, because a fetch beside it replaced the known duties with the other chain's. Only unannounced root changes pay for that.
+
+## Data that was not voted on
+
+The same audit looked for whatever one upstream of three could still decide alone.
+
+| Finding | Former rule | Now |
+|-|-|-|
+| An upstream from before a fork's postponement took the votes of both others | The earliest fork schedule wins, so that one upgraded node suffices | Each parameter by majority. One upgraded node of three no longer suffices; a postponement cannot be told from that case. |
+| A frozen upstream's lookup lacked recent validators, which were then `not_assigned` | Only a syncing source is distrusted | A source is also distrusted if its head is over an epoch behind both the clock and another upstream. The clock alone would repeat the lookup forever on a stalled chain. |
+| A return to the former branch by `chain_reorg` alone cost the rest of a slot | A probe that shows an abandoned root is distrusted for a slot | The last eight head events are kept. A `chain_reorg` to one of their blocks counts as that head event. |

@@ -44,7 +44,7 @@ func (m *Machine) selectChain() {
 		spec := m.applyOffsetOverrides(best)
 		if m.effects.Fatal = m.checkWindows(spec); m.effects.Fatal == nil {
 			m.spec = spec
-			m.adoptForkSchedule()
+			m.adoptParameters()
 		}
 	}
 }
@@ -61,23 +61,6 @@ func (m *Machine) countUpstreamsOnChain(spec *duty.ChainSpec) int {
 
 func isSameChain(a, b *duty.ChainSpec) bool {
 	return a != nil && b != nil && record.NewChainID(a) == record.NewChainID(b) && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
-}
-
-// adoptForkSchedule follows the upstream that schedules the next fork earliest. An upstream that has not been
-// upgraded does not know the fork at all.
-func (m *Machine) adoptForkSchedule() {
-	var best *duty.ChainSpec
-	for _, node := range m.upstreams {
-		if isSameChain(node.spec, m.spec) && (best == nil || node.spec.FuluForkEpoch < best.FuluForkEpoch || node.spec.GloasForkEpoch < best.GloasForkEpoch) {
-			best = node.spec
-		}
-	}
-	if best != nil && (best.FuluForkEpoch != m.spec.FuluForkEpoch || best.GloasForkEpoch != m.spec.GloasForkEpoch) {
-		m.spec = m.applyOffsetOverrides(best)
-		if count := len(m.boundaries); count > 0 {
-			m.addTracks(m.boundaries[count-1].epoch)
-		}
-	}
 }
 
 func (m *Machine) applyOffsetOverrides(reported *duty.ChainSpec) *duty.ChainSpec {

@@ -86,6 +86,9 @@ func (m *Machine) publishWrite() {
 	m.finishWrite(func(r *record.Record) duty.Reason {
 		header := &r.Header
 		t := m.findDutyTrack(header.Type, header.Slot)
+		if t == nil {
+			return duty.ReasonReorg // The fork schedule has changed.
+		}
 		b := m.findBoundary(t.boundary)
 		if !t.isRootless && !b.canFire(header.DependentRoot) {
 			return duty.ReasonReorg

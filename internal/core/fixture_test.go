@@ -47,6 +47,8 @@ type testNode struct {
 	isSyncing          bool
 	headSlot           duty.Slot
 	branch             byte
+	// editSpec changes the spec that the node reports. It can be nil.
+	editSpec func(*duty.ChainSpec)
 }
 
 func (n testNode) getRoot(boundary duty.Epoch) duty.Root {
@@ -142,7 +144,9 @@ func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
 	}
 	switch request.Kind {
 	case upstream.FetchSpec:
-		response.Spec = new(f.spec)
+		if response.Spec = new(f.spec); node.editSpec != nil {
+			node.editSpec(response.Spec)
+		}
 	case upstream.FetchHealth:
 		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
 	case upstream.ProbeRoot:

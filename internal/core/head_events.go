@@ -105,13 +105,18 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 		}
 		return
 	}
+	node.stream.branchSwitchEnd = m.now.Monotonic + branchSwitchDelay
+	if head, isKnown := m.findFormerHead(node, event); isKnown {
+		m.applyHead(node, head)
+		return
+	}
 	// Servers measure the depth from either head, so the lower one bounds the common ancestor. A health
 	// response can already have shown the new head, unless it is older than any event on this connection could be.
 	lowerHeadSlot := min(event.Slot, node.head.slot)
 	if node.head.eventOrder > node.stream.openedOrder || m.now.Monotonic < node.head.seenAt+branchSwitchDelay {
 		lowerHeadSlot = min(lowerHeadSlot, node.stream.announcedSlot)
 	}
-	node.stream.branchSwitchEnd, node.replacedHead = m.now.Monotonic+branchSwitchDelay, node.lastHead
+	node.replacedHead = node.lastHead
 	m.moveHead(node, event, node.lastHead.leaseEnd)
 	node.lastHead.ancestorSlot = lowerHeadSlot - min(duty.Slot(event.Depth), lowerHeadSlot)
 	for _, b := range m.boundaries {
@@ -131,6 +136,17 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 			m.resetJob(&r.probeJob)
 		}
 	}
+}
+
+// findFormerHead returns the head event of the block to which a chain_reorg returns, if its roots were abandoned.
+func (m *Machine) findFormerHead(node *upstreamNode, reorg upstream.Event) (upstream.Event, bool) {
+	for _, head := range node.recentHeads {
+		if b := m.findBoundary(m.spec.EpochOf(head.Slot)); b != nil && head.Block == reorg.Block && head.Slot == reorg.Slot {
+			r := &b.reports[node.index]
+			return head, !head.Block.IsZero() && r.root != head.CurrentRoot
+		}
+	}
+	return upstream.Event{}, false
 }
 
 // reportReplacedRoot applies the node's last chain_reorg to a boundary that the cursor reaches later, as after a pause.

@@ -90,9 +90,7 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	m.completeAttempt(sent)
 	// Without its execution client a node imports no block, and some still report a sync distance of 0.
 	health.Syncing = health.Syncing || (health.ExecutionOffline && health.HeadSlot+2 < m.spec.SlotAt(m.now.Earliest))
-	if m.validators.uncheckedSource == node && !node.isSyncing && !health.Syncing {
-		m.validators.uncheckedSource = nil
-	}
+	m.checkLookupSource(node, health)
 	node.isSyncing, node.healthSentAt, node.healthReceivedAt = health.Syncing, sent.sentAt, m.now.Monotonic
 	// For one slot after an event, another head can be that of the branch that the upstream has left.
 	followsEvent := sent.ID > node.head.eventOrder && (node.head.block.IsZero() || sent.sentAt >= node.head.seenAt+m.spec.SlotDuration)

@@ -31,7 +31,7 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 		m.cancelUpstreamRequests(node)
 		node.tieBreakDeadline = 0
 	}
-	m.adoptForkSchedule()
+	m.adoptParameters()
 }
 
 // recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.
@@ -42,25 +42,26 @@ func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
 	node.recheckSpecOrder = max(node.recheckSpecOrder, order)
 }
 
-// getMinSpecOrder returns the order after which the node's identity must be requested to cover an answer. The request
-// of that answer has sentOrder, and it arrived at receivedOrder.
-func (n *upstreamNode) getMinSpecOrder(sentOrder, receivedOrder uint64) uint64 {
-	if n.stream.phase == streamOpen && n.stream.openedOrder < sentOrder {
-		return n.stream.openedOrder // One connection leads to one node, so any identity that was read during it holds.
-	}
-	return receivedOrder
+// isStreamIdentified reports whether the node's stream was open at order, and the identity has been read since it opened.
+func (n *upstreamNode) isStreamIdentified(order uint64) bool {
+	return n.stream.phase == streamOpen && n.stream.openedOrder < min(order, n.chainOrder)
 }
 
-// identifyRoot establishes that the root in use is of this chain. Without an open stream, nothing shows that an
-// address has started to lead to another chain's node, so the identity is read again while the duties are fetched.
+// identifyRoot establishes that the root in use is of this chain. An address can start to lead to another chain's node
+// at any time, also while an open stream stays with the former one. So a root that no event has announced needs the
+// identity to be read again, except for the first root after a start, which has only just read it.
 func (m *Machine) identifyRoot(b *boundary) {
 	for _, node := range m.upstreams {
-		if r := &b.reports[node.index]; b.identifiedRoot != b.root && r.root == b.root {
-			if minOrder := node.getMinSpecOrder(r.knownOrder, r.knownOrder); node.chainOrder > minOrder {
-				b.identifiedRoot = b.root
-			} else {
-				m.recheckSpec(node, minOrder)
-			}
+		r := &b.reports[node.index]
+		if b.identifiedRoot == b.root || r.root != b.root {
+			continue
+		}
+		isAnnounced := r.eventOrder != 0 || (r.adoptedOrder != 0 && !r.isAheadOfStream)
+		isInitial := r.adoptedOrder == 0 && b.epoch <= m.cursor.firstEpoch
+		if node.chainOrder > r.knownOrder || ((isAnnounced || isInitial) && node.isStreamIdentified(r.knownOrder)) {
+			b.identifiedRoot = b.root
+		} else {
+			m.recheckSpec(node, r.knownOrder)
 		}
 	}
 }
@@ -77,7 +78,7 @@ func (m *Machine) discardUncheckedRoots(node *upstreamNode) {
 		root := r.root
 		*r = report{probeJob: r.probeJob}
 		if root == b.root && !slices.ContainsFunc(b.reports, func(other report) bool { return other.root == root }) {
-			*b = boundary{epoch: b.epoch, reports: b.reports}
+			b.root = b.identifiedRoot
 		}
 	}
 }

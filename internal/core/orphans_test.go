@@ -228,3 +228,13 @@ func TestReorgUnverifiesTheRootWhileTheUpstreamsIdentityIsPending(t *testing.T) 
 		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
 	}
 }
+
+func TestChainReorgToAFormerHeadRestoresItsRoots(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.announceHead(0, testNode{headSlot: testSlot})
+	formerBlock := f.machine.upstreams[0].lastHead.Block
+	f.isHeld = func(upstream.Request) bool { return true }
+	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
+	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: formerBlock, Depth: 100})
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}

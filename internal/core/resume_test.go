@@ -79,19 +79,6 @@ func TestHeadEventAfterAPauseReplacesARootWhoseProbesFailed(t *testing.T) {
 	f.assertFiredRoots()
 }
 
-func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
-	for branch, expected := range map[byte][]duty.Root{0: {{9}}, 1: nil} {
-		f := newFixture(t, 1, 0)
-		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
-		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
-		f.advanceTo(testSlot, 4*time.Second)
-		f.isHeld, f.firedRoots = nil, nil
-		f.advanceTo(testSlot+1, time.Second)
-		f.assertFiredRoots(expected...)
-	}
-}
-
 func TestUpstreamThatServesTheOldBranchStillVotesAfterAStart(t *testing.T) {
 	f := newFixture(t, 2, 0)
 	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
@@ -191,25 +178,5 @@ func TestBufferedReorgPrecedesTheFiringAfterAPause(t *testing.T) {
 	f.advanceTo(testSlot+1, 4*time.Second)
 	if slices.Contains(f.firedRoots, duty.Root{9}) {
 		t.Error("a proposal fired under the root that the buffered event replaces")
-	}
-}
-
-func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
-	for genesisRoot, expected := range map[duty.Root]duty.Root{{1}: {9, 1}, {2}: unresolvedRoot} {
-		f := newFixture(t, 1, 0)
-		f.areStreamsLate = true // The stream never opens again.
-		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
-		f.advanceTo(testSlot, 5*time.Second)
-		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
-		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
-		f.advanceTo(testSlot+2, time.Second)
-		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
-		f.isHeld = nil
-		f.advanceTo(testSlot+2, 2*time.Second)
-		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
-		if hasFired := slices.Contains(f.firedRoots, duty.Root{9, 1}); hasFired == expected.IsZero() {
-			t.Errorf("genesis root %x: the new root has fired: %t", genesisRoot[0], hasFired)
-		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// maxHoldDuration is how long a held set suspends the fetch from other upstreams.
+// maxHoldDuration is how long a response that awaits a check of its source suspends the request to other upstreams.
 const maxHoldDuration = time.Second
 
 // heldSet is a response without a dependent root. Nothing in it names its chain, and an address can start to lead to
@@ -23,7 +23,10 @@ type heldSet struct {
 }
 
 func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, set *dutyset.Set) {
-	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: node.getMinSpecOrder(sent.ID, m.advanceOrder()), receivedAt: m.now.Monotonic}
+	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: m.advanceOrder(), receivedAt: m.now.Monotonic}
+	if t.set == nil && t.epoch <= m.cursor.firstEpoch && node.isStreamIdentified(sent.ID) {
+		t.heldSet.minSpecOrder = node.stream.openedOrder // A start has only just read the identity.
+	}
 	m.recheckSpec(node, t.heldSet.minSpecOrder)
 	m.cancelRequests(&t.fetchJob, 0, len(t.fetchJob.inFlight))
 	m.delayRetry(&t.fetchJob)

@@ -36,7 +36,7 @@ func (m *Machine) getUpstreamStatus(node *upstreamNode) duty.UpstreamStatus {
 		status.LastError = node.lastError.Error()
 	}
 	switch {
-	case m.spec != nil && node.spec != nil && !isSameChain(node.spec, m.spec):
+	case m.spec != nil && node.spec != nil && (!isSameChain(node.spec, m.spec) || m.isOnOtherFork(node)):
 		status.State = duty.UpstreamOtherChain
 	case m.isVoter(node):
 		status.State = duty.UpstreamVoting

@@ -101,6 +101,8 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 		m.recheckRoots(node)
 	case event.Kind == upstream.Head:
 		node.stream.silentSince, node.stream.reconnect = 0, job{}
+		copy(node.recentHeads[1:], node.recentHeads[:])
+		node.recentHeads[0] = event
 		m.applyHead(node, event)
 	case event.Kind == upstream.ChainReorg:
 		m.applyChainReorg(node, event)

@@ -85,8 +85,15 @@ func (m *Machine) updateEpochRange() {
 	m.addTracks(epoch)
 }
 
-// addTracks adds the missing tracks of epoch and of the next one.
+// addTracks adds the missing tracks of epoch and of the next one, and replaces those of another fork schedule.
 func (m *Machine) addTracks(epoch duty.Epoch) {
+	m.tracks = slices.DeleteFunc(m.tracks, func(t *track) bool {
+		isObsolete := t.epoch >= epoch && t.dependency != getDependency(m.spec, t.endpoint, t.epoch)
+		if isObsolete {
+			m.resetJob(&t.fetchJob)
+		}
+		return isObsolete
+	})
 	for _, trackEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
 			if d := getDependency(m.spec, endpoint, trackEpoch); d.exists && d.boundary <= epoch && m.findTrack(endpoint, trackEpoch) == nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // upstreamNode is what the machine knows about one beacon node.
@@ -40,6 +41,8 @@ type upstreamNode struct {
 	probePhase float64
 	// lastHead supplies the roots of boundaries that are reached before the next event.
 	lastHead headEvent
+	// recentHeads holds the last head events, newest first.
+	recentHeads [8]upstream.Event
 	// replacedHead is the event that preceded the last chain_reorg.
 	replacedHead headEvent
 }
@@ -53,14 +56,7 @@ func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
 
 // isEligible reports whether nothing is known that disqualifies the node's view of the chain.
 func (m *Machine) isEligible(node *upstreamNode) bool {
-	return isSameChain(node.spec, m.spec) && !node.isSyncing && !node.head.isFrozen && !m.hasMissedFork(node)
-}
-
-// hasMissedFork reports whether the node does not know a fork that has started, and so follows an obsolete chain.
-func (m *Machine) hasMissedFork(node *upstreamNode) bool {
-	epoch := m.getEpoch()
-	return (epoch >= m.spec.FuluForkEpoch && node.spec.FuluForkEpoch == duty.FarFutureEpoch) ||
-		(epoch >= m.spec.GloasForkEpoch && node.spec.GloasForkEpoch == duty.FarFutureEpoch)
+	return isSameChain(node.spec, m.spec) && !node.isSyncing && !node.head.isFrozen && !m.isOnOtherFork(node)
 }
 
 // canServe reports whether the node can be asked for validators, roots and duties.

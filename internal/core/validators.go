@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/upstream"
@@ -19,8 +21,11 @@ type validatorState struct {
 	recheck []duty.ValidatorIndex
 	// lookupEpoch is the epoch of the last answered lookup.
 	lookupEpoch duty.Epoch
-	// uncheckedSource answered that lookup, and has yet to report that it is not syncing. It can be nil.
-	uncheckedSource *upstreamNode
+	// source answered that lookup. It is nil if there was none, or if the source turned out to be syncing.
+	source *upstreamNode
+	// sourceHeadSlot is the source's head at that time. It is unknown while awaitsSourceHealth is true.
+	sourceHeadSlot     duty.Slot
+	awaitsSourceHealth bool
 }
 
 func (m *Machine) lookUpValidators() {
@@ -30,7 +35,10 @@ func (m *Machine) lookUpValidators() {
 	}
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
 	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
-		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, m.listSources(nil), isUrgent)
+		sources := slices.DeleteFunc(m.listSources(nil), func(node *upstreamNode) bool {
+			return node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getEpoch()) || node == v.source && v.awaitsSourceHealth
+		})
+		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
 	}
 }
 
@@ -40,8 +48,25 @@ func (m *Machine) isLookupCurrent() bool {
 	if v.registry.GetValidatorCount() == len(v.registry.GetIndices()) {
 		return true
 	}
-	// The first lookup runs beside the health request, so its source can turn out to be syncing afterwards.
-	return !v.registry.IsLookupPending() && (v.uncheckedSource == nil || !v.uncheckedSource.isSyncing) && m.getEpoch() <= v.lookupEpoch+lookupValidityEpochs
+	return !v.registry.IsLookupPending() && v.source != nil && !v.awaitsSourceHealth && isSameChain(v.source.spec, m.spec) &&
+		!m.isHeadBehind(v.sourceHeadSlot, v.lookupEpoch) && m.getEpoch() <= v.lookupEpoch+lookupValidityEpochs
+}
+
+// isHeadBehind reports whether headSlot was more than one epoch old in epoch, although an upstream has later blocks.
+// A state of that age can lack validators that have duties.
+func (m *Machine) isHeadBehind(headSlot duty.Slot, epoch duty.Epoch) bool {
+	return slices.ContainsFunc(m.upstreams, func(node *upstreamNode) bool {
+		return m.canServe(node) && m.spec.EpochOf(headSlot)+1 < min(epoch, m.spec.EpochOf(node.head.slot))
+	})
+}
+
+// checkLookupSource dates a lookup that ran beside its source's first health request.
+func (m *Machine) checkLookupSource(node *upstreamNode, health upstream.Health) {
+	if v := &m.validators; v.source == node && v.awaitsSourceHealth {
+		if v.sourceHeadSlot, v.awaitsSourceHealth, v.lookupJob.retryAt = health.HeadSlot, false, 0; health.Syncing {
+			v.source = nil
+		}
+	}
 }
 
 func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
@@ -50,9 +75,9 @@ func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
 		return // The job goes on at another upstream.
 	}
 	m.resetJob(&v.lookupJob)
-	v.registry, v.recheck, v.uncheckedSource = registry, nil, nil
-	if node.healthSentAt == 0 {
-		v.uncheckedSource = node
+	v.registry, v.recheck, v.source, v.sourceHeadSlot = registry, nil, node, node.head.slot
+	if v.awaitsSourceHealth = node.healthSentAt == 0; v.awaitsSourceHealth {
+		v.lookupJob.retryAt = m.now.Monotonic + maxHoldDuration
 	}
 	v.lookupEpoch = m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))
 	if m.cursor.isStarted {

@@ -1,0 +1,103 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/upstream"
+)
+
+func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
+	for branch := range byte(2) {
+		f := newFixture(t, 1, 0)
+		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.advanceTo(testSlot, 4*time.Second)
+		f.isHeld, f.firedRoots = nil, nil
+		f.advanceTo(testSlot+1, time.Second)
+		f.assertFiredRoots(duty.Root{9})
+	}
+}
+
+func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
+	for genesisRoot, expected := range map[duty.Root]duty.Root{{1}: {9, 1}, {2}: unresolvedRoot} {
+		f := newFixture(t, 1, 0)
+		f.areStreamsLate = true // The stream never opens again.
+		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.advanceTo(testSlot, 5*time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
+		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.advanceTo(testSlot+2, time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+		f.isHeld = nil
+		f.advanceTo(testSlot+2, 2*time.Second)
+		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
+		if hasFired := slices.Contains(f.firedRoots, duty.Root{9, 1}); hasFired == expected.IsZero() {
+			t.Errorf("genesis root %x: the new root has fired: %t", genesisRoot[0], hasFired)
+		}
+	}
+}
+
+func TestOpenStreamDoesNotVouchForTheChainOfAProbe(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.spec.GenesisValidatorsRoot, f.nodes[0].branch, f.firedRoots = duty.Root{2}, 1, nil
+	f.advanceTo(testSlot+2, time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.assertFiredRoots(duty.Root{9}, duty.Root{9})
+}
+
+func TestOpenStreamDoesNotVouchForTheChainOfASyncCommittee(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch+2)
+	f.advanceTo(lastSlot+20, 0)
+	f.spec.GenesisValidatorsRoot = duty.Root{2}
+	if f.answerFetch(dutyset.SyncEndpoint, testEpoch+2, duty.Root{}); f.machine.findTrack(dutyset.SyncEndpoint, testEpoch+2).isUsable() {
+		t.Error("the committee of another chain is in use")
+	}
+}
+
+func TestMostUpstreamsDecideEachParameter(t *testing.T) {
+	for name, editSpec := range map[string]func(*duty.ChainSpec){
+		"earlier fork":  func(s *duty.ChainSpec) { s.GloasForkEpoch = testEpoch },
+		"unknown forks": func(s *duty.ChainSpec) { s.AltairForkEpoch, s.FuluForkEpoch = duty.FarFutureEpoch, duty.FarFutureEpoch },
+		"offset":        func(s *duty.ChainSpec) { s.Offsets[duty.Aggregator] = time.Second },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3, 0)
+			f.nodes[0].editSpec = editSpec
+			f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+			f.startMachine()
+			f.advanceTo(testSlot+1, 3*time.Second) // The first upstream's parameters are in use.
+			f.isHeld = nil
+			if f.advanceTo(testSlot+2, 0); *f.machine.spec != f.spec || !f.machine.isVoter(f.machine.upstreams[1]) {
+				t.Errorf("the spec is %+v, expected %+v and the majority's votes", f.machine.spec, f.spec)
+			}
+			f.assertVerifiedRoot(duty.Proposer, testEpoch, duty.Root{9})
+			if f.machine.findTrack(dutyset.PTCEndpoint, testEpoch) != nil || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
+				t.Error("the duty types are not those of the majority's fork")
+			}
+		})
+	}
+}
+
+func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.nodes[0].headSlot = testSlot - 100
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators && r.Upstream != 0 }
+	f.startMachine()
+	queryUnknown := func() duty.Status {
+		return f.machine.snapshot.QueryDuty(f.machine.now.Elapsed, duty.Attester, testSlot, duty.Validator{Index: 2}).Status
+	}
+	if f.advanceTo(testSlot, 5*time.Second); queryUnknown() != duty.Unresolved {
+		t.Errorf("a validator that the old state lacks is %s, expected unresolved", queryUnknown())
+	}
+	f.isHeld = nil
+	if f.sendInput(Wakeup{}); queryUnknown() != duty.NotAssigned {
+		t.Errorf("a validator that a current state lacks is %s, expected not_assigned", queryUnknown())
+	}
+}
