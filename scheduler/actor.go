@@ -54,7 +54,10 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	if err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
-	added := s.listAddedValidators(openStore)
+	addedFence, err := s.loadListRecord(ctx, openStore)
+	if err != nil { // Cancelled.
+		return openStore.Close()
+	}
 	cacheErr := s.loadLookupCache(ctx, openStore.GetChain())
 	a := &actor{
 		Scheduler: s, ctx: ctx, machine: s.newMachine(openStore), timer: timer, store: openStore,
@@ -72,14 +75,16 @@ func runActor(ctx context.Context, s *Scheduler) error {
 	a.workers.Go(a.runStoreOperations)
 	a.workers.Go(a.encodeRows)
 	a.workers.Go(a.maintainClockRecord)
-	a.workers.Go(a.maintainListRecord)
 	a.workers.Go(a.reportObservations)
 	a.workers.Go(func() { a.maintainLookupCache(cacheErr) })
 	a.workers.Go(func() {
 		timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { a.sendInput(measurement) })
 	})
 
-	err = a.processInputs(newFenceInput(s.snapshot.Load().Registry, added))
+	if err = a.processInput(core.ReplaceValidators{Registry: s.snapshot.Load().Registry, Added: addedFence}); err == nil {
+		a.workers.Go(a.maintainListRecord)
+		err = a.processInputs(core.Wakeup{})
+	}
 	cancel()
 	s.log.Close()
 	a.applyEffects(a.machine.Step(s.clock.Now(), core.Cancel{}))

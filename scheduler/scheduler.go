@@ -39,8 +39,7 @@ type Scheduler struct {
 	reading  atomic.Pointer[clock.Reading]
 	status   atomic.Pointer[duty.NodeStatus]
 
-	// listDigest describes the latest validator list.
-	listDigest atomic.Pointer[dutyset.ListDigest]
+	listRecorder listRecorder
 
 	// mutex serializes SetValidators with itself and with the start of Run.
 	mutex            sync.Mutex
@@ -81,7 +80,7 @@ func New(config Config) (*Scheduler, error) {
 	s.clock, s.log = host.New(s.faults), eventlog.New(s.readClock)
 	s.reading.Store(new(clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift}).Read(s.clock.Now())))
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
-	s.listDigest.Store(&digest)
+	s.listRecorder.listed = digest
 	s.publishSnapshot(core.NewSnapshot(registry))
 	if s.telemetry, err = telemetry.New(config.Logger, config.Registerer, s.GetStatus); err != nil {
 		return nil, err

@@ -18,7 +18,8 @@ type validatorUpdate struct {
 
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
 // stays in use. An added validator may come from another node, so it fires no
-// attestation of the epoch in progress and no duty that is already due.
+// attestation of the epoch in progress and no duty that is already due. A removal waits for one unsynced write to
+// Config.RuntimeDir, so that the validator is fenced if it returns across a restart.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -30,16 +31,16 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 		}
 		changes, digest := registry.ListChanges(base), dutyset.NewListDigest(validators)
 		if !s.hasStarted {
-			s.listDigest.Store(&digest)
+			s.listRecorder.listed = digest
 			s.publishSnapshot(core.NewSnapshot(registry))
 			return changes, nil
 		}
-		// The fence precedes the digest, so that the list is not recorded without it.
-		if len(changes.Added) > 0 {
-			err = s.submitUpdate(base, newFenceInput(base, changes.Added))
+		// The fence precedes the digest, so that the list is not recorded without it. This also waits for loadListRecord.
+		err = s.submitUpdate(base, newFenceInput(base, changes.Added))
+		if err == nil {
+			err = s.listRecorder.setList(digest)
 		}
 		if err == nil {
-			s.listDigest.Store(&digest)
 			err = s.submitUpdate(base, core.ReplaceValidators{Registry: registry})
 		}
 		if err == nil {

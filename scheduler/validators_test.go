@@ -1,9 +1,13 @@
 package scheduler_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -106,6 +110,75 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
+	reload := func(f *fixture) {
+		_, err := f.scheduler.SetValidators(f.config.Validators)
+		require.NoError(f.t, err)
+	}
+	restart := func(f *fixture) {
+		f.stopScheduler()
+		require.NoError(f.t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff}))
+		f.startScheduler()
+		synctest.Wait()
+	}
+	for name, test := range map[string]struct {
+		faults     string
+		addedCount int
+		applyList  func(*fixture)
+		// firstExempt is the first of the validators that are not fenced.
+		firstExempt duty.ValidatorIndex
+	}{
+		"reload":                                {`{}`, 0, reload, 300},
+		"reload on a full disk":                 {`{"disk_full": true}`, 0, reload, 600},
+		"reload with an addition, disk full":    {`{"disk_full": true}`, 1, reload, 600},
+		"reload with an addition, sync stalled": {`{"sync_stalled": true}`, 1, reload, 300},
+		"start with an addition":                {`{}`, 1, restart, 300},
+		"start on a full disk":                  {`{"disk_full": true}`, 0, restart, 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				all := f.config.Validators
+				f.config.Validators = all[:600]
+				f.startScheduler()
+				f.sleepUntil(startSlot+2, 0)
+				f.setFaults(test.faults)
+				f.config.Validators = all[300 : 600+test.addedCount]
+				test.applyList(f)
+				f.stopScheduler()
+				f.setFaults(`{}`)
+				f.nodes[0].ClearFaults()
+				f.config.Validators = all[:600]
+				f.startScheduler()
+				f.sleepUntil(boundarySlot, 0)
+				var fired []duty.ValidatorIndex
+				for _, event := range f.listDutyEvents(duty.Attester, boundarySlot-1) {
+					if event.Status == duty.Fired {
+						fired = append(fired, event.Validators...)
+					}
+				}
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, time.Now()), func(index duty.ValidatorIndex) bool { return index < test.firstExempt || index >= 600 })
+				if !slices.Equal(fired, expected) {
+					t.Errorf("fired %v, expected %v", fired, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		paths, err := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.list"))
+		require.NoError(t, errors.Join(err, os.Remove(paths[0]), os.Mkdir(paths[0], 0o700)))
+		if _, err := f.scheduler.SetValidators(f.config.Validators[300:]); err == nil || !strings.Contains(err.Error(), "list record") {
+			t.Errorf("SetValidators returned %v, expected an error that names the list record", err)
+		}
+		f.sleepUntil(startSlot+5, 0)
+		f.assertFired(startSlot+2, startSlot+4, duty.Attester)
+	})
 }
 
 func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {

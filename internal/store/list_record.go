@@ -33,6 +33,22 @@ func (s *Store) ReadListDigest() (digest dutyset.ListDigest, exists bool) {
 	return digest, true
 }
 
+// RestrictListDigest is WriteListDigest, except that it empties a record that it cannot write. Truncation needs no
+// free space. After a nil result, the record holds no value outside digest.
+func (s *Store) RestrictListDigest(digest dutyset.ListDigest) error {
+	if s.WriteListDigest(digest) == nil {
+		return nil
+	}
+	writer, err := s.listRecord.openWriter()
+	if err == nil {
+		err = errors.Join(writer.Truncate(0), writer.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("remove validators from list record: %w", err)
+	}
+	return nil
+}
+
 // WriteListDigest overwrites the list record with one unsynced write. It is safe beside the other methods.
 func (s *Store) WriteListDigest(digest dutyset.ListDigest) error {
 	content := binary.LittleEndian.AppendUint64(make([]byte, 0, getListRecordSize(len(digest))), uint64(len(digest)))
