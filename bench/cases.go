@@ -33,7 +33,9 @@ func listBurstCases() []benchmarkCase {
 		{"throughput", 40_000, 1, measureThroughput},
 		{"restart-40k", 40_000, 1, measureRestarts},
 		{"restart-400k", 400_000, 1, measureRestarts},
+		{"restart-1m", 1_000_000, 1, measureRestarts},
 		{"exit-1m", 1_000_000, 1, measureExitsDuringStart},
+		{"exit-subscribers", 40_000, 1, measureExitsWithSubscribers},
 		{"cli", 40_000, 1, measureCommands},
 	}
 }
