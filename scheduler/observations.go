@@ -3,6 +3,7 @@ package scheduler
 import (
 	"sync"
 
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -39,6 +40,7 @@ func (a *actor) reportObservations() {
 	if a.faults != nil {
 		a.config.Logger.Warn("fault injection is enabled; never use it in production", "fault_file", a.config.FaultFile)
 	}
+	var reported *dutyset.Registry
 	for a.ctx.Err() == nil {
 		select {
 		case <-a.observations.wakeup:
@@ -48,5 +50,17 @@ func (a *actor) reportObservations() {
 			a.telemetry.ObserveEvent(event)
 		}
 		a.telemetry.ObserveStatus(a.getMachineStatus())
+		if registry := a.snapshot.Load().Registry; registry != reported {
+			a.logConflicts(registry.ListNewConflicts(reported))
+			reported = registry
+		}
+	}
+}
+
+func (a *actor) logConflicts(conflicts []dutyset.Conflict) {
+	if len(conflicts) > 0 {
+		first := conflicts[0]
+		a.config.Logger.Warn("validator is listed by public key and by index in different clusters; the key's cluster is used",
+			"validator", first.Index, "key_cluster", first.KeyCluster, "index_cluster", first.IndexCluster, "conflict_count", len(conflicts))
 	}
 }

@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"errors"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -188,6 +189,24 @@ func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
 		f.sleepUntil(startSlot+2, 0)
 		if status := f.scheduler.GetStatus(); status.Ready || !strings.Contains(strings.Join(status.NotReadyReasons, "\n"), "key shares") {
 			t.Errorf("ready %t with reasons %v, expected a reason that names key shares", status.Ready, status.NotReadyReasons)
+		}
+	})
+}
+
+func TestClusterConflictIsLoggedOnce(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		var logs strings.Builder
+		f.config.Logger = slog.New(slog.NewTextHandler(&logs, nil))
+		f.config.Validators = append(f.config.Validators, duty.Validator{PublicKey: chain.GetPublicKey(1), Cluster: "other"}, duty.Validator{PublicKey: chain.GetPublicKey(2)})
+		f.startScheduler()
+		time.Sleep(slotDuration)
+		_, err := f.scheduler.SetValidators(f.config.Validators)
+		require.NoError(t, err)
+		time.Sleep(slotDuration)
+		f.stopScheduler()
+		const expected = "validator=1 key_cluster=other index_cluster=cluster-0 conflict_count=1"
+		if count := strings.Count(logs.String(), expected); count != 1 {
+			t.Errorf("logs contain %q %d times, expected once:\n%s", expected, count, &logs)
 		}
 	})
 }

@@ -32,7 +32,8 @@ type LookupBuilder struct {
 	isConfirmed []bool
 	// bucketStarts[n] is the first position in previous.unconfirmed whose bucket is at least n.
 	bucketStarts []uint32
-	bucketBits   int
+	// A bucket is the bucketBits bits of a public key after the sharedBits that all listed keys start with.
+	bucketBits, sharedBits int
 }
 
 // NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
@@ -40,7 +41,8 @@ func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
 	next.conflicts = maps.Collect(maps.All(registry.conflicts))
 	count := len(registry.unconfirmed)
-	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(2 * count))}
+	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
+	builder.sharedBits = countSharedBits(registry.unconfirmed)
 	builder.bucketStarts = make([]uint32, 1<<builder.bucketBits+2)
 	for position := range registry.unconfirmed {
 		builder.bucketStarts[builder.getBucket(&registry.unconfirmed[position].validatorName)+1]++
@@ -51,13 +53,22 @@ func NewLookupBuilder(registry *Registry) *LookupBuilder {
 	return builder
 }
 
-// getBucket preserves the order of compareNames. Public keys are uniform except for their flag bits, so a bucket
+// countSharedBits returns how many of the first 32 bits are equal in all public keys of the sorted entries.
+func countSharedBits(entries []listEntry) int {
+	keyCount, _ := findEntry(entries, validatorName{index: 1})
+	if keyCount == 0 {
+		return 0
+	}
+	return bits.LeadingZeros32(binary.BigEndian.Uint32(entries[0].publicKey[:]) ^ binary.BigEndian.Uint32(entries[keyCount-1].publicKey[:]))
+}
+
+// getBucket preserves the listed names' order. Public keys are uniform except for their flag bits, so a bucket
 // holds only a few, which saves most cache misses of a binary search. Indices share the last bucket.
 func (b *LookupBuilder) getBucket(name *validatorName) uint32 {
 	if name.index != 0 {
 		return 1 << b.bucketBits
 	}
-	return binary.BigEndian.Uint32(name.publicKey[:]) >> (32 - b.bucketBits)
+	return binary.BigEndian.Uint32(name.publicKey[:]) << b.sharedBits >> (32 - b.bucketBits)
 }
 
 func (b *LookupBuilder) findUnconfirmed(name validatorName) (int, bool) {

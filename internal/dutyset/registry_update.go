@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -70,6 +71,23 @@ func (r *Registry) keepConflict(previous *Registry, index duty.ValidatorIndex, a
 	}
 	r.conflicts[index] = conflict
 	return true
+}
+
+// Conflict is a validator whose entries by public key and by index name different clusters.
+type Conflict struct {
+	Index                    duty.ValidatorIndex
+	KeyCluster, IndexCluster string
+}
+
+// ListNewConflicts returns the conflicts that previous, which can be nil, does not have, in increasing index.
+// An entry without a cluster contradicts no other.
+func (r *Registry) ListNewConflicts(previous *Registry) (added []Conflict) {
+	for _, index := range slices.Sorted(maps.Keys(r.conflicts)) {
+		if clusters := r.conflicts[index]; !slices.Contains(clusters[:], 0) && (previous == nil || previous.conflicts[index] != clusters) {
+			added = append(added, Conflict{index, r.clusterNames[clusters[0]], r.clusterNames[clusters[1]]})
+		}
+	}
+	return added
 }
 
 // sortUnconfirmed also removes repeated entries.
