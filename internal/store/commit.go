@@ -36,7 +36,8 @@ func (s *Store) Commit(commit record.Commit) error {
 	}
 	number := s.active.segment.number
 	if !s.state.needsFence {
-		if err := s.marker.writeMarker(position{s.state.storeID, number, header.segmentID, header.getEndOffset()}); err != nil {
+		durable := position{s.state.storeID, number, header.segmentID, header.getEndOffset()}
+		if err := s.markers.visitFiles(func(file *markerFile) error { return file.writeMarker(durable) }); err != nil {
 			return err
 		}
 	}

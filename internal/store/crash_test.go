@@ -63,7 +63,7 @@ func (m *crashModel) injectFault(operation memfs.Operation, path string) error {
 	case 0:
 		panic(simulatedCrash{})
 	case 1, 2:
-		m.isLossPossible = m.isLossPossible || (operation == memfs.Write && path == m.marker.path)
+		m.isLossPossible = m.isLossPossible || (operation == memfs.Write && path == m.markers[0].path)
 		return syscall.EIO
 	}
 	return nil

@@ -37,7 +37,7 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 	s.peakVolume, s.intervalVolume = max(s.intervalVolume, s.peakVolume-s.peakVolume/extensionIntervals), 0
 	err := s.abandonDeletedLog()
 	if s.lock != nil {
-		err = errors.Join(err, s.pruneSegments(pruneBefore), s.marker.refreshMarker())
+		err = errors.Join(err, s.pruneSegments(pruneBefore), s.markers.visitFiles((*markerFile).refreshMarker))
 	}
 	if err := errors.Join(err, s.prepareLog(pruneBefore)); err != nil {
 		return fmt.Errorf("maintain store: %w", err)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -30,12 +31,43 @@ type marker struct {
 	isFromThisBoot bool
 }
 
-// markerFile reads and writes the rollback marker of one data directory.
+// markerFiles holds the rollback markers of one data directory. The last is keyed by its resolved path. If the
+// configured path has a symbolic link, one that is keyed by that path precedes it, and detects a changed target.
+type markerFiles []*markerFile
+
+func newMarkerFiles(baseFile runtimeFile, configuredDirectory string) (files markerFiles) {
+	for _, file := range slices.Compact([]runtimeFile{baseFile.replaceKey(configuredDirectory), baseFile}) {
+		files = append(files, &markerFile{runtimeFile: file.appendExtension(markerExtension)})
+	}
+	return files
+}
+
+// visitFiles calls visit for each file, also after an error.
+func (files markerFiles) visitFiles(visit func(*markerFile) error) (err error) {
+	for _, file := range files {
+		if visitErr := visit(file); visitErr != nil {
+			err = errors.Join(err, visitErr)
+		}
+	}
+	return err
+}
+
+// markerFile reads and writes one rollback marker.
 type markerFile struct {
 	*runtimeFile
 	// writer and content are nil until the first writeMarker.
 	writer  vfs.Writer
 	content []byte
+}
+
+// checkAbsent returns an error if the file exists, even torn.
+func (f *markerFile) checkAbsent() error {
+	if _, err := f.readContent(markerSize); err == nil {
+		return fmt.Errorf("already has the rollback marker %s, so this is not a first start: run without init", f.path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // readMarker returns nil if the marker is missing or torn.

@@ -51,7 +51,7 @@ func revertMarkerToPrunedSegment(n *testNode) {
 
 func tearMarker(n *testNode) {
 	snapshot := n.disk.TakeSnapshot(testRuntimeDir)
-	clear(snapshot[filepath.Base(n.marker.path)][40:])
+	clear(snapshot[filepath.Base(n.markers[0].path)][40:])
 	n.disk.RestoreSnapshot(testRuntimeDir, snapshot)
 }
 
@@ -191,6 +191,40 @@ func TestEveryPathToADataDirectoryHasTheSameMarker(t *testing.T) {
 	n.options.DataDir = "./link/"
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
+}
+
+func TestSymbolicLinkThatReturnsToAnOlderStoreIsDetected(t *testing.T) {
+	for name, createSecond := range map[string]func(first, second string) error{
+		"copy":            func(first, second string) error { return os.CopyFS(second, os.DirFS(first)) },
+		"empty directory": func(_, second string) error { return os.Mkdir(second, 0o700) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newDiskNode(t)
+			expected := n.fireSlots(1, 1)
+			first, second, link := n.options.DataDir, filepath.Join(t.TempDir(), "second"), filepath.Join(t.TempDir(), "link")
+			reopenTarget := func(target string) {
+				require.NoError(t, errors.Join(os.RemoveAll(link), os.Symlink(target, link)))
+				n.options.DataDir = link
+				n.reopenStore()
+			}
+			reopenTarget(first)
+			n.requireCompleteHistory(expected)
+			require.NoError(t, createSecond(first, second))
+			reopenTarget(second)
+			require.NoError(t, n.Commit(newFenceCommit(2)))
+			n.fireSlots(2, 2)
+			for _, n.options.TrustStore = range []bool{true, false} {
+				reopenTarget(first)
+				requireEqual(t, "history loss", n.GetHistoryLoss(), lossRelinked)
+			}
+			require.NoError(t, n.Commit(newFenceCommit(3)))
+			reopenTarget(first)
+			requireEqual(t, "history loss after the global fence", n.GetHistoryLoss(), "")
+
+			require.NoError(t, errors.Join(os.Remove(link), os.Symlink(t.TempDir(), link)))
+			requireErrorText(t, Init(n.options), "already has the rollback marker")
+		})
+	}
 }
 
 func TestDefaultRuntimeDirectory(t *testing.T) {

@@ -14,6 +14,7 @@ const (
 	lossCorrupt  = "the store is corrupt"
 	lossReplaced = "the rollback marker names another store: the data directory was replaced or restored"
 	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
+	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
 	lossUnfenced = "an earlier process found a history loss and stopped before its fence was durable"
 	lossNoMarker = "the rollback marker is missing or torn: the host rebooted or the data directory was moved"
 	lossRebooted = "the host rebooted, which cannot be told from a restored host"

@@ -36,9 +36,18 @@ func locateRuntimeFile(fileSystem vfs.FileSystem, dataDirectory string, options 
 	if err != nil {
 		return runtimeFile{}, fmt.Errorf("read boot ID: %w", err)
 	}
-	pathDigest := sha256.Sum256([]byte(dataDirectory))
-	path := filepath.Join(directory, fmt.Sprintf("%x", pathDigest[:16]))
-	return runtimeFile{fileSystem, path, hasSharedParent, sha256.Sum256([]byte(bootID))}, nil
+	return runtimeFile{fileSystem, filepath.Join(directory, hashPath(dataDirectory)), hasSharedParent, sha256.Sum256([]byte(bootID))}, nil
+}
+
+func hashPath(path string) string {
+	digest := sha256.Sum256([]byte(path))
+	return fmt.Sprintf("%x", digest[:16])
+}
+
+// replaceKey returns a copy of f, which has no extension yet, that is keyed by another path to the data directory.
+func (f runtimeFile) replaceKey(dataDirectory string) runtimeFile {
+	f.path = filepath.Join(filepath.Dir(f.path), hashPath(dataDirectory))
+	return f
 }
 
 // appendExtension returns a copy of f whose path ends with extension.

@@ -6,11 +6,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -22,7 +24,7 @@ import (
 // Store is an open, locked data directory.
 type Store struct {
 	catalog                 *catalog
-	marker                  *markerFile
+	markers                 markerFiles
 	clockRecord, listRecord *runtimeFile
 	// lock is nil while the data directory cannot be created.
 	lock             io.Closer
@@ -48,8 +50,9 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		return nil, errors.New("the path of the data directory is empty")
 	}
 	fileSystem := options.newFileSystem(ctx)
+	configuredDirectory, absErr := filepath.Abs(options.DataDir)
 	directory, err := fileSystem.ResolvePath(options.DataDir)
-	if err != nil {
+	if err = cmp.Or(absErr, err); err != nil {
 		return nil, fmt.Errorf("resolve data directory %s: %w", options.DataDir, err)
 	}
 	baseFile, err := locateRuntimeFile(fileSystem, directory, options)
@@ -58,7 +61,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	}
 	return &Store{
 		catalog:     &catalog{fileSystem: fileSystem, directory: directory},
-		marker:      &markerFile{runtimeFile: baseFile.appendExtension(markerExtension)},
+		markers:     newMarkerFiles(baseFile, configuredDirectory),
 		clockRecord: baseFile.appendExtension(clockRecordExtension),
 		listRecord:  baseFile.appendExtension(listRecordExtension),
 		state:       storeState{storeID: fileSystem.GenerateID()},
@@ -81,9 +84,7 @@ func (s *Store) createEmptyStore(clockRecord clock.Record) error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
-	if _, err := s.marker.readContent(markerSize); err == nil {
-		return fmt.Errorf("already has the rollback marker %s, so this is not a first start: run without init", s.marker.path)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := s.markers.visitFiles((*markerFile).checkAbsent); err != nil {
 		return err
 	}
 	err := s.Commit(record.Commit{})
@@ -91,7 +92,7 @@ func (s *Store) createEmptyStore(clockRecord clock.Record) error {
 		err = s.WriteClockRecord(clockRecord)
 	}
 	if err != nil && s.active != nil {
-		return errors.Join(err, s.removeSegment(s.active.segment), s.removeFile(s.marker.path))
+		return errors.Join(err, s.removeSegment(s.active.segment), s.markers.visitFiles(func(file *markerFile) error { return s.removeFile(file.path) }))
 	}
 	return err
 }
@@ -117,15 +118,21 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 }
 
 func (s *Store) recoverState(trustStore bool) error {
-	lastMarker, err := s.marker.readMarker()
-	if err != nil {
-		return err
-	}
 	recovered, err := recoverCatalog(s.catalog)
 	if err != nil {
 		return err
 	}
-	s.historyLoss = recovered.findHistoryLoss(lastMarker, trustStore)
+	// Each marker can prove a loss, but only the last, that of the resolved path, can prove a complete history.
+	var lastMarker *marker
+	for _, file := range s.markers {
+		if lastMarker != nil && !recovered.reachesMarker(lastMarker) {
+			s.historyLoss = lossRelinked
+		}
+		if lastMarker, err = file.readMarker(); err != nil {
+			return err
+		}
+	}
+	s.historyLoss = cmp.Or(recovered.findHistoryLoss(lastMarker, trustStore), s.historyLoss)
 	if recovered.checkpointSegment != nil {
 		s.state, s.firstRequiredSegment = recovered.state, recovered.checkpointSegment.number
 	}
@@ -187,7 +194,7 @@ func (s *Store) GetSize() int64 { return s.catalog.getSize() }
 
 // Close releases the files and the lock without a sync.
 func (s *Store) Close() error {
-	err := errors.Join(s.active.closeFiles(), s.next.closeFiles(), s.marker.closeFile(), s.unlockDirectory())
+	err := errors.Join(s.active.closeFiles(), s.next.closeFiles(), s.markers.visitFiles((*markerFile).closeFile), s.unlockDirectory())
 	s.active, s.next, s.isClosed = nil, nil, true
 	return err
 }
