@@ -34,6 +34,7 @@ type fixture struct {
 	inputs  []Input
 	// areStreamsLate opens an upstream's stream only when its first spec request is answered.
 	areStreamsLate bool
+	clockHistory   clock.History
 
 	closedStreamCount int
 	firedRoots        []duty.Root
@@ -76,7 +77,10 @@ func (f *fixture) startMachine() {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.machine = New(Config{UpstreamNames: make([]string, len(f.nodes)), MaxDrift: 500 * time.Millisecond, Retention: time.Hour, Registry: registry})
+	f.machine = New(Config{
+		UpstreamNames: make([]string, len(f.nodes)), MaxDrift: 500 * time.Millisecond, Retention: time.Hour, Registry: registry,
+		ClockHistory: f.clockHistory,
+	})
 	f.sendInput(Wakeup{})
 }
 

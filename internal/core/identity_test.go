@@ -85,6 +85,35 @@ func TestMostUpstreamsDecideEachParameter(t *testing.T) {
 	}
 }
 
+func TestFirstUpstreamToReconnectDoesNotDecideTheForks(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.nodes[0].editSpec, f.nodes[0].branch = func(s *duty.ChainSpec) { s.FuluForkEpoch = duty.FarFutureEpoch }, 1
+	f.startMachine()
+	f.advanceTo(testSlot, 5*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+	for index := range slices.Backward(f.nodes) {
+		f.sendInput(upstream.Event{Upstream: index, Kind: upstream.StreamClosed})
+	}
+	f.assertUnresolvedUntil(testEpoch, testSlot+1, 0)
+}
+
+func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.nodes[0].headSlot, f.clockHistory.IsLost = testSlot-100, true
+	lookupCount := 0
+	f.isHeld = func(r upstream.Request) bool {
+		if r.Kind == upstream.LookUpValidators {
+			lookupCount++
+		}
+		return lookupCount > 10 // This ends a loop of lookups.
+	}
+	f.startMachine()
+	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.cursor.isStarted {
+		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.cursor.isStarted)
+	}
+}
+
 func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.nodes[0].headSlot = testSlot - 100

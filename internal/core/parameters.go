@@ -34,15 +34,14 @@ func (m *Machine) adoptParameters() {
 	}
 }
 
-// selectParameter returns the value that most connected nodes report. The others, and then the order, break a tie.
+// selectParameter returns the value that most nodes have last reported, or in a tie the first one. Disconnected nodes
+// count too: otherwise the first node to reconnect would decide the forks, and so take the votes of all others.
 func selectParameter[T comparable](nodes []*upstreamNode, getValue func(*duty.ChainSpec) T) T {
-	weights := map[T]int{}
+	counts := map[T]int{}
 	for _, node := range nodes {
-		if weights[getValue(node.spec)]++; !node.needsSpec {
-			weights[getValue(node.spec)] += len(nodes)
-		}
+		counts[getValue(node.spec)]++
 	}
-	return getValue(slices.MaxFunc(nodes, func(a, b *upstreamNode) int { return weights[getValue(a.spec)] - weights[getValue(b.spec)] }).spec)
+	return getValue(slices.MaxFunc(nodes, func(a, b *upstreamNode) int { return counts[getValue(a.spec)] - counts[getValue(b.spec)] }).spec)
 }
 
 // isOnOtherFork reports whether the node disagrees on which forks have started, and so follows another chain.

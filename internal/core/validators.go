@@ -36,7 +36,7 @@ func (m *Machine) lookUpValidators() {
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
 	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
 		sources := slices.DeleteFunc(m.listSources(nil), func(node *upstreamNode) bool {
-			return node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getEpoch()) || node == v.source && v.awaitsSourceHealth
+			return (node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getLookupEpoch())) || (node == v.source && v.awaitsSourceHealth)
 		})
 		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
 	}
@@ -63,7 +63,8 @@ func (m *Machine) isHeadBehind(headSlot duty.Slot, epoch duty.Epoch) bool {
 // checkLookupSource dates a lookup that ran beside its source's first health request.
 func (m *Machine) checkLookupSource(node *upstreamNode, health upstream.Health) {
 	if v := &m.validators; v.source == node && v.awaitsSourceHealth {
-		if v.sourceHeadSlot, v.awaitsSourceHealth, v.lookupJob.retryAt = health.HeadSlot, false, 0; health.Syncing {
+		v.sourceHeadSlot, v.awaitsSourceHealth, v.lookupJob.retryAt = health.HeadSlot, false, 0
+		if health.Syncing {
 			v.source = nil
 		}
 	}
@@ -79,10 +80,15 @@ func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
 	if v.awaitsSourceHealth = node.healthSentAt == 0; v.awaitsSourceHealth {
 		v.lookupJob.retryAt = m.now.Monotonic + maxHoldDuration
 	}
-	v.lookupEpoch = m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))
+	v.lookupEpoch = m.getLookupEpoch()
+}
+
+// getLookupEpoch returns the epoch of a lookup that is answered now, also before the cursor has started.
+func (m *Machine) getLookupEpoch() duty.Epoch {
 	if m.cursor.isStarted {
-		v.lookupEpoch = m.getEpoch()
+		return m.getEpoch()
 	}
+	return m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))
 }
 
 func (m *Machine) recheckValidators(omitted []duty.ValidatorIndex) {
