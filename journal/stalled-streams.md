@@ -34,3 +34,7 @@ that the server had already written.
 Linux gives up after 15 retransmissions, so an unreachable subscriber is now dropped after about 15 s instead of 15 minutes. It resumes by
 cursor. `TCP_USER_TIMEOUT` could restore the 15 minutes, but would also evict a live subscriber that does not read. Kernels before 6.15
 lack the option; there the client's 10 s idle timeout is the bound.
+
+The limit also caused a defect. After `: end` the server closed its socket, and Linux aborts a closed socket with a zero window once the
+timeout has reached its limit. A subscriber with `to_slot` that stopped reading for 3 s lost the rest: 20 of 24 connections in an audit.
+The server now closes only its sending side, and keeps the socket until the subscriber closes it.

@@ -47,7 +47,18 @@ func (s *stream) serveSubscriber() error {
 		return err
 	}
 	monitor.Go(s.monitorConnection)
-	return s.writeEvents()
+	if err := s.writeEvents(); err != nil {
+		return err
+	}
+	// The subscriber closes first. Linux aborts a closed socket whose peer does not read, and discards its unsent events.
+	s.cursor.Close()
+	if connection, canCloseWrite := s.connection.(interface{ CloseWrite() error }); canCloseWrite {
+		if err := connection.CloseWrite(); err != nil {
+			return err
+		}
+	}
+	monitor.Wait()
+	return nil
 }
 
 // closeStream unblocks both of the stream's goroutines.
@@ -96,7 +107,7 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.hasEnded {
-		return net.ErrClosed
+		return s.connection.SetReadDeadline(time.Time{}) // No heartbeat follows the end. TCP keep-alive detects a dead peer.
 	}
 	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection); err != nil {
 		return fmt.Errorf("write events: %w", err)

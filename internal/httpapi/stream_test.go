@@ -120,6 +120,11 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		if count := strings.Count(f.readText(response.Body), "event: slot\n"); count != 1000 {
 			t.Errorf("received %d slot events, expected 1000", count)
 		}
+		time.Sleep(time.Hour)
+		if subscribers := f.node.Log.GetSubscribers(); len(result) > 0 || len(subscribers) > 0 {
+			t.Errorf("after the end: %d results and subscribers %v, expected an open connection without a cursor", len(result), subscribers)
+		}
+		clientConnection.Close()
 		require.NoError(f.t, <-result)
 	})
 }
