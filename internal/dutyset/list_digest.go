@@ -50,7 +50,7 @@ func (d ListDigest) NewFenceOfAdded(ctx context.Context, registry *Registry) (*r
 			keyEntryIndices = append(keyEntryIndices, int32(entryIndex))
 		}
 	}
-	fence.PublicKeys = slices.Grow(fence.PublicKeys, len(keyEntryIndices))
+	fence.PublicKeys = make([]duty.PublicKey, 0, len(keyEntryIndices))
 	for _, entryIndex := range keyEntryIndices {
 		if err := ctx.Err(); err != nil {
 			return nil, err

@@ -29,7 +29,8 @@ type LookupBuilder struct {
 	// next has the confirmed validators of previous, followed by the newly confirmed ones in response order.
 	next *Registry
 	// isConfirmed is parallel to previous.unconfirmed.
-	isConfirmed []bool
+	isConfirmed    []bool
+	confirmedCount int
 	// bucketStarts[n] is the first position in previous.unconfirmed whose bucket is at least n.
 	bucketStarts []uint32
 	// A bucket is the bucketBits bits of a public key after the sharedBits that all listed keys start with.
@@ -98,6 +99,7 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 				b.next.conflicts[row.Index] = clusterConflict{cluster, listedCluster}
 			}
 			b.isConfirmed[position], isNew = true, true
+			b.confirmedCount++
 			cluster = cmp.Or(cluster, listedCluster)
 		}
 	}
@@ -117,8 +119,12 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 // may, so it stops when ctx is cancelled. The builder must not be used afterwards.
 func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 	next := b.next
+	next.unconfirmed = make([]listEntry, 0, len(b.isConfirmed)-b.confirmedCount)
 	for position, isConfirmed := range b.isConfirmed {
 		if !isConfirmed {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
 			next.unconfirmed = append(next.unconfirmed, b.previous.unconfirmed[position])
 		}
 	}
