@@ -64,9 +64,10 @@ func (m *Machine) isRoutineHealthDue(node *upstreamNode) bool {
 }
 
 // isStallSuspected reports whether the node's head has not been seen to move for two whole slots, while another's has.
+// Two moves within blockPropagationTime count as simultaneous.
 func (m *Machine) isStallSuspected(node *upstreamNode) bool {
 	for _, other := range m.upstreams {
-		if node.head.seenAt != 0 && other.head.hasMoved && other.head.seenAt > node.head.seenAt && other.head.slot != node.head.slot && m.isEligible(other) {
+		if node.head.seenAt != 0 && other.head.hasMoved && other.head.seenAt > node.head.seenAt+blockPropagationTime && other.head.slot != node.head.slot && m.isEligible(other) {
 			return m.waitUntil(node.head.seenAt+2*m.spec.SlotDuration) && m.waitFor(m.spec.SlotStart(node.head.slot+3).Sub(m.now.Estimate))
 		}
 	}

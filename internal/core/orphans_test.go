@@ -238,3 +238,14 @@ func TestChainReorgToAFormerHeadRestoresItsRoots(t *testing.T) {
 	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: formerBlock, Depth: 100})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
+
+func TestHeadsThatMoveTogetherDoNotStallTheMajorityInEmptySlots(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.advanceTo(testSlot+1, 3*time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot + 1})
+	f.announceHead(1, testNode{headSlot: testSlot + 1})
+	f.advanceTo(testSlot+1, 3500*time.Millisecond)
+	f.announceHead(2, testNode{headSlot: testSlot - 1, branch: 1})
+	f.advanceTo(testSlot+5, 3*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -179,4 +180,19 @@ func TestBufferedReorgPrecedesTheFiringAfterAPause(t *testing.T) {
 	if slices.Contains(f.firedRoots, duty.Root{9}) {
 		t.Error("a proposal fired under the root that the buffered event replaces")
 	}
+}
+
+func TestIdentityOfASoleUpstreamOnAnotherChainIsHedged(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.spec.GenesisValidatorsRoot = duty.Root{2}
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.advanceTo(testSlot, 5*time.Second)
+	f.spec.GenesisValidatorsRoot = duty.Root{1}
+	var slowRequestID uint64
+	f.isHeld = func(r upstream.Request) bool {
+		slowRequestID = cmp.Or(slowRequestID, r.ID)
+		return r.ID == slowRequestID
+	}
+	f.advanceTo(testSlot, 7*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }

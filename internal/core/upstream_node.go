@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -77,7 +78,7 @@ func (m *Machine) connectUpstreams() {
 			m.maintainStream(node)
 			m.checkHealth(node)
 		case m.waitUntil(node.nextHealthAt):
-			m.requestSpec(node, false)
+			m.requestSpec(node, !slices.ContainsFunc(m.upstreams, m.canServe))
 		}
 	}
 }

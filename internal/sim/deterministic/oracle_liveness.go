@@ -93,7 +93,7 @@ func (p *process) checkQueryLiveness() {
 	if health != allHealthy {
 		stableSince, healthySince = recoveryStart, recoveryStart
 	}
-	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) || p.maySuspectReorg() ||
+	if health == majorityFaulty || p.hadUpstreamTransition(recoveryStart) || !p.isHealthySince(healthySince) || p.hadReorg(stableSince) || p.maySuspectReorg() || p.mayRepeatLookup() ||
 		p.couldAppearFrozen(p.now.Add(-maxRetryTime), stalledHeadSlots) || slices.ContainsFunc(p.liveness.changeTimes[:], healthySince.Add(-maxRetryTime).Before) {
 		return
 	}
@@ -122,7 +122,7 @@ func (p *process) checkQueryLiveness() {
 func (p *process) checkQueryContinuity() {
 	key := dutyKey{duty.Attester, p.chain.GetSlot(p.now) + 1}
 	since := p.liveness.resolvedAt[p.getResolutionKey(key)].Add(-p.getUpstreamRecoveryTime())
-	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(p.now.Add(-p.getUpstreamRecoveryTime())) && !p.maySuspectReorg() &&
+	if p.isHealthySince(p.now) && p.isStillResolved(key) && !p.hadReorg(p.now.Add(-p.getUpstreamRecoveryTime())) && !p.maySuspectReorg() && !p.mayRepeatLookup() &&
 		slices.ContainsFunc(p.upstreams, func(u *upstreamServer) bool { return !u.hadFault(since) }) {
 		p.checkResolved(key)
 	}
@@ -136,6 +136,12 @@ func (p *process) maySuspectReorg() bool {
 	return slices.ContainsFunc(p.network.received, func(received receivedEvents) bool {
 		return received.lastReorg.sentAt.After(since) || hasLateBlock && received.lastHead.sentAt.IsZero()
 	})
+}
+
+// mayRepeatLookup reports whether a block has just ended a whole epoch without any. A lookup from that time cannot be
+// told from one at frozen upstreams, which can lack validators.
+func (s *simulation) mayRepeatLookup() bool {
+	return s.chain.GetEpoch(s.chain.GetHead(s.now.Add(-s.getFetchTime())).Slot)+1 < s.chain.GetEpoch(s.chain.GetHead(s.now).Slot)
 }
 
 func (p *process) checkResolved(key dutyKey) {
