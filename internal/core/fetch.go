@@ -26,7 +26,7 @@ func (m *Machine) fetchDuties() {
 		case t.heldSet != nil && m.isReleaseExpected(t.heldSet):
 		case t.set != nil && !t.isUsable() && (b.root.IsZero() || b.root != b.identifiedRoot):
 			// The response overtook the probes that will tell whether it is canonical, or its root may return.
-		case t.isRootless && t.epoch > 0 && t.epoch == m.spec.AltairForkEpoch && !m.waitFor(m.getUpstreamEpochDelay(t.epoch)):
+		case t.isRootless && m.spec.AltairForkEpoch > 0 && !m.waitFor(m.getUpstreamEpochDelay(m.spec.AltairForkEpoch)):
 			// Before the fork, some servers return an empty committee.
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:

@@ -372,6 +372,21 @@ func TestSyncDutiesOfTheAltairEpochAreNotPrefetched(t *testing.T) {
 	f.answerFetch(dutyset.SyncEndpoint, testEpoch+1, duty.Root{})
 }
 
+func TestSyncDutiesOfTheEpochAfterAltairWaitForTheFork(t *testing.T) {
+	f := newFixture(t, 1, duty.FarFutureEpoch)
+	f.spec.SlotsPerEpoch = 4 // The next epoch is then always due soon.
+	f.spec.AltairForkEpoch = f.spec.EpochOf(testSlot + 4)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.startMachine()
+	f.machine.prefetchPhase = 0
+	for _, offset := range []time.Duration{900 * time.Millisecond, time.Second} {
+		f.advanceTo(testSlot+4, offset)
+		if isRequested := slices.ContainsFunc(f.pending, selectFetches(dutyset.SyncEndpoint, f.spec.AltairForkEpoch+1)); isRequested != (offset == time.Second) {
+			t.Errorf("%s into the fork, the committee has been requested: %t", offset, isRequested)
+		}
+	}
+}
+
 func TestBackoffEndsAtGenesis(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.spec.GenesisTime, f.nodes[0].headSlot = f.sample.Wall.Add(11*time.Second), 0

@@ -14,7 +14,7 @@ type Filter struct {
 	Type    *duty.Type
 	Cluster string
 	// Validator selects by PublicKey if that is set, otherwise by Index. Its Cluster is ignored.
-	// A public key selects nothing unless some stored definition has it.
+	// A public key is an error unless some stored definition has it.
 	Validator *duty.Validator
 }
 

@@ -41,18 +41,16 @@ func (r *recordReader) visitDirectory(filter Filter, visit func(duty.Event) bool
 	if len(r.catalog.segments) == 0 {
 		return errors.New("the directory has no store")
 	}
-	isValidatorStored := true
 	if filter.Validator != nil && !filter.Validator.PublicKey.IsZero() {
 		filter.Validator, err = r.findValidator(filter.Validator.PublicKey)
-		isValidatorStored = filter.Validator != nil
 	}
-	if isValidatorStored {
+	if err == nil {
 		err = r.visitEvents(filter, visit)
 	}
 	return errors.Join(err, r.getCorruptionError(r.hasLog))
 }
 
-// findValidator maps publicKey to an index, because missed events have no definitions. It returns nil if it is unknown.
+// findValidator maps publicKey to an index, because missed events have no definitions.
 func (r *recordReader) findValidator(publicKey duty.PublicKey) (validator *duty.Validator, err error) {
 	err = r.visitEvents(Filter{}, func(event duty.Event) bool {
 		if index := slices.IndexFunc(event.Definitions, func(d duty.Definition) bool { return d.PublicKey == publicKey }); index >= 0 {
@@ -60,6 +58,9 @@ func (r *recordReader) findValidator(publicKey duty.PublicKey) (validator *duty.
 		}
 		return validator == nil
 	})
+	if validator == nil && err == nil {
+		err = fmt.Errorf("no stored definition has public key %s; missed events store only the index, so select the validator by that", publicKey)
+	}
 	return validator, err
 }
 

@@ -24,7 +24,6 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 		{Filter{Cluster: "odd", Validator: &duty.Validator{Index: 20}}, ""},
 		{Filter{Validator: &duty.Validator{Index: 0}, Type: new(duty.SyncMessage)}, "3 sync_message [0]"},
 		{Filter{Validator: &duty.Validator{PublicKey: newRows(0, 3).Definitions[2].PublicKey}}, "3 attester [20]; 3 aggregator [20]; 5 attester [20]"},
-		{Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}, ""},
 	} {
 		var summaries []string
 		for event, err := range readDirectory(n.disk, testDataDir, test.filter) {
@@ -36,6 +35,13 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 		}
 		requireEqual(t, "events", strings.Join(summaries, "; "), test.expected)
 	}
+}
+
+func TestPublicKeyWithoutADefinitionIsAnError(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	writeSampleStore(n)
+	_, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}))
+	requireErrorText(t, err, "no stored definition has public key 0x01")
 }
 
 func TestReadRecordsReportsCorruptionAfterTheReadableEvents(t *testing.T) {
