@@ -57,11 +57,15 @@ func (s *Scheduler) submitUpdate(base *dutyset.Registry, input core.ReplaceValid
 	update := validatorUpdate{base, input, make(chan bool, 1)}
 	select {
 	case s.validatorUpdates <- update:
-		if !<-update.isApplied {
+	case <-s.stopped:
+	}
+	select {
+	case isApplied := <-update.isApplied:
+		if !isApplied {
 			return errBaseReplaced
 		}
 		return nil
-	case <-s.stopped:
+	case <-s.stopped: // After cancellation, the actor discards an input that it has received.
 		return ErrStopped
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -61,6 +62,29 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 			events := f.listDutyEvents(duty.Attester, slot)
 			if fired := events[len(events)-1]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
 				t.Errorf("slot %d: %s %v, expected fired %v", slot, fired.Status, fired.Validators, expected)
+			}
+		}
+	})
+}
+
+func TestSetValidatorsReturnsWhenRunIsCancelled(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.config.Validators = f.config.Validators[:1]
+		for range 200 { // The cancellation must coincide with the receipt of an update.
+			f.startScheduler()
+			synctest.Wait()
+			results := make(chan error)
+			go func() {
+				_, err := f.scheduler.SetValidators(f.config.Validators)
+				for results <- err; err == nil; {
+					_, err = f.scheduler.SetValidators(f.config.Validators)
+				}
+				results <- err
+			}()
+			require.NoError(t, <-results)
+			f.stopScheduler()
+			if err := <-results; !errors.Is(err, scheduler.ErrStopped) {
+				t.Fatalf("SetValidators returned %v, expected ErrStopped", err)
 			}
 		}
 	})
