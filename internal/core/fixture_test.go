@@ -97,9 +97,10 @@ func (f *fixture) sendInput(input Input) {
 		effects := f.machine.Step(f.sample, f.inputs[0])
 		f.wakeAt, f.closedStreamCount = f.sample.Monotonic+effects.WakeAfter, f.closedStreamCount+len(effects.CloseStreams)
 		for _, published := range effects.Publish {
-			if published.Header.Status == duty.Fired {
+			switch published.Header.Status {
+			case duty.Fired:
 				f.firedRoots = append(f.firedRoots, published.Header.DependentRoot)
-			} else if published.Header.Status == duty.Missed {
+			case duty.Missed:
 				f.missed = append(f.missed, published)
 			}
 		}

@@ -95,7 +95,7 @@ func TestFirstUpstreamToReconnectDoesNotDecideTheForks(t *testing.T) {
 	for index := range slices.Backward(f.nodes) {
 		f.sendInput(upstream.Event{Upstream: index, Kind: upstream.StreamClosed})
 	}
-	f.assertUnresolvedUntil(testEpoch, testSlot+1, 0)
+	f.assertUnresolvedUntil(testEpoch, testSlot, 11*time.Second)
 }
 
 func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T) {

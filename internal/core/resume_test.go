@@ -100,9 +100,12 @@ func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
 	}
 	f.isHeld = nil
 	f.advanceTo(testSlot, 4050*time.Millisecond)
-	if proposers := f.machine.findDutyTrack(duty.Proposer, testSlot); !proposers.isUsable() || proposers.keyRoot != (duty.Root{9, 1}) {
+	proposers := f.machine.findDutyTrack(duty.Proposer, testSlot)
+	if !proposers.isUsable() || proposers.keyRoot != (duty.Root{9, 1}) || f.machine.awaitsVote(duty.Proposer) {
 		t.Error("the new branch's duties cannot fire 50 ms after branchSwitchDelay")
 	}
+	f.advanceTo(testSlot+1, 6050*time.Millisecond) // One lease after the events.
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
 }
 
 func TestStaleUpstreamIsNoMajorityWhileTheOthersAreDistrusted(t *testing.T) {

@@ -260,11 +260,10 @@ func TestReorgJustBeforeABoundaryDelaysItsFirstRoot(t *testing.T) {
 	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 1})
 	f.advanceTo(lastSlot+1, 0)
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
+	f.firedRoots = nil
 	f.advanceTo(lastSlot+1, 2*time.Second)
-	if !f.machine.findDutyTrack(duty.Proposer, lastSlot+1).isUsable() {
-		t.Error("the proposal cannot fire 2.6 s after the reorg")
-	}
-	f.advanceTo(lastSlot+2, 2500*time.Millisecond) // One lease after the event.
+	f.assertFiredRoots(duty.Root{11}, duty.Root{10}, duty.Root{10}) // The proposal, the attestation and the aggregation.
+	f.advanceTo(lastSlot+2, 2500*time.Millisecond)                  // One lease after the event.
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, duty.Root{11})
 }
 
