@@ -80,7 +80,7 @@ func (m *Machine) closeSlot() {
 		reason = duty.ReasonStoreError
 	}
 	m.abandonWrite(reason)
-	if m.storage.hasBlockedWrite && m.now.Monotonic-m.storage.submittedAt > duty.LateThreshold {
+	if s := &m.storage; s.inFlight != nil && s.hasBlockedWrite && m.now.Monotonic-s.submittedAt > duty.LateThreshold {
 		reason = duty.ReasonStoreError
 	}
 	slot, epoch := m.cursor.slot, m.getEpoch()
