@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -82,6 +83,8 @@ func appendFences(buffer []byte, fences []record.Fence) []byte {
 	for _, fence := range fences {
 		buffer = appendUvarints(appendTimes(buffer, fence.DueBefore), uint64(fence.LastEpoch))
 		buffer = appendUvarints(appendIndices(buffer, fence.Indices), uint64(len(fence.PublicKeys)))
+		// Repeated growth would delay a shutdown by over 70 ms with 400,000 public keys.
+		buffer = slices.Grow(buffer, len(fence.PublicKeys)*len(duty.PublicKey{}))
 		for _, publicKey := range fence.PublicKeys {
 			buffer = append(buffer, publicKey[:]...)
 		}
