@@ -50,3 +50,48 @@ The first fix made a reload wait for its fence and fail after 3 s. It left the t
 still reached the next start. It was replaced by a record of the list beside the marker, written only when no fence is unsaved.
 A start fences whatever the record lacks, which closes all three, and a reload no longer depends on the disk. The runtime
 directory suffices, because losing it fences every validator anyway.
+
+## Validators removed, then added across a restart
+
+Holding back the whole list record while a fence was unsaved also held back removals, and a failed write was only logged. A full or
+stalled disk is the usual reason to move validators away, so they stayed in the record, returned unfenced and attested twice. The
+record now has one invariant: a validator enters after its fence is durable, and leaves before it leaves the list.
+
+| If the removal cannot be written | Result |
+|-|-|
+| Retry in the background | Wrong: the reload has returned, and a crash loses the removal. |
+| Fail the reload | Safe, but validators could not leave a full disk. Kept as the last resort. |
+| Delete the record | Wrong: a missing record fences nobody, which a first start needs. |
+| Delete the marker | The next commit or maintenance writes it again, and `--trust-store` ignores its absence. |
+| Truncate the record | Ships. It needs no free space, and an empty record already fences everybody. It costs a fence only if the process restarts before a write succeeds. |
+
+The first version of the fix wrote the record only after a new snapshot. The new test showed that a start with removals, no
+additions and no upstream produces none, so the recorder now also runs once after the first input.
+
+## A symbolic link that returns to an older copy
+
+Keying by the resolved path alone gave each target of a link its own marker, and the stale one vouched for the old copy.
+
+| Option | Result |
+|-|-|
+| Key by the configured path only | Brings back the stale marker of another spelling, and fences an upgrade. |
+| Key by the store ID | Misses a link that pointed to an empty directory in between, which has another ID. |
+| Record the link's last target | Needs its own rule for when to write it, and for a directory that becomes a link and back. |
+| A marker under each of the two paths | Ships. Either can prove a loss, and only that of the resolved path proves completeness, so an earlier release's runtime directory needs no fence. It adds one unsynced 68-byte write per commit, only if the paths differ. |
+
+No marker can see a move back to an old host, or to another `--data-dir` path. That is a step in the operations manual.
+
+## Cancelling a start with many added validators
+
+SIGTERM just after a start with 400,000 new public keys took 180 to 660 ms. Abandoning the work on a goroutine would have left it
+running after `Run`, so each cause was removed. The test signals 0, 20 and 150 ms after the port opens, on four shared, busy cores.
+
+| Step | Worst exit per run |
+|-|-|
+| Build the fence in a cancellable loop, without sorting or growing a slice | 138 to 261 ms. The guess that this was the only cause was wrong. |
+| Preallocate and cancel the copy of unconfirmed validators while the lookup cache loads | 10 of 12 runs at 104 to 125 ms: the start now reached the commit of its 19 MB fence. |
+| Allocate that frame once | 10 of 12 runs at 101 to 188 ms, mostly inside `pwritev` |
+| A global fence, which stores no names, if every validator is added | 12 of 12 runs under 100 ms |
+
+A list that keeps some validators still writes 48 bytes per added key. With 2,000,000 keys and no commit, `Run` returned within 33 ms, and
+the kernel took another 50 to 187 ms to end the process.

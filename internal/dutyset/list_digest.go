@@ -33,8 +33,8 @@ func (d ListDigest) Intersect(other ListDigest) ListDigest {
 }
 
 // NewFenceOfAdded returns a fence of the validators that registry, which has confirmed none yet, names and the digest
-// does not. It is nil if there are none. It stops at once when ctx is cancelled, so it neither sorts nor grows a
-// slice of public keys: the registry's entries are already in a fence's order.
+// does not. It is nil if there are none, and global, which stores no names, if they are all. It stops at once when
+// ctx is cancelled, so it neither sorts nor grows a slice of public keys: the entries are already in a fence's order.
 func (d ListDigest) NewFenceOfAdded(ctx context.Context, registry *Registry) (*record.Fence, error) {
 	var fence record.Fence
 	var keyEntryIndices []int32
@@ -50,15 +50,18 @@ func (d ListDigest) NewFenceOfAdded(ctx context.Context, registry *Registry) (*r
 			keyEntryIndices = append(keyEntryIndices, int32(entryIndex))
 		}
 	}
+	switch len(fence.Indices) + len(keyEntryIndices) {
+	case 0:
+		return nil, nil
+	case len(registry.unconfirmed):
+		return &record.Fence{}, nil
+	}
 	fence.PublicKeys = make([]duty.PublicKey, 0, len(keyEntryIndices))
 	for _, entryIndex := range keyEntryIndices {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
 		fence.PublicKeys = append(fence.PublicKeys, registry.unconfirmed[entryIndex].publicKey)
-	}
-	if fence.IsGlobal() {
-		return nil, nil
 	}
 	return &fence, nil
 }

@@ -41,6 +41,9 @@ func TestListDigestMatchesSetOperations(t *testing.T) {
 		}
 		fence, err := digest.NewFenceOfAdded(context.Background(), registry)
 		expected := record.NewFence(added)
+		if retained == nil {
+			expected = record.Fence{}
+		}
 		if err != nil || (fence == nil) != (added == nil) || (fence != nil && (!slices.Equal(fence.Indices, expected.Indices) || !slices.Equal(fence.PublicKeys, expected.PublicKeys))) {
 			t.Fatalf("fence = %v with error %v, expected %v", fence, err, expected)
 		}
