@@ -99,12 +99,16 @@ assumption was that one connection vouches for the others. Now only an event, or
 root, and every later sync committee is followed by an identity request: two more requests per two epochs. The refetch waits for that
 identity after all, because a fetch beside it replaced the known duties with the other chain's. Only unannounced root changes pay for that.
 
+A review found the same gap in the validator lookup: an index that only the other chain knows was confirmed with that chain's key, after
+which every duty response of the right chain was rejected. A lookup that confirms more validators, other than the first, now waits for the
+identity too. Reading the identity before each lookup would cost two requests per epoch while any validator is pending, and leave a window.
+
 ## Data that was not voted on
 
 The same audit looked for whatever one upstream of three could still decide alone.
 
 | Finding | Former rule | Now |
 |-|-|-|
-| An upstream from before a fork's postponement took the votes of both others | The earliest fork schedule wins, so that one upgraded node suffices | Each parameter by majority. One upgraded node of three no longer suffices; a postponement cannot be told from that case. |
+| An upstream from before a fork's postponement took the votes of both others | The earliest fork schedule wins, so that one upgraded node suffices | Each parameter by majority. One upgraded node of three no longer suffices; a postponement cannot be told from that case. The first version preferred connected upstreams, so the first to reconnect decided alone. |
 | A frozen upstream's lookup lacked recent validators, which were then `not_assigned` | Only a syncing source is distrusted | A source is also distrusted if its head is over an epoch behind both the clock and another upstream. The clock alone would repeat the lookup forever on a stalled chain. |
 | A return to the former branch by `chain_reorg` alone cost the rest of a slot | A probe that shows an abandoned root is distrusted for a slot | The last eight head events are kept. A `chain_reorg` to one of their blocks counts as that head event. |

@@ -32,6 +32,7 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 		node.tieBreakDeadline = 0
 	}
 	m.adoptParameters()
+	m.releaseHeldLookup(node)
 }
 
 // recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
@@ -58,6 +59,23 @@ func TestOpenStreamDoesNotVouchForTheChainOfASyncCommittee(t *testing.T) {
 	f.spec.GenesisValidatorsRoot = duty.Root{2}
 	if f.answerFetch(dutyset.SyncEndpoint, testEpoch+2, duty.Root{}); f.machine.findTrack(dutyset.SyncEndpoint, testEpoch+2).isUsable() {
 		t.Error("the committee of another chain is in use")
+	}
+}
+
+func TestLookupConfirmsAValidatorOnlyOnceItsChainIsKnown(t *testing.T) {
+	for genesisRoot, expectedCount := range map[duty.Root]int{{1}: 2, {2}: 1} {
+		f := newFixture(t, 1, 0)
+		f.isHeld = func(r upstream.Request) bool {
+			return r.Kind == upstream.LookUpValidators || r.Kind == upstream.FetchDuties
+		}
+		f.advanceTo(lastSlot+17, 0)
+		request := f.pending[slices.IndexFunc(f.pending, func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators })]
+		f.spec.GenesisValidatorsRoot = genesisRoot
+		rows := []dutyset.LookupRow{{Index: 2, PublicKey: duty.PublicKey{2}, ExitEpoch: duty.FarFutureEpoch}}
+		f.sendInput(upstream.Response{RequestID: request.ID, Registry: dutysettest.ApplyLookup(request.Registry, rows)})
+		if count := len(f.machine.snapshot.Registry.GetIndices()); count != expectedCount {
+			t.Errorf("genesis root %x: %d validators are confirmed, expected %d", genesisRoot[0], count, expectedCount)
+		}
 	}
 }
 

@@ -17,6 +17,8 @@ const lookupValidityEpochs = 3
 type validatorState struct {
 	registry  *dutyset.Registry
 	lookupJob job
+	// heldLookup waits to replace registry. It can be nil.
+	heldLookup *heldLookup
 	// recheck is sorted.
 	recheck []duty.ValidatorIndex
 	// lookupEpoch is the epoch of the last answered lookup.
@@ -71,12 +73,21 @@ func (m *Machine) checkLookupSource(node *upstreamNode, health upstream.Health) 
 }
 
 func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
-	v := &m.validators
-	if node.isSyncing {
-		return // The job goes on at another upstream.
+	formerCount := len(m.validators.registry.GetIndices())
+	isInitial := m.validators.source == nil && formerCount == 0 // A start has only just read the identity.
+	switch {
+	case node.isSyncing: // The job goes on at another upstream.
+	case len(registry.GetIndices()) > formerCount && !isInitial:
+		m.holdLookup(node, registry)
+	default:
+		m.installLookup(node, registry)
 	}
+}
+
+func (m *Machine) installLookup(node *upstreamNode, registry *dutyset.Registry) {
+	v := &m.validators
 	m.resetJob(&v.lookupJob)
-	v.registry, v.recheck, v.source, v.sourceHeadSlot = registry, nil, node, node.head.slot
+	v.registry, v.heldLookup, v.recheck, v.source, v.sourceHeadSlot = registry, nil, nil, node, node.head.slot
 	if v.awaitsSourceHealth = node.healthSentAt == 0; v.awaitsSourceHealth {
 		v.lookupJob.retryAt = m.now.Monotonic + maxHoldDuration
 	}
@@ -99,7 +110,7 @@ func (m *Machine) recheckValidators(omitted []duty.ValidatorIndex) {
 
 func (m *Machine) replaceValidators(input ReplaceValidators) {
 	m.resetJob(&m.validators.lookupJob)
-	m.validators.registry = input.Registry
+	m.validators.registry, m.validators.heldLookup = input.Registry, nil
 	if input.Added != nil {
 		m.requestFence(*input.Added)
 	}
