@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxBatchBytes holds 41,000 public keys or 419,000 seven-digit indices. Lodestar refuses bodies above 20 MiB.
-	maxBatchBytes = 4 << 20
+	// lookupBatchBytes holds 41,000 public keys. A larger batch costs memory in each concurrent attempt.
+	lookupBatchBytes = 4 << 20
+	// dutyBatchBytes holds 1,677,000 seven-digit indices. Lodestar refuses bodies above 20 MiB.
+	dutyBatchBytes = 16 << 20
 	// minBatchBytes is the size up to which status 413 is an error instead of a reason to split the batch.
 	minBatchBytes = 8 << 10
 	// maxElementBytes is the size of a quoted public key and its comma.
@@ -24,8 +26,8 @@ const (
 type batchSender func(elements []byte, idCount int) error
 
 // sendBatches passes ids to send in as few batches as the server accepts, one after the other. No batch is empty.
-func sendBatches(ctx context.Context, ids iter.Seq[duty.Validator], send batchSender) error {
-	batchBytes := measureFirstBatch(ctx, ids)
+func sendBatches(ctx context.Context, ids iter.Seq[duty.Validator], maxBatchBytes int, send batchSender) error {
+	batchBytes := measureFirstBatch(ctx, ids, maxBatchBytes)
 	splitter := batchSplitter{send: send, maxBytes: maxBatchBytes}
 	var elements []byte
 	for id := range ids {
@@ -68,7 +70,7 @@ func (s *batchSplitter) sendElements(elements []byte) error {
 	return nil
 }
 
-func measureFirstBatch(ctx context.Context, ids iter.Seq[duty.Validator]) (byteCount int) {
+func measureFirstBatch(ctx context.Context, ids iter.Seq[duty.Validator], maxBatchBytes int) (byteCount int) {
 	var buffer [maxElementBytes]byte
 	for id := range ids {
 		if byteCount += len(appendElement(buffer[:0], id)); byteCount >= maxBatchBytes || ctx.Err() != nil {

@@ -74,7 +74,7 @@ func (c *Client) postIndices(ctx context.Context, call httpCall, indices []duty.
 			}
 		}
 	}
-	return sendBatches(ctx, ids, func(elements []byte, idCount int) error {
+	return sendBatches(ctx, ids, dutyBatchBytes, func(elements []byte, idCount int) error {
 		call.bodyParts, call.maxRowCount = [][]byte{[]byte("["), elements, []byte("]")}, idCount
 		return c.fetchJSON(ctx, call, reader.readResponse)
 	})

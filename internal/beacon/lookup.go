@@ -28,7 +28,7 @@ const (
 func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
 	ids := filterSupportedIDs(request.Registry.GetLookupIDs(request.Recheck))
 	reader := &lookupReader{builder: dutyset.NewLookupBuilder(request.Registry)}
-	err := sendBatches(ctx, ids, func(elements []byte, idCount int) error {
+	err := sendBatches(ctx, ids, lookupBatchBytes, func(elements []byte, idCount int) error {
 		bodyParts := [][]byte{[]byte(`{"ids":[`), elements, []byte("]}")}
 		return c.fetchJSON(ctx, httpCall{path: lookupPath, bodyParts: bodyParts, maxRowCount: idCount, onHeaders: onHeaders}, reader.readResponse)
 	})

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/internal/httpapi"
@@ -40,66 +41,75 @@ func Run(ctx context.Context, options Options) error {
 	ctx, signals := installSignalHandlers(ctx)
 	logs := startLogWriter(options.LogOutput)
 	defer logs.flushAndStop()
-	d := &daemon{options: options, logger: newLogger(logs, &options), logs: logs}
-
-	// Start-up can take a second with a large list. Abandoning it is a crash, from which the store recovers.
-	started := make(chan error, 1)
-	go func() { started <- d.createComponents() }()
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-started:
-		if err != nil {
-			return err
-		}
+	group, groupContext := errgroup.WithContext(ctx)
+	d := &daemon{options: options, logger: newLogger(logs, &options), registry: newMetricsRegistry(options.Version, logs)}
+	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
+	d.reloader = &reloader{path: options.ValidatorsPath, scheduler: d.scheduler, logger: d.logger}
+	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
+		return err
 	}
-	return d.runComponents(ctx, signals)
+	group.Go(func() error { return httpapi.Serve(groupContext, d.listener, d.api) })
+	group.Go(func() error { return d.runScheduler(groupContext, signals) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	d.logger.Info("dutyd stopped", "cause", context.Cause(ctx))
+	return nil
 }
 
 type daemon struct {
-	options Options
-	logger  *slog.Logger
-	logs    *logWriter
+	options  Options
+	logger   *slog.Logger
+	registry *prometheus.Registry
 
-	listener  net.Listener
-	scheduler *scheduler.Scheduler
+	scheduler *startingScheduler
 	reloader  *reloader
+	listener  net.Listener
 	api       httpapi.Options
 }
 
-func (d *daemon) createComponents() error {
+// runUntilCancelled returns nil without waiting for a step of the start-up once ctx is cancelled.
+func runUntilCancelled(ctx context.Context, step func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- step() }()
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-result:
+		return err
+	}
+}
+
+func (d *daemon) openAPI() error {
 	token, err := settings.ReadToken(d.options.AuthTokenFile)
 	if err != nil {
 		return fmt.Errorf("--auth-token-file: %w", err)
 	}
-	registry := newMetricsRegistry(d.options.Version, d.logs)
-	config := d.options.Scheduler
-	config.Logger, config.Registerer = d.logger, registry
-	if d.scheduler, err = d.newScheduler(config); err != nil {
-		return err
-	}
-	// The port opens last, because a query that connects earlier would wait for the validator list.
 	if d.listener, err = openListener(d.options.ListenAddress, token != ""); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	d.reloader = &reloader{path: d.options.ValidatorsPath, scheduler: d.scheduler, logger: d.logger}
 	d.api = httpapi.Options{
-		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(registry), Reload: d.reloader.reloadValidators, Logger: d.logger,
+		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(d.registry), Reload: d.reloader.reloadValidators, Logger: d.logger,
 	}
 	return nil
 }
 
-func (d *daemon) newScheduler(config scheduler.Config) (*scheduler.Scheduler, error) {
-	var err error
+func (d *daemon) createScheduler() (err error) {
+	config := d.options.Scheduler
+	config.Logger, config.Registerer = d.logger, d.registry
 	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
-		return nil, fmt.Errorf("--beacon-headers-file: %w", err)
+		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	if config.Validators, err = validatorfile.Load(d.options.ValidatorsPath, d.logger); err != nil {
-		return nil, fmt.Errorf("--validators: %w", err)
+		return fmt.Errorf("--validators: %w", err)
 	}
 	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
 	tuneGarbageCollector()
-	return scheduler.New(config)
+	created, err := scheduler.New(config)
+	if err == nil {
+		d.scheduler.setScheduler(created)
+	}
+	return err
 }
 
 func openListener(hostPort string, hasToken bool) (net.Listener, error) {
@@ -113,17 +123,13 @@ func openListener(hostPort string, hasToken bool) (net.Listener, error) {
 	return net.ListenTCP("tcp", address)
 }
 
-func (d *daemon) runComponents(ctx context.Context, signals reloadSignals) error {
-	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", "http://"+d.listener.Addr().String(),
-		"data_dir", d.options.Scheduler.DataDir)
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return d.scheduler.Run(groupContext) })
-	group.Go(func() error { return httpapi.Serve(groupContext, d.listener, d.api) })
-	go handleSignals(groupContext, signals.validators, func() { _, _ = d.reloader.reloadValidators() }) // The result is logged.
-	go handleSignals(groupContext, signals.faults, d.reloader.reloadFaults)
-	if err := group.Wait(); err != nil {
+func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error {
+	if err := runUntilCancelled(ctx, d.createScheduler); err != nil || ctx.Err() != nil {
 		return err
 	}
-	d.logger.Info("dutyd stopped", "cause", context.Cause(ctx))
-	return nil
+	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", "http://"+d.listener.Addr().String(),
+		"data_dir", d.options.Scheduler.DataDir)
+	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloader.reloadValidators() }) // The result is logged.
+	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
+	return d.scheduler.current.Load().Run(ctx)
 }

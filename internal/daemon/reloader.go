@@ -6,24 +6,27 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/validatorfile"
-	"bifrost.internal/dutyd/scheduler"
 )
 
 // reloader applies changed files to a running scheduler and logs the outcome.
 type reloader struct {
 	path      string
-	scheduler *scheduler.Scheduler
+	scheduler *startingScheduler
 	logger    *slog.Logger
 	// mutex keeps an earlier read of the list from replacing a later one.
 	mutex sync.Mutex
 }
 
 func (r *reloader) reloadValidators() (changes duty.ValidatorChanges, err error) {
+	current, err := r.scheduler.waitForScheduler()
+	if err != nil {
+		return changes, err
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	validators, err := validatorfile.Load(r.path, r.logger)
 	if err == nil {
-		changes, err = r.scheduler.SetValidators(validators)
+		changes, err = current.SetValidators(validators)
 	}
 	if err != nil {
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
@@ -34,7 +37,7 @@ func (r *reloader) reloadValidators() (changes duty.ValidatorChanges, err error)
 }
 
 func (r *reloader) reloadFaults() {
-	if err := r.scheduler.ReloadFaults(); err != nil {
+	if err := r.scheduler.current.Load().ReloadFaults(); err != nil {
 		r.logger.Error("reload of the fault file failed", "error", err)
 	}
 }

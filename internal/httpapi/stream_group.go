@@ -15,7 +15,7 @@ type streamGroup struct {
 	waitGroup sync.WaitGroup
 }
 
-// addStream calls open, which must not block, unless the group is closed or has maxCount streams.
+// addStream calls open, which must not block after a cancellation, unless the group is closed or has maxCount streams.
 func (g *streamGroup) addStream(maxCount int64, open func() (*stream, error)) (*stream, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

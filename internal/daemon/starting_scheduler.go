@@ -1,0 +1,71 @@
+package daemon
+
+import (
+	"context"
+	"sync/atomic"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+// startingScheduler lets the HTTP API answer while the validator list is read, which takes seconds for a large one.
+type startingScheduler struct {
+	ctx     context.Context
+	current atomic.Pointer[scheduler.Scheduler]
+	created chan struct{}
+}
+
+func (s *startingScheduler) setScheduler(created *scheduler.Scheduler) {
+	s.current.Store(created)
+	close(s.created)
+}
+
+func (s *startingScheduler) waitForScheduler() (*scheduler.Scheduler, error) {
+	select {
+	case <-s.created:
+		return s.current.Load(), nil
+	case <-s.ctx.Done():
+		return nil, scheduler.ErrStopped
+	}
+}
+
+func (s *startingScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
+	if current := s.current.Load(); current != nil {
+		return current.QueryDuty(dutyType, slot, index)
+	}
+	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
+}
+
+func (s *startingScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, publicKey duty.PublicKey) duty.Result {
+	if current := s.current.Load(); current != nil {
+		return current.QueryDutyByPublicKey(dutyType, slot, publicKey)
+	}
+	return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
+}
+
+func (s *startingScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResult {
+	return s.QueryClusterDuties(dutyType, slot, "")
+}
+
+func (s *startingScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
+	if current := s.current.Load(); current != nil {
+		return current.QueryClusterDuties(dutyType, slot, cluster)
+	}
+	return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
+}
+
+func (s *startingScheduler) GetStatus() duty.NodeStatus {
+	if current := s.current.Load(); current != nil {
+		return current.GetStatus()
+	}
+	return duty.NodeStatus{NotReadyReasons: []string{"starting: the validator list is being read"}, Subscribers: []duty.SubscriberStatus{}}
+}
+
+// Subscribe waits for the scheduler, because an error status would end a stock EventSource for good.
+func (s *startingScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
+	current, err := s.waitForScheduler()
+	if err != nil {
+		return nil, err
+	}
+	return current.Subscribe(options)
+}

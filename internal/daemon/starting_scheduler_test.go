@@ -1,0 +1,52 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestQueriesAreUnresolvedUntilTheListIsRead(t *testing.T) {
+	s := &startingScheduler{ctx: t.Context(), created: make(chan struct{})}
+	for _, status := range []duty.Status{
+		s.QueryDuty(duty.Attester, 1, 1).Status, s.QueryDutyByPublicKey(duty.Attester, 1, duty.PublicKey{1}).Status,
+		s.QueryDuties(duty.Attester, 1).Status, s.QueryClusterDuties(duty.Attester, 1, "alpha").Status,
+	} {
+		if status != duty.Unresolved {
+			t.Errorf("status is %s, expected unresolved", status)
+		}
+	}
+	if status := s.GetStatus(); status.Ready || len(status.NotReadyReasons) == 0 {
+		t.Errorf("status is %+v, expected a reason for not being ready", status)
+	}
+}
+
+func TestSubscribeWaitsForTheSchedulerOrACancellation(t *testing.T) {
+	for _, expected := range []error{nil, scheduler.ErrStopped} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			s, result := &startingScheduler{ctx: ctx, created: make(chan struct{})}, make(chan error)
+			go func() {
+				_, err := s.Subscribe(duty.SubscribeOptions{})
+				result <- err
+			}()
+			synctest.Wait()
+			if expected == nil {
+				created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, DataDir: t.TempDir()})
+				require.NoError(t, err)
+				s.setScheduler(created)
+			} else {
+				cancel()
+			}
+			if err := <-result; !errors.Is(err, expected) {
+				t.Errorf("Subscribe() error = %v, expected %v", err, expected)
+			}
+		})
+	}
+}
