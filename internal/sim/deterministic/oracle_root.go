@@ -12,6 +12,8 @@ import (
 // receivedEvents is what one upstream has told a process.
 type receivedEvents struct {
 	lastHead, lastReorg sentEvent
+	// headTimes holds the send time of each head event.
+	headTimes []time.Time
 	// hasOneReorg is true if exactly one chain_reorg has followed lastHead.
 	hasOneReorg bool
 	// conclusiveReorgs holds the events since lastHead whose depth is meaningful.
@@ -26,6 +28,7 @@ func (p *process) recordEvent(event sentEvent) {
 	switch received := &p.network.received[event.Upstream]; event.Kind {
 	case upstream.Head:
 		received.lastHead, received.conclusiveReorgs, received.hasOneReorg = event, nil, false
+		received.headTimes = append(received.headTimes, event.sentAt)
 	case upstream.ChainReorg:
 		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
@@ -162,12 +165,14 @@ func (p *process) checkRootIsFresh(dutyType duty.Type, epoch duty.Epoch, root du
 		dutyType, epoch, formatRoot(root), formatRoot(p.chain.GetCanonicalRoot(dutyType, epoch, p.now)))
 }
 
-// mayLookLikeNewRoot reports whether the upstream's last event is one chain_reorg that replaced another root than
-// root. A duty endpoint that lags by two reorgs then seems to serve the new branch.
+// mayLookLikeNewRoot reports whether the upstream's last event is one chain_reorg, and none of its head events has
+// named root. A duty endpoint that still serves such a branch seems to serve the new one.
 func (p *process) mayLookLikeNewRoot(index int, dutyType duty.Type, epoch duty.Epoch, root duty.Root) bool {
 	received := &p.network.received[index]
-	view := p.upstreams[index].node.GetView(beaconnode.EndpointEvents, received.lastHead.sentAt)
-	return received.hasOneReorg && view.Chain.GetDependentRoot(dutyType, epoch, view.Head) != root
+	return received.hasOneReorg && !slices.ContainsFunc(received.headTimes, func(sentAt time.Time) bool {
+		view := p.upstreams[index].node.GetView(beaconnode.EndpointEvents, sentAt)
+		return view.Chain.GetDependentRoot(dutyType, epoch, view.Head) == root
+	})
 }
 
 func (u *upstreamServer) hasHeldRoot(endpoint beaconnode.Endpoint, dutyType duty.Type, epoch duty.Epoch, root duty.Root, since time.Time) bool {
