@@ -148,3 +148,20 @@ func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
 		t.Errorf("a validator that a current state lacks is %s, expected not_assigned", queryUnknown())
 	}
 }
+
+func TestRefreshAvoidsAnUpstreamWhoseHealthIsUnknown(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream == 0 }
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	for slot := testSlot + 1; slot <= lastSlot+17; slot++ {
+		for index := range f.nodes {
+			f.advanceTo(slot, time.Second)
+			f.announceHead(index, testNode{headSlot: slot})
+		}
+		for offset := time.Second; offset < testSlotDuration; offset += 500 * time.Millisecond {
+			if f.advanceTo(slot, offset); !f.machine.isLookupCurrent() {
+				t.Fatalf("the lookup is outdated %s into slot %d", offset, slot)
+			}
+		}
+	}
+}

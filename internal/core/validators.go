@@ -38,7 +38,13 @@ func (m *Machine) lookUpValidators() {
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
 	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
 		sources := slices.DeleteFunc(m.listSources(nil), func(node *upstreamNode) bool {
-			return (node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getLookupEpoch())) || (node == v.source && v.awaitsSourceHealth)
+			switch {
+			case node == v.source && v.awaitsSourceHealth:
+				return true
+			case node.healthSentAt == 0: // An answer of unknown age must not replace a lookup that queries rely on.
+				return v.registry.GetValidatorCount() > len(v.registry.GetIndices()) && m.isLookupCurrent()
+			}
+			return m.isHeadBehind(node.head.slot, m.getLookupEpoch())
 		})
 		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
 	}

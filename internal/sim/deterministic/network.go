@@ -16,6 +16,8 @@ type network struct {
 	inFlight map[uint64]bool
 	streams  []*stream
 	received []receivedEvents
+	// isIdentified is true once the process has received the upstream's identity. Until then its events are no votes.
+	isIdentified []bool
 	// wasSlow holds the requests whose last attempt exceeded latencyProfile.fairnessLimit.
 	wasSlow map[requestKey]bool
 }
@@ -40,7 +42,7 @@ func (s *Scenario) getLatencyProfile() latencyProfile {
 }
 
 func newNetwork(upstreamCount int) network {
-	return network{map[uint64]bool{}, make([]*stream, upstreamCount), make([]receivedEvents, upstreamCount), map[requestKey]bool{}}
+	return network{map[uint64]bool{}, make([]*stream, upstreamCount), make([]receivedEvents, upstreamCount), make([]bool, upstreamCount), map[requestKey]bool{}}
 }
 
 func (p *process) applyNetworkEffects(effects *core.Effects) {
@@ -117,6 +119,7 @@ func (p *process) deliverResponse(request *upstream.Request, response upstream.R
 				p.exemptValidator(int(index))
 			}
 		}
+		p.network.isIdentified[request.Upstream] = p.network.isIdentified[request.Upstream] || response.Spec != nil
 		p.stepMachine(response)
 	})
 }

@@ -94,7 +94,7 @@ func (p *process) checkRootIsNotOrphaned(dutyType duty.Type, epoch duty.Epoch, r
 	}
 	for index, server := range p.upstreams {
 		namedAt := p.getNamingTime(index, p.chain.GetDependentEpoch(dutyType, epoch))
-		if namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && p.chain.GetCanonicalRoot(dutyType, epoch, namedAt) == canonicalRoot &&
+		if p.network.isIdentified[index] && namedAt.After(p.clock.steppedForwardAt) && server.hasAnnouncedEveryReorg(since) && p.chain.GetCanonicalRoot(dutyType, epoch, namedAt) == canonicalRoot &&
 			!server.hasHeldRoot(beaconnode.EndpointEvents, dutyType, epoch, root, namedAt) {
 			replacementCount++
 		}
