@@ -92,6 +92,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 		return
 	}
 	b := m.findBoundary(t.boundary)
+	m.confirmHeldSets(node, sent, b, set.DependentRoot)
 	root, r := b.root, &b.reports[node.index]
 	if r.root.IsZero() && !node.needsSpec && sent.sentAt >= r.settleAfter && m.isBoundaryRootNamed(node, t, response) {
 		// The response serves as the first probe, so a failing attester endpoint does not hold up the other duty types.

@@ -83,9 +83,9 @@ func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates 
 		if isHedge {
 			m.hedgeBudget.fullAt = max(m.hedgeBudget.fullAt, m.now.Monotonic) + hedgeInterval/time.Duration(len(m.upstreams))
 		}
-		if len(j.inFlight) == maxRequestsPerJob {
+		if !isHedge && len(j.inFlight) >= maxRequestsPerJob {
 			// The older attempts stay, because they finish first on an upstream that is merely slow.
-			m.cancelRequests(j, maxRequestsPerJob-1, maxRequestsPerJob)
+			m.cancelRequests(j, maxRequestsPerJob-1, len(j.inFlight))
 		}
 		template.ID, template.Upstream, template.Spec = m.advanceOrder(), node.index, m.spec
 		sent := &request{Request: template, job: j, sentAt: m.now.Monotonic, sentElapsed: m.now.Elapsed}
@@ -107,21 +107,24 @@ func (m *Machine) isAttemptDue(j *job, template *upstream.Request, node *upstrea
 	}
 	size := getRequestSize(template)
 	// Time in the upstream's queue is no sign of a slow attempt.
-	serviceAt := j.inFlight[len(j.inFlight)-1].sentAt + node.load.getQueueDelay()
-	if m.waitUntil(serviceAt + stallDelay + size*stallDelayPerValidator) {
+	queueDelay, lastSentAt := node.load.getQueueDelay(), j.inFlight[len(j.inFlight)-1].sentAt
+	if m.waitUntil(lastSentAt + queueDelay + stallDelay + size*stallDelayPerValidator) {
 		return true, false
 	}
-	if !isUrgent || len(j.inFlight) == maxRequestsPerJob || !m.waitUntil(m.hedgeBudget.fullAt-hedgeBurst*hedgeInterval) {
+	if !isUrgent || !m.waitUntil(m.hedgeBudget.fullAt-hedgeBurst*hedgeInterval) {
 		return false, false
 	}
-	delay := (hedgeDelay + size*hedgeDelayPerValidator) << max(len(j.inFlight)-2, 0)
+	doublingCount := max(len(j.inFlight)-2, 0)
+	baseDelay, maxCount := hedgeDelay<<doublingCount, maxRequestsPerJob
+	if m.isRecovering(node) {
+		baseDelay, maxCount = hedgeDelay/time.Duration(min(len(j.inFlight), 2)), 2*maxRequestsPerJob
+	}
+	delay := baseDelay + size*hedgeDelayPerValidator<<doublingCount
 	if slices.ContainsFunc(j.inFlight, func(r *request) bool { return r.hasStarted }) {
 		delay *= 4
 	}
-	if !m.waitUntil(node.load.hedgesDelayedUntil) {
-		delay += overloadHedgeDelay
-	}
-	return m.waitUntil(serviceAt + delay), true
+	delay = max(delay, node.load.getMinHedgeDelay(lastSentAt))
+	return len(j.inFlight) < maxCount && m.waitUntil(lastSentAt+queueDelay+delay), true
 }
 
 func (m *Machine) markResponseStarted(requestID uint64) {

@@ -166,6 +166,7 @@ func (m *Machine) reconcileState() {
 		if isCurrent := m.advanceCursor(); isCurrent {
 			m.sendProbes()
 			m.fetchDuties()
+			m.checkHeldSets()
 		}
 		m.submitStoreOperation()
 	}

@@ -11,11 +11,17 @@ import (
 const (
 	// overloadDuration is how long an upstream counts as overloaded after a 429 or 503.
 	overloadDuration = 8 * time.Second
-	// A hedge to an upstream waits for overloadHedgeDelay until that upstream has rejected nothing for as long as it
-	// had been rejecting requests, at least for minHedgeRecovery and at most for maxHedgeRecovery.
-	overloadHedgeDelay = time.Second
-	minHedgeRecovery   = 2 * time.Second
-	maxHedgeRecovery   = 4 * time.Second
+	// An overload is expected to last for recoveryTime from its first rejected request, and from each later one for
+	// twice its age, at most for maxRecoveryTime. After recoveryTime, a slow response prolongs it too.
+	recoveryTime             = 2600 * time.Millisecond
+	maxRecoveryTime          = 3200 * time.Millisecond
+	slowResponseRecoveryTime = time.Second
+	// maxOverloadHedgeDelay bounds the time for which an expected recovery postpones a hedge.
+	maxOverloadHedgeDelay = 1500 * time.Millisecond
+	// For catchUpDuration after the expected recovery, a job can have twice as many attempts, at half the interval.
+	catchUpDuration = 2 * time.Second
+	// A response within maxIdleLatency shows that its upstream has recovered. Any other is slow.
+	maxIdleLatency = 400 * time.Millisecond
 	// refetchBurstDuration is how long other clients are expected to refetch their duties after a reorg.
 	refetchBurstDuration = 4 * time.Second
 	// An upstream has a queue if queueSampleCount consecutive responses each took at least minQueueDelay.
@@ -35,7 +41,8 @@ const (
 type loadState struct {
 	throttledUntil                   map[route]time.Duration
 	overloadedSince, overloadedUntil time.Duration
-	hedgesDelayedUntil               time.Duration
+	// lastRejectionAt is when the last rejection arrived that counted for this upstream.
+	lastRejectionAt, expectedRecoveryAt time.Duration
 	// fetchBurstEnd is when the requests of a mass start or a reorg are expected to have been served.
 	fetchBurstEnd time.Duration
 	// latencies holds those of the last responses, newest first.
@@ -50,18 +57,28 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 	load, now := &node.load, m.now.Monotonic
 	if now >= load.overloadedUntil {
 		load.overloadedSince = now
+		// What overloads one upstream, such as a reorg, probably overloads the others too.
+		for _, other := range m.upstreams {
+			if now >= other.load.overloadedUntil {
+				other.load.expectRecovery(now, sent.sentAt+recoveryTime)
+			}
+		}
 	}
 	if load.throttledUntil == nil {
 		load.throttledUntil = map[route]time.Duration{}
 	}
 	r, delay := getRoute(&sent.Request), max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
-	load.throttledUntil[r] = max(load.throttledUntil[r], now+m.addJitter(delay))
+	load.throttledUntil[r] = max(load.throttledUntil[r], now+delay)
+	if sent.Kind != upstream.FetchSpec { // All other requests of a start depend on this one.
+		// The latency of a slow rejection is jitter enough.
+		load.throttledUntil[r] = max(load.throttledUntil[r], sent.sentAt+m.addJitter(delay))
+	}
 	if response.RetryAfter > 0 {
 		// The throttle limits the rate. Exponential backoff would only delay the clients that have waited longest.
 		sent.job.retryAt = min(sent.job.retryAt, now+minOverloadBackoff)
 	}
 	load.overloadedUntil = now + m.addJitter(overloadDuration)
-	load.hedgesDelayedUntil = now + min(max(now-load.overloadedSince, minHedgeRecovery), maxHedgeRecovery)
+	load.expectRecovery(now, sent.sentAt+min(2*(now-load.overloadedSince), maxRecoveryTime))
 	// A 503 can mean that the node is syncing, which only a health request shows. Rejected routine requests are no
 	// reason to postpone them, which would concentrate them further.
 	if response.StatusCode == statusTooManyRequests && sent.Kind != upstream.ProbeRoot && sent.Kind != upstream.FetchHealth {
@@ -69,24 +86,49 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 	}
 }
 
-// recordLatency detects an overloaded upstream whose queue is too long to reject anything.
+func (l *loadState) expectRecovery(now, instant time.Duration) {
+	l.lastRejectionAt, l.expectedRecoveryAt = now, max(l.expectedRecoveryAt, instant)
+}
+
+// isRecovering reports whether hedges to the node are being postponed, or are catching up after that.
+func (m *Machine) isRecovering(node *upstreamNode) bool {
+	return node.load.expectedRecoveryAt != 0 && m.now.Monotonic < node.load.expectedRecoveryAt+catchUpDuration
+}
+
+// getMinHedgeDelay returns the least age at which an attempt is hedged. It covers most of the overload that was left at
+// sentAt, so hedges start slowly and accelerate. Resuming them at one instant would fill the queue again.
+func (l *loadState) getMinHedgeDelay(sentAt time.Duration) time.Duration {
+	return min((l.expectedRecoveryAt-sentAt)*4/5, maxOverloadHedgeDelay)
+}
+
+// recordLatency detects the end of an overload, and a queue that is too long to reject anything.
 func (m *Machine) recordLatency(node *upstreamNode, sent *request) {
 	if sent.ID < node.lease.minOrder {
 		return // The latency can include a pause of this process.
 	}
-	load := &node.load
-	for _, attempt := range slices.Concat([]*request{sent}, sent.job.inFlight) {
+	load, adjustedNow := &node.load, m.now.Monotonic-getRequestSize(&sent.Request)*stallDelayPerValidator
+	switch isSlow := adjustedNow-sent.sentAt >= maxIdleLatency; {
+	case !isSlow && sent.sentAt >= load.lastRejectionAt:
+		load.expectedRecoveryAt = min(load.expectedRecoveryAt, m.now.Monotonic)
+	case isSlow && m.isOverloaded(node) && sent.sentAt > load.overloadedSince+recoveryTime:
+		load.expectedRecoveryAt = max(load.expectedRecoveryAt, m.now.Monotonic+slowResponseRecoveryTime)
+	}
+	load.addLatency(adjustedNow - sent.sentAt)
+	for _, hedge := range sent.job.inFlight {
 		// A hedge that is still unanswered gives a lower bound.
-		latency := m.now.Monotonic - attempt.sentAt - getRequestSize(&sent.Request)*stallDelayPerValidator
-		if attempt == sent || (attempt.ID > sent.ID && attempt.Upstream == node.index && latency >= minQueueDelay) {
-			copy(load.latencies[1:], load.latencies[:])
-			load.latencies[0] = latency
+		if latency := adjustedNow - hedge.sentAt; hedge.ID > sent.ID && hedge.Upstream == node.index && latency >= minQueueDelay {
+			load.addLatency(latency)
 		}
 	}
 	if load.getQueueDelay() > 0 {
 		load.overloadedUntil = max(load.overloadedUntil, m.now.Monotonic+m.addJitter(overloadDuration))
 		load.fetchBurstEnd = load.overloadedUntil
 	}
+}
+
+func (l *loadState) addLatency(latency time.Duration) {
+	copy(l.latencies[1:], l.latencies[:])
+	l.latencies[0] = latency
 }
 
 // getQueueDelay returns the time that every request currently waits, or zero. Another attempt would wait as long.

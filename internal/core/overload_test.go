@@ -28,13 +28,50 @@ func (f *fixture) rejectPending(retryAfter time.Duration) int {
 	return f.failPendingRequests(upstream.Response{Err: errors.New("queue is full"), StatusCode: statusTooManyRequests, RetryAfter: retryAfter})
 }
 
-func TestStartReadsEachIdentityOnce(t *testing.T) {
+func TestStartReadsOnlyTheSyncSourcesIdentityTwice(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	specCount := f.countRequests(func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec })
 	f.startMachine()
-	if f.advanceTo(testSlot, 4*time.Second); *specCount != 3 || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
-		t.Errorf("%d spec requests were sent, expected 3 and usable sync duties", *specCount)
+	if f.advanceTo(testSlot, 4*time.Second); *specCount != 4 || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
+		t.Errorf("%d spec requests were sent, expected 4 and usable sync duties", *specCount)
 	}
+}
+
+func TestFirstSyncSetOfAnotherChainIsNotUsed(t *testing.T) {
+	for _, isOverloaded := range []bool{false, true} {
+		f := newFixture(t, 1, 0)
+		f.startMachineWithHeldSyncFetch(isOverloaded)
+		f.nodes[0].branch, f.isHeld = 1, nil
+		f.nodes[0].editSpec = func(spec *duty.ChainSpec) { spec.GenesisValidatorsRoot = duty.Root{2} }
+		f.answerFetch(dutyset.SyncEndpoint, testEpoch, duty.Root{})
+		if f.advanceBy(time.Second); f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).set != nil {
+			t.Errorf("isOverloaded %t: the other chain's sync committee is in use", isOverloaded)
+		}
+	}
+}
+
+func TestOverloadedUpstreamConfirmsSyncSetWithItsFirstProbe(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.startMachineWithHeldSyncFetch(true)
+	checkCount := f.countRequests(func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec })
+	f.answerFetch(dutyset.SyncEndpoint, testEpoch, duty.Root{})
+	if *checkCount != 0 || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
+		t.Errorf("%d spec requests were sent, expected none and usable sync duties", *checkCount)
+	}
+}
+
+// startMachineWithHeldSyncFetch returns once a head event has arrived and only the sync committee is pending.
+func (f *fixture) startMachineWithHeldSyncFetch(isOverloaded bool) {
+	f.isHeld = func(r upstream.Request) bool { return isOverloaded && r.Kind == upstream.FetchSpec }
+	if isOverloaded {
+		f.startMachine()
+		f.rejectPending(time.Second)
+	}
+	if f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch); !isOverloaded {
+		f.startMachine()
+	}
+	f.advanceBy(2 * time.Second)
+	f.announceHead(0, testNode{headSlot: testSlot})
 }
 
 func TestStartDoesNotDependOnAnEventStream(t *testing.T) {
@@ -105,19 +142,66 @@ func TestRetryAfterReplacesExponentialBackoff(t *testing.T) {
 	}
 }
 
-func TestHedgesAreDelayedOnlyBrieflyAfterARejection(t *testing.T) {
-	for delay, expectedCount := range map[time.Duration]int{0: 1, minHedgeRecovery: 2} {
-		f := newFixture(t, 1, 0)
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
-		for offset := 3 * time.Second; f.rejectPending(0) == 0; offset += time.Second {
-			f.advanceTo(testSlot, offset)
+// rejectHealthRequest returns when upstream 0 has just rejected a request.
+func (f *fixture) rejectHealthRequest() {
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream == 0 }
+	for f.rejectPending(time.Minute) == 0 {
+		f.advanceBy(10 * time.Millisecond)
+	}
+}
+
+// countRefetchAttempts announces a reorg, holds the requests that isHeld selects, and counts those for the
+// current epoch's attesters after delay.
+func (f *fixture) countRefetchAttempts(isHeld func(upstream.Request) bool, delay time.Duration) int {
+	f.isHeld = isHeld
+	for index := range f.nodes {
+		f.announceHead(index, testNode{headSlot: f.spec.SlotAt(f.sample.Wall), branch: 1})
+	}
+	f.advanceBy(delay)
+	return len(f.machine.findTrack(dutyset.AttesterEndpoint, testEpoch).fetchJob.inFlight)
+}
+
+func TestHedgesWaitForTheExpectedRecoveryAndThenCatchUp(t *testing.T) {
+	for _, c := range []struct {
+		rejectionAge, attemptAge time.Duration
+		expectedCount            int
+	}{
+		{0, maxOverloadHedgeDelay - time.Millisecond, 1},
+		{0, maxOverloadHedgeDelay + time.Millisecond, 2},
+		{recoveryTime, 350 * time.Millisecond, 3},
+		{recoveryTime, 1500 * time.Millisecond, 2 * maxRequestsPerJob},
+		{recoveryTime + catchUpDuration, 350 * time.Millisecond, 2},
+		{recoveryTime + catchUpDuration, 1500 * time.Millisecond, maxRequestsPerJob},
+	} {
+		f := newFixture(t, 2, 0)
+		f.rejectHealthRequest()
+		f.isHeld = func(upstream.Request) bool { return true }
+		f.advanceBy(c.rejectionAge)
+		if c.rejectionAge > 0 {
+			f.isHeld = selectFetches(dutyset.AttesterEndpoint, testEpoch) // Other jobs would spend the hedge budget.
 		}
-		f.isHeld = selectFetches(dutyset.AttesterEndpoint, testEpoch)
-		f.advanceBy(delay)
-		f.announceHead(0, testNode{headSlot: f.spec.SlotAt(f.sample.Wall), branch: 1})
-		if f.advanceBy(hedgeDelay * 3 / 2); len(f.pending) != expectedCount {
-			t.Errorf("%s after a rejection: %d attempts are in flight, expected %d", delay, len(f.pending), expectedCount)
+		if count := f.countRefetchAttempts(f.isHeld, c.attemptAge); count != c.expectedCount {
+			t.Errorf("%+v: %d attempts are in flight", c, count)
 		}
+	}
+}
+
+func TestFastResponseResumesHedges(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.rejectHealthRequest()
+	if count := f.countRefetchAttempts(selectFetches(dutyset.AttesterEndpoint, testEpoch), hedgeDelay*5/4); count != 2 {
+		t.Errorf("%d attempts are in flight, expected 2", count)
+	}
+}
+
+func TestUpstreamThatKeepsRejectingDoesNotPostponeOtherHedges(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 0 }
+	for rejectionCount := 0; rejectionCount < 30; rejectionCount += f.rejectPending(time.Second) {
+		f.advanceBy(100 * time.Millisecond)
+	}
+	if count := f.countRefetchAttempts(func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }, hedgeDelay*5/4); count != 2 {
+		t.Errorf("%d attempts are in flight, expected 2", count)
 	}
 }
 

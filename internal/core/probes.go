@@ -21,8 +21,7 @@ const (
 
 // sendProbes asks each upstream for the roots that are unknown, in doubt or near the end of their lease.
 func (m *Machine) sendProbes() {
-	registry := m.validators.registry
-	if len(registry.GetIndices()) == 0 {
+	if len(m.validators.registry.GetIndices()) == 0 {
 		return
 	}
 	for index, node := range m.upstreams {
@@ -35,12 +34,17 @@ func (m *Machine) sendProbes() {
 			for len(j.inFlight) > 0 && (j.inFlight[0].ID < node.lease.minOrder || m.now.Elapsed > j.inFlight[0].sentElapsed+2*m.getLeaseDuration()) {
 				m.cancelRequests(j, 0, 1)
 			}
-			if m.isProbeAllowed(node, b) && m.needsProbe(node, b) {
+			if m.isProbeAllowed(node, b) && m.needsProbe(node, b) && (r.probedAt != 0 || !m.isHeldSetExpected(node)) {
 				isUrgent := b.needsConfirmation(r) || r.order < r.recheckOrder || m.waitFor(r.leaseEnd-probeHedgeLead-m.now.Elapsed)
-				m.sendNextAttempt(j, upstream.Request{Kind: upstream.ProbeRoot, Registry: registry, Epoch: b.epoch + 1}, m.upstreams[index:index+1], isUrgent)
+				m.sendProbe(node, b, isUrgent)
 			}
 		}
 	}
+}
+
+func (m *Machine) sendProbe(node *upstreamNode, b *boundary, isUrgent bool) {
+	probe := upstream.Request{Kind: upstream.ProbeRoot, Registry: m.validators.registry, Epoch: b.epoch + 1}
+	m.sendNextAttempt(&b.reports[node.index].probeJob, probe, m.upstreams[node.index:node.index+1], isUrgent)
 }
 
 // isProbeAllowed holds back the probe of a new boundary while the upstream's clock may still reject it, unless duties
@@ -110,6 +114,7 @@ func (m *Machine) applyProbe(node *upstreamNode, sent *request, root duty.Root) 
 	}
 	b := m.findBoundary(sent.Epoch - 1)
 	r := &b.reports[node.index]
+	m.confirmHeldSets(node, sent, b, root)
 	leaseEnd := m.renewLeaseByResponse(node, sent)
 	node.lease.probeLatency, r.probedAt = m.now.Monotonic-sent.sentAt, m.now.Monotonic
 

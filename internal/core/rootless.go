@@ -4,32 +4,83 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// maxHoldDuration is how long a response that awaits a check of its source suspends the request to other upstreams.
-const maxHoldDuration = time.Second
+const (
+	// maxHoldDuration is how long a response that awaits a check of its source suspends the request to other upstreams.
+	maxHoldDuration = time.Second
+	// maxAwaitedFailureCount is the number of failed sync committee requests after which probes stop waiting for one.
+	maxAwaitedFailureCount = 3
+)
 
 // heldSet is a response without a dependent root. Nothing in it names its chain, and an address can start to lead to
-// another chain's node at any time, so it is used only after its upstream's identity has been read again.
+// another chain's node at any time, so it is used only after a later request to its upstream has shown the chain.
 type heldSet struct {
 	set    *dutyset.Set
 	setID  uint64
 	source *upstreamNode
-	// minSpecOrder is the order after which the identity must be requested.
-	minSpecOrder uint64
+	// minCheckOrder is the order after which that request must be sent.
+	minCheckOrder uint64
+	// isConfirmedByRoot is true if such a request has returned a root of this chain.
+	isConfirmedByRoot bool
 	// receivedAt is on the monotonic clock.
 	receivedAt time.Duration
 }
 
 func (m *Machine) holdRootlessSet(t *track, node *upstreamNode, sent *request, set *dutyset.Set) {
-	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minSpecOrder: m.advanceOrder(), receivedAt: m.now.Monotonic}
-	if t.set == nil && t.epoch <= m.cursor.firstEpoch && node.isStreamIdentified(sent.ID) {
-		t.heldSet.minSpecOrder = node.stream.openedOrder // A start has only just read the identity.
-	}
-	m.recheckSpec(node, t.heldSet.minSpecOrder)
+	t.heldSet = &heldSet{set: set, setID: sent.ID, source: node, minCheckOrder: m.advanceOrder(), receivedAt: m.now.Monotonic}
 	m.cancelRequests(&t.fetchJob, 0, len(t.fetchJob.inFlight))
 	m.delayRetry(&t.fetchJob)
+}
+
+// checkHeldSets has each held set's source show its chain. Its identity costs two requests, so an overloaded source
+// shows an announced root instead, if possible in a response that is needed anyway.
+func (m *Machine) checkHeldSets() {
+	for _, t := range m.tracks {
+		held := t.heldSet
+		if held == nil || len(m.validators.registry.GetIndices()) == 0 {
+			continue
+		}
+		node, b := held.source, m.boundaries[len(m.boundaries)-1]
+		isCheck := func(r *request) bool { return r.Upstream == node.index && r.ID > held.minCheckOrder }
+		switch {
+		case node.recheckSpecOrder >= held.minCheckOrder:
+		case !m.isOverloaded(node) || m.getAnnouncedRoot(node, b).IsZero() || m.waitUntil(held.receivedAt+stallDelay):
+			m.recheckSpec(node, held.minCheckOrder)
+		case slices.ContainsFunc(m.tracks, func(t *track) bool { return !t.isRootless && slices.ContainsFunc(t.fetchJob.inFlight, isCheck) }):
+		case m.canServe(node):
+			m.sendProbe(node, b, true)
+		}
+	}
+}
+
+// isHeldSetExpected reports whether the first probe of a busy node waits for the sync committee, to confirm that too.
+func (m *Machine) isHeldSetExpected(node *upstreamNode) bool {
+	t := m.findTrack(dutyset.SyncEndpoint, m.getEpoch())
+	return t != nil && t.set == nil && t.heldSet == nil && t.fetchJob.failureCount < maxAwaitedFailureCount && m.isInFetchBurst(node)
+}
+
+// getAnnouncedRoot returns the boundary's root in the node's last head event if that is certainly of this chain, or zero.
+func (m *Machine) getAnnouncedRoot(node *upstreamNode, b *boundary) duty.Root {
+	if !node.isStreamIdentified(node.lastHead.order) {
+		return duty.Root{}
+	}
+	return node.lastHead.getRoot(m.spec, b.epoch)
+}
+
+// confirmHeldSets applies the root of b that the node has returned for sent.
+func (m *Machine) confirmHeldSets(node *upstreamNode, sent *request, b *boundary, root duty.Root) {
+	for _, t := range m.tracks {
+		switch held := t.heldSet; {
+		case held == nil || held.source != node || sent.ID < held.minCheckOrder:
+		case !root.IsZero() && root == m.getAnnouncedRoot(node, b):
+			held.isConfirmedByRoot = true
+		default:
+			m.recheckSpec(node, held.minCheckOrder)
+		}
+	}
 }
 
 // isReleaseExpected reports whether waiting for the source's identity is faster than a fetch from another upstream.
@@ -49,7 +100,7 @@ func (m *Machine) releaseHeldSet(t *track) {
 	case !isSameChain(held.source.spec, m.spec), held.setID < held.source.lease.minOrder:
 		// During a pause or a disconnection, the source can have switched to another chain and back.
 		t.heldSet = nil
-	case held.source.specOrder >= held.minSpecOrder:
+	case held.isConfirmedByRoot, held.source.specOrder >= held.minCheckOrder:
 		t.heldSet, t.set, t.setID, t.coveredRegistry = nil, held.set, held.setID, nil
 	}
 }
