@@ -2,7 +2,6 @@ package deterministic
 
 import (
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -17,28 +16,32 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-// Processes and queue entries per upstream are a tenth of those in scenarios/per-seat.yaml.
 const (
-	fleetSize          = 250
-	fleetUpstreamCount = 2
-	fleetQueueLength   = beaconnode.DefaultQueueLength / 10
+	upstreamsPerSeat   = 2
 	seatValidatorCount = 4
 	// fleetValidatorCount is small, and shared by the seats, because a response costs time for each validator.
 	fleetValidatorCount = 64
-	// Three of four seats are in another site than an upstream. Some of their requests also need a new connection.
-	fleetSiteCount   = 4
-	siteRoundTrip    = 80 * time.Millisecond
-	meanConnectDelay = 30 * time.Millisecond
+	// In scenarios/per-seat.yaml, each upstream serves 2,000 requests/s and is the first choice of 1,250 processes.
+	fullSeatsPerUpstream = 1250
+	// fleetRoundTime is the time in which the upstreams serve one request of every process.
+	fleetRoundTime = fullSeatsPerUpstream * time.Second / 2000
 )
+
+// fleetConfig scales scenarios/per-seat.yaml. Capacity and queue length are proportional to seatsPerUpstream.
+type fleetConfig struct {
+	upstreamCount, seatsPerUpstream int
+	// lossProbability applies to each packet of a request to upstream 0.
+	lossProbability float64
+}
 
 // fleet runs many state machines, without stores or faults, against upstreams of limited capacity.
 type fleet struct {
 	*simulation
+	fleetConfig
 	serviceTime time.Duration
 	queueLength int
 	seats       []*seat
-	// queues holds each upstream's admitted requests. The first is in service.
-	queues [fleetUpstreamCount][]*fleetRequest
+	queues      []fleetQueue
 	// requestCounts holds the HTTP requests sent in each second, by kind.
 	requestCounts [][upstream.FetchDuties + 1]int
 }
@@ -51,23 +54,14 @@ type seat struct {
 	machine  *core.Machine
 	snapshot *core.Snapshot
 	// elapsedOffset is the machine's Elapsed clock minus the simulation's.
-	elapsedOffset time.Duration
-	wakeAt        time.Duration
-	inFlight      map[uint64]bool
+	elapsedOffset        time.Duration
+	wakeAt               time.Duration
+	inFlight             map[uint64][]*fleetRequest
+	idleConnectionCounts [upstreamsPerSeat]int
 }
 
-// fleetRequest is one HTTP request.
-type fleetRequest struct {
-	sender *seat
-	id     uint64
-	// respond runs when the request has been served or rejected.
-	respond func(isRejected bool)
-}
-
-func (r *fleetRequest) isCancelled() bool { return !r.sender.inFlight[r.id] }
-
-// newFleet starts all processes at once. capacity is in requests per second and upstream.
-func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
+// newFleet starts all processes at once.
+func newFleet(t *testing.T, scenario *Scenario, config fleetConfig) *fleet {
 	t.Helper()
 	s := &simulation{scenario: scenario, random: generator{rand.New(rand.NewPCG(scenario.Seed, 1))}}
 	s.now = scenario.Start
@@ -75,24 +69,26 @@ func newFleet(t *testing.T, scenario *Scenario, capacity int) *fleet {
 	if s.chain, err = chain.New(scenario.Chain); err != nil {
 		t.Fatal(err)
 	}
-	for range fleetUpstreamCount {
+	for range config.upstreamCount {
 		server, err := newUpstreamServer(s, &Upstream{ClockOffset: s.random.drawDuration(-MaxDrift, MaxDrift)})
 		require.NoError(t, err)
 		s.upstreams = append(s.upstreams, server)
 	}
-	f := &fleet{simulation: s, queueLength: fleetQueueLength, serviceTime: time.Second / time.Duration(capacity)}
+	f := &fleet{simulation: s, fleetConfig: config, queues: make([]fleetQueue, config.upstreamCount)}
+	f.serviceTime = fleetRoundTime / time.Duration(config.seatsPerUpstream)
+	f.queueLength = beaconnode.DefaultQueueLength * config.seatsPerUpstream / fullSeatsPerUpstream
 	f.requestCounts = make([][upstream.FetchDuties + 1]int, scenario.getDuration()/time.Second)
-	for index := range fleetSize {
+	for index := range config.upstreamCount * config.seatsPerUpstream {
 		var validators []duty.Validator
 		for offset := range seatValidatorCount {
 			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex((index*seatValidatorCount + offset) % fleetValidatorCount)})
 		}
 		registry, err := dutyset.NewRegistry(validators)
 		require.NoError(t, err)
-		member := &seat{fleet: f, index: index, snapshot: core.NewSnapshot(registry), inFlight: map[uint64]bool{}}
+		member := &seat{fleet: f, index: index, snapshot: core.NewSnapshot(registry), inFlight: map[uint64][]*fleetRequest{}}
 		member.clock = hostClock{trueTime: &s.eventQueue, offset: s.random.drawDuration(-MaxDrift, MaxDrift)}
 		member.machine = core.New(core.Config{
-			UpstreamNames: make([]string, fleetUpstreamCount), MaxDrift: MaxDrift, Retention: time.Hour, Registry: registry, Seed: s.random.Uint64(),
+			UpstreamNames: make([]string, upstreamsPerSeat), MaxDrift: MaxDrift, Retention: time.Hour, Registry: registry, Seed: s.random.Uint64(),
 		})
 		f.seats = append(f.seats, member)
 		member.stepMachine(core.Wakeup{})
@@ -119,7 +115,7 @@ func (s *seat) stepMachine(input core.Input) {
 		s.sendRequest(&request)
 	}
 	for _, requestID := range effects.CancelRequests {
-		delete(s.inFlight, requestID)
+		s.cancelRequest(requestID)
 	}
 	for _, index := range effects.OpenStreams {
 		s.scheduleAfter(2*siteRoundTrip, func() {
@@ -138,7 +134,7 @@ func (s *seat) stepMachine(input core.Input) {
 }
 
 func (s *seat) sendEvents(events ...upstream.Event) {
-	s.scheduleAfter(s.random.drawDuration(0, maxEventDelay), func() {
+	s.scheduleAfter(s.random.drawDuration(0, maxEventDelay)+s.drawTransitTime(events[0].Upstream, dataRetransmissionTimeout), func() {
 		for _, event := range events {
 			s.stepMachine(event)
 		}
@@ -162,69 +158,6 @@ func (s *seat) followHead(index int, previous chain.Block) {
 	})
 }
 
-// sendRequest applies latency and capacity in the same order as beaconnode. Seats alternate their preferred upstream.
-func (s *seat) sendRequest(request *upstream.Request) {
-	s.inFlight[request.ID] = true
-	serverIndex, remainingCount := (request.Upstream+s.index)%fleetUpstreamCount, 1
-	if request.Kind == upstream.FetchSpec {
-		remainingCount = 2 // Genesis and spec.
-	}
-	for range remainingCount {
-		s.requestCounts[s.elapsed/time.Second][request.Kind]++
-		profile := s.scenario.getLatencyProfile()
-		latency := beaconnode.DrawLatency(s.random.Rand, profile.p50, profile.p99)
-		responseDelay := s.random.drawDuration(0, latency)
-		if s.index/fleetUpstreamCount%fleetSiteCount != serverIndex {
-			latency, responseDelay = latency+siteRoundTrip+meanConnectDelay, responseDelay+siteRoundTrip/2
-		}
-		respond := func(isRejected bool) {
-			response := s.buildResponse(serverIndex, request, isRejected)
-			s.scheduleAfter(responseDelay, func() {
-				if remainingCount--; s.inFlight[request.ID] && (remainingCount == 0 || response.Err != nil) {
-					delete(s.inFlight, request.ID)
-					s.stepMachine(response)
-				}
-			})
-		}
-		s.scheduleAfter(latency-responseDelay, func() { s.admitRequest(serverIndex, &fleetRequest{s, request.ID, respond}) })
-	}
-}
-
-func (f *fleet) buildResponse(serverIndex int, request *upstream.Request, isRejected bool) upstream.Response {
-	response := newFailure(http.StatusTooManyRequests)
-	response.RetryAfter = (time.Duration(f.queueLength)*f.serviceTime + time.Second).Truncate(time.Second)
-	if server := f.upstreams[serverIndex]; !isRejected {
-		response = server.answerRequest(request, new(server.node.GetView(getEndpoint(request), f.now)))
-	}
-	response.RequestID = request.ID
-	return response
-}
-
-func (f *fleet) admitRequest(serverIndex int, request *fleetRequest) {
-	queue := &f.queues[serverIndex]
-	if len(*queue) > 1 {
-		*queue = (*queue)[:1+len(slices.DeleteFunc((*queue)[1:], (*fleetRequest).isCancelled))]
-	}
-	switch {
-	case request.isCancelled():
-	case len(*queue) > f.queueLength:
-		request.respond(true)
-	default:
-		if *queue = append(*queue, request); len(*queue) == 1 {
-			f.serveQueue(queue)
-		}
-	}
-}
-
-func (f *fleet) serveQueue(queue *[]*fleetRequest) {
-	f.scheduleAfter(f.serviceTime, func() {
-		(*queue)[0].respond(false)
-		if *queue = slices.DeleteFunc((*queue)[1:], (*fleetRequest).isCancelled); len(*queue) > 0 {
-			f.serveQueue(queue)
-		}
-	})
-}
-
 // isResolved reports whether the seat answers queries for the epoch's proposals, attestations and sync messages.
 func (s *seat) isResolved(epoch duty.Epoch) bool {
 	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}, func(dutyType duty.Type) bool {
@@ -237,7 +170,7 @@ func (s *seat) isResolved(epoch duty.Epoch) bool {
 func (f *fleet) measureResolveTimes(duration time.Duration) (times [2][]time.Duration) {
 	start, epoch := f.now, f.chain.GetEpoch(f.chain.GetSlot(f.now))
 	for offset := range times {
-		times[offset] = make([]time.Duration, fleetSize)
+		times[offset] = make([]time.Duration, len(f.seats))
 	}
 	for elapsed := 2 * maxEventDelay; elapsed < duration; elapsed += maxEventDelay {
 		f.runUntil(start.Add(elapsed))
