@@ -51,18 +51,62 @@ the 332 queries above 30 ms ended within 150 ms of such a stall on the same path
 
 The observers used to run the simulated beacon nodes too, so queries shared a tunnel with every duty response. Upstreams now have their
 own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, and that was not enough:
-the four [final remote runs](../docs/benchmarks.md#whole-collective) had 0, 1, 10 and 10 slow queries, each during a stall. Some took three
-times as long as the stall of the probe's own connection; that difference is unexplained. Subtracting the network's
+the four [final remote runs](../docs/benchmarks.md#whole-collective) had 0, 1, 10 and 10 slow queries, each during a stall. Subtracting the network's
 stalls in the checker was not done: it would weaken P3.
 
 A variant with 120 slow subscribers, which catch up at the same instant, had 21 and 18 slow queries in two runs. Of the 18, nine coincided
 with a stall. Nine took 215 to 241 ms during the catch-up, which fits one lost packet and TCP's minimum timeout; that was not confirmed.
+
+### The cause of the stalls
+
+A second probe sent 16-byte UDP datagrams every 10 ms without waiting for replies, ran a 5 ms timer on each virtual CPU, and counted the
+memory balloon's interrupts. An incident is a group of overlapping round trips above 50 ms.
+
+| Load | Paths × seconds | Incidents | Longest |
+|-|-|-|-|
+| `bifrost` for 192 slots | 12 × 384 | 2 | 69 |
+| **None**, on the same machines | 16 × 390 | **7** | 64 |
+
+So these machines miss 50 ms with no daemon, client or simulator running. Three kinds of stall were seen:
+
+- The host preempts single virtual CPUs, for up to 41 ms each. One round trip can meet several.
+- All of a machine's paths stop while each of its CPUs keeps time. That is below the guest, and was not examined further.
+- Returning memory to the host stops the network. Freeing 256 MiB stalled all paths for 50 to 103 ms about 2 s later, in 8 of 8 trials,
+  together with the balloon's free page report. 16 and 64 MiB did not. None of the stalls under `bifrost` had such a report.
+
+| Guess | Test | Result |
+|-|-|-|
+| Our large events cause the stalls | Timeline of each incident | Partly. A large event was in flight in both incidents above, against 10% by chance, but in only one of the six with violations in the four earlier runs. |
+| Pacing them helps | 5,780 bursts per variant, interleaved on 8 paths: the burst's median time, and round trips above 35 ms beside it | No burst: 0. 2 × 310 KB: 7.2 ms, 5. 2 × 155 KB: 5.0 ms, 3. With Reno for BBR: 6.9 ms, 2. Paced at 25 MB/s each: 13.6 ms, 0. **Rejected**: it doubles every large event's delivery time, and leaves the idle machines' stalls. |
+| A query without an idle connection pays a handshake | Timeline | No. The slowest query of an incident is its first or nearly so, and Go hands a waiting request the first connection that becomes idle. |
+| The congestion window restarts, or answers are large | `ss` | No. The scenario's answers fit one 60,000-byte segment, and a stream's window was 16 segments. |
+| The observer is starved or writes history | Its CPU and timers | No. Observers were at most 20% busy, and their timers were on time during the violations. |
+| Larger machines stall less | Six idle machines each of 2, 4 and 8 cores, for 400 s | No. After the first second, one 8-core machine had every incident. |
+
+Queries that took three times the probe's stall were on other connections. The tunnel keeps order only within a connection: during the
+97 ms incident, later queries to the same daemon took 19 ms. On idle machines, six parallel probes of one path once took 24, 24, 24, 49, 51 and 52 ms.
 
 ## Lag under faults
 
 A restarted operator fires what is still inside its window, up to 0.97 s late. Excess lag compares that with a scheduler whose fourth
 operator was on time, so the late firing raises it, while the same operator's silence would not. Nothing was changed: quorum lag is never
 worse for the late firing. The lag of the three live operators is `undisturbed_excess_lag_ms`, and the benchmarks give both.
+
+One pair of runs had the live operators' p99 at 2.1 to 2.9 times the run without faults. The guess was that replays on a shared observer
+delayed them. Comparing the slots of one run removes most of the hosts' drift. These are the attestations' p50 / p99 from due time to receipt, on the
+machines without a fault:
+
+| Slots | That run | Second run |
+|-|-|-|
+| No fault | 4.6 / 23 | 4.0 / 11 |
+| Power loss | 4.6 / 27 | 3.9 / 11 |
+| Machine replaced | 4.2 / 17 | 3.8 / 14 |
+| Partition | 4.4 / 16 | 4.3 / 18 |
+| Slow and full disk | 4.3 / 15 | 3.9 / 26 |
+| Pause and clock step | 5.5 / 29 | 4.2 / 29 |
+| Rolling upgrade | 5.1 / 32 | 5.0 / 14 |
+
+That run's slots without a fault were already at twice the other's. A phase has 14 to 47 slots, so its p99 is one or two events.
 
 ## Earlier runs
 
