@@ -111,9 +111,11 @@ event, and delivering it could fire a duty twice. No rule on IDs serves both cas
 model now expects exactly that. `TestRestoredBackupRepeatsNoFiredEvent` covers the other case. The running process's
 events and slot events are never skipped.
 
-Ordered incarnations would remove it: derive each from `earliest`, and after a lost history open no slot until `earliest` has passed the
-`latest` of the start. That was not built. It delays the first slot event after every reboot by 2 × `max-drift`, which can turn it into
-`missed`. It helps only if the clocks are within `max-drift`, and then the case already needs two starts, a lost disk and a step within 1 s.
+That leaves the order of incarnations to prevent it. They came from the clock's estimate, so with clocks within `max-drift` the case needed
+two starts, a lost disk and a step within 1 s. It was first left as a documented limit, until an audit reproduced it with real processes.
+An incarnation now comes from `earliest` when the first slot opens. After a lost history that waits until `earliest` has passed the start's
+`latest`, at most 2 × `max-drift`. The fence bars every duty for as long, and fetching goes on, so only the first slot event is later.
+Delaying the slot cursor itself would have been shorter to write, but would also have delayed the fetches.
 
 ## A wrong suspicion
 

@@ -56,6 +56,8 @@ type Machine struct {
 	effects Effects
 	// order is a logical clock. It numbers requests and stream events in the order in which the machine saw them.
 	order uint64
+	// startedAt is the time of the first step, on the monotonic clock.
+	startedAt time.Duration
 	// wakeAt is the requested time of the next step, on the Elapsed clock.
 	wakeAt    time.Duration
 	isStopped bool
@@ -110,9 +112,12 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	}
 	m.now = m.clock.Read(sample)
 	switch {
-	case m.wakeAt == 0 && m.config.HistoryLoss != "":
-		m.requestFence(record.Fence{})
-	case m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold:
+	case m.wakeAt == 0:
+		m.startedAt = m.now.Monotonic
+		if m.config.HistoryLoss != "" {
+			m.requestFence(record.Fence{})
+		}
+	case m.now.Elapsed > m.wakeAt+pauseThreshold:
 		m.requireNewProbes()
 		m.startElection() // Buffered events arrive one upstream at a time, before any response.
 		m.cursor.resumeAt = cmp.Or(m.cursor.resumeAt, m.now.Monotonic+bufferedEventDelay)

@@ -19,12 +19,9 @@ func (m *Machine) applyHistory(result record.Result) {
 			m.fences.active = append(m.fences.active, fence)
 		}
 	}
-	// The time orders incarnations across a lost disk. The random part keeps them distinct if a restored disk and a
-	// wrong clock repeat the same maximum.
-	incarnation := uint64(max(m.now.Estimate.UnixNano(), 0))
 	for _, r := range result.History.Records {
 		header := &r.Header
-		incarnation = max(incarnation, header.ID.Incarnation)
+		m.storage.lastIncarnation = max(m.storage.lastIncarnation, header.ID.Incarnation)
 		if r.Rows != nil {
 			m.ledger.addEntry(header.Type, ledgerEntry{slot: header.Slot, validators: r.Rows.Validators, isSpent: header.Status != duty.Missed || header.Voided})
 		}
@@ -32,7 +29,25 @@ func (m *Machine) applyHistory(result record.Result) {
 			m.storage.recovered = append(m.storage.recovered, r)
 		}
 	}
-	m.cursor.incarnation = incarnation + 1 + m.random.Uint64N(1<<20)
+}
+
+// assignIncarnation reports whether the process has an incarnation. Each one is below the true time of its first use.
+// After a lost history the next is above the true time of the start, so it exceeds those that the store has lost.
+// That takes at most 2 × MaxDrift, during which the fence bars every duty.
+func (m *Machine) assignIncarnation() bool {
+	if m.cursor.incarnation != 0 {
+		return true
+	}
+	for index := range m.fences.active {
+		fence := &m.fences.active[index]
+		fenceDelay := fence.DueBefore.Add(-m.config.MaxDrift).Sub(m.now.Earliest)
+		if fence.IsGlobal() && !m.waitFor(min(fenceDelay, m.startedAt+2*m.config.MaxDrift-m.now.Monotonic)) {
+			return false
+		}
+	}
+	// The random part keeps incarnations distinct if a restored disk and a wrong clock repeat the same maximum.
+	m.cursor.incarnation = max(uint64(max(m.now.Earliest.UnixNano(), 0)), m.storage.lastIncarnation) + 1 + m.random.Uint64N(1<<20)
+	return true
 }
 
 // resumeRecoveredRecords makes the stored records of the opening slot the pending write. Those with an outcome are

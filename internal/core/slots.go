@@ -52,7 +52,7 @@ func (m *Machine) advanceCursor() bool {
 	if !m.waitUntil(m.cursor.resumeAt) {
 		return false
 	}
-	if !m.cursor.isOpen && m.waitFor(m.getStartDelay(m.cursor.slot)) {
+	if !m.cursor.isOpen && m.waitFor(m.getStartDelay(m.cursor.slot)) && m.assignIncarnation() {
 		m.cursor.isOpen = true
 		m.effects.Publish = append(m.effects.Publish, record.Record{Header: m.newHeader(duty.SlotEvent)})
 		m.resumeRecoveredRecords()

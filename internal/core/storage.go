@@ -29,6 +29,8 @@ type storageState struct {
 	hasBlockedWrite bool
 
 	isHistoryLoaded bool
+	// lastIncarnation is the highest one among the loaded records.
+	lastIncarnation uint64
 	// recovered holds the stored records of slots that have yet to open.
 	recovered []record.Record
 	// isWritable is true if a commit has succeeded since the start and since lastError.
