@@ -112,3 +112,7 @@ The same audit looked for whatever one upstream of three could still decide alon
 | An upstream from before a fork's postponement took the votes of both others | The earliest fork schedule wins, so that one upgraded node suffices | Each parameter by majority. One upgraded node of three no longer suffices; a postponement cannot be told from that case. The first version preferred connected upstreams, so the first to reconnect decided alone. |
 | A frozen upstream's lookup lacked recent validators, which were then `not_assigned` | Only a syncing source is distrusted | A source is also distrusted if its head is over an epoch behind both the clock and another upstream. The clock alone would repeat the lookup forever on a stalled chain. |
 | A return to the former branch by `chain_reorg` alone cost the rest of a slot | A probe that shows an abandoned root is distrusted for a slot | The last eight head events are kept. A `chain_reorg` to one of their blocks counts as that head event. |
+
+Who votes on the parameters took three attempts. Counting only connected upstreams let the first one to reconnect decide. Counting every
+last known spec let two dead upstreams outvote the only healthy one at a real fork. Now unreachable and syncing ones abstain, but only once
+another has been healthy for 3 s.

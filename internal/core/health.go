@@ -63,6 +63,12 @@ func (m *Machine) isRoutineHealthDue(node *upstreamNode) bool {
 		(!m.isVoter(node) || node.head.isStalled || !m.isInFetchBurst(node) || m.waitUntil(node.nextHealthAt+overloadDuration))
 }
 
+// claimsHealth reports whether the node is reachable and not syncing, whichever fork it follows.
+func (m *Machine) claimsHealth(node *upstreamNode) bool {
+	timeout := 2*healthIntervalSlots*m.spec.SlotDuration + overloadDuration
+	return !node.isSyncing && (!node.needsSpec || node.specJob.failureCount == 0) && m.now.Monotonic < max(node.healthySince, node.healthReceivedAt)+timeout
+}
+
 // isStallSuspected reports whether the node's head has not been seen to move for two whole slots, while another's has.
 // Two moves within blockPropagationTime count as simultaneous.
 func (m *Machine) isStallSuspected(node *upstreamNode) bool {
@@ -92,6 +98,9 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream
 	// Without its execution client a node imports no block, and some still report a sync distance of 0.
 	health.Syncing = health.Syncing || (health.ExecutionOffline && health.HeadSlot+2 < m.spec.SlotAt(m.now.Earliest))
 	m.checkLookupSource(node, health)
+	if !m.claimsHealth(node) {
+		node.healthySince = m.now.Monotonic
+	}
 	node.isSyncing, node.healthSentAt, node.healthReceivedAt = health.Syncing, sent.sentAt, m.now.Monotonic
 	// For one slot after an event, another head can be that of the branch that the upstream has left.
 	followsEvent := sent.ID > node.head.eventOrder && (node.head.block.IsZero() || sent.sentAt >= node.head.seenAt+m.spec.SlotDuration)

@@ -20,6 +20,7 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 	m.resetJob(&node.specJob)
 	if node.needsSpec || !isSameChain(node.spec, spec) || !isSameChain(spec, m.spec) {
 		node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
+		node.healthySince = m.now.Monotonic
 	}
 	node.spec, node.specOrder, node.needsSpec, node.lastError = spec, sent.ID, false, nil
 	if m.spec == nil || isSameChain(spec, m.spec) {

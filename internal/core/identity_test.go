@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,6 +77,26 @@ func TestLookupConfirmsAValidatorOnlyOnceItsChainIsKnown(t *testing.T) {
 		if count := len(f.machine.snapshot.Registry.GetIndices()); count != expectedCount {
 			t.Errorf("genesis root %x: %d validators are confirmed, expected %d", genesisRoot[0], count, expectedCount)
 		}
+	}
+}
+
+func TestUnhealthyUpstreamsDoNotDecideTheForks(t *testing.T) {
+	for name, applyFault := range map[string]func(f *fixture){
+		"syncing": func(f *fixture) { f.nodes[1].isSyncing, f.nodes[2].isSyncing = true, true },
+		"hung":    func(f *fixture) { f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 3, 0)
+			removeFork := func(s *duty.ChainSpec) { s.GloasForkEpoch = duty.FarFutureEpoch }
+			f.spec.GloasForkEpoch, f.nodes[1].editSpec, f.nodes[2].editSpec = testEpoch+1, removeFork, removeFork
+			f.startMachine()
+			if lastError := f.machine.GetStatus().Upstreams[0].LastError; !strings.Contains(lastError, "GLOAS_FORK_EPOCH is 11") {
+				t.Errorf("the outvoted upstream's error is %q, expected its fork epoch", lastError)
+			}
+			applyFault(f)
+			f.advanceTo(lastSlot+1, 3*time.Second)
+			f.assertVerifiedRoot(duty.PayloadAttester, testEpoch+1, duty.Root{11})
+		})
 	}
 }
 

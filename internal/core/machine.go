@@ -69,6 +69,8 @@ type Machine struct {
 	hedgeBudget   tokenBucket
 	boundaries    []*boundary
 	tracks        []*track
+	// areParametersDisputed is true while upstreams of this chain report different specs.
+	areParametersDisputed bool
 	// prefetchPhase is the fraction of each epoch after which this process fetches the next one.
 	prefetchPhase float64
 	validators    validatorState
@@ -161,6 +163,9 @@ func (m *Machine) applyInput(input Input) {
 // Nothing depends on why the step happened, so a wake-up is only a hint.
 func (m *Machine) reconcileState() {
 	m.selectChain()
+	if m.areParametersDisputed {
+		m.adoptParameters()
+	}
 	m.applyEarlyEvents()
 	m.startCursor()
 	m.activateFences()

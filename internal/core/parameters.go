@@ -8,12 +8,19 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// adoptParameters takes each parameter that can differ within one chain from most of the upstreams. A tie goes to the
-// earlier fork schedule, because an upstream that has not been upgraded does not know the next fork at all.
+// adoptParameters takes each parameter that can differ within one chain from most of the healthy upstreams. A tie goes
+// to the earlier fork schedule, because an upstream that has not been upgraded does not know the next fork at all.
 func (m *Machine) adoptParameters() {
 	nodes := slices.DeleteFunc(slices.Clone(m.upstreams), func(node *upstreamNode) bool { return !isSameChain(node.spec, m.spec) })
 	if len(nodes) == 0 {
 		return
+	}
+	m.areParametersDisputed = slices.ContainsFunc(nodes, func(node *upstreamNode) bool { return *node.spec != *nodes[0].spec })
+	// After an outage, the first node to return must not decide the forks, which would take the votes of all others.
+	if slices.ContainsFunc(nodes, func(node *upstreamNode) bool {
+		return m.claimsHealth(node) && m.waitUntil(node.healthySince+electionGrace)
+	}) {
+		nodes = slices.DeleteFunc(nodes, func(node *upstreamNode) bool { return !m.claimsHealth(node) })
 	}
 	slices.SortStableFunc(nodes, func(a, b *upstreamNode) int {
 		return cmp.Or(cmp.Compare(a.spec.AltairForkEpoch, b.spec.AltairForkEpoch),
@@ -34,8 +41,7 @@ func (m *Machine) adoptParameters() {
 	}
 }
 
-// selectParameter returns the value that most nodes have last reported, or in a tie the first one. Disconnected nodes
-// count too: otherwise the first node to reconnect would decide the forks, and so take the votes of all others.
+// selectParameter returns the value that most nodes have last reported, or in a tie the first one.
 func selectParameter[T comparable](nodes []*upstreamNode, getValue func(*duty.ChainSpec) T) T {
 	counts := map[T]int{}
 	for _, node := range nodes {

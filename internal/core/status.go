@@ -34,6 +34,9 @@ func (m *Machine) getUpstreamStatus(node *upstreamNode) duty.UpstreamStatus {
 	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[node.index], StreamOpen: node.stream.phase == streamOpen, HeadSlot: node.head.slot}
 	if node.lastError != nil {
 		status.LastError = node.lastError.Error()
+	} else if isSameChain(node.spec, m.spec) && (node.spec.FuluForkEpoch != m.spec.FuluForkEpoch || node.spec.GloasForkEpoch != m.spec.GloasForkEpoch) {
+		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
+			node.spec.FuluForkEpoch, node.spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
 	}
 	switch {
 	case m.spec != nil && node.spec != nil && (!isSameChain(node.spec, m.spec) || m.isOnOtherFork(node)):

@@ -24,6 +24,8 @@ type upstreamNode struct {
 	chainOrder uint64
 
 	isSyncing bool
+	// healthySince is when claimsHealth last became true, or the node reconnected, on the monotonic clock.
+	healthySince time.Duration
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
 	healthSentAt time.Duration
 	// healthReceivedAt is when its response arrived.
