@@ -4,10 +4,14 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 )
 
-// spareThreadCount makes it rare that the monitor starts a thread, which would inherit its slack.
-const spareThreadCount = 2
+const (
+	monitorTimerSlack = time.Millisecond
+	// spareThreadCount makes it rare that the monitor starts a thread, which would inherit monitorTimerSlack.
+	spareThreadCount = 2
+)
 
 // increaseMonitorTimerSlack slows the Go runtime's monitor thread, which otherwise wakes every 70 µs during each firing
 // and uses a fifth of the daemon's CPU time. The threads that run goroutines keep their slack: they sleep for 3 µs
@@ -15,8 +19,10 @@ const spareThreadCount = 2
 //
 // It must be called before any goroutine blocks in a system call or waits for a timer or a socket.
 func increaseMonitorTimerSlack() {
-	originalSlack, isIncreased := increaseAllTimerSlacks()
-	if !isIncreased {
+	originalSlack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0)
+	// An unprivileged thread can set only its own slack, and only this call runs on the monitor thread. A build with
+	// cgo returns ENOTSUP and keeps the original slack, which is correct but uses more CPU.
+	if _, _, errno := syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(monitorTimerSlack), 0); errno != 0 {
 		return
 	}
 	restoreSlack := func() { _, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, originalSlack, 0) }
