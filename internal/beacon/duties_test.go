@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/iotest"
 
@@ -198,6 +200,32 @@ func TestRefusedBodyIsSplit(t *testing.T) {
 	var root duty.Root
 	client := newHandlerClient(t, serveAttesters(t, 10_000, func() duty.Root { root[0]++; return root }))
 	checkFailure(t, client.Execute(t.Context(), request, nil), 200, "between batches")
+}
+
+// Each batch would add the upstream's latency to a restart and to a refetch.
+func TestHalfAMillionIndicesNeedOneRequest(t *testing.T) {
+	requestCount := 0
+	client := newHandlerClient(t, func(w http.ResponseWriter, _ *http.Request) {
+		requestCount++
+		fmt.Fprint(w, formatResponse(""))
+	})
+	if executeRequest(t, client, newDutyRequest(t, dutyset.SyncEndpoint, 500_000)); requestCount != 1 {
+		t.Errorf("%d requests, expected 1", requestCount)
+	}
+}
+
+func TestBlockedRequestsDoNotDelayOthers(t *testing.T) {
+	request := newDutyRequest(t, dutyset.AttesterEndpoint, 1)
+	var blocked sync.WaitGroup
+	defer blocked.Wait()
+	for range runtime.GOMAXPROCS(0) {
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		client := newReaderClient(t, func() io.Reader { return reader })
+		blocked.Go(func() { client.Execute(t.Context(), request, nil) })
+		fmt.Fprint(writer, `{"data":[`)
+	}
+	executeRequest(t, newBodyClient(t, formatResponse(formatAttester(0))), request)
 }
 
 func TestDecodingDoesNotAllocatePerRow(t *testing.T) {
