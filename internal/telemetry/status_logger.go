@@ -133,7 +133,8 @@ func (l *statusLogger) logChange(name, value string, level slog.Level, message s
 func (l *statusLogger) logRootChanges(status *duty.NodeStatus) (changedTypes []duty.Type) {
 	maps.DeleteFunc(l.roots, func(key setKey, _ duty.Root) bool { return key.epoch < status.Epoch })
 	for _, set := range status.Epochs {
-		if !set.Resolved {
+		// A node without validators resolves its sets without a root.
+		if !set.Resolved || set.DependentRoot.IsZero() {
 			continue
 		}
 		key := setKey{set.Type, set.Epoch}

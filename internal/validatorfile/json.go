@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,11 +33,14 @@ type jsonEntry struct {
 // memberDecoders maps an object's member names to the functions that consume their values.
 type memberDecoders map[string]func() error
 
-func parseJSON(reader *bufio.Reader, list *validatorList) error {
+func parseJSON(reader *bufio.Reader, list *validatorList, logger *slog.Logger) error {
 	input := &lineReader{reader: reader, line: 1}
 	parser := jsonParser{decoder: jx.Decode(input, 4096), input: input}
 	if err := parser.decodeDocument(); err != nil {
 		return list.locateError(input.line, err)
+	}
+	if len(parser.entries) == 0 {
+		list.warnOfEmptyFile(logger)
 	}
 	for _, entry := range parser.entries {
 		if err := list.addValidator(entry.validator, entry.line); err != nil {

@@ -3,6 +3,7 @@ package validatorfile
 import (
 	"fmt"
 	"hash/maphash"
+	"log/slog"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -35,6 +36,10 @@ func newValidatorList(capacity int) *validatorList {
 func (l *validatorList) startFile(path string) { l.paths = append(l.paths, path) }
 
 func (l *validatorList) getCurrentPath() string { return l.paths[len(l.paths)-1] }
+
+func (l *validatorList) warnOfEmptyFile(logger *slog.Logger) {
+	logger.Warn("file lists no validator", "file", l.getCurrentPath())
+}
 
 // locateError prefixes err with the current file and line.
 func (l *validatorList) locateError(line int, err error) error {

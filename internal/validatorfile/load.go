@@ -115,7 +115,7 @@ func isJSON(reader *bufio.Reader) bool {
 func parseFile(path string, reader *bufio.Reader, list *validatorList, logger *slog.Logger) error {
 	list.startFile(path)
 	if isJSON(reader) {
-		return parseJSON(reader, list)
+		return parseJSON(reader, list, logger)
 	}
 	return parseText(reader, list, logger)
 }

@@ -98,6 +98,7 @@ func TestLoadSamples(t *testing.T) {
 
 func TestErrorNamesFileAndLine(t *testing.T) {
 	for name, test := range map[string]struct{ content, location, cause string }{
+		"only white space":      {" \r\n\n", "list:1:", "file is empty"},
 		"empty":                 {"", "list:1:", "file is empty"},
 		"word after a row":      {"1\r\n\r\nseven\r\n", "list:3:", `"seven"`},
 		"only prose":            {"\nnot a validator\n", "list:2:", `"not a validator"`},
@@ -229,6 +230,16 @@ func BenchmarkLoad(b *testing.B) {
 					}
 				}
 			})
+		}
+	}
+}
+
+func TestFileWithoutValidatorsIsLogged(t *testing.T) {
+	for _, content := range []string{"# none\n", "validator,cluster\n", "[]"} {
+		var logs strings.Builder
+		validators, err := Load(writeFile(t, t.TempDir(), "list", content), slog.New(slog.NewTextHandler(&logs, nil)))
+		if err != nil || len(validators) > 0 || !strings.Contains(logs.String(), "file lists no validator") {
+			t.Errorf("%q: validators %v, error %v and logs %q, expected only a warning", content, validators, err, &logs)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type textParser struct {
 	layout                  columnLayout
 	line                    int
 	hasValidator, hasHeader bool
+	hasText                 bool
 	titleCount              int
 	// titleErr says why the first title line is not a validator.
 	titleErr error
@@ -46,13 +47,13 @@ func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error
 		return list.locateError(parser.line+1, fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength))
 	case err != nil:
 		return list.locateError(parser.line+1, err)
-	case parser.line == 0:
+	case !parser.hasText:
 		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
 		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
-		logger.Warn("file lists no validator", "file", list.getCurrentPath())
+		list.warnOfEmptyFile(logger)
 	case parser.titleCount > 0:
 		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
 	}
@@ -76,6 +77,7 @@ func splitLines(data []byte, atEOF bool) (int, []byte, error) {
 func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
 
 func (p *textParser) parseLine(line string) error {
+	p.hasText = p.hasText || strings.TrimFunc(line, isPadding) != ""
 	fields, err := p.splitter.splitFields(line)
 	if err != nil || len(fields) == 0 {
 		p.hasUnknownHeader = p.hasUnknownHeader || !p.hasRow() && isRowNumberHeader(line)
