@@ -115,4 +115,6 @@ The same audit looked for whatever one upstream of three could still decide alon
 
 Who votes on the parameters took three attempts. Counting only connected upstreams let the first one to reconnect decide. Counting every
 last known spec let two dead upstreams outvote the only healthy one at a real fork. Now unreachable and syncing ones abstain, but only once
-another has been healthy for 3 s.
+another has been healthy for 3 s. A review added two conditions. An abstention lasts until that upstream is healthy again, because
+each reconnect of the survivor gave the dead ones their votes back. And an upstream that has missed a fork makes no other abstain, because a
+restart of the upgraded one had the obsolete chain verified.

@@ -96,8 +96,22 @@ func TestUnhealthyUpstreamsDoNotDecideTheForks(t *testing.T) {
 			applyFault(f)
 			f.advanceTo(lastSlot+1, 3*time.Second)
 			f.assertVerifiedRoot(duty.PayloadAttester, testEpoch+1, duty.Root{11})
+			f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+			f.advanceBy(time.Second)
+			f.assertVerifiedRoot(duty.PayloadAttester, testEpoch+1, duty.Root{11})
 		})
 	}
+}
+
+func TestUpstreamThatMissedAForkGetsNoVoteWhileTheOtherRestarts(t *testing.T) {
+	f := newFixture(t, 2, 0)
+	f.nodes[1].editSpec, f.nodes[1].branch = func(s *duty.ChainSpec) { s.FuluForkEpoch = duty.FarFutureEpoch }, 1
+	f.startMachine()
+	f.advanceTo(testSlot, 11*time.Second)
+	f.firedRoots = nil
+	f.disconnectUpstream(0, testSlot+2, time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
+	f.assertFiredRoots(duty.Root{9}, duty.Root{9})
 }
 
 func TestMostUpstreamsDecideEachParameter(t *testing.T) {

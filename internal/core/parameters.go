@@ -12,15 +12,9 @@ import (
 // to the earlier fork schedule, because an upstream that has not been upgraded does not know the next fork at all.
 func (m *Machine) adoptParameters() {
 	nodes := slices.DeleteFunc(slices.Clone(m.upstreams), func(node *upstreamNode) bool { return !isSameChain(node.spec, m.spec) })
-	if len(nodes) == 0 {
-		return
-	}
 	m.areParametersDisputed = slices.ContainsFunc(nodes, func(node *upstreamNode) bool { return *node.spec != *nodes[0].spec })
-	// After an outage, the first node to return must not decide the forks, which would take the votes of all others.
-	if slices.ContainsFunc(nodes, func(node *upstreamNode) bool {
-		return m.claimsHealth(node) && m.waitUntil(node.healthySince+electionGrace)
-	}) {
-		nodes = slices.DeleteFunc(nodes, func(node *upstreamNode) bool { return !m.claimsHealth(node) })
+	if nodes = m.removeAbstainers(nodes); len(nodes) == 0 {
+		return
 	}
 	slices.SortStableFunc(nodes, func(a, b *upstreamNode) int {
 		return cmp.Or(cmp.Compare(a.spec.AltairForkEpoch, b.spec.AltairForkEpoch),
@@ -41,6 +35,18 @@ func (m *Machine) adoptParameters() {
 	}
 }
 
+// removeAbstainers removes the nodes that have been unhealthy since another could decide without them. The first node
+// to return after an outage cannot, nor can one that has missed a fork: it would take the votes of all others.
+func (m *Machine) removeAbstainers(nodes []*upstreamNode) []*upstreamNode {
+	canOneDecide := slices.ContainsFunc(nodes, func(node *upstreamNode) bool {
+		return m.claimsHealth(node) && m.countStartedForks(node.spec) >= m.countStartedForks(m.spec) && m.waitUntil(node.healthySince+electionGrace)
+	})
+	return slices.DeleteFunc(nodes, func(node *upstreamNode) bool {
+		node.isAbstaining = (node.isAbstaining || canOneDecide) && !m.claimsHealth(node)
+		return node.isAbstaining
+	})
+}
+
 // selectParameter returns the value that most nodes have last reported, or in a tie the first one.
 func selectParameter[T comparable](nodes []*upstreamNode, getValue func(*duty.ChainSpec) T) T {
 	counts := map[T]int{}
@@ -52,7 +58,15 @@ func selectParameter[T comparable](nodes []*upstreamNode, getValue func(*duty.Ch
 
 // isOnOtherFork reports whether the node disagrees on which forks have started, and so follows another chain.
 func (m *Machine) isOnOtherFork(node *upstreamNode) bool {
-	epoch := m.getEpoch()
-	return (epoch >= m.spec.FuluForkEpoch) != (epoch >= node.spec.FuluForkEpoch) ||
-		(epoch >= m.spec.GloasForkEpoch) != (epoch >= node.spec.GloasForkEpoch)
+	return m.countStartedForks(node.spec) != m.countStartedForks(m.spec)
+}
+
+// countStartedForks counts the forks that change a dependent root and, according to spec, have started.
+func (m *Machine) countStartedForks(spec *duty.ChainSpec) (forkCount int) {
+	for _, forkEpoch := range [...]duty.Epoch{spec.FuluForkEpoch, spec.GloasForkEpoch} {
+		if m.getEpoch() >= forkEpoch {
+			forkCount++
+		}
+	}
+	return forkCount
 }

@@ -26,6 +26,8 @@ type upstreamNode struct {
 	isSyncing bool
 	// healthySince is when claimsHealth last became true, or the node reconnected, on the monotonic clock.
 	healthySince time.Duration
+	// isAbstaining is true while the node's spec has no vote on the parameters.
+	isAbstaining bool
 	// healthSentAt is the send time of the last answered health request, on the monotonic clock. Zero means none.
 	healthSentAt time.Duration
 	// healthReceivedAt is when its response arrived.
