@@ -83,7 +83,7 @@ func runActor(ctx context.Context, s *Scheduler) error {
 
 	if err = a.processInput(core.ReplaceValidators{Registry: s.snapshot.Load().Registry, Added: addedFence}); err == nil {
 		a.workers.Go(a.maintainListRecord)
-		err = a.processInputs(core.Wakeup{})
+		err = a.processInputs()
 	}
 	cancel()
 	s.log.Close()
@@ -107,8 +107,8 @@ func (s *Scheduler) newMachine(openStore *store.Store) *core.Machine {
 	return core.New(config)
 }
 
-func (a *actor) processInputs(input core.Input) error {
-	for ; a.ctx.Err() == nil; input = a.receiveInput() {
+func (a *actor) processInputs() error {
+	for input := a.receiveInput(); a.ctx.Err() == nil; input = a.receiveInput() {
 		if err := a.processInput(input); err != nil {
 			return err
 		}

@@ -11,8 +11,8 @@ import (
 type slotCursor struct {
 	isStarted bool
 	slot      duty.Slot
-	// firstEpoch is the epoch in which the cursor started.
-	firstEpoch duty.Epoch
+	// startEpoch is the epoch in which the cursor started.
+	startEpoch duty.Epoch
 	// isOpen is true once the slot's event has been published.
 	isOpen      bool
 	incarnation uint64
@@ -39,7 +39,7 @@ func (m *Machine) getDeadlineDelay() time.Duration {
 func (m *Machine) startCursor() {
 	if !m.cursor.isStarted && m.spec != nil && m.now.Confirmed {
 		m.cursor = slotCursor{isStarted: true, slot: m.spec.SlotAt(m.now.Latest)}
-		m.cursor.firstEpoch = m.getEpoch()
+		m.cursor.startEpoch = m.getEpoch()
 	}
 }
 

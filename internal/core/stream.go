@@ -43,7 +43,7 @@ type streamState struct {
 }
 
 // awaitFirstStream opens the node's stream at the start, and reports whether it is still awaited. An identity that is
-// read while the stream is open need not be read again. See holdRootlessSet.
+// read while the stream is open need not be read again for its events. See identifyRoot.
 func (m *Machine) awaitFirstStream(node *upstreamNode) bool {
 	stream := &node.stream
 	if stream.firstOpenDeadline == 0 {
