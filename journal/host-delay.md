@@ -123,3 +123,8 @@ That run's slots without a fault were already at twice the other's. A phase has 
 | The same, upgrade from `b23fd4f`, separate upstreams | 16 × 4, 4 × 2 | near `997b817` | 45 | 2.5 / 106 | 3.0 / 44 | 2.9 / 9.5 | 279 / 490 | 592,200 | 0 | 0 |
 
 Two more runs were void, because some shards were started late or not at all.
+A third was void because the fault tool's schedule slipped by 31 s, which put the faults outside their declared windows.
+
+The rehearsal after it, near `f3adaa5` and with both probes running, had every quorum and **15** violations. Eight queries took up to 60 ms
+in one stall of an observer's paths. Two queries of up to 65 ms, and five exits of the old binary of 113 to 134 ms, were on one machine with 15% steal time.
+Its virtual CPUs were preempted for over 12 ms 194 times, against at most 17 times on any other machine.
