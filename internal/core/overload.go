@@ -11,13 +11,13 @@ import (
 const (
 	// overloadDuration is how long an upstream counts as overloaded after a 429 or 503.
 	overloadDuration = 8 * time.Second
-	// An overload is expected to last for recoveryTime from its first rejected request, and from each later one for
-	// twice its age, at most for maxRecoveryTime. After recoveryTime, a slow response prolongs it too.
-	recoveryTime             = 2600 * time.Millisecond
+	// An overload is expected to last for recoveryTime from its reorg or first rejected request, and from each later
+	// one for twice its age, at most for maxRecoveryTime. After recoveryTime, a slow response prolongs it too.
+	recoveryTime             = 2700 * time.Millisecond
 	maxRecoveryTime          = 3200 * time.Millisecond
 	slowResponseRecoveryTime = time.Second
 	// maxOverloadHedgeDelay bounds the time for which an expected recovery postpones a hedge.
-	maxOverloadHedgeDelay = 1500 * time.Millisecond
+	maxOverloadHedgeDelay = 2 * time.Second
 	// For catchUpDuration after the expected recovery, a job can have twice as many attempts, at half the interval.
 	catchUpDuration = 2 * time.Second
 	// A response within maxIdleLatency shows that its upstream has recovered. Any other is slow.
@@ -43,6 +43,8 @@ type loadState struct {
 	overloadedSince, overloadedUntil time.Duration
 	// lastRejectionAt is when the last rejection arrived that counted for this upstream.
 	lastRejectionAt, expectedRecoveryAt time.Duration
+	// refetchStart is when the last reorg caused a refetch. Zero means never.
+	refetchStart time.Duration
 	// fetchBurstEnd is when the requests of a mass start or a reorg are expected to have been served.
 	fetchBurstEnd time.Duration
 	// latencies holds those of the last responses, newest first.
@@ -56,11 +58,13 @@ func isRejection(response *upstream.Response) bool {
 func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *upstream.Response) {
 	load, now := &node.load, m.now.Monotonic
 	if now >= load.overloadedUntil {
-		load.overloadedSince = now
+		if load.overloadedSince = sent.sentAt; load.refetchStart != 0 && now < load.refetchStart+recoveryTime {
+			load.overloadedSince = load.refetchStart
+		}
 		// What overloads one upstream, such as a reorg, probably overloads the others too.
 		for _, other := range m.upstreams {
 			if now >= other.load.overloadedUntil {
-				other.load.expectRecovery(now, sent.sentAt+recoveryTime)
+				other.load.expectRecovery(now, load.overloadedSince+recoveryTime)
 			}
 		}
 	}
@@ -78,7 +82,7 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 		sent.job.retryAt = min(sent.job.retryAt, now+minOverloadBackoff)
 	}
 	load.overloadedUntil = now + m.addJitter(overloadDuration)
-	load.expectRecovery(now, sent.sentAt+min(2*(now-load.overloadedSince), maxRecoveryTime))
+	load.expectRecovery(now, sent.sentAt+min(2*(sent.sentAt-load.overloadedSince), maxRecoveryTime))
 	// A 503 can mean that the node is syncing, which only a health request shows. Rejected routine requests are no
 	// reason to postpone them, which would concentrate them further.
 	if response.StatusCode == statusTooManyRequests && sent.Kind != upstream.ProbeRoot && sent.Kind != upstream.FetchHealth {
@@ -152,6 +156,7 @@ func (m *Machine) isInFetchBurst(node *upstreamNode) bool {
 // startRefetchBurst anticipates that every client of the upstreams has seen the same reorg.
 func (m *Machine) startRefetchBurst() {
 	for _, node := range m.upstreams {
+		node.load.refetchStart = m.now.Monotonic
 		node.load.fetchBurstEnd = max(node.load.fetchBurstEnd, m.now.Monotonic+m.addJitter(refetchBurstDuration))
 	}
 }

@@ -186,6 +186,17 @@ func TestHedgesWaitForTheExpectedRecoveryAndThenCatchUp(t *testing.T) {
 	}
 }
 
+func TestOverloadAfterAReorgIsDatedFromTheReorg(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	reorgAt := f.sample.Monotonic
+	f.countRefetchAttempts(func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }, 800*time.Millisecond)
+	f.pending = f.pending[len(f.pending)-1:]
+	f.rejectPending(time.Second)
+	if delay := f.machine.upstreams[0].load.expectedRecoveryAt - reorgAt; delay != recoveryTime {
+		t.Errorf("the recovery is expected %s after the reorg, expected %s", delay, recoveryTime)
+	}
+}
+
 func TestFastResponseResumesHedges(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.rejectHealthRequest()
