@@ -11,8 +11,11 @@ import (
 	"bifrost.internal/dutyd/internal/store"
 )
 
-// listRecordInterval is the period at which the list record is rewritten, in case it was deleted as an old temporary file.
-const listRecordInterval = time.Hour
+const (
+	// listRecordInterval is the period at which the list record is rewritten, in case it was deleted as an old temporary file.
+	listRecordInterval   = time.Hour
+	listRecordRetryDelay = time.Second
+)
 
 // listRecorder maintains the list record, which exempts validators from the next start's fence. A validator enters
 // the record once its fence is durable, and leaves the record before it leaves the list.
@@ -93,6 +96,21 @@ func (a *actor) maintainListRecord() {
 	for version := a.snapshot.Load().Version; err == nil; version, err = a.WaitForChange(a.ctx, version) {
 		if err := a.updateListRecord(); err != nil {
 			a.config.Logger.Warn("list record is outdated; the next start may misjudge which validators are new", "error", err)
+			a.retryListRecord()
+		}
+	}
+}
+
+// retryListRecord returns once an update has succeeded or the scheduler is cancelled.
+func (a *actor) retryListRecord() {
+	for {
+		select {
+		case <-a.ctx.Done():
+			return
+		case <-time.After(listRecordRetryDelay):
+			if a.updateListRecord() == nil {
+				return
+			}
 		}
 	}
 }

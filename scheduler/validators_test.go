@@ -192,6 +192,25 @@ func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
 	}
 }
 
+func TestListIsRecordedOnceTheDiskHasSpaceAgain(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.setFaults(`{"disk_full": true}`)
+		f.config.Validators = f.config.Validators[300:]
+		_, err := f.scheduler.SetValidators(f.config.Validators)
+		require.NoError(t, err)
+		synctest.Wait()
+		f.setFaults(`{}`)
+		f.sleepUntil(startSlot+3, 0)
+		f.stopScheduler()
+		f.startScheduler()
+		if f.sleepUntil(startSlot+5, 0); !f.scheduler.GetStatus().Store.FencedUntil.IsZero() {
+			t.Error("the restart has set a fence")
+		}
+	})
+}
+
 func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()

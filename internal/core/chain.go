@@ -41,10 +41,13 @@ func (m *Machine) selectChain() {
 		m.chainDeadline = m.now.Monotonic + chainSelectionTimeout
 	}
 	if isBound || 2*bestCount > len(m.upstreams) || answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
-		spec := m.applyOffsetOverrides(best)
-		if m.effects.Fatal = m.checkWindows(spec); m.effects.Fatal == nil {
-			m.spec = spec
-			m.adoptParameters()
+		m.spec = m.applyOffsetOverrides(best)
+		m.adoptParameters()
+		if err := m.checkWindows(m.spec); err != nil {
+			// The upstreams that have yet to answer can outvote an offset.
+			if m.spec = nil; answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
+				m.effects.Fatal = err
+			}
 		}
 	}
 }

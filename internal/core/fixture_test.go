@@ -95,6 +95,9 @@ func (f *fixture) startMachineWithLateStreams() {
 func (f *fixture) sendInput(input Input) {
 	for f.inputs = append(f.inputs, input); len(f.inputs) > 0; f.inputs = f.inputs[1:] {
 		effects := f.machine.Step(f.sample, f.inputs[0])
+		if effects.Fatal != nil {
+			f.t.Fatal(effects.Fatal)
+		}
 		f.wakeAt, f.closedStreamCount = f.sample.Monotonic+effects.WakeAfter, f.closedStreamCount+len(effects.CloseStreams)
 		for _, published := range effects.Publish {
 			switch published.Header.Status {

@@ -114,6 +114,14 @@ func TestUpstreamThatMissedAForkGetsNoVoteWhileTheOtherRestarts(t *testing.T) {
 	f.assertFiredRoots(duty.Root{9}, duty.Root{9})
 }
 
+func TestOneUpstreamWithoutAWindowDoesNotStopTheStart(t *testing.T) {
+	f := newFixture(t, 3, 0)
+	f.nodes[0].editSpec = func(s *duty.ChainSpec) { s.Offsets[duty.Aggregator] = testSlotDuration }
+	f.startMachine()
+	f.advanceTo(testSlot, 4*time.Second)
+	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
+}
+
 func TestMostUpstreamsDecideEachParameter(t *testing.T) {
 	for name, editSpec := range map[string]func(*duty.ChainSpec){
 		"earlier fork":  func(s *duty.ChainSpec) { s.GloasForkEpoch = testEpoch },
