@@ -27,9 +27,6 @@ type batchSender func(elements []byte, idCount int) error
 
 // sendBatches passes ids to send in as few batches as the server accepts, one after the other. No batch is empty.
 func sendBatches(ctx context.Context, ids iter.Seq[duty.Validator], maxBatchBytes int, send batchSender) error {
-	acquireCPU()
-	defer releaseCPU()
-	ids = yieldCPUPeriodically(ids)
 	batchBytes := measureFirstBatch(ctx, ids, maxBatchBytes)
 	splitter := batchSplitter{send: send, maxBytes: maxBatchBytes}
 	var elements []byte
@@ -61,8 +58,7 @@ type batchSplitter struct {
 func (s *batchSplitter) sendElements(elements []byte) error {
 	for len(elements) > 0 {
 		size := bytes.LastIndexByte(elements[:min(len(elements), s.maxBytes)], ',') + 1
-		idCount := bytes.Count(elements[:size], []byte(","))
-		switch err := runWithoutCPU(func() error { return s.send(elements[:size-1], idCount) }); {
+		switch err := s.send(elements[:size-1], bytes.Count(elements[:size], []byte(","))); {
 		case err == nil:
 			elements = elements[size:]
 		case hasStatus(err, http.StatusRequestEntityTooLarge) && size > minBatchBytes:

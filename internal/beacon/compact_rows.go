@@ -63,10 +63,8 @@ func (d *decoder) readCompactRows(layout compactRow, addRow func() error) error 
 
 // readBody stops after a closing brace if isRowAligned is set, so that the tokenizer has no byte of the next row.
 func (d *decoder) readBody(buffer []byte) (int, error) {
-	if d.body.Buffered() == 0 {
-		if err := runWithoutCPU(func() error { _, err := d.body.Peek(1); return err }); err != nil {
-			return 0, err
-		}
+	if _, err := d.body.Peek(1); err != nil {
+		return 0, err
 	}
 	buffered, _ := d.body.Peek(min(len(buffer), d.body.Buffered()))
 	if index := bytes.IndexByte(buffered, '}'); d.isRowAligned && index >= 0 {

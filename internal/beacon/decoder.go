@@ -40,8 +40,6 @@ type decoder struct {
 
 // decodeBody requires that body is one JSON value within the size limits, and that decode consumes it.
 func decodeBody(body io.Reader, maxRowCount int, decode func(*decoder) error) error {
-	acquireCPU()
-	defer releaseCPU()
 	rowBytes := int64(maxRowCount) * maxRowBytes
 	d := &decoder{body: bufio.NewReaderSize(body, int(min(rowBytes, maxReadBufferBytes))), maxByteCount: baseResponseBytes + rowBytes}
 	// readObject detects duplicates of the members that are used, which is much cheaper.

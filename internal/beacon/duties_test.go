@@ -5,10 +5,8 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/iotest"
 
@@ -212,20 +210,6 @@ func TestHalfAMillionIndicesNeedOneRequest(t *testing.T) {
 	if executeRequest(t, client, newDutyRequest(t, dutyset.SyncEndpoint, 500_000)); requestCount != 1 {
 		t.Errorf("%d requests, expected 1", requestCount)
 	}
-}
-
-func TestBlockedRequestsDoNotDelayOthers(t *testing.T) {
-	request := newDutyRequest(t, dutyset.AttesterEndpoint, 1)
-	var blocked sync.WaitGroup
-	defer blocked.Wait()
-	for range runtime.GOMAXPROCS(0) {
-		reader, writer := io.Pipe()
-		defer writer.Close()
-		client := newReaderClient(t, func() io.Reader { return reader })
-		blocked.Go(func() { client.Execute(t.Context(), request, nil) })
-		fmt.Fprint(writer, `{"data":[`)
-	}
-	executeRequest(t, newBodyClient(t, formatResponse(formatAttester(0))), request)
 }
 
 func TestDecodingDoesNotAllocatePerRow(t *testing.T) {
