@@ -57,6 +57,7 @@ type seat struct {
 	elapsedOffset        time.Duration
 	wakeAt               time.Duration
 	inFlight             map[uint64][]*fleetRequest
+	lastEventAt          [upstreamsPerSeat]time.Duration
 	idleConnectionCounts [upstreamsPerSeat]int
 }
 
@@ -134,7 +135,10 @@ func (s *seat) stepMachine(input core.Input) {
 }
 
 func (s *seat) sendEvents(events ...upstream.Event) {
-	s.scheduleAfter(s.random.drawDuration(0, maxEventDelay)+s.drawTransitTime(events[0].Upstream, dataRetransmissionTimeout), func() {
+	index := events[0].Upstream
+	delay := s.random.drawDuration(0, maxEventDelay) + s.drawTransitTime(index, dataRetransmissionTimeout)
+	s.lastEventAt[index] = max(s.lastEventAt[index], s.elapsed+delay) // A stream delivers in order.
+	s.scheduleAfter(s.lastEventAt[index]-s.elapsed, func() {
 		for _, event := range events {
 			s.stepMachine(event)
 		}
