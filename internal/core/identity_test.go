@@ -208,3 +208,21 @@ func TestRefreshAvoidsAnUpstreamWhoseHealthIsUnknown(t *testing.T) {
 		}
 	}
 }
+
+func TestRefreshThatOverlapsAReconnectKeepsTheLookupCurrent(t *testing.T) {
+	f := newFixture(t, 1, 0)
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators }
+	f.advanceTo(lastSlot+17, 0)
+	f.isHeld = func(r upstream.Request) bool {
+		return r.Kind == upstream.LookUpValidators || r.Kind == upstream.FetchHealth
+	}
+	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	if f.sendInput(Wakeup{}); !f.machine.isLookupCurrent() {
+		t.Error("the lookup is outdated while the upstream's health is unknown")
+	}
+	f.isHeld = nil
+	if f.advanceTo(lastSlot+18, 0); f.machine.validators.lookupEpoch != testEpoch+1 {
+		t.Errorf("lookupEpoch is %d, expected %d", f.machine.validators.lookupEpoch, testEpoch+1)
+	}
+}

@@ -38,13 +38,8 @@ func (m *Machine) lookUpValidators() {
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
 	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
 		sources := slices.DeleteFunc(m.listSources(nil), func(node *upstreamNode) bool {
-			switch {
-			case node == v.source && v.awaitsSourceHealth:
-				return true
-			case node.healthSentAt == 0: // An answer of unknown age must not replace a lookup that queries rely on.
-				return v.registry.GetValidatorCount() > len(v.registry.GetIndices()) && m.isLookupCurrent()
-			}
-			return m.isHeadBehind(node.head.slot, m.getLookupEpoch())
+			return (node == v.source && v.awaitsSourceHealth) || m.wouldOutdateLookup(node) ||
+				(node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getLookupEpoch()))
 		})
 		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
 	}
@@ -58,6 +53,13 @@ func (m *Machine) isLookupCurrent() bool {
 	}
 	return !v.registry.IsLookupPending() && v.source != nil && !v.awaitsSourceHealth && isSameChain(v.source.spec, m.spec) &&
 		!m.isHeadBehind(v.sourceHeadSlot, v.lookupEpoch) && m.getEpoch() <= v.lookupEpoch+lookupValidityEpochs
+}
+
+// wouldOutdateLookup reports whether an answer from node, whose head is unknown, would replace a lookup that queries
+// rely on.
+func (m *Machine) wouldOutdateLookup(node *upstreamNode) bool {
+	registry := m.validators.registry
+	return node.healthSentAt == 0 && registry.GetValidatorCount() > len(registry.GetIndices()) && m.isLookupCurrent()
 }
 
 // isHeadBehind reports whether headSlot was more than one epoch old in epoch, although an upstream has later blocks.
@@ -91,6 +93,9 @@ func (m *Machine) applyLookup(node *upstreamNode, registry *dutyset.Registry) {
 }
 
 func (m *Machine) installLookup(node *upstreamNode, registry *dutyset.Registry) {
+	if m.wouldOutdateLookup(node) {
+		return // The node has reconnected since the request. The job goes on.
+	}
 	v := &m.validators
 	m.resetJob(&v.lookupJob)
 	v.registry, v.heldLookup, v.recheck, v.source, v.sourceHeadSlot = registry, nil, nil, node, node.head.slot
