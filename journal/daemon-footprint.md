@@ -45,3 +45,12 @@ so it was not tried. The other large removable part is the Prometheus client wit
 The rejection of `GOGC=50` for large nodes was reversed. With public keys and a slow upstream, some nodes with 40,000 validators peaked
 above 40 MiB. [The firing path](firing-path.md) has those runs, and the timer slack. `GOGC=25` at 4 validators was tried again: 14.7-14.9 MiB
 against 15.1, which still misses the target.
+
+**Peaks at 400,000 public keys.** Three first starts peaked at 156, 188 and 163 MiB. In a `gctrace`, the live heap was 68 to 80 MB during the
+lookup and 110 MB for one collection. The step is the size of the columns, which each attempt of a hedged lookup fills for itself, and `GOGC=50`
+adds half. That fits a hedge, which was not confirmed from the requests. It is within the target of 200, so nothing changed.
+
+**The timer slack with cgo.** A C constructor can raise the slack before the runtime starts its threads. CPU per epoch at 40,000 validators was
+0.26, 0.26 and 0.27 s with it, 0.28, 0.29 and 0.32 without, and 0.28, 0.27 and 0.28 without cgo. It was removed, because the system is
+written in Go alone. Re-executing the process with the slack set would work too, but costs every start a second initialization.
+Without cgo, one thread besides the monitor kept the 1 ms slack in 6 of 10 starts, probably one that was asleep while the others were restored.

@@ -72,3 +72,18 @@ The two changes save about 15 ms. Reaching 200 ms probably needs the lookup off 
 result. That came later: see [restart time](restart-time.md).
 
 With 4 validators: 21-23 ms and 12.6 MiB. With 400,000: 4.0-4.1 s and 146-150 MiB. With 2,000,000: 19.4 s and 683 MiB.
+
+## Compact rows
+
+Decoding was a third of a restart at a million validators, and the largest background load beside queries. Servers write every row of a
+response in one layout. So the tokenizer reads the first row, and rows with the same member order and no white space are then matched
+directly in the read buffer. The tokenizer never sees them. It still reads every other row, those that span two buffers, and every error.
+`FuzzCompactRows` compares both paths.
+
+| `BenchmarkExecute`, 40,000 rows, alternating, ms | Before | After |
+|-|-|-|
+| Attesters | 61, 61 | 25, 25 |
+| Lookup, with reads that end at each `}` | 107, 105 | 115, 111 |
+
+So only duty responses end their reads at a row. Lookups have nested rows and are off the path of a restart, so they keep the tokenizer.
+What remains is flat: hex decoding 18%, encoding the request 13%, integers 10%, copying 10%.

@@ -115,3 +115,26 @@ Both runs were on the busy machine, and both fail the checker after the kill. In
 opened its port before reading its list. The port now opens last, so in the second run 53 queries were refused instead. In both, the node
 needed about 2 s to listen and 4 to 5 s more to fetch, against a start allowance of 4.45 s that does not grow with the validator count.
 The allowance was not changed. [The benchmarks](../docs/benchmarks.md) have the second run.
+
+## Later
+
+**The slowest query at 20,000/s.** [Compact rows](duty-decoding.md#compact-rows) cut a refetch's CPU time by 60%. Three quiet runs of 40 slots
+then had maxima of 22, 14 and 12, against the floor's 10, 11 and 6. No limit on background work was needed.
+
+**The slowest query at 1,000,000 validators.** After [the restart work](restart-time.md#a-million-validators), six seeds of the scenario ran on the
+quiet machine, two at a time on 16 cores each.
+
+| Seed | 18545 | 28908 | 6498 | 11442 | 30403 | 9992 |
+|-|-|-|-|-|-|-|
+| `e169c16`: slowest query | 47 | 53 | 37 | 39 | 39 | 59 |
+| Violations, all slow queries | 0 | 2 | 0 | 0 | 0 | 1 |
+| With a semaphore that kept one processor free of request encoding and decoding (`00f256c`) | 53 | 75 | 31 | 36 | 35 | 33 |
+| Violations | 2 | 6 | 0 | 0 | 28 | 20 |
+
+The last two runs waited 43 s for the host's processors, the others under 1 s. Their restarted node was ready too late, and missed one slot
+more than P5 allows.
+
+The wrong guess was that two concurrent fetches held both processors. Slow queries occur in slots without a fetch too, so the semaphore was
+removed. In a trace, each slot builds its rows for 4 to 9 and encodes them for 4 to 11, and a collection starts inside that work every
+third or fourth slot. Its mark phase took 8 to 13, and once 54. Both processors are busy during such an overlap. That is the suspect, but the trace
+had no slow query. Reusing a slot's buffers would remove most collections; subscribers share them, so that needs reference counts.

@@ -35,3 +35,29 @@ was written.
 
 Two restarts with public keys and debug logs on a loaded machine: 59-73 ms to start and read the list, 34-35 ms to build the registry, 42 ms
 to open the store and apply the cache, and 73-87 ms for the attester request. A first start still needs the lookup.
+
+## A million validators
+
+A restart with public keys in random order took 5.3 s without upstream latency, and a first start 6.9 s. Seconds of CPU in one profile each,
+on two cores of a busy machine:
+
+| Step | Before | After | Change |
+|-|-|-|-|
+| Read the list | 1.23 | 1.16 | A table with linear probing instead of a map gained 0.06 and was removed: both wait for cache misses |
+| Sort the list | 0.61 | 0.20 | A radix sort of 32-bit prefixes, then one permutation |
+| The rest of the registry, and the digest | 0.67 | 0.65 | |
+| Apply the cache | 0.91 | 0.71 | The same sort |
+| Fetch the duties | 1.70 | 1.05 | [Compact rows](duty-decoding.md#compact-rows). The second profile includes part of the next epoch's fetch. |
+
+That gave 3.7 s. All compressed keys start with the same two bits, so three quarters of the lookup's buckets were empty. Skipping the shared
+bits gave no gain above the noise (3.7 s); it stayed because it costs no memory.
+
+[The scenario with a reorg and a crash](latency-under-load.md#1000000-validators) still had 96, 40, 71 and 58 violations. The last run had two kinds:
+
+- Refused connections, because the port opened after the list was read. It now opens first, and queries answer `unresolved` until the
+  scheduler exists. A subscription waits instead, because a 503 ends a stock `EventSource`.
+- A refetch beyond its allowance. A million indices took three sequential batches of 4 MiB, each with the upstream's latency. A duty request
+  may now have 16 MiB. Lookups keep 4 MiB, because each hedged attempt holds its own batch.
+
+With both changes that seed had no violation. Not built: overlapping the list, the cache and the first requests, which the library's
+`New` and `Run` order.

@@ -15,6 +15,8 @@ attests, so tolerance must not hide typing errors. The list is also read before 
 | Deposit data beside a cluster lock | Merged, with the lock's cluster | Both list the same keys, and only one has a cluster. |
 | `list.txt~` in a directory | Not read | It would keep a removed validator. |
 | An empty file | Error; a comment line makes it valid | It was valid at first, but a failed export then removed every validator on a reload. |
+| Only white space | Error, like an empty file | `echo "$FAILED" > list` leaves a newline. |
+| Only a header, or `[]` | Valid, with a warning | Deleting the last row leaves these, and an error would keep that validator firing. |
 | An empty directory | Valid, with a warning | An error would keep the last removed file's validators firing. |
 | Two numbers under `#,Validator`, `cluster,validators` or a one-column header | Error | The header was skipped as a comment or a title, so the row or cluster number was scheduled as the validator. Altered copies did not find this, because they keep the sample's column names. |
 
