@@ -88,7 +88,7 @@ func newFixture(t *testing.T) *fixture {
 		},
 	}
 	return &fixture{
-		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80}), t: t, node: node,
+		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80, refusalConnections: maxRefusalConnections}), t: t, node: node,
 		httpClient: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
 	}
 }

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	maxConnections = 40_000
-	// refusalConnections is how many connections above the limit stay open to receive a 503. Further ones are closed.
-	refusalConnections = 64
+	maxConnections        = 40_000
+	maxRefusalConnections = 64
 
 	maxHeaderBytes = 16 << 10
 	maxTargetBytes = 2 << 10
@@ -20,24 +19,32 @@ const (
 type limits struct {
 	maxConnections int64
 	maxSubscribers int64
+	// refusalConnections is how many connections above maxConnections stay open to receive a 503. Further ones are closed.
+	refusalConnections int64
 }
 
-// readLimits leaves a quarter of the file descriptors to the store and the upstreams, and a fifth of the
-// connections to queries.
 func readLimits() (limits, error) {
 	var fileLimit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return limits{}, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
 	}
-	connections := int64(min(maxConnections, fileLimit.Cur/4*3))
-	return limits{maxConnections: connections, maxSubscribers: connections * 4 / 5}, nil
+	return computeLimits(fileLimit.Cur), nil
+}
+
+// computeLimits leaves a quarter of the file descriptors to the store and the upstreams, and a fifth of the
+// connections to queries.
+func computeLimits(fileLimit uint64) limits {
+	socketCount := int64(min(maxConnections+maxRefusalConnections, fileLimit/4*3))
+	refusalCount := min(maxRefusalConnections, socketCount/4)
+	connectionCount := socketCount - refusalCount
+	return limits{maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount}
 }
 
 // trackConnection counts open connections. A hijacked one is subtracted when its stream ends.
 func (s *server) trackConnection(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if s.connectionCount.Add(1) > s.limits.maxConnections+refusalConnections {
+		if s.connectionCount.Add(1) > s.limits.maxConnections+s.limits.refusalConnections {
 			connection.Close()
 		}
 	case http.StateClosed:

@@ -149,7 +149,7 @@ func TestNonLoopbackListenerNeedsToken(t *testing.T) {
 
 func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 	f := newFixture(t)
-	f.limits = limits{maxConnections: 2, maxSubscribers: 1}
+	f.limits.maxConnections, f.limits.maxSubscribers = 2, 1
 	subscription := f.startServer().openSubscription(duty.SubscribeOptions{})
 	f.expectEvent(subscription, 100, duty.OnTime)
 	f.expectError(f.sendRequest(http.MethodGet, "/v1/events", "Connection", "close"), http.StatusServiceUnavailable, "limit of 1 subscribers")
