@@ -170,4 +170,41 @@ Each allowance is in [the manual](../docs/deterministic-simulation.md).
 
 Other full sweeps were stopped early for newer code; one of them had failed seeds 3931 and 5499. Seeds 1 to 10,100 were used to find defects, so the short runs on new seeds are the independent result. The last hunting round still found one defect in the daemon, so rarer ones probably remain.
 
-The remaining failure is seed 20092999/40. The midpoint in the clock record makes it rarer but cannot remove it: any retained clock near the drift bound leaves it at its rate error. Widening a retained clock's interval would fix that, and would shrink the 167 ms aggregation window of a 2 s slot to nothing after 14 minutes of a wrong wall clock.
+The remaining failure was seed 20092999/40. The midpoint in the clock record makes it rarer but cannot remove it: any retained clock near the drift bound leaves it at its rate error. Widening a retained clock's interval would fix that, and would shrink the 167 ms aggregation window of a 2 s slot to nothing after 14 minutes of a wrong wall clock.
+
+## The release check
+
+Seed 20092999 is fixed by [widening the retained clock](interval-clock.md#caveats-that-were-faults). The oracle then changed as the manual's caveats were removed.
+
+| Oracle change | Evidence that it can fail |
+|-|-|
+| No exemption from clock safety, since every host has a boot clock; no allowance for an early record | Unit tests only: 5,000 seeds of 40 slots pass with the old estimate |
+| `missed` events must not list an orphaned branch | The earlier state machine fails 7 of 5,000 seeds of 40 slots |
+| Every contiguous `chain_reorg` counts, however long the duty endpoint lags | It fails 1 of the same 5,000 |
+| In odd seeds, an upstream switches chain with no failing request | Seeds 31005095 and 32000643, below |
+| A lagging endpoint is exempt only for a branch that no head event has named | Removing this exemption altogether fails seed 31009624/40: the upstream was frozen during the first of two reorgs |
+
+New seeds ran against each batch of fixes, and found these. The daemon's defects have tests in `internal/core`.
+
+| Seeds | Symptom | Cause | Fix |
+|-|-|-|-|
+| 31005095/40, 32000643/1000 | Another chain's sync duties were answered | The response arrived up to 50 ms before the stream's closure, and an open stream vouched for it | The chain is confirmed after every such response |
+| 31014391/40 | Unresolved for over 4 s after a pause | A buffered answer from another chain cancelled the new identity request, and the next one was slow and unhedged | It is hedged while no upstream can serve |
+| 32001082/1000 | Unresolved in empty slots beside a frozen upstream | After a common outage, its head was seen to move 0.1 to 0.5 s after the others' | Moves within 1 s are simultaneous |
+| 36014752/30, 36044455/30 | Unresolved while one upstream's health endpoint failed | A regression: lookups had just been dated by their source's head, and a refresh at an upstream with an unknown head replaced a current lookup | Such an upstream is not asked |
+| 39001574/25, 40000832/1000 | The same, for one round trip | My first fix checked only when sending. The stream reconnected while the refresh was in flight | Its answer is discarded too |
+| 34019607/20 | Unresolved for one round trip after 12 empty slots | Intended: a lookup from an empty epoch cannot be told from one at frozen upstreams | A new allowance of the fetch time, for queries only |
+| 36094892/30 | A proposal fired 1 ms after a second upstream's `chain_reorg` | An oracle error: the starting process had not read the identity of one of the two, which so had no vote | Its events are not counted |
+
+Both relaxations of the oracle were checked by a separate review.
+
+| State of the code | Seeds × slots | Failures |
+|-|-|-|
+| After the clock fixes | 40,000 × 40; 1,500 × 1,000 | 3; 2 |
+| `72ceae3` | 40,000 × 20 | 1 |
+| After the fixes for 31014391 and 32001082 | 1,500 × 1,000; 100,000 × 30 | 0; 3 |
+| `b8219bd` | 50,000 × 40; 2,500 × 1,000 | 0; 0 |
+| `98cccf3` | 80,000 × 25; 3,000 × 1,000 | 1; 1 |
+| `4b13793` | 70,000 × 40; 2,500 × 1,000 | 0; 0 |
+
+The defect that `98cccf3` showed was already in `b8219bd`, whose 4.5 million slots passed.
