@@ -63,11 +63,14 @@ func (d *decoder) readCompactRows(layout compactRow, addRow func() error) error 
 
 // readBody stops after a closing brace if isRowAligned is set, so that the tokenizer has no byte of the next row.
 func (d *decoder) readBody(buffer []byte) (int, error) {
+	if !d.isRowAligned {
+		return d.body.Read(buffer[:min(len(buffer), maxReadBufferBytes)]) // This bypasses a smaller read buffer.
+	}
 	if _, err := d.body.Peek(1); err != nil {
 		return 0, err
 	}
 	buffered, _ := d.body.Peek(min(len(buffer), d.body.Buffered()))
-	if index := bytes.IndexByte(buffered, '}'); d.isRowAligned && index >= 0 {
+	if index := bytes.IndexByte(buffered, '}'); index >= 0 {
 		buffered = buffered[:index+1]
 	}
 	return d.body.Discard(copy(buffer, buffered))
