@@ -19,6 +19,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Probe bursts](probe-bursts.md) | A random probe lead, so that processes do not probe together |
 | | [Upstream overload](upstream-overload.md) | Later hedges and fewer requests after a 429 or 503 |
 | | [Mass starts and refetches](fleet-resolve.md) | Fewer start-up requests, routine requests that yield, and a queue detected from latency |
+| | [Hedges at the end of an overload](hedge-recovery.md) | Hedges resume gradually and then catch up; the first probe confirms the sync committee |
 | | [Upstream connections](upstream-connections.md) | What limited 40,000 processes: packet loss at the upstreams, and processes per machine |
 | | [Duty decoding](duty-decoding.md) | Streaming decoding into columns |
 | | [Beacon API review](beacon-api-review.md) | Mismatches with the specification and with server sources, and their fixes |

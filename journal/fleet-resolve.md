@@ -98,6 +98,7 @@ process, but at the start only the current epoch. The first run had two upstream
 | 5,000, `751b5a5` | 10.5 / 7.9 / 12.5 | 2.7 / 2.3 / 3.2 / 3.8 | 39 and 11 | 5,128, all from one aborted shard |
 | 5,000, `a9a3e6f` before a rebase | 10.6 / 7.5 / 12.6 | 2.8 / 2.4 / 3.2 / 3.7 | 38 and 11 | 0 |
 | 40,000, `09579e0` | 12.2 / 8.5 / 12.9 | 3.85 / 2.5 / 3.5 / 4.4 | 40 and 12 | 0 |
+| 5,000, `4514e7f` | 11.0 / 8.5 / 12.3 | 2.8 / 2.4 / 3.1 / 3.6 | 39 and 10 | 0 |
 
 - The shard aborted because the simulator killed a daemon with SIGUSR1. It allowed 250 ms for the signal handler from before
   the fork, and 250 forks at once take up to 1.8 s. The delay now starts after the fork, and host offsets wait 2 s.
@@ -108,7 +109,9 @@ process, but at the start only the current epoch. The first run had two upstream
 - In that run 183 processes needed more than 3.75 s after the reorg. 166 of them used one upstream machine, which had 11,347
   TCP retransmission timeouts during the run; the median machine had 5. The other 17 alone would still miss the target.
 
-## Limits
+## Limits of that version
+
+[Hedges at the end of an overload](hedge-recovery.md) replaces the hedge delays above, and continues from here.
 
 - The queue is empty after about 10.3 s and 2.9 s. The rest is the latency of the last requests, whose maximum grows with
   the fleet: the floor counts no latency at all.

@@ -32,6 +32,7 @@ Requests per second in one epoch, with a capacity of 400/s:
   capacity, and it fell 2.6 times at 2 s and 8 times at 12 s.
 - Jitter only after the head is overdue would cost nothing in a normal slot. It was not built: the lease leaves about
   1 s for it, so the peak would stay at two requests per process and second.
+- Part of the last ratio at 12 s is the noise of a small fleet. With 5,000 processes and four seeds it is 2.7 to 2.8.
 - Wrong guess: that probes were the only burst. Once they were spread, the busiest second at 12 s slots was the clock
   check of all processes that had started together, exactly 32 slots later.
 

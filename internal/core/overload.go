@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/upstream"
 )
 
-// See journal/fleet-resolve.md for what each of these values gains.
+// See journal/fleet-resolve.md and journal/hedge-recovery.md for what each of these values gains.
 const (
 	// overloadDuration is how long an upstream counts as overloaded after a 429 or 503.
 	overloadDuration = 8 * time.Second
