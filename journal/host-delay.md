@@ -51,7 +51,7 @@ the 332 queries above 30 ms ended within 150 ms of such a stall on the same path
 
 The observers used to run the simulated beacon nodes too, so queries shared a tunnel with every duty response. Upstreams now have their
 own machines, as real ones do. The next run had no violation, but its slowest query took 49 ms, and that was not enough:
-the four [final remote runs](../docs/benchmarks.md#whole-collective) had 0, 1, 10 and 10 slow queries, each during a stall. Subtracting the network's
+the four [remote runs of `09579e0`](#earlier-runs) had 0, 1, 10 and 10 slow queries, each during a stall. Subtracting the network's
 stalls in the checker was not done: it would weaken P3.
 
 A variant with 120 slow subscribers, which catch up at the same instant, had 21 and 18 slow queries in two runs. Of the 18, nine coincided
@@ -96,7 +96,7 @@ One pair of runs had the live operators' p99 at 2.1 to 2.9 times the run without
 delayed them. Comparing the slots of one run removes most of the hosts' drift. These are the attestations' p50 / p99 from due time to receipt, on the
 machines without a fault:
 
-| Slots | That run | Second run |
+| Slots | That run (set B) | Set C |
 |-|-|-|
 | No fault | 4.6 / 23 | 4.0 / 11 |
 | Power loss | 4.6 / 27 | 3.9 / 11 |
@@ -107,6 +107,11 @@ machines without a fault:
 | Rolling upgrade | 5.1 / 32 | 5.0 / 14 |
 
 That run's slots without a fault were already at twice the other's. A phase has 14 to 47 slots, so its p99 is one or two events.
+
+The pairs at `a415d9c` had ratios of 1.3, 1.5, 1.9 and 2.5. In the last one, the slots without a fault again had a p99 of 21, against 8 to 28 in the fault
+phases. Only the largest operator changed. The median time from its sync to the receipt of its attestations, over 8 slots, rose from 5 to 8 ms to 8 to 14 ms,
+while the next three stayed at 2 to 5. That operator had lost power, but the rise came over 40 slots after it fired again and outlasted a restart, and an
+earlier run without faults had 6 to 13. Its events have about 220 KB. BBR's pacing of them is a candidate; it was not sampled during a slow period.
 
 ## Earlier runs
 
@@ -121,6 +126,12 @@ That run's slots without a fault were already at twice the other's. A phase has 
 | `bifrost-faults-external`, remote | 16 × 4 | `62bc118` | 46 | 2.5 / 251 | 3.4 / 58 | 3.3 / 11 | 280 / 490 | 592,200 | 0 | **13** |
 | The same | 16 × 4 | `d3de957` | 45 | 3.2 / 25 | 3.7 / 61 | 3.6 / 33 | 291 / 492 | 592,200 | 0 | **6** |
 | The same, upgrade from `b23fd4f`, separate upstreams | 16 × 4, 4 × 2 | near `997b817` | 45 | 2.5 / 106 | 3.0 / 44 | 2.9 / 9.5 | 279 / 490 | 592,200 | 0 | 0 |
+| `bifrost`, set B, remote | 20 × 4 | `09579e0` | 43 | 2.8 / 6.6 | 3.4 / 9.0 | 3.4 / 10 | 272 / 466 | 225,600 | 0 | **10** |
+| `bifrost-faults-external`, set B, remote | 20 × 4 | `b23fd4f`, upgraded to `09579e0` after the other faults | 43 | 3.3 / 107 | 4.1 / 50 | 4.0 / 16 | 281 / 493 | 592,200 | 0 | **1** |
+| `bifrost`, set C, remote | 20 × 4 | `09579e0` | 44 | 2.4 / 15 | 3.6 / 12 | 3.6 / 11 | 276 / 468 | 225,600 | 0 | 0 |
+| `bifrost-faults-external`, set C, remote | 20 × 4 | `09579e0` | 44 | 2.6 / 14 | 3.6 / 16 | 3.6 / 13 | 280 / 490 | 592,200 | 0 | **10** |
+
+Sets B and C's slow queries took up to 81 and 97 ms. The live operators' excess lag p99 under faults was at most 2.9 and 1.3 times that without.
 
 Two more runs were void, because some shards were started late or not at all.
 A third was void because the fault tool's schedule slipped by 31 s, which put the faults outside their declared windows.
