@@ -126,11 +126,20 @@ earlier run without faults had 6 to 13. Its events have about 220 KB. BBR's paci
 | `bifrost-faults-external`, remote | 16 × 4 | `62bc118` | 46 | 2.5 / 251 | 3.4 / 58 | 3.3 / 11 | 280 / 490 | 592,200 | 0 | **13** |
 | The same | 16 × 4 | `d3de957` | 45 | 3.2 / 25 | 3.7 / 61 | 3.6 / 33 | 291 / 492 | 592,200 | 0 | **6** |
 | The same, upgrade from `b23fd4f`, separate upstreams | 16 × 4, 4 × 2 | near `997b817` | 45 | 2.5 / 106 | 3.0 / 44 | 2.9 / 9.5 | 279 / 490 | 592,200 | 0 | 0 |
+| `bifrost` | 1 × 32 | `09579e0` | 0 | 1.2 / 4.1 | 1.0 / 2.4 | 1.0 / 2.2 | 270 / 464 | 225,600 | 0 | 0 |
+| The same, seed 2 | 1 × 32 | `09579e0` | 0 | 1.1 / 2.3 | 0.9 / 1.9 | 0.9 / 2.0 | 236 / 483 | 225,600 | 0 | 0 |
+| The same, seed 3 | 1 × 32 | `09579e0` | 0 | 1.1 / 2.1 | 1.0 / 2.1 | 1.0 / 2.1 | 294 / 491 | 225,600 | 0 | 0 |
+| `bifrost`, set A | 16 × 4 | `09579e0` | 46 | 1.3 / 5.3 | 1.5 / 6.5 | 1.5 / 5.5 | 270 / 466 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `09579e0` | 43 | 1.4 / 4.5 | 1.4 / 5.4 | 1.3 / 6.2 | 271 / 464 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `09579e0` | 43 | 1.4 / 4.6 | 1.4 / 4.1 | 1.3 / 3.5 | 270 / 464 | 225,600 | 0 | 0 |
+| `bifrost`, set B | 16 × 4 | `09579e0` | 43 | 1.4 / 3.0 | 1.3 / 4.4 | 1.3 / 4.5 | 270 / 464 | 225,600 | 0 | 0 |
+| `bifrost-12s`, set A | 16 × 4 | `09579e0` | 51 | 1.5 / 6.9 | 1.5 / 5.0 | 1.4 / 4.9 | 279 / 452 | 338,400 | 0 | 0 |
 | `bifrost`, set B, remote | 20 × 4 | `09579e0` | 43 | 2.8 / 6.6 | 3.4 / 9.0 | 3.4 / 10 | 272 / 466 | 225,600 | 0 | **10** |
 | `bifrost-faults-external`, set B, remote | 20 × 4 | `b23fd4f`, upgraded to `09579e0` after the other faults | 43 | 3.3 / 107 | 4.1 / 50 | 4.0 / 16 | 281 / 493 | 592,200 | 0 | **1** |
 | `bifrost`, set C, remote | 20 × 4 | `09579e0` | 44 | 2.4 / 15 | 3.6 / 12 | 3.6 / 11 | 276 / 468 | 225,600 | 0 | 0 |
 | `bifrost-faults-external`, set C, remote | 20 × 4 | `09579e0` | 44 | 2.6 / 14 | 3.6 / 16 | 3.6 / 13 | 280 / 490 | 592,200 | 0 | **10** |
 
+Sets A and B were the best and the middle third of 36 machines by an earlier sync test.
 Sets B and C's slow queries took up to 81 and 97 ms. The live operators' excess lag p99 under faults was at most 2.9 and 1.3 times that without.
 
 Two more runs were void, because some shards were started late or not at all.
