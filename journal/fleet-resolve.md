@@ -99,11 +99,12 @@ process, but at the start only the current epoch. The first run had two upstream
 | 5,000, `a9a3e6f` before a rebase | 10.6 / 7.5 / 12.6 | 2.8 / 2.4 / 3.2 / 3.7 | 38 and 11 | 0 |
 | 40,000, `09579e0` | 12.2 / 8.5 / 12.9 | 3.85 / 2.5 / 3.5 / 4.4 | 40 and 12 | 0 |
 | 5,000, `4514e7f` | 11.0 / 8.5 / 12.3 | 2.8 / 2.4 / 3.1 / 3.6 | 39 and 10 | 0 |
+| 40,000, `561ab00` | 11.4 / 8.6 / 12.5 | 2.8 / 2.4 / 3.0 / 3.3 | 39 and 9 | 0 |
 
 - The shard aborted because the simulator killed a daemon with SIGUSR1. It allowed 250 ms for the signal handler from before
   the fork, and 250 forks at once take up to 1.8 s. The delay now starts after the fork, and host offsets wait 2 s.
 - Sampling underestimates: at 250 queries per second it missed the last second of the reorg. Hence the logs.
-- For the last run 192 machines were started. Eight were left out before it began: four that the network reported as
+- For the run of `09579e0`, 192 machines were started. Eight were left out before it began: four that the network reported as
   unresponsive, and four more to keep the sites equal, of which two had much steal time. Operator machines opened a
   connection to their upstreams every few seconds until the launch, because this network delays the first packet to an idle peer.
 - In that run 183 processes needed more than 3.75 s after the reorg. 166 of them used one upstream machine, which had 11,347

@@ -81,9 +81,23 @@ waited 4 s for the fallback.
 Wrong guess: that evidence of recovery would cut the tail after a reorg. The late process has one request left, so it gets no evidence.
 A process that needed 4.6 s was the model's defect: its stream reordered retransmitted events.
 
+## On real machines
+
+[Both runs are listed](fleet-resolve.md#runs-on-separate-machines) with the earlier ones. A rehearsal of 5,000 processes took 3.6 s, too close
+to the limit for eight times as many. In the model, such late processes had met their first rejection late, so the overload is now dated from the
+reorg. The one run of 40,000 then took 3.33 s, and its slowest group of 1,250 processes was 0.3 s behind the fastest.
+
+A burst of 4,000 connections per machine before the launch showed no loss, so all 192 machines were used. The network stayed better than in the
+previous run: at most 9 retransmission timeouts per machine, against 11,347. Part of the gain from 4.4 s is therefore the network's,
+and only the model shows the new rules under loss. Without its lossy upstream, the previous run still had 17 late processes.
+Log times are not corrected for the machines' clock offsets, of at most 41 ms.
+
 ## Costs and limits
 
-- The current epoch's median is later: 1.35 s against 1.26 s after a reorg, and 7.6 s against 7.3 s at the start. With upstreams that never
+- In the real runs the current epoch's median after the reorg rose from 1.2 s to 1.6 s, and the duties that lost their quorum during the
+  refetch from 386 to 485. Fewer early hedges reach a second upstream. In the model, a first hedge at 400 ms or no sharing of the first rejection
+  recovers about 0.1 s each.
+- In the model that median is later too: 1.35 s against 1.26 s after a reorg, and 7.6 s against 7.3 s at the start. With upstreams that never
   reject, the start's is 11.1 s against 9.3 s, and its end is unchanged.
 - The expected 2.7 s fits this scenario. No header says how long an overload lasts. At other capacities (5,000 processes, no loss):
 
