@@ -207,5 +207,6 @@ Both relaxations of the oracle were checked by a separate review.
 | `98cccf3` | 80,000 × 25; 3,000 × 1,000 | 1; 1 |
 | `4b13793` | 70,000 × 40; 2,500 × 1,000 | 0; 0 |
 | `a415d9c`, the release | 100,000 × 40; 10,000 + 100 × 1,000 | 0; 0 |
+| `b04129a`, `make simulate` on its old seeds | 10,100 × 1,000 | 0 |
 
 The defect that `98cccf3` showed was already in `b8219bd`, whose 4.5 million slots passed.
