@@ -28,6 +28,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Simultaneous firing](simultaneous-firing.md) | The quorum lag by stage, and a timer slack on the monitor thread alone |
 | | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |
 | | [Exit time](exit-time.md) | Why closing 10,000 streams takes more than 100 ms |
+| | [Earlier benchmarks](earlier-benchmarks.md) | Superseded single-node figures |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
 | | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |

@@ -114,7 +114,7 @@ faults:
 Both runs were on the busy machine, and both fail the checker after the kill. In the first, queries waited up to 523 for a node that had
 opened its port before reading its list. The port now opens last, so in the second run 53 queries were refused instead. In both, the node
 needed about 2 s to listen and 4 to 5 s more to fetch, against a start allowance of 4.45 s that does not grow with the validator count.
-The allowance was not changed. [The benchmarks](../docs/benchmarks.md) have the second run.
+The allowance was not changed. [The earlier benchmarks](earlier-benchmarks.md) have the second run.
 
 ## Later
 
