@@ -31,3 +31,42 @@ A pause now always starts the wait.
 | After the tie, reorg depth, held set and accept queue fixes | 21 of 8 minutes, three of them with seeds that had failed | 0 |
 | `5c99aad` | 6 of 20 minutes, 6 of one hour | 0 |
 | `09579e0` | 6 of one hour | 0 |
+
+## Looking for a leak
+
+A 20-minute run without restarts had shown RSS rising from 18.5 to 19.4 MiB, goroutines from 53 to 56 and descriptors from 31 to 34.
+Two longer runs used this scenario, with a file added to the daemon that collects garbage twice, records its statistics and sends itself
+SIGHUP every 10 s.
+
+```yaml
+base: soak
+chain: {slots_per_epoch: 8}
+topology: {validator_count: 8000, cluster_count: 2000, operator_count: 8}
+random_faults:
+  - {kinds: [pause], mean_interval: 30s, min_duration: 100ms, max_duration: 60s}
+  - {kinds: [slow_disk, stalled_disk, full_disk], mean_interval: 15s, min_duration: 1s, max_duration: 20s}
+  - {kinds: [clock_step], mean_interval: 15s, min_duration: 1s, max_duration: 30s}
+  - {kinds: [upstream, upstream, upstream, upstream_down], mean_interval: 5s, min_duration: 2s, max_duration: 40s}
+  - {kinds: [reorg], mean_interval: 20s}
+```
+
+The first (`0303b37`, seed 701, one hour, 790 faults, 2 cores of a busy machine) also sampled the heap every 4 KiB, and on four operators each
+reload added or removed an unknown validator.
+
+| Mean of the operators' medians, per 10 minutes | | | | | | |
+|-|-|-|-|-|-|-|
+| Live heap, KiB | 2,325 | 2,306 | 2,356 | 2,485 | 2,496 | 2,438 |
+| RSS, MiB, of which the profiler's tables grew by 0.5 | 19.9 | 20.5 | 20.8 | 21.1 | 21.2 | 22.3 |
+| Goroutines | 61 | 55 | 54 | 56 | 54 | 60 |
+| File descriptors | 42 | 37 | 36 | 38 | 36 | 43 |
+
+Descriptors other than sockets peaked at 18 in the first and in the last 10 minutes, so the counts follow the connections that faults open.
+The cache of segment indexes grew to 110 KiB per process by minute 40 and then stayed there. Metric series grew by 12 KiB.
+
+That run had 433 violations. 362 were `unresolved` answers; the 20 that the report lists are from the four operators whose lists changed,
+which the checker does not know of. 65 were slow queries; the 20 listed coincide with all eight daemons' first forced collection and profile.
+Six were one slot in which two operators' syncs exceeded 167 ms without an injected fault, on the shared disk.
+
+RSS had not levelled off, so the second run (`01c8031`, seed 702, 4 cores) had no profiler and no list changes. [The benchmarks](../docs/benchmarks.md#soak)
+have its figures. Its RSS follows the heap that the runtime retains: 4.7, 5.0, 4.9, 5.6, 5.8 and 5.4 MiB. Its live heap still rose by 160 KiB in
+40 minutes, without a profile to attribute it. A leak of that size is not excluded, but the first run's profiles show none.
