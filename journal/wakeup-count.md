@@ -90,3 +90,13 @@ sign to excess lag: the socket stage's median ranged from 0.04 to 0.31 ms betwee
 [The benchmarks](../docs/benchmarks.md#whole-collective) have all ten runs of `a415d9c`. Their number and the rule for replacing machines were fixed beforehand.
 Replacing set D's worst machine did little: in the next run another one had 8.9% steal time, against 0.2 to 2.1% before. Fewer runs met the
 targets than with `09579e0`, at about the same medians on separate machines. The two commits were not run alternately.
+
+Fewer of these runs met the targets than at `09579e0`, which suggested a regression. So `0303b37` and `1ce8b34` ran `bifrost` alternately on one
+32-core machine, with seed 1 and no violation. Cells are the worst duty type's p99 in ms, with the steal time in seconds.
+
+| Commit | Run 1 | Run 2 | Run 3 |
+|-|-|-|-|
+| `0303b37` | 2.3 (2) | 4.6 (16) | 3.5 (29) |
+| `1ce8b34` | 3.8 (13) | 2.5 (5) | 4.1 (22) |
+
+The commits do not differ beyond that spread. Both met 3 ms only in the run with little steal.
