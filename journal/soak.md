@@ -31,6 +31,19 @@ A pause now always starts the wait.
 | After the tie, reorg depth, held set and accept queue fixes | 21 of 8 minutes, three of them with seeds that had failed | 0 |
 | `5c99aad` | 6 of 20 minutes, 6 of one hour | 0 |
 | `09579e0` | 6 of one hour | 0 |
+| `3b480a2` | 8 of 10 minutes | 0 |
+| `a415d9c` | [3 of one hour](../docs/benchmarks.md#soak) | 1, with 14 slow queries on the machine with the most steal time. It was not repeated. |
+
+The runs of `09579e0`, with times in milliseconds:
+
+| Seed | Faults | Firings | Duties | No quorum, all exempt | Queries | Slowest query | Slowest exit | Violations |
+|-|-|-|-|-|-|-|-|-|
+| 1 | 1,119 | 22,295,587 | 6,134,886 | 212,789 | 1,677,337 | 24 | 13 | 0 |
+| 2 | 1,100 | 22,646,316 | 6,190,831 | 154,368 | 1,697,225 | 24 | 14 | 0 |
+| 601 | 1,105 | 23,088,773 | 6,205,812 | 120,835 | 1,709,306 | 40 | 25 | 0 |
+| 602 | 1,115 | 22,803,708 | 6,140,191 | 141,443 | 1,720,226 | 44 | 21 | 0 |
+| 603 | 1,090 | 22,702,637 | 6,157,539 | 155,841 | 1,694,023 | 29 | 15 | 0 |
+| 604 | 1,111 | 22,953,334 | 6,160,009 | 118,729 | 1,728,659 | 43 | 18 | 0 |
 
 ## Looking for a leak
 

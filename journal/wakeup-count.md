@@ -89,9 +89,9 @@ sign to excess lag: the socket stage's median ranged from 0.04 to 0.31 ms betwee
 
 [The benchmarks](../docs/benchmarks.md#whole-collective) have all ten runs of `a415d9c`. Their number and the rule for replacing machines were fixed beforehand.
 Replacing set D's worst machine did little: in the next run another one had 8.9% steal time, against 0.2 to 2.1% before. Fewer runs met the
-targets than with `09579e0`, at about the same medians on separate machines. The two commits were not run alternately.
+targets than with `09579e0`, at about the same medians on separate machines.
 
-Fewer of these runs met the targets than at `09579e0`, which suggested a regression. So `0303b37` and `1ce8b34` ran `bifrost` alternately on one
+That suggested a regression. So `0303b37` and `1ce8b34` ran `bifrost` alternately on one
 32-core machine, with seed 1 and no violation. Cells are the worst duty type's p99 in ms, with the steal time in seconds.
 
 | Commit | Run 1 | Run 2 | Run 3 |
