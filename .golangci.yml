@@ -40,10 +40,10 @@ linters:
           deny:
             - {pkg: bifrost.internal/dutyd, desc: the checker and its inputs share only value types with the scheduler}
         core-is-pure:
-          files: ["${config-path}/internal/{clock,core}/*.go", "!$test"]
+          files: ["${config-path}/internal/{clock,core}/*.go", "${config-path}/internal/core/**/*.go", "!$test"]
           list-mode: strict
           allow: [cmp$, errors$, fmt$, iter$, maps$, math$, math/bits$, math/rand/v2$, slices$, strings$, time$,
-                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clock$, bifrost.internal/dutyd/internal/dutyset$,
+                  bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clock$, bifrost.internal/dutyd/internal/core/, bifrost.internal/dutyd/internal/dutyset$,
                   bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/upstream$]
         values-perform-no-io:
           files: ["${config-path}/{duty,internal/dutyset,internal/record,internal/upstream}/*.go", "!$test"]
@@ -60,7 +60,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|core|dutyset|record|upstream))/[^/]+$'}
+      - {linters: [forbidigo], path-except: '^(duty|internal/(clock|core|core/[^/]+|dutyset|record|upstream))/[^/]+$'}
       - {linters: [forbidigo], path: '_test\.go$'}
 formatters:
   enable: [gofmt, goimports]

@@ -1,0 +1,24 @@
+package clock
+
+import (
+	"math"
+	"time"
+)
+
+// Instant is a time on the process's elapsed clock, which never steps and counts suspends. Leases, timeouts and
+// wake-ups are measured on it. Every reading is positive, so the zero value precedes all of them.
+type Instant int64
+
+// Never follows every reading.
+const Never Instant = math.MaxInt64
+
+// Add returns the instant that is duration later. Never stays Never.
+func (i Instant) Add(duration time.Duration) Instant {
+	if i == Never {
+		return Never
+	}
+	return i + Instant(duration)
+}
+
+// Sub returns the duration from earlier to i.
+func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
