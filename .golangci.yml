@@ -26,13 +26,14 @@ linters:
             - {pkg: bifrost.internal/dutyd/internal/store/vfs/memfs, desc: memfs is for tests}
             - {pkg: testing, desc: testing is for tests}
         checker-imports-no-scheduler-logic:
-          files: ["${config-path}/internal/sim/{chain,checker,history,report,scenario}/**", "${config-path}/scenarios/**"]
+          files: ["${config-path}/internal/sim/{chain,checker,history,plan,report,scenario}/**", "${config-path}/scenarios/**"]
           list-mode: lax
           allow:
             - bifrost.internal/dutyd/duty$
             - bifrost.internal/dutyd/internal/sim/chain$
             - bifrost.internal/dutyd/internal/sim/checker$
             - bifrost.internal/dutyd/internal/sim/history$
+            - bifrost.internal/dutyd/internal/sim/plan$
             - bifrost.internal/dutyd/internal/sim/report$
             - bifrost.internal/dutyd/internal/sim/scenario$
             - bifrost.internal/dutyd/scenarios$

@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// FaultKind names what a fault does.
+type FaultKind string
+
+// The fault kinds. The first seven stop the process at Fault.Start, change its disk then, and restart it at Fault.End.
+const (
+	FaultKill      FaultKind = "kill"      // SIGKILL
+	FaultTerminate FaultKind = "terminate" // SIGTERM, with the exit time measured
+	FaultWipe      FaultKind = "wipe"      // SIGKILL; the data directory is deleted
+	FaultRestore   FaultKind = "restore"   // SIGKILL; the data directory is replaced by a copy BackupAge old
+	FaultReboot    FaultKind = "reboot"    // power loss: the runtime directory, and so the marker, is deleted
+	FaultCorrupt   FaultKind = "corrupt"   // SIGKILL; one bit of each stored file is inverted
+	FaultStandby   FaultKind = "standby"   // SIGKILL; until the end, a process on a new host with an empty disk replaces it
+
+	FaultPause            FaultKind = "pause"             // SIGSTOP, then SIGCONT
+	FaultSuspend          FaultKind = "suspend"           // a pause that also stops the monotonic clock
+	FaultSlowDisk         FaultKind = "slow_disk"         // each sync takes Latency longer
+	FaultStalledDisk      FaultKind = "stalled_disk"      // syncs block
+	FaultFullDisk         FaultKind = "full_disk"         // writes fail with ENOSPC
+	FaultFailingSync      FaultKind = "failing_sync"      // most syncs fail with EIO
+	FaultReadError        FaultKind = "read_error"        // reads of the data directory fail with EIO
+	FaultLoseMarker       FaultKind = "lose_marker"       // the runtime directory is deleted under the running process
+	FaultRemoveValidators FaultKind = "remove_validators" // a reload removes Validators, and one at the end adds them
+	FaultClockStep        FaultKind = "clock_step"        // the wall clock steps by Step, and back at the end
+	FaultClockSlew        FaultKind = "clock_slew"        // a time daemon slews the clock by Step in all, which then stays
+	FaultPartition        FaultKind = "partition"         // external only: no traffic to or from other machines
+
+	FaultUpstream     FaultKind = "upstream"      // the upstream behaves as Mode says
+	FaultUpstreamDown FaultKind = "upstream_down" // the upstream process is killed, and restarted at the end
+
+	FaultTimeServerError FaultKind = "time_server_error" // Step is added to the server's error
+	FaultTimeServerDown  FaultKind = "time_server_down"  // the server drops every request
+
+	FaultReorg        FaultKind = "reorg"         // the chain replaces the blocks of the last Depth slots
+	FaultRevert       FaultKind = "revert"        // the chain returns to the branch that the previous reorg orphaned
+	FaultSparseBlocks FaultKind = "sparse_blocks" // only every BlockInterval-th slot has a canonical block; 0 means none
+	FaultUnjustified  FaultKind = "unjustified"   // the epochs are never justified
+)
+
+// TargetClass is the kind of component that a fault's Targets index.
+type TargetClass string
+
+// The target classes.
+const (
+	TargetOperator   TargetClass = "operator"
+	TargetUpstream   TargetClass = "upstream"
+	TargetTimeServer TargetClass = "time server"
+	TargetChain      TargetClass = "chain"
+)
+
+// Traits is a fault kind's row in the table that validation, both drivers and the checker read.
+type Traits struct {
+	Target TargetClass
+	// IsInstant marks a kind without a duration.
+	IsInstant bool
+	// StopsProcess and PausesProcess say that the operator's process does not exist, or does not run, during the fault.
+	StopsProcess, PausesProcess bool
+	// BlocksSync says that no commit is certain to become durable during the fault.
+	BlocksSync bool
+	// LosesMarker says that the next start finds no marker of this boot. LosesData says that it may find a store that
+	// lacks confirmed commits. After either, the process cannot know what it has fired.
+	LosesMarker, LosesData bool
+
+	// requiredKeys and optionalKeys are the YAML keys of the Parameters that the kind uses, separated by spaces.
+	requiredKeys, optionalKeys string
+}
+
+var faultTable = map[FaultKind]Traits{
+	FaultKill:      {Target: TargetOperator, StopsProcess: true},
+	FaultTerminate: {Target: TargetOperator, StopsProcess: true},
+	FaultWipe:      {Target: TargetOperator, StopsProcess: true, LosesData: true},
+	FaultRestore:   {Target: TargetOperator, StopsProcess: true, LosesData: true, requiredKeys: "backup_age"},
+	FaultReboot:    {Target: TargetOperator, StopsProcess: true, LosesMarker: true},
+	FaultCorrupt:   {Target: TargetOperator, StopsProcess: true, LosesData: true},
+	FaultStandby:   {Target: TargetOperator, StopsProcess: true},
+
+	FaultPause:            {Target: TargetOperator, PausesProcess: true},
+	FaultSuspend:          {Target: TargetOperator, PausesProcess: true},
+	FaultSlowDisk:         {Target: TargetOperator, requiredKeys: "latency"},
+	FaultStalledDisk:      {Target: TargetOperator, BlocksSync: true},
+	FaultFullDisk:         {Target: TargetOperator, BlocksSync: true},
+	FaultFailingSync:      {Target: TargetOperator, BlocksSync: true},
+	FaultReadError:        {Target: TargetOperator, BlocksSync: true},
+	FaultLoseMarker:       {Target: TargetOperator, IsInstant: true, LosesMarker: true},
+	FaultRemoveValidators: {Target: TargetOperator, requiredKeys: "validators"},
+	FaultClockStep:        {Target: TargetOperator, requiredKeys: "step"},
+	FaultClockSlew:        {Target: TargetOperator, requiredKeys: "step"},
+	FaultPartition:        {Target: TargetOperator},
+
+	FaultUpstream:     {Target: TargetUpstream, requiredKeys: "mode", optionalKeys: "endpoint backend status_code depth probability delay step rate"},
+	FaultUpstreamDown: {Target: TargetUpstream},
+
+	FaultTimeServerError: {Target: TargetTimeServer, requiredKeys: "step"},
+	FaultTimeServerDown:  {Target: TargetTimeServer},
+
+	FaultReorg:        {Target: TargetChain, IsInstant: true, requiredKeys: "depth", optionalKeys: "lower_head"},
+	FaultRevert:       {Target: TargetChain, IsInstant: true},
+	FaultSparseBlocks: {Target: TargetChain, optionalKeys: "block_interval"},
+	FaultUnjustified:  {Target: TargetChain},
+}
+
+// ListFaultKinds returns every fault kind in alphabetical order.
+func ListFaultKinds() []FaultKind { return slices.Sorted(maps.Keys(faultTable)) }
+
+// GetTraits returns the kind's table row. Validation refuses a kind that has none.
+func (k FaultKind) GetTraits() Traits { return faultTable[k] }
+
+// GetTargetClass returns the kind of component that faults of this kind apply to.
+func (k FaultKind) GetTargetClass() TargetClass { return faultTable[k].Target }
+
+// Trigger postpones a fault to the next occurrence of an event.
+type Trigger string
+
+// The triggers. The empty trigger postpones nothing.
+const (
+	TriggerFiring        Trigger = "firing"         // 0 to 3 ms after a duty is due on the first target's clock
+	TriggerEpochBoundary Trigger = "epoch_boundary" // 0 to 3 ms after the first target enters an epoch
+	TriggerRefetch       Trigger = "refetch"        // within the median upstream latency after a reorg
+)
+
+// Parameters holds the values that depend on a fault's kind. The others are zero.
+type Parameters struct {
+	Mode          string                `yaml:"mode,omitempty"`
+	Endpoint      string                `yaml:"endpoint,omitempty"`
+	Step          time.Duration         `yaml:"step,omitempty"`
+	Latency       time.Duration         `yaml:"latency,omitempty"`
+	BackupAge     time.Duration         `yaml:"backup_age,omitempty"`
+	Depth         uint64                `yaml:"depth,omitempty"`
+	LowerHead     bool                  `yaml:"lower_head,omitempty"`
+	Probability   float64               `yaml:"probability,omitempty"`
+	Backend       int                   `yaml:"backend,omitempty"`
+	StatusCode    int                   `yaml:"status_code,omitempty"`
+	Delay         time.Duration         `yaml:"delay,omitempty"`
+	Rate          float64               `yaml:"rate,omitempty"`
+	BlockInterval uint64                `yaml:"block_interval,omitempty"`
+	Validators    []duty.ValidatorIndex `yaml:"validators,omitempty,flow"`
+}
+
+// listValues yields the YAML key and the value of each parameter that is set.
+func (p Parameters) listValues(yield func(key string, value any) bool) {
+	for field, value := range reflect.ValueOf(p).Fields() {
+		if key, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); !value.IsZero() && !yield(key, value.Interface()) {
+			return
+		}
+	}
+}
+
+// Fault is one fault of a plan. Faults can overlap.
+type Fault struct {
+	Kind FaultKind
+	// Start and End are true times since genesis. Start precedes the launch time for a fault that is active from the
+	// launch, and End follows the end time for one that never ends. They are equal for a kind without a duration.
+	Start, End time.Duration
+	// Targets are sorted indices of the class Kind.GetTargetClass().
+	Targets []int
+	// External marks a fault that the runner does not apply. Another tool starts and ends it
+	// at unknown times between Start and End, and it may also hit the runner on the targets' machines.
+	External bool
+	Parameters
+}
+
+// IsActive reports whether sinceGenesis is in [Start, End).
+func (f *Fault) IsActive(sinceGenesis time.Duration) bool {
+	return f.Start <= sinceGenesis && sinceGenesis < f.End
+}
+
+// String describes the fault's kind, parameters and targets.
+func (f Fault) String() string {
+	description := string(f.Kind)
+	for key, value := range f.listValues {
+		if key == "mode" {
+			description = f.Mode
+		} else {
+			description += fmt.Sprintf(" %s=%v", key, value)
+		}
+	}
+	switch len(f.Targets) {
+	case 0:
+		return description
+	case 1:
+		return fmt.Sprintf("%s on %s %d", description, f.Kind.GetTargetClass(), f.Targets[0])
+	}
+	return fmt.Sprintf("%s on %d %ss", description, len(f.Targets), f.Kind.GetTargetClass())
+}
+
+// HasTarget reports whether Targets contains index.
+func (f *Fault) HasTarget(index int) bool {
+	_, found := slices.BinarySearch(f.Targets, index)
+	return found
+}

@@ -1,0 +1,117 @@
+package plan
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const minRequestBound = time.Second
+
+// Plan is a scenario with every random choice made. Components refer to each other by slice index.
+// All times are true times since genesis.
+type Plan struct {
+	Scenario *Scenario
+	// RequestBound is Scenario.RequestBound, or else the upstreams' p99 latency, but at least minRequestBound.
+	RequestBound time.Duration
+
+	Clusters  []Cluster
+	Operators []Operator
+	Upstreams []Upstream
+	// Subscribers[i] is the primary subscriber of operator i, for i < len(Operators).
+	Subscribers []Subscriber
+	// Faults are ordered by Start, and include reorgs.
+	Faults []Fault
+}
+
+// Cluster is a range of validators that four operators share.
+type Cluster struct {
+	// Name is the cluster ID in the operators' validator files.
+	Name           string
+	FirstValidator duty.ValidatorIndex
+	ValidatorCount int
+	Operators      [SeatCount]int
+}
+
+// Operator is one dutyd process.
+type Operator struct {
+	Name          string
+	Site, Machine int
+	// Clusters is in increasing order.
+	Clusters       []int
+	ValidatorCount int
+	Clock          Clock
+	// Upstreams is in order of preference.
+	Upstreams []int
+
+	clockFaults []Fault
+}
+
+// Upstream is one simulated beacon node.
+type Upstream struct {
+	Name  string
+	Clock Clock
+}
+
+// Expand makes all random choices of the scenario from its seed.
+func Expand(scenario *Scenario) (*Plan, error) {
+	if err := scenario.validate(); err != nil {
+		return nil, err
+	}
+	// Each stage has its own stream, so that editing one section of a scenario leaves the others unchanged.
+	newRandom := func(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(scenario.Seed, stream)) }
+	plan := &Plan{Scenario: scenario, RequestBound: cmp.Or(scenario.RequestBound, max(scenario.Upstreams.LatencyP99, minRequestBound))}
+	plan.expandTopology(newRandom(1))
+	plan.expandClocks(newRandom(2))
+	plan.expandSubscribers(newRandom(3))
+	if err := plan.expandFaults(newRandom(4)); err != nil {
+		return nil, err
+	}
+	return plan, nil
+}
+
+// GetFixedScenario returns a scenario that expands to the same plan, and lists each fault with its time and targets.
+func (p *Plan) GetFixedScenario() *Scenario {
+	fixed := *p.Scenario
+	fixed.Faults, fixed.RandomFaults = nil, nil
+	for _, fault := range p.Faults {
+		fixed.Faults = append(fixed.Faults, fixed.newFaultConfig(fault))
+	}
+	return &fixed
+}
+
+func (s *Scenario) newFaultConfig(fault Fault) FaultConfig {
+	config := FaultConfig{
+		Kind: fault.Kind, Slot: uint64(s.GetSlotAt(fault.Start)), Offset: fault.Start % s.Chain.SlotDuration,
+		Targets: fault.Targets, External: fault.External, Parameters: fault.Parameters,
+	}
+	if fault.End != s.GetEndTime()+permanentFaultMargin {
+		config.Duration = fault.End - fault.Start
+	}
+	return config
+}
+
+// GetClusterIndex returns the cluster of a validator, whose index must be below the validator count.
+func (p *Plan) GetClusterIndex(validator duty.ValidatorIndex) int {
+	index, _ := slices.BinarySearchFunc(p.Clusters, validator, func(cluster Cluster, target duty.ValidatorIndex) int {
+		if cluster.FirstValidator <= target {
+			return -1
+		}
+		return 1
+	})
+	return index - 1
+}
+
+// ListFaults returns the faults of one component, ordered by Start. For TargetChain, index is ignored.
+func (p *Plan) ListFaults(class TargetClass, index int) []Fault {
+	var faults []Fault
+	for _, fault := range p.Faults {
+		if fault.Kind.GetTargetClass() == class && (fault.HasTarget(index) || class == TargetChain) {
+			faults = append(faults, fault)
+		}
+	}
+	return faults
+}

@@ -1,0 +1,129 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	// maxTriggerJitter spans the write, the sync and the publication of a batch.
+	maxTriggerJitter = 3 * time.Millisecond
+	// permanentFaultMargin is how long after the end of the run a fault without a duration ends.
+	permanentFaultMargin = time.Hour
+)
+
+// expandFaults schedules reorgs before the other kinds, because TriggerRefetch refers to them.
+func (p *Plan) expandFaults(random *rand.Rand) error {
+	for _, isReorgPass := range []bool{true, false} {
+		for index, config := range p.Scenario.Faults {
+			if (config.Kind == FaultReorg) != isReorgPass {
+				continue
+			}
+			if !p.addTimedFault(random, config) {
+				return fmt.Errorf("faults[%d]: trigger %q does not occur between slot %d and the end of the run",
+					index, config.Trigger, config.Slot)
+			}
+		}
+		for _, config := range p.Scenario.RandomFaults {
+			if slices.Contains(config.Kinds, FaultReorg) == isReorgPass {
+				p.addRandomFaults(random, config)
+			}
+		}
+		slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+	}
+	return nil
+}
+
+func (p *Plan) addTimedFault(random *rand.Rand, config FaultConfig) bool {
+	fault := Fault{
+		Kind: config.Kind, Targets: p.resolveTargets(config), External: config.External,
+		Start:      p.Scenario.GetSlotStart(duty.Slot(config.Slot)) + config.Offset,
+		Parameters: config.Parameters,
+	}
+	fault.Start = p.findTriggerTime(random, config.Trigger, fault)
+	fault.End = fault.Start + config.Duration
+	if config.Duration == 0 && !config.Kind.GetTraits().IsInstant {
+		fault.End = p.Scenario.GetEndTime() + permanentFaultMargin
+	}
+	p.addFault(fault)
+	return fault.Start < p.Scenario.GetEndTime()
+}
+
+func (p *Plan) addFault(fault Fault) {
+	p.Faults = append(p.Faults, fault)
+	if fault.Kind == FaultClockStep || fault.Kind == FaultClockSlew {
+		for _, target := range fault.Targets {
+			p.Operators[target].clockFaults = append(p.Operators[target].clockFaults, fault)
+		}
+	}
+}
+
+func (p *Plan) resolveTargets(config FaultConfig) []int {
+	targets := slices.Clone(config.Targets)
+	for index, operator := range p.Operators {
+		if slices.Contains(config.Machines, operator.Machine) || slices.Contains(config.Sites, operator.Site) {
+			targets = append(targets, index)
+		}
+	}
+	slices.Sort(targets)
+	return slices.Compact(targets)
+}
+
+// findTriggerTime returns the first occurrence of trigger at or after fault.Start,
+// or the end time of the run if there is none.
+func (p *Plan) findTriggerTime(random *rand.Rand, trigger Trigger, fault Fault) time.Duration {
+	switch trigger {
+	case TriggerFiring, TriggerEpochBoundary:
+		return p.findDueTime(trigger, fault.Targets[0], fault.Start) + drawDuration(random, 0, maxTriggerJitter)
+	case TriggerRefetch:
+		return p.findReorgTime(fault.Start) + drawDuration(random, 0, p.Scenario.Upstreams.LatencyP50+maxTriggerJitter)
+	default:
+		return fault.Start
+	}
+}
+
+func (p *Plan) findReorgTime(notBefore time.Duration) time.Duration {
+	for _, reorg := range p.ListFaults(TargetChain, 0) {
+		if reorg.Kind == FaultReorg && reorg.Start >= notBefore {
+			return reorg.Start
+		}
+	}
+	return p.Scenario.GetEndTime()
+}
+
+func (p *Plan) findDueTime(trigger Trigger, operator int, notBefore time.Duration) time.Duration {
+	scenario := p.Scenario
+	for slot := scenario.GetSlotAt(notBefore); slot <= scenario.GetLastSlot(); slot++ {
+		offsets := scenario.Chain.listFiringOffsets(slot)
+		if trigger == TriggerEpochBoundary {
+			if uint64(slot)%scenario.Chain.SlotsPerEpoch != 0 {
+				continue
+			}
+			offsets = offsets[:1]
+		}
+		slotStart := scenario.GetSlotStart(slot)
+		for _, offset := range offsets {
+			if len(scenario.TimeServers) == 0 {
+				offset = max(offset, scenario.Daemon.MaxDrift) - p.GetClockError(operator, slotStart)
+			}
+			if slotStart+offset >= notBefore {
+				return slotStart + offset
+			}
+		}
+	}
+	return scenario.GetEndTime()
+}
+
+// listFiringOffsets returns the offsets of proposals, attestations and aggregations in slot.
+func (c ChainConfig) listFiringOffsets(slot duty.Slot) []time.Duration {
+	interval := c.SlotDuration / 3
+	if c.GloasEpoch != nil && uint64(slot)/c.SlotsPerEpoch >= *c.GloasEpoch {
+		interval = c.SlotDuration / 4
+	}
+	return []time.Duration{0, interval.Round(time.Millisecond), (2 * interval).Round(time.Millisecond)}
+}

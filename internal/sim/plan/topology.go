@@ -1,0 +1,72 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+func (p *Plan) expandTopology(random *rand.Rand) {
+	topology := p.Scenario.Topology
+	for index := range p.Scenario.Upstreams.Count {
+		p.Upstreams = append(p.Upstreams, Upstream{Name: fmt.Sprintf("upstream-%d", index)})
+	}
+	for index := range topology.getProcessCount() {
+		p.Operators = append(p.Operators, Operator{
+			Name:      fmt.Sprintf("operator-%d", index),
+			Site:      index % topology.SiteCount,
+			Machine:   index % topology.MachineCount,
+			Upstreams: p.Scenario.Upstreams.selectUpstreams(index),
+		})
+	}
+
+	extraValidators := NewZipf(topology.ClusterCount, topology.ClusterSizeSkew).
+		splitTotal(topology.ValidatorCount - topology.ClusterCount)
+	shuffleSlice(random, extraValidators)
+	membership := NewZipf(len(p.Operators), topology.MembershipSkew)
+	var nextValidator duty.ValidatorIndex
+	for index, extraCount := range extraValidators {
+		cluster := Cluster{
+			Name:           fmt.Sprintf("cluster-%d", index),
+			FirstValidator: nextValidator,
+			ValidatorCount: 1 + extraCount,
+			Operators:      p.drawSeats(random, membership, index),
+		}
+		nextValidator += duty.ValidatorIndex(cluster.ValidatorCount)
+		for _, operatorIndex := range cluster.Operators {
+			operator := &p.Operators[operatorIndex]
+			operator.Clusters = append(operator.Clusters, index)
+			operator.ValidatorCount += cluster.ValidatorCount
+		}
+		p.Clusters = append(p.Clusters, cluster)
+	}
+}
+
+// drawSeats selects distinct operators, seat s from site s % SiteCount. The first seats of the topology go
+// to the operators in order, which gives each at least one cluster and is all of the per-seat layout.
+func (p *Plan) drawSeats(random *rand.Rand, membership Zipf, clusterIndex int) [SeatCount]int {
+	var seats [SeatCount]int
+	for seat := range seats {
+		site := seat % p.Scenario.Topology.SiteCount
+		operator := clusterIndex*SeatCount + seat
+		for operator >= len(p.Operators) || p.Operators[operator].Site != site || slices.Contains(seats[:seat], operator) {
+			operator = membership.DrawRank(random)
+		}
+		seats[seat] = operator
+	}
+	return seats
+}
+
+func (c UpstreamConfig) selectUpstreams(operatorIndex int) []int {
+	upstreams := make([]int, c.PerOperator)
+	for preference := range upstreams {
+		upstreams[preference] = (operatorIndex + preference) % c.Count
+	}
+	return upstreams
+}
+
+func shuffleSlice[T any](random *rand.Rand, values []T) {
+	random.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+}
