@@ -12,9 +12,9 @@ import (
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // joinTimeout bounds the wait for goroutines that cancellation cannot interrupt.
@@ -130,7 +130,7 @@ func (a *actor) receiveInput() core.Input {
 
 func (a *actor) processInput(input core.Input) error {
 	switch received := input.(type) {
-	case upstream.Response:
+	case exchange.Response:
 		a.endRequest(received.RequestID)
 	case validatorUpdate:
 		isCurrent := received.base == a.snapshot.Load().Registry

@@ -11,7 +11,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // upstreamPool holds a client and a unique name per configured beacon node.
@@ -67,12 +67,13 @@ func (a *actor) applyUpstreamEffects(effects *core.Effects) {
 	for _, requestID := range effects.CancelRequests {
 		a.endRequest(requestID)
 	}
-	for _, index := range effects.OpenStreams {
+	for _, subscription := range effects.OpenStreams {
+		index := subscription.Upstream
 		ctx, cancel := context.WithCancel(a.ctx)
 		a.cancelStream[index] = cancel
 		a.workers.Go(func() {
 			defer cancel()
-			a.upstreams.clients[index].FollowEvents(ctx, func(event upstream.Event) {
+			a.upstreams.clients[index].FollowEvents(ctx, func(event exchange.Event) {
 				event.Upstream = index
 				a.sendInput(event)
 			})
@@ -83,7 +84,7 @@ func (a *actor) applyUpstreamEffects(effects *core.Effects) {
 	}
 }
 
-func (a *actor) executeRequest(ctx context.Context, request upstream.Request) {
+func (a *actor) executeRequest(ctx context.Context, request exchange.Request) {
 	startedAt := time.Now()
 	response := a.upstreams.clients[request.Upstream].Execute(ctx, request, func() { a.sendInput(core.ResponseStarted{RequestID: request.ID}) })
 	if ctx.Err() == nil {

@@ -18,13 +18,13 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/experiments/internal/dutyfixture"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // workload is a request and the simulator's response to it. As an http.RoundTripper it replays that response.
 type workload struct {
-	request upstream.Request
+	request exchange.Request
 	body    []byte
 }
 

@@ -14,13 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/internal/beacon"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // fetcher sends all batches of a fetch concurrently, and hedges each on its own.
 type fetcher struct {
 	client  *beacon.Client
-	batches []upstream.Request
+	batches []exchange.Request
 	// hedgeDelays are the times of the additional attempts, measured from the first.
 	hedgeDelays  []time.Duration
 	requestCount atomic.Int64
@@ -35,12 +35,12 @@ func (f *fetcher) fetchBatches(ctx context.Context) error {
 }
 
 // fetchBatch checks the first response and cancels the other attempts.
-func (f *fetcher) fetchBatch(ctx context.Context, request upstream.Request) error {
+func (f *fetcher) fetchBatch(ctx context.Context, request exchange.Request) error {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := make(chan upstream.Response, 1+len(f.hedgeDelays))
+	responses := make(chan exchange.Response, 1+len(f.hedgeDelays))
 	for _, delay := range append([]time.Duration{0}, f.hedgeDelays...) {
 		attempts.Go(func() {
 			select {
@@ -48,7 +48,7 @@ func (f *fetcher) fetchBatch(ctx context.Context, request upstream.Request) erro
 				f.requestCount.Add(1)
 				responses <- f.client.Execute(ctx, request, nil)
 			case <-ctx.Done():
-				responses <- upstream.Response{Err: ctx.Err()}
+				responses <- exchange.Response{Err: ctx.Err()}
 			}
 		})
 	}

@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // Client talks to one beacon node. It is immutable and safe for concurrent use. It does not cache which endpoints
@@ -73,32 +73,32 @@ func NewHTTPClient() *http.Client {
 // GetName returns scheme://host:port, which identifies the node in logs, metrics and the status.
 func (c *Client) GetName() string { return c.name }
 
-// Execute performs request, with upstream.RequestTimeout for each of its HTTP requests. For LookUpValidators and
+// Execute performs request, with exchange.RequestTimeout for each of its HTTP requests. For LookUpValidators and
 // FetchDuties it calls onHeaders, which may be nil, once when the first response with status 200 starts.
-func (c *Client) Execute(ctx context.Context, request upstream.Request, onHeaders func()) upstream.Response {
+func (c *Client) Execute(ctx context.Context, request exchange.Request, onHeaders func()) exchange.Response {
 	if onHeaders != nil {
 		onHeaders = sync.OnceFunc(onHeaders)
 	}
 
-	response := upstream.Response{RequestID: request.ID}
+	response := exchange.Response{RequestID: request.ID}
 	var err error
 	switch request.Kind {
-	case upstream.FetchSpec:
+	case exchange.FetchSpec:
 		response.Spec, err = c.fetchSpec(ctx)
-	case upstream.FetchHealth:
+	case exchange.FetchHealth:
 		response.Health, err = c.fetchHealth(ctx)
-	case upstream.ProbeRoot:
+	case exchange.ProbeRoot:
 		response.Root, err = c.probeRoot(ctx, request)
-	case upstream.LookUpValidators:
+	case exchange.LookUpValidators:
 		response.Registry, err = c.lookUpValidators(ctx, request, onHeaders)
-	case upstream.FetchDuties:
+	case exchange.FetchDuties:
 		response.Set, response.ProposerV1, err = c.fetchDuties(ctx, request, onHeaders)
 	default:
 		err = fmt.Errorf("unknown request kind %d", request.Kind)
 	}
 	if err != nil {
 		statusCode, retryAfter := getErrorDetails(err)
-		return upstream.Response{RequestID: request.ID, Err: err, StatusCode: statusCode, RetryAfter: retryAfter}
+		return exchange.Response{RequestID: request.ID, Err: err, StatusCode: statusCode, RetryAfter: retryAfter}
 	}
 	return response
 }

@@ -13,15 +13,15 @@ import (
 
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // listRequests returns one request of each kind.
-func listRequests(t testing.TB) []upstream.Request {
+func listRequests(t testing.TB) []exchange.Request {
 	duties := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
 	probe := duties
-	probe.Kind = upstream.ProbeRoot
-	return []upstream.Request{{Kind: upstream.FetchSpec}, {Kind: upstream.FetchHealth}, newLookupRequest(t, 2), duties, probe}
+	probe.Kind = exchange.ProbeRoot
+	return []exchange.Request{{Kind: exchange.FetchSpec}, {Kind: exchange.FetchHealth}, newLookupRequest(t, 2), duties, probe}
 }
 
 func TestNameHasOnlySchemeHostAndPort(t *testing.T) {
@@ -103,7 +103,7 @@ func TestRetryAfter(t *testing.T) {
 				w.Header().Set("Date", test.date)
 				w.WriteHeader(http.StatusTooManyRequests)
 			})
-			response := client.Execute(t.Context(), upstream.Request{Kind: upstream.FetchHealth}, nil)
+			response := client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHealth}, nil)
 			if _, closed := followEvents(t.Context(), t, client); response.RetryAfter != test.expected || closed.RetryAfter != test.expected {
 				t.Errorf("%+v: RetryAfter is %s for a request and %s for a stream", test, response.RetryAfter, closed.RetryAfter)
 			}
@@ -122,7 +122,7 @@ func TestHungServerTimesOut(t *testing.T) {
 			checkFailure(t, client.Execute(t.Context(), request, nil), 0, "timeout of")
 		}
 		checkEvents(t, client, "timeout of")
-		if elapsed, expected := time.Since(start), time.Duration(len(requests)+1)*upstream.RequestTimeout; elapsed != expected {
+		if elapsed, expected := time.Since(start), time.Duration(len(requests)+1)*exchange.RequestTimeout; elapsed != expected {
 			t.Errorf("the timeouts took %s, expected %s", elapsed, expected)
 		}
 	})

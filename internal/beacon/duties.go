@@ -7,11 +7,11 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // fetchDuties also reports whether the set came from the v1 proposer endpoint.
-func (c *Client) fetchDuties(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Set, bool, error) {
+func (c *Client) fetchDuties(ctx context.Context, request exchange.Request, onHeaders func()) (*dutyset.Set, bool, error) {
 	// In epoch 0, R(e) and R(e-1) are both the genesis block root.
 	if request.Endpoint == dutyset.PTCEndpoint && request.Epoch == request.Spec.GloasForkEpoch && request.Epoch > 0 {
 		set, err := c.fetchForkPTCSet(ctx, request, onHeaders)
@@ -30,7 +30,7 @@ func (c *Client) fetchDuties(ctx context.Context, request upstream.Request, onHe
 	return set, isProposer, err
 }
 
-func (c *Client) fetchSet(ctx context.Context, request upstream.Request, version string, onHeaders func()) (*dutyset.Set, error) {
+func (c *Client) fetchSet(ctx context.Context, request exchange.Request, version string, onHeaders func()) (*dutyset.Set, error) {
 	builder := dutyset.NewBuilder(request.Spec, request.Registry, request.Endpoint, request.Epoch)
 	reader := newDutyReader(request.Endpoint, builder.AddDuty)
 	call := httpCall{path: formatDutyPath(version, request.Endpoint, request.Epoch), onHeaders: onHeaders}
@@ -55,7 +55,7 @@ func (c *Client) fetchSet(ctx context.Context, request upstream.Request, version
 	return set, nil
 }
 
-func (c *Client) probeRoot(ctx context.Context, request upstream.Request) (duty.Root, error) {
+func (c *Client) probeRoot(ctx context.Context, request exchange.Request) (duty.Root, error) {
 	indices := request.Registry.GetIndices()
 	reader := newDutyReader(dutyset.AttesterEndpoint, func(*duty.Definition) error { return nil })
 	call := httpCall{path: formatDutyPath("v1", dutyset.AttesterEndpoint, request.Epoch)}

@@ -12,7 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 func checkDuty(t testing.TB, set *dutyset.Set, expected duty.Definition) {
@@ -109,7 +109,7 @@ func TestProbeRequestsOneIndex(t *testing.T) {
 		fmt.Fprint(w, formatResponse(""))
 	})
 	request := newDutyRequest(t, dutyset.ProposerEndpoint, 3)
-	request.Kind, request.Epoch = upstream.ProbeRoot, 9
+	request.Kind, request.Epoch = exchange.ProbeRoot, 9
 	if root := executeRequest(t, client, request).Root; root != testRoot {
 		t.Errorf("root = %s, expected %s", root, testRoot)
 	}
@@ -118,10 +118,10 @@ func TestProbeRequestsOneIndex(t *testing.T) {
 func TestEmptyIndexListIsNeverSent(t *testing.T) {
 	client := newHandlerClient(t, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("unexpected request for %s", r.URL) })
 	request := newDutyRequest(t, dutyset.AttesterEndpoint, 0)
-	for _, request.Kind = range []upstream.RequestKind{upstream.FetchDuties, upstream.ProbeRoot} {
+	for _, request.Kind = range []exchange.RequestKind{exchange.FetchDuties, exchange.ProbeRoot} {
 		checkFailure(t, client.Execute(t.Context(), request, nil), 0, "no validator is confirmed")
 	}
-	request.Kind = upstream.LookUpValidators
+	request.Kind = exchange.LookUpValidators
 	if response := client.Execute(t.Context(), request, nil); response.Err != nil || response.Registry == nil {
 		t.Errorf("lookup without IDs = %+v, expected a registry", response)
 	}
@@ -146,7 +146,7 @@ func TestInvalidDutyResponseIsAnError(t *testing.T) {
 		{`{"extra":[` + strings.Repeat("1,", 1<<20), "response body exceeds the limit"},
 	} {
 		request := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
-		for _, request.Kind = range []upstream.RequestKind{upstream.FetchDuties, upstream.ProbeRoot} {
+		for _, request.Kind = range []exchange.RequestKind{exchange.FetchDuties, exchange.ProbeRoot} {
 			checkFailure(t, newBodyClient(t, test.body).Execute(t.Context(), request, nil), 200, test.expected)
 		}
 	}
@@ -163,11 +163,11 @@ func TestOversizedTokenIsRejected(t *testing.T) {
 }
 
 func TestEveryTruncationIsAnError(t *testing.T) {
-	for body, request := range map[string]upstream.Request{
+	for body, request := range map[string]exchange.Request{
 		formatResponse(formatRows(listIndices(2), formatAttester)):  newDutyRequest(t, dutyset.AttesterEndpoint, 2),
 		formatResponse(formatRows(listIndices(2), formatValidator)): newLookupRequest(t, 2),
 		formatSyncResponse(): newDutyRequest(t, dutyset.SyncEndpoint, 2),
-		healthBody:           {Kind: upstream.FetchHealth},
+		healthBody:           {Kind: exchange.FetchHealth},
 	} {
 		executeRequest(t, newBodyClient(t, body), request)
 		for length := range len(body) {
@@ -214,7 +214,7 @@ func TestHalfAMillionIndicesNeedOneRequest(t *testing.T) {
 
 func TestDecodingDoesNotAllocatePerRow(t *testing.T) {
 	const rowCount = 5000
-	for body, request := range map[string]upstream.Request{
+	for body, request := range map[string]exchange.Request{
 		formatResponse(formatRows(listIndices(rowCount), formatAttester)):  newDutyRequest(t, dutyset.AttesterEndpoint, rowCount),
 		formatResponse(formatRows(listIndices(rowCount), formatValidator)): newLookupRequest(t, rowCount),
 	} {

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 )
 
 var (
-	errTimeout = fmt.Errorf("timeout of %s: %w", upstream.RequestTimeout, context.DeadlineExceeded)
+	errTimeout = fmt.Errorf("timeout of %s: %w", exchange.RequestTimeout, context.DeadlineExceeded)
 	errNoData  = errors.New(`"data" is missing or null`)
 	errNoIndex = errors.New("no validator is confirmed, and the request needs at least one index")
 )

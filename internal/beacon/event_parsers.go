@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 type head struct {
@@ -24,40 +24,40 @@ type headV2 struct {
 }
 
 // buildEvent accepts a zero dependent root, which means unknown. Prysm sends one throughout epoch 1.
-func (h head) buildEvent() (upstream.Event, error) {
+func (h head) buildEvent() (exchange.Event, error) {
 	if h.Slot == nil || h.Block.IsZero() || h.PreviousRoot == nil || h.CurrentRoot == nil {
-		return upstream.Event{}, errors.New("slot, block or a dependent root is missing")
+		return exchange.Event{}, errors.New("slot, block or a dependent root is missing")
 	}
-	return upstream.Event{Kind: upstream.Head, Slot: *h.Slot, Block: h.Block, PreviousRoot: *h.PreviousRoot, CurrentRoot: *h.CurrentRoot}, nil
+	return exchange.Event{Kind: exchange.Head, Slot: *h.Slot, Block: h.Block, PreviousRoot: *h.PreviousRoot, CurrentRoot: *h.CurrentRoot}, nil
 }
 
-func parseHead(data []byte) (upstream.Event, error) {
+func parseHead(data []byte) (exchange.Event, error) {
 	var fields head
 	if err := json.Unmarshal(data, &fields); err != nil {
-		return upstream.Event{}, err
+		return exchange.Event{}, err
 	}
 	return fields.buildEvent()
 }
 
-func parseHeadV2(data []byte) (upstream.Event, error) {
+func parseHeadV2(data []byte) (exchange.Event, error) {
 	var envelope struct{ Data headV2 }
 	if err := json.Unmarshal(data, &envelope); err != nil {
-		return upstream.Event{}, err
+		return exchange.Event{}, err
 	}
 	return head(envelope.Data).buildEvent()
 }
 
-func parseChainReorg(data []byte) (upstream.Event, error) {
+func parseChainReorg(data []byte) (exchange.Event, error) {
 	var reorg struct {
 		Slot  *duty.Slot `json:"slot"`
 		Depth *decimal   `json:"depth"`
 		Block duty.Root  `json:"new_head_block"`
 	}
 	if err := json.Unmarshal(data, &reorg); err != nil {
-		return upstream.Event{}, err
+		return exchange.Event{}, err
 	}
 	if reorg.Slot == nil || reorg.Depth == nil || reorg.Block.IsZero() {
-		return upstream.Event{}, errors.New("slot, depth or new_head_block is missing")
+		return exchange.Event{}, errors.New("slot, depth or new_head_block is missing")
 	}
-	return upstream.Event{Kind: upstream.ChainReorg, Slot: *reorg.Slot, Block: reorg.Block, Depth: uint64(*reorg.Depth)}, nil
+	return exchange.Event{Kind: exchange.ChainReorg, Slot: *reorg.Slot, Block: reorg.Block, Depth: uint64(*reorg.Depth)}, nil
 }

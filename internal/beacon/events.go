@@ -13,7 +13,7 @@ import (
 
 	"github.com/tmaxmax/go-sse"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -26,7 +26,7 @@ var errStreamClosed = errors.New("server closed the event stream")
 // FollowEvents follows one connection to the event stream until it fails or ctx is cancelled. On the calling
 // goroutine it delivers StreamOpened for each subscription with status 200, then the events, and always exactly one
 // StreamClosed, whose Err is set. A Head event can repeat the previous one. The caller sets Event.Upstream.
-func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event)) {
+func (c *Client) FollowEvents(ctx context.Context, deliver func(exchange.Event)) {
 	var err error
 	// A server either ignores an unknown topic, so the first query has both head topics, or rejects it with 400.
 	for _, query := range []string{
@@ -40,22 +40,22 @@ func (c *Client) FollowEvents(ctx context.Context, deliver func(upstream.Event))
 		}
 	}
 	_, retryAfter := getErrorDetails(err)
-	deliver(upstream.Event{Kind: upstream.StreamClosed, Err: err, RetryAfter: retryAfter})
+	deliver(exchange.Event{Kind: exchange.StreamClosed, Err: err, RetryAfter: retryAfter})
 }
 
-// followTopics returns why the stream ended, and whether the server rejected the topics. upstream.RequestTimeout
+// followTopics returns why the stream ended, and whether the server rejected the topics. exchange.RequestTimeout
 // applies only until the stream opens.
-func (c *Client) followTopics(ctx context.Context, query string, deliver func(upstream.Event)) (isRejected bool, err error) {
+func (c *Client) followTopics(ctx context.Context, query string, deliver func(exchange.Event)) (isRejected bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	openTimer := time.AfterFunc(upstream.RequestTimeout, func() { cancel(errTimeout) })
+	openTimer := time.AfterFunc(exchange.RequestTimeout, func() { cancel(errTimeout) })
 	defer openTimer.Stop()
 	err = c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: query, accept: eventStreamType}, func(response *http.Response) error {
 		openTimer.Stop()
 		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
 			return fmt.Errorf("content type is %q, expected %s", contentType, eventStreamType)
 		}
-		deliver(upstream.Event{Kind: upstream.StreamOpened})
+		deliver(exchange.Event{Kind: exchange.StreamOpened})
 		stream := bufio.NewReader(response.Body)
 		if code, err := readErrorDocument(stream); err != nil {
 			isRejected = code == http.StatusBadRequest
@@ -86,8 +86,8 @@ func readErrorDocument(stream *bufio.Reader) (code int, err error) {
 }
 
 // readEvents returns why the stream ended. An undecodable event ends it, because skipping one could hide a reorg.
-func readEvents(stream io.Reader, deliver func(upstream.Event)) error {
-	parsers := map[string]func([]byte) (upstream.Event, error){"head": parseHead, "head_v2": parseHeadV2, "chain_reorg": parseChainReorg}
+func readEvents(stream io.Reader, deliver func(exchange.Event)) error {
+	parsers := map[string]func([]byte) (exchange.Event, error){"head": parseHead, "head_v2": parseHeadV2, "chain_reorg": parseChainReorg}
 	for message, err := range sse.Read(stream, &sse.ReadConfig{MaxEventSize: maxEventBytes}) {
 		if err != nil {
 			return fmt.Errorf("read event of at most %d bytes: %w", maxEventBytes, err)

@@ -13,13 +13,13 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beacon"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 var (
-	openedEvent = upstream.Event{Kind: upstream.StreamOpened}
-	headEvent   = upstream.Event{Kind: upstream.Head, Slot: 27, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3}}
-	reorgEvent  = upstream.Event{Kind: upstream.ChainReorg, Slot: 26, Block: duty.Root{4}, Depth: 5}
+	openedEvent = exchange.Event{Kind: exchange.StreamOpened}
+	headEvent   = exchange.Event{Kind: exchange.Head, Slot: 27, Block: duty.Root{1}, PreviousRoot: duty.Root{2}, CurrentRoot: duty.Root{3}}
+	reorgEvent  = exchange.Event{Kind: exchange.ChainReorg, Slot: 26, Block: duty.Root{4}, Depth: 5}
 
 	messagesByTopic = map[string]string{
 		"head": fmt.Sprintf("event: head\n"+`data: {"slot":"27","block":"%s","epoch_transition":false,"previous_duty_dependent_root":"%s","current_duty_dependent_root":"%s"}`+"\n\n",
@@ -31,18 +31,18 @@ var (
 )
 
 // followEvents returns the events before the single StreamClosed, and that event.
-func followEvents(ctx context.Context, t *testing.T, client *beacon.Client) ([]upstream.Event, upstream.Event) {
+func followEvents(ctx context.Context, t *testing.T, client *beacon.Client) ([]exchange.Event, exchange.Event) {
 	t.Helper()
-	var events []upstream.Event
-	client.FollowEvents(ctx, func(event upstream.Event) { events = append(events, event) })
-	index := slices.IndexFunc(events, func(event upstream.Event) bool { return event.Kind == upstream.StreamClosed })
+	var events []exchange.Event
+	client.FollowEvents(ctx, func(event exchange.Event) { events = append(events, event) })
+	index := slices.IndexFunc(events, func(event exchange.Event) bool { return event.Kind == exchange.StreamClosed })
 	if index < 0 || index != len(events)-1 || events[index].Err == nil {
 		t.Fatalf("events = %+v, expected exactly one StreamClosed, at the end and with an error", events)
 	}
 	return events[:index], events[index]
 }
 
-func checkEvents(t *testing.T, client *beacon.Client, message string, expected ...upstream.Event) {
+func checkEvents(t *testing.T, client *beacon.Client, message string, expected ...exchange.Event) {
 	t.Helper()
 	if events, closed := followEvents(t.Context(), t, client); !slices.Equal(events, expected) || !strings.Contains(closed.Err.Error(), message) {
 		t.Errorf("events = %+v with error %v, expected %+v with %q", events, closed.Err, expected, message)

@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -88,7 +88,7 @@ func listIndices(count int) []duty.ValidatorIndex {
 }
 
 // newLookupRequest looks up validators 0 to validatorCount-1 by public key.
-func newLookupRequest(t testing.TB, validatorCount int) upstream.Request {
+func newLookupRequest(t testing.TB, validatorCount int) exchange.Request {
 	t.Helper()
 	validators := make([]duty.Validator, validatorCount)
 	for _, index := range listIndices(validatorCount) {
@@ -96,18 +96,18 @@ func newLookupRequest(t testing.TB, validatorCount int) upstream.Request {
 	}
 	registry, err := dutyset.NewRegistry(validators)
 	require.NoError(t, err)
-	return upstream.Request{ID: 7, Kind: upstream.LookUpValidators, Spec: testSpec, Registry: registry}
+	return exchange.Request{ID: 7, Kind: exchange.LookUpValidators, Spec: testSpec, Registry: registry}
 }
 
 // newDutyRequest fetches epoch 0 for the confirmed validators 0 to validatorCount-1.
-func newDutyRequest(t testing.TB, endpoint dutyset.Endpoint, validatorCount int) upstream.Request {
+func newDutyRequest(t testing.TB, endpoint dutyset.Endpoint, validatorCount int) exchange.Request {
 	t.Helper()
 	rows := make([]dutyset.LookupRow, validatorCount)
 	for _, index := range listIndices(validatorCount) {
 		rows[index] = dutyset.LookupRow{Index: index, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch}
 	}
 	request := newLookupRequest(t, validatorCount)
-	request.Kind, request.Endpoint, request.Registry = upstream.FetchDuties, endpoint, dutysettest.ApplyLookup(request.Registry, rows)
+	request.Kind, request.Endpoint, request.Registry = exchange.FetchDuties, endpoint, dutysettest.ApplyLookup(request.Registry, rows)
 	return request
 }
 
@@ -154,11 +154,11 @@ func decodeRequestBody[T any](t *testing.T, request *http.Request) (body T) {
 	return body
 }
 
-func executeRequest(t testing.TB, client *beacon.Client, request upstream.Request) upstream.Response {
+func executeRequest(t testing.TB, client *beacon.Client, request exchange.Request) exchange.Response {
 	t.Helper()
 	callCount, expectedCount := 0, 0
 	response := client.Execute(t.Context(), request, func() { callCount++ })
-	if request.Kind == upstream.LookUpValidators || request.Kind == upstream.FetchDuties {
+	if request.Kind == exchange.LookUpValidators || request.Kind == exchange.FetchDuties {
 		expectedCount = 1
 	}
 	if response.Err != nil || response.RequestID != request.ID || callCount != expectedCount {
@@ -167,7 +167,7 @@ func executeRequest(t testing.TB, client *beacon.Client, request upstream.Reques
 	return response
 }
 
-func checkFailure(t *testing.T, response upstream.Response, statusCode int, message string) {
+func checkFailure(t *testing.T, response exchange.Response, statusCode int, message string) {
 	t.Helper()
 	if response.Err == nil || response.StatusCode != statusCode || !strings.Contains(response.Err.Error(), message) {
 		t.Errorf("status %d and error %v, expected %d and %q", response.StatusCode, response.Err, statusCode, message)

@@ -5,16 +5,16 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // fetchForkPTCSet fetches the PTC duties of the Gloas fork epoch e. They depend on R(e), but Nimbus, Lodestar and Teku
 // report R(e-1). Such a set is keyed by R(e) if the node has the same R(e) before and after the request. Otherwise it
 // keeps the reported root, and the state machine retries.
-func (c *Client) fetchForkPTCSet(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Set, error) {
+func (c *Client) fetchForkPTCSet(ctx context.Context, request exchange.Request, onHeaders func()) (*dutyset.Set, error) {
 	// findRoot returns R(epoch), or zero if the probe fails: a set with the specified root is valid without probes.
 	findRoot := func(epoch duty.Epoch) duty.Root {
-		root, err := c.probeRoot(ctx, upstream.Request{Registry: request.Registry, Epoch: epoch + 1})
+		root, err := c.probeRoot(ctx, exchange.Request{Registry: request.Registry, Epoch: epoch + 1})
 		if err != nil {
 			return duty.Root{}
 		}

@@ -7,7 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 func FuzzResponseBody(f *testing.F) {
@@ -53,7 +53,7 @@ func FuzzEventStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, stream string) {
 		events, _ := followEvents(t.Context(), t, newBodyClient(t, stream))
 		for _, event := range events {
-			if event.Kind != upstream.StreamOpened && event.Block.IsZero() {
+			if event.Kind != exchange.StreamOpened && event.Block.IsZero() {
 				t.Fatalf("event without a block: %+v", event)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // maxOfflineSyncDistance is the largest sync distance of a node that still imports blocks despite el_offline: one
@@ -23,17 +23,17 @@ type syncStatus struct {
 	IsExecutionOffline bool       `json:"el_offline"`
 }
 
-func (s syncStatus) buildHealth() (upstream.Health, error) {
+func (s syncStatus) buildHealth() (exchange.Health, error) {
 	if s.HeadSlot == nil || s.SyncDistance == nil || s.IsSyncing == nil {
-		return upstream.Health{}, errors.New("head_slot, sync_distance or is_syncing is missing")
+		return exchange.Health{}, errors.New("head_slot, sync_distance or is_syncing is missing")
 	}
-	health := upstream.Health{HeadSlot: *s.HeadSlot, CurrentSlot: *s.HeadSlot + *s.SyncDistance, Syncing: *s.IsSyncing || s.IsOptimistic}
+	health := exchange.Health{HeadSlot: *s.HeadSlot, CurrentSlot: *s.HeadSlot + *s.SyncDistance, Syncing: *s.IsSyncing || s.IsOptimistic}
 	health.ExecutionOffline = s.IsExecutionOffline
 	switch {
 	case *s.SyncDistance == math.MaxUint64 && health.HeadSlot > 0:
 		// This is Prysm's encoding of -1, for a head that is one slot ahead of its clock. The wrapped sum is correct.
 	case health.CurrentSlot < health.HeadSlot:
-		return upstream.Health{}, fmt.Errorf("head_slot %d plus sync_distance %d overflows", *s.HeadSlot, *s.SyncDistance)
+		return exchange.Health{}, fmt.Errorf("head_slot %d plus sync_distance %d overflows", *s.HeadSlot, *s.SyncDistance)
 	case s.IsExecutionOffline && *s.SyncDistance > maxOfflineSyncDistance:
 		// The node cannot import blocks, so it would compute duties as if the slots since its head were empty.
 		health.Syncing = true
@@ -41,8 +41,8 @@ func (s syncStatus) buildHealth() (upstream.Health, error) {
 	return health, nil
 }
 
-func (c *Client) fetchHealth(ctx context.Context) (upstream.Health, error) {
-	var health upstream.Health
+func (c *Client) fetchHealth(ctx context.Context) (exchange.Health, error) {
+	var health exchange.Health
 	var date time.Time
 	err := fetchData(ctx, c, httpCall{path: "/eth/v1/node/syncing", date: &date}, func(status syncStatus) (err error) {
 		health, err = status.buildHealth()

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
-func fetchHealth(t *testing.T, syncDistance uint64, isExecutionOffline bool) upstream.Health {
+func fetchHealth(t *testing.T, syncDistance uint64, isExecutionOffline bool) exchange.Health {
 	t.Helper()
 	body := fmt.Sprintf(`{"data":{"head_slot":"71","sync_distance":"%d","is_syncing":false,"is_optimistic":false,"el_offline":%t}}`, syncDistance, isExecutionOffline)
-	return executeRequest(t, newBodyClient(t, body), upstream.Request{Kind: upstream.FetchHealth}).Health
+	return executeRequest(t, newBodyClient(t, body), exchange.Request{Kind: exchange.FetchHealth}).Health
 }
 
 func TestLaggingNodeWithoutExecutionClientIsSyncing(t *testing.T) {
@@ -30,7 +30,7 @@ func TestLaggingNodeWithoutExecutionClientIsSyncing(t *testing.T) {
 // Prysm subtracts unsigned slots, so a head that is ahead of its clock has a distance of 2^64-1.
 func TestWrappedSyncDistanceIsNegative(t *testing.T) {
 	for _, isExecutionOffline := range []bool{false, true} {
-		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (upstream.Health{HeadSlot: 71, CurrentSlot: 70, ExecutionOffline: isExecutionOffline}); health != expected {
+		if health, expected := fetchHealth(t, math.MaxUint64, isExecutionOffline), (exchange.Health{HeadSlot: 71, CurrentSlot: 70, ExecutionOffline: isExecutionOffline}); health != expected {
 			t.Errorf("health = %+v, expected %+v", health, expected)
 		}
 	}
@@ -42,7 +42,7 @@ func TestHealthHasTheDateHeaderUnlessItIsMalformed(t *testing.T) {
 			w.Header().Set("Date", header)
 			fmt.Fprint(w, healthBody)
 		})
-		if health := executeRequest(t, client, upstream.Request{Kind: upstream.FetchHealth}).Health; !health.Date.Equal(expected) || health.HeadSlot != 71 {
+		if health := executeRequest(t, client, exchange.Request{Kind: exchange.FetchHealth}).Health; !health.Date.Equal(expected) || health.HeadSlot != 71 {
 			t.Errorf("Date %q: health = %+v, expected head slot 71 and date %s", header, health, expected)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 )
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
-func (c *Client) lookUpValidators(ctx context.Context, request upstream.Request, onHeaders func()) (*dutyset.Registry, error) {
+func (c *Client) lookUpValidators(ctx context.Context, request exchange.Request, onHeaders func()) (*dutyset.Registry, error) {
 	ids := filterSupportedIDs(request.Registry.GetLookupIDs(request.Recheck))
 	reader := &lookupReader{builder: dutyset.NewLookupBuilder(request.Registry)}
 	err := sendBatches(ctx, ids, lookupBatchBytes, func(elements []byte, idCount int) error {

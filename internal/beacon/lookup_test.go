@@ -12,7 +12,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -79,7 +79,7 @@ func TestLookupConfirmsKnownValidators(t *testing.T) {
 
 func TestRecheckUpdatesOnlyItsValidators(t *testing.T) {
 	request := newDutyRequest(t, dutyset.AttesterEndpoint, 2)
-	request.Kind, request.Recheck = upstream.LookUpValidators, []duty.ValidatorIndex{1}
+	request.Kind, request.Recheck = exchange.LookUpValidators, []duty.ValidatorIndex{1}
 	registry := executeRequest(t, newHandlerClient(t, (&lookupServer{t: t, validatorCount: 2}).ServeHTTP), request).Registry
 	if !registry.IsActive(0, 4) || registry.IsActive(1, 4) {
 		t.Errorf("counts in epoch 4 = %+v, expected validator 0 active and validator 1 exited", registry.CountValidators(4))
@@ -109,7 +109,7 @@ func TestIndexAboveInt32IsNotRequested(t *testing.T) {
 	})
 	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 1<<31 - 1}, {Index: 1 << 31}})
 	require.NoError(t, err)
-	registry = executeRequest(t, client, upstream.Request{Kind: upstream.LookUpValidators, Registry: registry}).Registry
+	registry = executeRequest(t, client, exchange.Request{Kind: exchange.LookUpValidators, Registry: registry}).Registry
 	if counts, expected := registry.CountValidators(2), (duty.ValidatorCounts{Total: 3, Active: 1, Unknown: 2}); counts != expected {
 		t.Errorf("counts = %+v, expected %+v", counts, expected)
 	}
@@ -121,7 +121,7 @@ func TestEachBatchHasItsOwnTimeout(t *testing.T) {
 			server := &lookupServer{t: t, validatorCount: duty.ValidatorIndex(validatorCount), isGetOnly: isGetOnly}
 			client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
 				select {
-				case <-time.After(upstream.RequestTimeout - time.Second):
+				case <-time.After(exchange.RequestTimeout - time.Second):
 					server.ServeHTTP(w, r)
 				case <-r.Context().Done():
 				}

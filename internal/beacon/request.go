@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // httpCall describes one HTTP request.
@@ -83,9 +83,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 	return nil
 }
 
-// fetchJSON performs call within upstream.RequestTimeout, and requires that decode consumes the whole response body.
+// fetchJSON performs call within exchange.RequestTimeout, and requires that decode consumes the whole response body.
 func (c *Client) fetchJSON(ctx context.Context, call httpCall, decode func(*decoder) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, upstream.RequestTimeout, errTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, exchange.RequestTimeout, errTimeout)
 	defer cancel()
 	return c.sendRequest(ctx, call, func(response *http.Response) error {
 		return decodeBody(response.Body, call.maxRowCount, decode)

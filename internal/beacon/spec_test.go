@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -19,14 +19,14 @@ const (
 var genesisMembers = fmt.Sprintf(`"genesis_time":"1606824023","genesis_validators_root":"%s"`, testRoot)
 
 // fetchSpec serves the members of both documents. Empty members result in 404.
-func fetchSpec(t *testing.T, genesis, spec string) upstream.Response {
+func fetchSpec(t *testing.T, genesis, spec string) exchange.Response {
 	return newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
 		members := map[string]string{"/eth/v1/beacon/genesis": genesis, "/eth/v1/config/spec": spec}[r.URL.Path]
 		if members == "" {
 			w.WriteHeader(http.StatusNotFound)
 		}
 		fmt.Fprintf(w, `{"data":{%s}}`, members)
-	}).Execute(t.Context(), upstream.Request{Kind: upstream.FetchSpec}, nil)
+	}).Execute(t.Context(), exchange.Request{Kind: exchange.FetchSpec}, nil)
 }
 
 func newOffsets(milliseconds ...time.Duration) (offsets [duty.TypeCount]time.Duration) {
@@ -84,11 +84,11 @@ func TestInvalidSpecIsAnError(t *testing.T) {
 }
 
 func TestHealth(t *testing.T) {
-	request := upstream.Request{Kind: upstream.FetchHealth}
+	request := exchange.Request{Kind: exchange.FetchHealth}
 	// Empty slots raise sync_distance on a healthy node, and is_optimistic and el_offline can be absent.
 	for replacement, isSyncing := range map[string]bool{`false`: false, `true`: true, `false,"is_optimistic":true,"el_offline":false`: true} {
 		health := executeRequest(t, newBodyClient(t, strings.Replace(healthBody, "false", replacement, 1)), request).Health
-		if expected := (upstream.Health{HeadSlot: 71, CurrentSlot: 74, Syncing: isSyncing}); health != expected {
+		if expected := (exchange.Health{HeadSlot: 71, CurrentSlot: 74, Syncing: isSyncing}); health != expected {
 			t.Errorf("health = %+v, expected %+v", health, expected)
 		}
 	}

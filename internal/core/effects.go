@@ -5,11 +5,11 @@ import (
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
-// Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, upstream.Response, upstream.Event,
+// Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, exchange.Response, exchange.Event,
 // record.Result and clock.Measurement.
 type Input any
 
@@ -43,11 +43,13 @@ type Effects struct {
 	// Prepare holds rows that are due soon. Encoding them ahead of time is optional.
 	Prepare []*record.Rows
 	// Requests are sent, and their responses are inputs.
-	Requests []upstream.Request
+	Requests []exchange.Request
 	// CancelRequests holds the IDs of requests whose responses will be ignored.
 	CancelRequests []uint64
-	// OpenStreams and CloseStreams hold upstream indices. Each opened stream must end with a StreamClosed input.
-	OpenStreams, CloseStreams []int
+	// OpenStreams are opened. Each must end with a StreamClosed input.
+	OpenStreams []exchange.Subscription
+	// CloseStreams holds upstream indices.
+	CloseStreams []int
 	// WakeAfter is the delay after which the next step is needed.
 	WakeAfter time.Duration
 	// Fatal is set if the configuration cannot work on the upstreams' chain. The caller then cancels.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // admissionDelay is the age from which an attempt that was not rejected counts as being ahead of any new request.
@@ -31,7 +31,7 @@ func (m *Machine) fetchDuties() {
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
 			isUrgent := t.hasBeenUsable || m.isDueSoon(t) || m.isPrefetchOverdue()
-			m.sendNextAttempt(&t.fetchJob, upstream.Request{Kind: upstream.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
+			m.sendNextAttempt(&t.fetchJob, exchange.Request{Kind: exchange.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (m *Machine) listSources(b *boundary) []*upstreamNode {
 	return append(voters, others...)
 }
 
-func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstream.Response) {
+func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response exchange.Response) {
 	leaseEnd := m.renewLeaseByResponse(node, sent)
 	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
 	if t.isRootless {
@@ -123,7 +123,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response upstr
 }
 
 // isBoundaryRootNamed reports whether the response's dependent root is certainly the root of the track's boundary.
-func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response upstream.Response) bool {
+func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response exchange.Response) bool {
 	if t.boundary == t.epoch {
 		return m.spec.EpochOf(node.head.slot) >= max(t.epoch, 1)
 	}

@@ -10,8 +10,8 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 const (
@@ -29,8 +29,8 @@ type fixture struct {
 	sample  clock.Sample
 	wakeAt  time.Duration
 	nodes   []testNode
-	isHeld  func(upstream.Request) bool
-	pending []upstream.Request
+	isHeld  func(exchange.Request) bool
+	pending []exchange.Request
 	inputs  []Input
 	// areStreamsLate opens an upstream's stream only when its first spec request is answered.
 	areStreamsLate bool
@@ -110,18 +110,19 @@ func (f *fixture) sendInput(input Input) {
 		if effects.Store != nil {
 			f.inputs = append(f.inputs, record.Result{})
 		}
-		for _, index := range effects.OpenStreams {
+		for _, subscription := range effects.OpenStreams {
+			index := subscription.Upstream
 			if !f.areStreamsLate {
-				f.inputs = append(f.inputs, upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+				f.inputs = append(f.inputs, exchange.Event{Upstream: index, Kind: exchange.StreamOpened})
 			}
 		}
-		f.pending = slices.DeleteFunc(append(f.pending, effects.Requests...), func(request upstream.Request) bool {
+		f.pending = slices.DeleteFunc(append(f.pending, effects.Requests...), func(request exchange.Request) bool {
 			if f.isHeld != nil && f.isHeld(request) {
 				return slices.Contains(effects.CancelRequests, request.ID)
 			}
 			f.inputs = append(f.inputs, f.buildResponse(request))
-			if f.areStreamsLate && request.Kind == upstream.FetchSpec && f.machine.upstreams[request.Upstream].spec == nil {
-				f.inputs = append(f.inputs, upstream.Event{Upstream: request.Upstream, Kind: upstream.StreamOpened})
+			if f.areStreamsLate && request.Kind == exchange.FetchSpec && f.machine.upstreams[request.Upstream].spec == nil {
+				f.inputs = append(f.inputs, exchange.Event{Upstream: request.Upstream, Kind: exchange.StreamOpened})
 			}
 			return true
 		})
@@ -139,36 +140,36 @@ func (f *fixture) advanceTo(slot duty.Slot, offset time.Duration) {
 func (f *fixture) announceHead(index int, node testNode) {
 	f.nodes[index] = node
 	epoch := f.spec.EpochOf(node.headSlot)
-	f.sendInput(upstream.Event{
-		Upstream: index, Kind: upstream.Head, Slot: node.headSlot, Block: duty.Root{0, node.branch, byte(node.headSlot)},
+	f.sendInput(exchange.Event{
+		Upstream: index, Kind: exchange.Head, Slot: node.headSlot, Block: duty.Root{0, node.branch, byte(node.headSlot)},
 		PreviousRoot: node.getRoot(epoch - 1), CurrentRoot: node.getRoot(epoch),
 	})
 }
 
-func (f *fixture) buildResponse(request upstream.Request) upstream.Response {
-	response, node := upstream.Response{RequestID: request.ID}, f.nodes[request.Upstream]
-	if request.Kind != upstream.FetchSpec && f.sample.Wall.Before(f.spec.GenesisTime) {
-		return upstream.Response{RequestID: request.ID, Err: errors.New("before genesis"), StatusCode: statusServiceUnavailable}
+func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
+	response, node := exchange.Response{RequestID: request.ID}, f.nodes[request.Upstream]
+	if request.Kind != exchange.FetchSpec && f.sample.Wall.Before(f.spec.GenesisTime) {
+		return exchange.Response{RequestID: request.ID, Err: errors.New("before genesis"), StatusCode: statusServiceUnavailable}
 	}
 	switch request.Kind {
-	case upstream.FetchSpec:
+	case exchange.FetchSpec:
 		if response.Spec = new(f.spec); node.editSpec != nil {
 			node.editSpec(response.Spec)
 		}
-	case upstream.FetchHealth:
-		response.Health = upstream.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
-	case upstream.ProbeRoot:
+	case exchange.FetchHealth:
+		response.Health = exchange.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
+	case exchange.ProbeRoot:
 		response.Root = node.getRoot(request.Epoch - 1)
-	case upstream.LookUpValidators:
+	case exchange.LookUpValidators:
 		response.Registry = dutysettest.ApplyLookup(request.Registry, []dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
-	case upstream.FetchDuties:
+	case exchange.FetchDuties:
 		response.Set = f.buildSet(request, node.getRoot(getDependency(&f.spec, request.Endpoint, request.Epoch).boundary))
 	}
 	return response
 }
 
 // buildSet lets validator 1 propose in every slot and attest in the first.
-func (f *fixture) buildSet(request upstream.Request, root duty.Root) *dutyset.Set {
+func (f *fixture) buildSet(request exchange.Request, root duty.Root) *dutyset.Set {
 	builder, firstSlot := dutyset.NewBuilder(&f.spec, request.Registry, request.Endpoint, request.Epoch), f.spec.FirstSlot(request.Epoch)
 	for slot := firstSlot; slot == firstSlot || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
 		if err := builder.AddDuty(&duty.Definition{PublicKey: duty.PublicKey{1}, ValidatorIndex: 1, Slot: slot, CommitteeLength: 1, CommitteesAtSlot: 1}); err != nil {
@@ -182,9 +183,9 @@ func (f *fixture) buildSet(request upstream.Request, root duty.Root) *dutyset.Se
 	return set
 }
 
-func selectFetches(endpoint dutyset.Endpoint, epoch duty.Epoch) func(upstream.Request) bool {
-	return func(r upstream.Request) bool {
-		return r.Kind == upstream.FetchDuties && r.Endpoint == endpoint && r.Epoch == epoch
+func selectFetches(endpoint dutyset.Endpoint, epoch duty.Epoch) func(exchange.Request) bool {
+	return func(r exchange.Request) bool {
+		return r.Kind == exchange.FetchDuties && r.Endpoint == endpoint && r.Epoch == epoch
 	}
 }
 
@@ -197,11 +198,11 @@ func (f *fixture) answerFetch(endpoint dutyset.Endpoint, epoch duty.Epoch, root 
 	}
 	request := f.pending[index]
 	f.pending = slices.Delete(f.pending, index, index+1)
-	f.sendInput(upstream.Response{RequestID: request.ID, Set: f.buildSet(request, root), ProposerV1: endpoint == dutyset.ProposerEndpoint})
+	f.sendInput(exchange.Response{RequestID: request.ID, Set: f.buildSet(request, root), ProposerV1: endpoint == dutyset.ProposerEndpoint})
 }
 
 // failPendingRequests answers every held request with failure, and returns their count.
-func (f *fixture) failPendingRequests(failure upstream.Response) int {
+func (f *fixture) failPendingRequests(failure exchange.Response) int {
 	requests := f.pending
 	f.pending = nil
 	for _, request := range requests {

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // branchSwitchDelay is how long after an event an upstream's duty endpoints are expected to serve the old branch.
@@ -12,7 +12,7 @@ const branchSwitchDelay = time.Second
 
 // headEvent is a head or chain_reorg event with the dates that it gives to the roots it names.
 type headEvent struct {
-	upstream.Event
+	exchange.Event
 	order uint64
 	// receivedAt is on the monotonic clock, and the other times are on the Elapsed clock.
 	receivedAt, receivedElapsed, leaseEnd time.Duration
@@ -22,7 +22,7 @@ type headEvent struct {
 
 // mayReplaceRoot reports whether the event is a chain_reorg whose depth can reach the root of a boundary.
 func (e *headEvent) mayReplaceRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) bool {
-	return e.Kind == upstream.ChainReorg && e.ancestorSlot+1 < spec.FirstSlot(boundaryEpoch)
+	return e.Kind == exchange.ChainReorg && e.ancestorSlot+1 < spec.FirstSlot(boundaryEpoch)
 }
 
 // getRoot returns the root of a boundary on the event's branch, or zero if the event does not tell.
@@ -39,7 +39,7 @@ func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty
 	}
 }
 
-func (m *Machine) applyHead(node *upstreamNode, event upstream.Event) {
+func (m *Machine) applyHead(node *upstreamNode, event exchange.Event) {
 	m.clock.AddHead(node.index, m.spec.SlotStart(event.Slot))
 	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
@@ -68,7 +68,7 @@ func (m *Machine) unsettleUnnamedRoots(node *upstreamNode) {
 }
 
 // moveHead records the head that event announces. The roots that it names are confirmed until leaseEnd.
-func (m *Machine) moveHead(node *upstreamNode, event upstream.Event, leaseEnd time.Duration) {
+func (m *Machine) moveHead(node *upstreamNode, event exchange.Event, leaseEnd time.Duration) {
 	node.lastHead = headEvent{Event: event, order: m.advanceOrder(), receivedAt: m.now.Monotonic, receivedElapsed: m.now.Elapsed, leaseEnd: leaseEnd}
 	if event.Slot != node.head.slot || (event.Block != node.head.block && !node.head.block.IsZero()) {
 		node.head.moveTo(event.Slot, event.Block, m.now.Monotonic)
@@ -98,9 +98,9 @@ func (m *Machine) reportHeadRoot(node *upstreamNode, b *boundary) {
 
 // applyChainReorg unsettles the roots that the reorg's depth can reach, unless its head event came first.
 // The new head is itself the root of every later boundary.
-func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
+func (m *Machine) applyChainReorg(node *upstreamNode, event exchange.Event) {
 	if !event.Block.IsZero() && event.Block == node.lastHead.Block {
-		if node.lastHead.Kind == upstream.Head {
+		if node.lastHead.Kind == exchange.Head {
 			m.unsettleUnnamedRoots(node)
 		}
 		return
@@ -139,14 +139,14 @@ func (m *Machine) applyChainReorg(node *upstreamNode, event upstream.Event) {
 }
 
 // findFormerHead returns the head event of the block to which a chain_reorg returns, if its roots were abandoned.
-func (m *Machine) findFormerHead(node *upstreamNode, reorg upstream.Event) (upstream.Event, bool) {
+func (m *Machine) findFormerHead(node *upstreamNode, reorg exchange.Event) (exchange.Event, bool) {
 	for _, head := range node.recentHeads {
 		if b := m.findBoundary(m.spec.EpochOf(head.Slot)); b != nil && head.Block == reorg.Block && head.Slot == reorg.Slot {
 			r := &b.reports[node.index]
 			return head, !head.Block.IsZero() && r.root != head.CurrentRoot
 		}
 	}
-	return upstream.Event{}, false
+	return exchange.Event{}, false
 }
 
 // reportReplacedRoot applies the node's last chain_reorg to a boundary that the cursor reaches later, as after a pause.
@@ -160,11 +160,11 @@ func (m *Machine) reportReplacedRoot(node *upstreamNode, b *boundary) {
 }
 
 // unsettleContradictedReports withdraws the node's roots that an event may have replaced, until the event is applied.
-func (m *Machine) unsettleContradictedReports(node *upstreamNode, event upstream.Event) {
+func (m *Machine) unsettleContradictedReports(node *upstreamNode, event exchange.Event) {
 	head := headEvent{Event: event}
 	for _, b := range m.boundaries {
 		root, r := head.getRoot(m.spec, b.epoch), &b.reports[node.index]
-		if !r.root.IsZero() && root != r.root && (!root.IsZero() || event.Kind == upstream.ChainReorg) {
+		if !r.root.IsZero() && root != r.root && (!root.IsZero() || event.Kind == exchange.ChainReorg) {
 			m.unsettleReport(node, b, 0)
 		}
 	}

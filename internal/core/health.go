@@ -5,7 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -53,7 +53,7 @@ func (m *Machine) checkHealth(node *upstreamNode) {
 	isCheckPending := !m.now.Confirmed && len(node.healthJob.inFlight) > 0 && node.healthJob.inFlight[0].sentAt >= node.healthReceivedAt
 	isUrgent := node.healthSentAt == 0 || isCheckPending || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
 	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.isRoutineHealthDue(node) {
-		m.sendNextAttempt(&node.healthJob, upstream.Request{Kind: upstream.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
+		m.sendNextAttempt(&node.healthJob, exchange.Request{Kind: exchange.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
 }
 
@@ -93,7 +93,7 @@ func (m *Machine) hasMajorityHead(node *upstreamNode, checkedAt time.Duration) b
 	return 2*count > len(m.upstreams)
 }
 
-func (m *Machine) applyHealth(node *upstreamNode, sent *request, health upstream.Health) {
+func (m *Machine) applyHealth(node *upstreamNode, sent *request, health exchange.Health) {
 	m.completeAttempt(sent)
 	// Without its execution client a node imports no block, and some still report a sync distance of 0.
 	health.Syncing = health.Syncing || (health.ExecutionOffline && health.HeadSlot+2 < m.spec.SlotAt(m.now.Earliest))

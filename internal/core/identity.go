@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // otherChainInterval is the least time between requests for the identity of an upstream on another chain.
@@ -13,7 +13,7 @@ const otherChainInterval = 600 * time.Millisecond
 
 // requestSpec asks the node for its identity: the genesis and spec of the chain that it serves.
 func (m *Machine) requestSpec(node *upstreamNode, isUrgent bool) {
-	m.sendNextAttempt(&node.specJob, upstream.Request{Kind: upstream.FetchSpec}, m.upstreams[node.index:node.index+1], isUrgent)
+	m.sendNextAttempt(&node.specJob, exchange.Request{Kind: exchange.FetchSpec}, m.upstreams[node.index:node.index+1], isUrgent)
 }
 
 func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainSpec) {

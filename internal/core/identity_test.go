@@ -9,15 +9,15 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
 	for branch := range byte(2) {
 		f := newFixture(t, 1, 0)
-		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
 		f.advanceTo(testSlot, 4*time.Second)
 		f.isHeld, f.firedRoots = nil, nil
 		f.advanceTo(testSlot+1, time.Second)
@@ -29,11 +29,11 @@ func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
 	for genesisRoot, expected := range map[duty.Root]duty.Root{{1}: {9, 1}, {2}: unresolvedRoot} {
 		f := newFixture(t, 1, 0)
 		f.areStreamsLate = true // The stream never opens again.
-		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 		f.advanceTo(testSlot, 5*time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
 		f.advanceTo(testSlot+2, time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 		f.isHeld = nil
@@ -66,14 +66,14 @@ func TestOpenStreamDoesNotVouchForTheChainOfASyncCommittee(t *testing.T) {
 func TestLookupConfirmsAValidatorOnlyOnceItsChainIsKnown(t *testing.T) {
 	for genesisRoot, expectedCount := range map[duty.Root]int{{1}: 2, {2}: 1} {
 		f := newFixture(t, 1, 0)
-		f.isHeld = func(r upstream.Request) bool {
-			return r.Kind == upstream.LookUpValidators || r.Kind == upstream.FetchDuties
+		f.isHeld = func(r exchange.Request) bool {
+			return r.Kind == exchange.LookUpValidators || r.Kind == exchange.FetchDuties
 		}
 		f.advanceTo(lastSlot+17, 0)
-		request := f.pending[slices.IndexFunc(f.pending, func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators })]
+		request := f.pending[slices.IndexFunc(f.pending, func(r exchange.Request) bool { return r.Kind == exchange.LookUpValidators })]
 		f.spec.GenesisValidatorsRoot = genesisRoot
 		rows := []dutyset.LookupRow{{Index: 2, PublicKey: duty.PublicKey{2}, ExitEpoch: duty.FarFutureEpoch}}
-		f.sendInput(upstream.Response{RequestID: request.ID, Registry: dutysettest.ApplyLookup(request.Registry, rows)})
+		f.sendInput(exchange.Response{RequestID: request.ID, Registry: dutysettest.ApplyLookup(request.Registry, rows)})
 		if count := len(f.machine.snapshot.Registry.GetIndices()); count != expectedCount {
 			t.Errorf("genesis root %x: %d validators are confirmed, expected %d", genesisRoot[0], count, expectedCount)
 		}
@@ -83,7 +83,7 @@ func TestLookupConfirmsAValidatorOnlyOnceItsChainIsKnown(t *testing.T) {
 func TestUnhealthyUpstreamsDoNotDecideTheForks(t *testing.T) {
 	for name, applyFault := range map[string]func(f *fixture){
 		"syncing": func(f *fixture) { f.nodes[1].isSyncing, f.nodes[2].isSyncing = true, true },
-		"hung":    func(f *fixture) { f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 } },
+		"hung":    func(f *fixture) { f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 3, 0)
@@ -96,7 +96,7 @@ func TestUnhealthyUpstreamsDoNotDecideTheForks(t *testing.T) {
 			applyFault(f)
 			f.advanceTo(lastSlot+1, 3*time.Second)
 			f.assertVerifiedRoot(duty.PayloadAttester, testEpoch+1, duty.Root{11})
-			f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+			f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 			f.advanceBy(time.Second)
 			f.assertVerifiedRoot(duty.PayloadAttester, testEpoch+1, duty.Root{11})
 		})
@@ -131,7 +131,7 @@ func TestMostUpstreamsDecideEachParameter(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 3, 0)
 			f.nodes[0].editSpec = editSpec
-			f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+			f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 }
 			f.startMachine()
 			f.advanceTo(testSlot+1, 3*time.Second) // The first upstream's parameters are in use.
 			f.isHeld = nil
@@ -152,9 +152,9 @@ func TestFirstUpstreamToReconnectDoesNotDecideTheForks(t *testing.T) {
 	f.startMachine()
 	f.advanceTo(testSlot, 5*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 }
 	for index := range slices.Backward(f.nodes) {
-		f.sendInput(upstream.Event{Upstream: index, Kind: upstream.StreamClosed})
+		f.sendInput(exchange.Event{Upstream: index, Kind: exchange.StreamClosed})
 	}
 	f.assertUnresolvedUntil(testEpoch, testSlot, 11*time.Second)
 }
@@ -163,8 +163,8 @@ func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T
 	f := newFixture(t, 3, 0)
 	f.nodes[0].headSlot, f.clockHistory.IsLost = testSlot-100, true
 	lookupCount := 0
-	f.isHeld = func(r upstream.Request) bool {
-		if r.Kind == upstream.LookUpValidators {
+	f.isHeld = func(r exchange.Request) bool {
+		if r.Kind == exchange.LookUpValidators {
 			lookupCount++
 		}
 		return lookupCount > 10 // This ends a loop of lookups.
@@ -178,7 +178,7 @@ func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T
 func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.nodes[0].headSlot = testSlot - 100
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators && r.Upstream != 0 }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.LookUpValidators && r.Upstream != 0 }
 	f.startMachine()
 	queryUnknown := func() duty.Status {
 		return f.machine.snapshot.QueryDuty(f.machine.now.Elapsed, duty.Attester, testSlot, duty.Validator{Index: 2}).Status
@@ -194,8 +194,8 @@ func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
 
 func TestRefreshAvoidsAnUpstreamWhoseHealthIsUnknown(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream == 0 }
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth && r.Upstream == 0 }
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	for slot := testSlot + 1; slot <= lastSlot+17; slot++ {
 		for index := range f.nodes {
 			f.advanceTo(slot, time.Second)
@@ -211,13 +211,13 @@ func TestRefreshAvoidsAnUpstreamWhoseHealthIsUnknown(t *testing.T) {
 
 func TestRefreshThatOverlapsAReconnectKeepsTheLookupCurrent(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.LookUpValidators }
 	f.advanceTo(lastSlot+17, 0)
-	f.isHeld = func(r upstream.Request) bool {
-		return r.Kind == upstream.LookUpValidators || r.Kind == upstream.FetchHealth
+	f.isHeld = func(r exchange.Request) bool {
+		return r.Kind == exchange.LookUpValidators || r.Kind == exchange.FetchHealth
 	}
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth }
 	if f.sendInput(Wakeup{}); !f.machine.isLookupCurrent() {
 		t.Error("the lookup is outdated while the upstream's health is unknown")
 	}

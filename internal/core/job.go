@@ -7,7 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -38,7 +38,7 @@ type job struct {
 
 // request is an attempt in flight.
 type request struct {
-	upstream.Request
+	exchange.Request
 	job *job
 	// sentAt is on the monotonic clock, sentElapsed on the Elapsed clock.
 	sentAt, sentElapsed time.Duration
@@ -47,20 +47,20 @@ type request struct {
 
 // route is a path of an upstream. A 429 or 503 throttles only its own, so it cannot hold up other duty types.
 type route struct {
-	kind     upstream.RequestKind
+	kind     exchange.RequestKind
 	endpoint dutyset.Endpoint
 }
 
-func getRoute(r *upstream.Request) route {
-	if r.Kind == upstream.ProbeRoot {
-		return route{upstream.FetchDuties, dutyset.AttesterEndpoint}
+func getRoute(r *exchange.Request) route {
+	if r.Kind == exchange.ProbeRoot {
+		return route{exchange.FetchDuties, dutyset.AttesterEndpoint}
 	}
 	return route{r.Kind, r.Endpoint}
 }
 
 // getRequestSize returns the number of validators in the request, as a factor for the delays per validator.
-func getRequestSize(r *upstream.Request) time.Duration {
-	if r.Kind == upstream.LookUpValidators || (r.Kind == upstream.FetchDuties && r.Endpoint != dutyset.ProposerEndpoint) {
+func getRequestSize(r *exchange.Request) time.Duration {
+	if r.Kind == exchange.LookUpValidators || (r.Kind == exchange.FetchDuties && r.Endpoint != dutyset.ProposerEndpoint) {
 		return time.Duration(r.Registry.GetValidatorCount())
 	}
 	return 0
@@ -70,7 +70,7 @@ func getRequestSize(r *upstream.Request) time.Duration {
 type tokenBucket struct{ fullAt time.Duration }
 
 // sendNextAttempt sends the job's next attempt if one is due. It rotates through the candidates that are not throttled.
-func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates []*upstreamNode, isUrgent bool) {
+func (m *Machine) sendNextAttempt(j *job, template exchange.Request, candidates []*upstreamNode, isUrgent bool) {
 	if !m.waitUntil(j.retryAt) {
 		return
 	}
@@ -101,7 +101,7 @@ func (m *Machine) sendNextAttempt(j *job, template upstream.Request, candidates 
 }
 
 // isAttemptDue reports whether the attempts in flight allow another at node, and whether the hedge budget pays for it.
-func (m *Machine) isAttemptDue(j *job, template *upstream.Request, node *upstreamNode, isUrgent bool) (isDue, isHedge bool) {
+func (m *Machine) isAttemptDue(j *job, template *exchange.Request, node *upstreamNode, isUrgent bool) (isDue, isHedge bool) {
 	if len(j.inFlight) == 0 {
 		return true, false
 	}
@@ -133,7 +133,7 @@ func (m *Machine) markResponseStarted(requestID uint64) {
 	}
 }
 
-func (m *Machine) applyResponse(response upstream.Response) {
+func (m *Machine) applyResponse(response exchange.Response) {
 	sent := m.requests[response.RequestID]
 	if sent == nil {
 		return
@@ -148,20 +148,20 @@ func (m *Machine) applyResponse(response upstream.Response) {
 	}
 	m.recordLatency(node, sent)
 	switch sent.Kind {
-	case upstream.FetchSpec:
+	case exchange.FetchSpec:
 		m.applySpec(node, sent, response.Spec)
-	case upstream.FetchHealth:
+	case exchange.FetchHealth:
 		m.applyHealth(node, sent, response.Health)
-	case upstream.ProbeRoot:
+	case exchange.ProbeRoot:
 		m.applyProbe(node, sent, response.Root)
-	case upstream.LookUpValidators:
+	case exchange.LookUpValidators:
 		m.applyLookup(node, response.Registry)
-	case upstream.FetchDuties:
+	case exchange.FetchDuties:
 		m.applyDutySet(node, sent, response)
 	}
 }
 
-func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstream.Response) {
+func (m *Machine) applyFailure(node *upstreamNode, sent *request, response exchange.Response) {
 	if response.StatusCode != 0 && !isRejection(&response) && m.isPremature(sent) {
 		m.retryWithoutBackoff(sent.job)
 		return
@@ -181,7 +181,7 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response upstr
 
 // isPremature reports whether an upstream with a slower clock may have answered before the request's boundary.
 func (m *Machine) isPremature(sent *request) bool {
-	if sent.Kind != upstream.FetchDuties && sent.Kind != upstream.ProbeRoot {
+	if sent.Kind != exchange.FetchDuties && sent.Kind != exchange.ProbeRoot {
 		return false
 	}
 	boundary := getDependency(m.spec, getRoute(&sent.Request).endpoint, sent.Epoch).boundary

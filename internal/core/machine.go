@@ -16,8 +16,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 const (
@@ -139,9 +139,9 @@ func (m *Machine) applyInput(input Input) {
 	case Wakeup:
 	case record.Result:
 		m.completeStoreOperation(input)
-	case upstream.Event:
+	case exchange.Event:
 		m.applyStreamEvent(input)
-	case upstream.Response:
+	case exchange.Response:
 		m.applyResponse(input)
 	case ResponseStarted:
 		m.markResponseStarted(input.RequestID)

@@ -7,7 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 func (f *fixture) assertFiredRoots(expected ...duty.Root) {
@@ -17,8 +17,8 @@ func (f *fixture) assertFiredRoots(expected ...duty.Root) {
 	}
 }
 
-func selectProbes(boundary duty.Epoch) func(upstream.Request) bool {
-	return func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot && r.Epoch == boundary+1 }
+func selectProbes(boundary duty.Epoch) func(exchange.Request) bool {
+	return func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot && r.Epoch == boundary+1 }
 }
 
 func TestChainReorgBeforeABoundaryReplacesItsRoot(t *testing.T) {
@@ -27,10 +27,10 @@ func TestChainReorgBeforeABoundaryReplacesItsRoot(t *testing.T) {
 		f := newFixture(t, 1, duty.FarFutureEpoch)
 		f.advanceTo(lastSlot, 3*time.Second)
 		f.isHeld = selectProbes(testEpoch + 1)
-		f.sendInput(upstream.Event{Kind: upstream.Head, Slot: lastSlot, Block: duty.Root{11}, PreviousRoot: duty.Root{9}, CurrentRoot: duty.Root{10}})
+		f.sendInput(exchange.Event{Kind: exchange.Head, Slot: lastSlot, Block: duty.Root{11}, PreviousRoot: duty.Root{9}, CurrentRoot: duty.Root{10}})
 		f.advanceTo(lastSlot, offset)
 		f.nodes[0], f.firedRoots = testNode{headSlot: lastSlot, branch: 1, forkEpoch: testEpoch + 1}, nil
-		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 1})
+		f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 1})
 		f.advanceTo(lastSlot+1, time.Second)
 		f.assertFiredRoots(duty.Root{11, 1}, duty.Root{10}, duty.Root{10}) // The proposal, attestation and aggregation.
 	}
@@ -40,7 +40,7 @@ func TestDescendantOfAnOrphanedRootDoesNotFire(t *testing.T) {
 	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.advanceTo(testSlot, 11*time.Second)
 	f.nodes[0].branch, f.firedRoots, f.isHeld = 1, nil, selectProbes(testEpoch)
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
 	f.advanceTo(testSlot+1, time.Second)
 	f.assertFiredRoots()
 	f.isHeld = nil
@@ -60,11 +60,11 @@ func TestChangedAncestorUnverifiesARootThatALaterProbeConfirmed(t *testing.T) {
 
 func TestOneUpstreamThatServesTheOldBranchDoesNotUnverifyTheNewRoot(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 2 }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == 2 }
 	for index := range f.nodes {
 		f.announceHead(index, testNode{headSlot: testSlot, branch: 1})
 	}
-	f.nodes[2].branch, f.isHeld = 0, func(r upstream.Request) bool { return r.Upstream != 2 }
+	f.nodes[2].branch, f.isHeld = 0, func(r exchange.Request) bool { return r.Upstream != 2 }
 	f.machine.recheckRoots(f.machine.upstreams[2])
 	f.advanceTo(testSlot, 4*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
@@ -74,8 +74,8 @@ func TestProposalFiresAfterAStartWithoutTheAttesterEndpoint(t *testing.T) {
 	for fuluEpoch, expected := range map[duty.Epoch]duty.Root{0: {9}, duty.FarFutureEpoch: {10}} {
 		f := newFixture(t, 1, fuluEpoch)
 		f.firedRoots = nil
-		f.isHeld = func(r upstream.Request) bool {
-			return getRoute(&r) == route{upstream.FetchDuties, dutyset.AttesterEndpoint}
+		f.isHeld = func(r exchange.Request) bool {
+			return getRoute(&r) == route{exchange.FetchDuties, dutyset.AttesterEndpoint}
 		}
 		f.startMachine()
 		f.assertFiredRoots(expected)
@@ -87,7 +87,7 @@ func TestRevertOfAnUnannouncedReorgIsFollowedAfterOneProbe(t *testing.T) {
 	f.nodes[0].branch = 1
 	f.advanceTo(testSlot+2, 11*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot }
 	f.announceHead(0, testNode{headSlot: testSlot})
 	f.isHeld = selectProbes(testEpoch - 1)
 	f.sendInput(Wakeup{})
@@ -98,11 +98,11 @@ func TestRevertOfAnUnannouncedReorgIsFollowedAfterOneProbe(t *testing.T) {
 
 func TestPredictionIsNotInstalledAfterAReorgEmptiesThePreviousEpoch(t *testing.T) {
 	f := newFixture(t, 1, duty.FarFutureEpoch)
-	f.isHeld = func(r upstream.Request) bool {
+	f.isHeld = func(r exchange.Request) bool {
 		return selectFetches(dutyset.ProposerEndpoint, testEpoch+1)(r) || selectProbes(testEpoch+1)(r)
 	}
 	f.advanceTo(lastSlot, 11800*time.Millisecond)
-	f.sendInput(upstream.Event{Kind: upstream.Head, Slot: lastSlot - 32, Block: duty.Root{10}, PreviousRoot: duty.Root{8}, CurrentRoot: duty.Root{9}})
+	f.sendInput(exchange.Event{Kind: exchange.Head, Slot: lastSlot - 32, Block: duty.Root{10}, PreviousRoot: duty.Root{8}, CurrentRoot: duty.Root{9}})
 	f.answerFetch(dutyset.ProposerEndpoint, testEpoch+1, duty.Root{10})
 	proposerTrack := f.machine.findTrack(dutyset.ProposerEndpoint, testEpoch+1)
 	if proposerTrack.isUsable() {
@@ -132,8 +132,8 @@ func TestFrozenUpstreamVotesAgainOnceAMajoritySharesItsHead(t *testing.T) {
 func TestShallowReorgAsTheFirstEventLeavesTheRootsVerified(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.advanceTo(testSlot, 5*time.Second)
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 2})
+	f.isHeld = func(exchange.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 2})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 
@@ -153,8 +153,8 @@ func TestHeadEventRevertsAReorgThatAProbeShowedFirst(t *testing.T) {
 	f.nodes[0].branch = 1
 	f.machine.recheckRoots(f.machine.upstreams[0])
 	f.advanceTo(testSlot, 4*time.Second)
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.isHeld = func(exchange.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
 	f.announceHead(0, testNode{headSlot: testSlot})
 	if root := f.machine.findBoundary(testEpoch - 1).root; root != (duty.Root{9}) {
 		t.Errorf("the root in use is %x, expected 0900", root[:2])
@@ -164,7 +164,7 @@ func TestHeadEventRevertsAReorgThatAProbeShowedFirst(t *testing.T) {
 func TestUpstreamThatImportsABlockLastDoesNotLoseItsVote(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.advanceTo(testSlot+3, 3*time.Second)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth }
 	f.announceHead(0, testNode{headSlot: testSlot + 3, branch: 1})
 	f.announceHead(1, testNode{headSlot: testSlot + 3})
 	f.isHeld = nil
@@ -180,7 +180,7 @@ func TestProbeThatAChainReorgExplainsKeepsItsHeadForTheNextBoundary(t *testing.T
 	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.advanceTo(lastSlot, 11*time.Second)
 	f.nodes[0], f.isHeld = testNode{headSlot: lastSlot, branch: 1}, selectProbes(testEpoch+1)
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: lastSlot, Block: duty.Root{11, 1}, Depth: 100})
 	f.advanceTo(lastSlot+1, 0)
 	if root := f.machine.findBoundary(testEpoch + 1).root; root != (duty.Root{11, 1}) {
 		t.Errorf("the root in use is %x, expected the event's block 0b01", root[:2])
@@ -193,10 +193,10 @@ func TestOldBranchDoesNotOverruleTheRevertOfAnUnannouncedReorg(t *testing.T) {
 		f.nodes[0].branch = 1
 		f.advanceTo(testSlot+2, 3*time.Second)
 		if isReconnected {
-			f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+			f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 			f.advanceTo(testSlot+2, 4*time.Second)
 		}
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot }
 		f.announceHead(0, testNode{headSlot: testSlot})
 		if !isReconnected {
 			f.nodes[0].branch, f.isHeld = 1, nil // The endpoints have yet to switch.
@@ -222,7 +222,7 @@ func TestRootsFromBothSidesOfARevertAreNotOnOneBranch(t *testing.T) {
 func TestReorgUnverifiesTheRootWhileTheUpstreamsIdentityIsPending(t *testing.T) {
 	for branch, expected := range []duty.Root{{9}, unresolvedRoot} {
 		f := newFixture(t, 1, 0)
-		f.isHeld = func(upstream.Request) bool { return true }
+		f.isHeld = func(exchange.Request) bool { return true }
 		f.machine.upstreams[0].needsSpec = true // A request failed while the stream was reconnecting.
 		f.announceHead(0, testNode{headSlot: testSlot, branch: byte(branch)})
 		f.assertVerifiedRoot(duty.Attester, testEpoch, expected)
@@ -233,9 +233,9 @@ func TestChainReorgToAFormerHeadRestoresItsRoots(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.announceHead(0, testNode{headSlot: testSlot})
 	formerBlock := f.machine.upstreams[0].lastHead.Block
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.isHeld = func(exchange.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: formerBlock, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Block: formerBlock, Depth: 100})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 

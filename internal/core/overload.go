@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // See journal/fleet-resolve.md and journal/hedge-recovery.md for what each of these values gains.
@@ -51,11 +51,11 @@ type loadState struct {
 	latencies [queueSampleCount]time.Duration
 }
 
-func isRejection(response *upstream.Response) bool {
+func isRejection(response *exchange.Response) bool {
 	return response.StatusCode == statusTooManyRequests || response.StatusCode == statusServiceUnavailable
 }
 
-func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *upstream.Response) {
+func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *exchange.Response) {
 	load, now := &node.load, m.now.Monotonic
 	if now >= load.overloadedUntil {
 		if load.overloadedSince = sent.sentAt; load.refetchStart != 0 && now < load.refetchStart+recoveryTime {
@@ -73,7 +73,7 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 	}
 	r, delay := getRoute(&sent.Request), max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
 	load.throttledUntil[r] = max(load.throttledUntil[r], now+delay)
-	if sent.Kind != upstream.FetchSpec { // All other requests of a start depend on this one.
+	if sent.Kind != exchange.FetchSpec { // All other requests of a start depend on this one.
 		// The latency of a slow rejection is jitter enough.
 		load.throttledUntil[r] = max(load.throttledUntil[r], sent.sentAt+m.addJitter(delay))
 	}
@@ -85,7 +85,7 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *up
 	load.expectRecovery(now, sent.sentAt+min(2*(sent.sentAt-load.overloadedSince), maxRecoveryTime))
 	// A 503 can mean that the node is syncing, which only a health request shows. Rejected routine requests are no
 	// reason to postpone them, which would concentrate them further.
-	if response.StatusCode == statusTooManyRequests && sent.Kind != upstream.ProbeRoot && sent.Kind != upstream.FetchHealth {
+	if response.StatusCode == statusTooManyRequests && sent.Kind != exchange.ProbeRoot && sent.Kind != exchange.FetchHealth {
 		load.fetchBurstEnd = load.overloadedUntil
 	}
 }

@@ -8,13 +8,13 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // countRequests returns a counter of the requests that isSelected matches from now on. None of them is held.
-func (f *fixture) countRequests(isSelected func(upstream.Request) bool) *int {
+func (f *fixture) countRequests(isSelected func(exchange.Request) bool) *int {
 	count := new(0)
-	f.isHeld = func(r upstream.Request) bool {
+	f.isHeld = func(r exchange.Request) bool {
 		if isSelected(r) {
 			*count++
 		}
@@ -25,12 +25,12 @@ func (f *fixture) countRequests(isSelected func(upstream.Request) bool) *int {
 
 // rejectPending answers every held request with 429, and returns their count.
 func (f *fixture) rejectPending(retryAfter time.Duration) int {
-	return f.failPendingRequests(upstream.Response{Err: errors.New("queue is full"), StatusCode: statusTooManyRequests, RetryAfter: retryAfter})
+	return f.failPendingRequests(exchange.Response{Err: errors.New("queue is full"), StatusCode: statusTooManyRequests, RetryAfter: retryAfter})
 }
 
 func TestStartReadsOnlyTheSyncSourcesIdentityTwice(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	specCount := f.countRequests(func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec })
+	specCount := f.countRequests(func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec })
 	f.startMachine()
 	if f.advanceTo(testSlot, 4*time.Second); *specCount != 4 || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
 		t.Errorf("%d spec requests were sent, expected 4 and usable sync duties", *specCount)
@@ -53,7 +53,7 @@ func TestFirstSyncSetOfAnotherChainIsNotUsed(t *testing.T) {
 func TestOverloadedUpstreamConfirmsSyncSetWithItsFirstProbe(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.startMachineWithHeldSyncFetch(true)
-	checkCount := f.countRequests(func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec })
+	checkCount := f.countRequests(func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec })
 	f.answerFetch(dutyset.SyncEndpoint, testEpoch, duty.Root{})
 	if *checkCount != 0 || !f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).isUsable() {
 		t.Errorf("%d spec requests were sent, expected none and usable sync duties", *checkCount)
@@ -62,7 +62,7 @@ func TestOverloadedUpstreamConfirmsSyncSetWithItsFirstProbe(t *testing.T) {
 
 // startMachineWithHeldSyncFetch returns once a head event has arrived and only the sync committee is pending.
 func (f *fixture) startMachineWithHeldSyncFetch(isOverloaded bool) {
-	f.isHeld = func(r upstream.Request) bool { return isOverloaded && r.Kind == upstream.FetchSpec }
+	f.isHeld = func(r exchange.Request) bool { return isOverloaded && r.Kind == exchange.FetchSpec }
 	if isOverloaded {
 		f.startMachine()
 		f.rejectPending(time.Second)
@@ -82,7 +82,7 @@ func TestStartDoesNotDependOnAnEventStream(t *testing.T) {
 
 func TestHeadEventBeforeTheIdentityOverrulesProbesOfTheOldBranch(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
 	f.startMachine()
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.nodes[0].branch, f.isHeld = 0, nil
@@ -95,8 +95,8 @@ func TestSyncSetIsReusedOnceWithinItsPeriod(t *testing.T) {
 		f := newFixture(t, 1, 0)
 		var epochs []duty.Epoch
 		f.spec.EpochsPerSyncCommitteePeriod = periodLength
-		f.isHeld = func(r upstream.Request) bool {
-			if r.Kind == upstream.FetchDuties && r.Endpoint == dutyset.SyncEndpoint {
+		f.isHeld = func(r exchange.Request) bool {
+			if r.Kind == exchange.FetchDuties && r.Endpoint == dutyset.SyncEndpoint {
 				epochs = append(epochs, r.Epoch)
 			}
 			return false
@@ -110,7 +110,7 @@ func TestSyncSetIsReusedOnceWithinItsPeriod(t *testing.T) {
 
 func TestNextEpochIsRequestedOnceTheCurrentOneIsAdmitted(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties }
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	isNextRequested := func() bool {
 		return slices.ContainsFunc(f.pending, selectFetches(dutyset.AttesterEndpoint, testEpoch+1))
@@ -144,7 +144,7 @@ func TestRetryAfterReplacesExponentialBackoff(t *testing.T) {
 
 // rejectHealthRequest returns when upstream 0 has just rejected a request.
 func (f *fixture) rejectHealthRequest() {
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream == 0 }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth && r.Upstream == 0 }
 	for f.rejectPending(time.Minute) == 0 {
 		f.advanceBy(10 * time.Millisecond)
 	}
@@ -152,7 +152,7 @@ func (f *fixture) rejectHealthRequest() {
 
 // countRefetchAttempts announces a reorg, holds the requests that isHeld selects, and counts those for the
 // current epoch's attesters after delay.
-func (f *fixture) countRefetchAttempts(isHeld func(upstream.Request) bool, delay time.Duration) int {
+func (f *fixture) countRefetchAttempts(isHeld func(exchange.Request) bool, delay time.Duration) int {
 	f.isHeld = isHeld
 	for index := range f.nodes {
 		f.announceHead(index, testNode{headSlot: f.spec.SlotAt(f.sample.Wall), branch: 1})
@@ -175,7 +175,7 @@ func TestHedgesWaitForTheExpectedRecoveryAndThenCatchUp(t *testing.T) {
 	} {
 		f := newFixture(t, 2, 0)
 		f.rejectHealthRequest()
-		f.isHeld = func(upstream.Request) bool { return true }
+		f.isHeld = func(exchange.Request) bool { return true }
 		f.advanceBy(c.rejectionAge)
 		if c.rejectionAge > 0 {
 			f.isHeld = selectFetches(dutyset.AttesterEndpoint, testEpoch) // Other jobs would spend the hedge budget.
@@ -189,7 +189,7 @@ func TestHedgesWaitForTheExpectedRecoveryAndThenCatchUp(t *testing.T) {
 func TestOverloadAfterAReorgIsDatedFromTheReorg(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	reorgAt := f.sample.Monotonic
-	f.countRefetchAttempts(func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }, 800*time.Millisecond)
+	f.countRefetchAttempts(func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties }, 800*time.Millisecond)
 	f.pending = f.pending[len(f.pending)-1:]
 	f.rejectPending(time.Second)
 	if delay := f.machine.upstreams[0].load.expectedRecoveryAt - reorgAt; delay != recoveryTime {
@@ -207,11 +207,11 @@ func TestFastResponseResumesHedges(t *testing.T) {
 
 func TestUpstreamThatKeepsRejectingDoesNotPostponeOtherHedges(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 0 }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == 0 }
 	for rejectionCount := 0; rejectionCount < 30; rejectionCount += f.rejectPending(time.Second) {
 		f.advanceBy(100 * time.Millisecond)
 	}
-	if count := f.countRefetchAttempts(func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }, hedgeDelay*5/4); count != 2 {
+	if count := f.countRefetchAttempts(func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties }, hedgeDelay*5/4); count != 2 {
 		t.Errorf("%d attempts are in flight, expected 2", count)
 	}
 }

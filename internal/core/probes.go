@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -43,7 +43,7 @@ func (m *Machine) sendProbes() {
 }
 
 func (m *Machine) sendProbe(node *upstreamNode, b *boundary, isUrgent bool) {
-	probe := upstream.Request{Kind: upstream.ProbeRoot, Registry: m.validators.registry, Epoch: b.epoch + 1}
+	probe := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.validators.registry, Epoch: b.epoch + 1}
 	m.sendNextAttempt(&b.reports[node.index].probeJob, probe, m.upstreams[node.index:node.index+1], isUrgent)
 }
 

@@ -8,23 +8,23 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 func TestProbeAnsweredAfterADisconnectIsDiscarded(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.StreamOpened})
+	f.isHeld = func(exchange.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.StreamOpened})
 	probe := f.pending[0]
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
-	f.sendInput(upstream.Response{RequestID: probe.ID, Root: duty.Root{0xff}}) // The address now leads to another chain.
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
+	f.sendInput(exchange.Response{RequestID: probe.ID, Root: duty.Root{0xff}}) // The address now leads to another chain.
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 
 func TestOverduePrefetchIsHedged(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.spec.EpochsPerSyncCommitteePeriod = uint64(testEpoch) + 1 // The next epoch has another sync committee.
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties && r.Epoch > testEpoch }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties && r.Epoch > testEpoch }
 	f.startMachine()
 	f.advanceTo(testSlot, 3100*time.Millisecond)
 	firstAttemptCount := len(f.pending)
@@ -35,7 +35,7 @@ func TestOverduePrefetchIsHedged(t *testing.T) {
 
 func TestBufferedEventOfOneUpstreamDoesNotSwitchTheRootAfterAPause(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind != upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind != exchange.FetchDuties }
 	pauseDuration := f.spec.SlotStart(testSlot + 2).Sub(f.sample.Wall)
 	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
 	f.announceHead(0, testNode{headSlot: testSlot + 2, branch: 1})
@@ -52,7 +52,7 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 	f.advanceTo(testSlot, 8500*time.Millisecond)
 	f.startMachine() // The leases end 11.5 s into testSlot+1.
 	f.advanceTo(testSlot, 9*time.Second)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind != upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind != exchange.FetchDuties }
 	pauseDuration := f.machine.upstreams[2].lease.end - f.machine.now.Elapsed - 100*time.Millisecond
 	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
 	f.sendInput(Wakeup{})
@@ -69,14 +69,14 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 func TestSyncDutiesAreFetchedAgainIfTheirSourceDoesNotIdentifyItself(t *testing.T) {
 	for _, isRejected := range []bool{false, true} {
 		f := newFixture(t, 3, 0)
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil && r.Upstream == 0 }
+		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec && r.Spec != nil && r.Upstream == 0 }
 		f.startMachineWithLateStreams()
 		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 		if syncTrack.isUsable() {
 			t.Fatal("the first response is in use")
 		}
 		if isRejected {
-			f.sendInput(upstream.Response{RequestID: f.pending[0].ID, Err: errors.New("unavailable"), StatusCode: statusServiceUnavailable})
+			f.sendInput(exchange.Response{RequestID: f.pending[0].ID, Err: errors.New("unavailable"), StatusCode: statusServiceUnavailable})
 		}
 		if f.advanceTo(testSlot, 3*time.Second+firstStreamTimeout+maxHoldDuration); !syncTrack.isUsable() {
 			t.Fatalf("isRejected %t: the duties are unresolved after %s", isRejected, maxHoldDuration)

@@ -9,8 +9,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 func (f *fixture) pauseFor(duration time.Duration) {
@@ -34,10 +34,10 @@ func TestSyncResponseThatPrecedesAPauseIsFetchedAgain(t *testing.T) {
 
 func TestChainReorgAppliesToABoundaryThatIsReachedAfterAPause(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.isHeld = func(exchange.Request) bool { return true }
 	f.pauseFor(50 * testSlotDuration)
 	f.announceHead(0, testNode{headSlot: testSlot + 49})
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot + 49, Block: duty.Root{0, 1}, Depth: 70})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot + 49, Block: duty.Root{0, 1}, Depth: 70})
 	f.isHeld = nil
 	f.advanceTo(testSlot+50, 8*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch+2, unresolvedRoot)
@@ -48,11 +48,11 @@ func TestChainReorgAppliesToABoundaryThatIsReachedAfterAPause(t *testing.T) {
 
 func TestRepeatedStreamClosuresDoNotDiscardARecentEvent(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot || r.Kind == exchange.FetchDuties }
 	f.announceHead(0, testNode{headSlot: testSlot - 3, branch: 1})
 	f.nodes[0].branch = 0
 	for count := range time.Duration(2) {
-		f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+		f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 		f.advanceTo(testSlot, 3300*time.Millisecond+count*300*time.Millisecond)
 	}
 	f.isHeld = nil
@@ -64,16 +64,16 @@ func TestRootOfARecentHeadEventIsDistrustedAfterAChainReorg(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.startMachine()
 	f.announceHead(0, testNode{headSlot: testSlot})
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
 	f.advanceTo(testSlot, 8*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }
 
 func TestHeadEventAfterAPauseReplacesARootWhoseProbesFailed(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
 	f.advanceTo(testSlot, 11*time.Second)
-	f.isHeld, f.firedRoots = func(upstream.Request) bool { return true }, nil
+	f.isHeld, f.firedRoots = func(exchange.Request) bool { return true }, nil
 	f.pauseFor(8 * time.Second)
 	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})
 	f.advanceTo(testSlot+1, 8*time.Second)
@@ -82,7 +82,7 @@ func TestHeadEventAfterAPauseReplacesARootWhoseProbesFailed(t *testing.T) {
 
 func TestUpstreamThatServesTheOldBranchStillVotesAfterAStart(t *testing.T) {
 	f := newFixture(t, 2, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot || r.Kind == exchange.FetchDuties }
 	f.startMachine()
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.nodes[0].branch, f.isHeld = 0, nil
@@ -94,9 +94,9 @@ func TestUpstreamThatServesTheOldBranchStillVotesAfterAStart(t *testing.T) {
 func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.nodes[0].branch = 1
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.isHeld = func(exchange.Request) bool { return true }
 	for range 2 {
-		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+		f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
 	}
 	f.isHeld = nil
 	f.advanceTo(testSlot, 4050*time.Millisecond)
@@ -126,7 +126,7 @@ func TestStaleUpstreamIsNoMajorityWhileTheOthersAreDistrusted(t *testing.T) {
 
 func TestTieWaitsForAVoterThatIsLeavingAThirdRoot(t *testing.T) {
 	f := newFixture(t, 3, 0)
-	f.sendInput(upstream.Event{Upstream: 2, Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.sendInput(exchange.Event{Upstream: 2, Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
 	for index := range 2 {
 		f.announceHead(index, testNode{headSlot: testSlot, branch: 1})
 	}
@@ -140,14 +140,14 @@ func TestTieWaitsForAVoterThatIsLeavingAThirdRoot(t *testing.T) {
 func TestReorgBeyondTheCursorUnverifiesItsBoundaries(t *testing.T) {
 	for _, hasEarlierHead := range []bool{false, true} {
 		f := newFixture(t, 1, 0)
-		f.isHeld = func(upstream.Request) bool { return true }
+		f.isHeld = func(exchange.Request) bool { return true }
 		node := testNode{headSlot: testSlot + 64}
 		if hasEarlierHead {
 			f.announceHead(0, node)
 		}
 		node.branch = 1
 		if f.announceHead(0, node); !hasEarlierHead {
-			f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: node.headSlot, Block: f.machine.upstreams[0].lastHead.Block, Depth: 200})
+			f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: node.headSlot, Block: f.machine.upstreams[0].lastHead.Block, Depth: 200})
 		}
 		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 	}
@@ -156,7 +156,7 @@ func TestReorgBeyondTheCursorUnverifiesItsBoundaries(t *testing.T) {
 func TestMissedEventsOfAPauseDoNotListAnAbandonedBranch(t *testing.T) {
 	for branch, expected := range map[byte]duty.Reason{0: duty.ReasonDeadline, 1: duty.ReasonUnresolved} {
 		f := newFixture(t, 3, 0)
-		f.isHeld, f.missed = func(upstream.Request) bool { return true }, nil
+		f.isHeld, f.missed = func(exchange.Request) bool { return true }, nil
 		f.pauseFor(3 * testSlotDuration)
 		f.sendInput(Wakeup{}) // The timer precedes the buffered events.
 		f.advanceTo(testSlot+3, 3005*time.Millisecond)
@@ -174,7 +174,7 @@ func TestMissedEventsOfAPauseDoNotListAnAbandonedBranch(t *testing.T) {
 
 func TestBufferedReorgPrecedesTheFiringAfterAPause(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld, f.firedRoots = func(upstream.Request) bool { return true }, nil
+	f.isHeld, f.firedRoots = func(exchange.Request) bool { return true }, nil
 	f.pauseFor(testSlotDuration)
 	f.sendInput(Wakeup{})
 	f.advanceTo(testSlot+1, 3005*time.Millisecond)
@@ -188,11 +188,11 @@ func TestBufferedReorgPrecedesTheFiringAfterAPause(t *testing.T) {
 func TestIdentityOfASoleUpstreamOnAnotherChainIsHedged(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.spec.GenesisValidatorsRoot = duty.Root{2}
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.advanceTo(testSlot, 5*time.Second)
 	f.spec.GenesisValidatorsRoot = duty.Root{1}
 	var slowRequestID uint64
-	f.isHeld = func(r upstream.Request) bool {
+	f.isHeld = func(r exchange.Request) bool {
 		slowRequestID = cmp.Or(slowRequestID, r.ID)
 		return r.ID == slowRequestID
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 const (
@@ -24,11 +24,12 @@ const (
 
 // streamState is the connection to an upstream's event stream.
 type streamState struct {
-	phase streamPhase
+	phase  streamPhase
+	topics exchange.TopicNegotiation
 	// firstOpenDeadline is firstStreamTimeout after the first attempt, on the monotonic clock.
 	firstOpenDeadline time.Duration
 	// earlyEvents holds the connection's last events from before its chain was known.
-	earlyEvents []upstream.Event
+	earlyEvents []exchange.Event
 	// openedOrder is when the stream last opened.
 	openedOrder uint64
 	// announcedSlot is the head slot in the last event.
@@ -72,24 +73,26 @@ func (m *Machine) maintainStream(node *upstreamNode) {
 	switch {
 	case stream.phase == streamClosed && m.waitUntil(stream.reconnect.retryAt):
 		stream.phase, stream.silentSince, stream.isAbandoned = streamConnecting, 0, false
-		m.effects.OpenStreams = append(m.effects.OpenStreams, node.index)
+		m.effects.OpenStreams = append(m.effects.OpenStreams, stream.topics.GetSubscription(node.index))
 	case stream.phase != streamClosed && stream.silentSince != 0 && m.waitUntil(stream.silentSince+3*m.spec.SlotDuration):
 		stream.silentSince, stream.isAbandoned = 0, true
+		stream.topics.ObserveSilence()
 		m.effects.CloseStreams = append(m.effects.CloseStreams, node.index)
 	}
 }
 
-func (m *Machine) applyStreamEvent(event upstream.Event) {
+func (m *Machine) applyStreamEvent(event exchange.Event) {
 	node := m.upstreams[event.Upstream]
+	node.stream.topics.ObserveEvent(&event)
 	switch {
-	case event.Kind == upstream.StreamOpened:
+	case event.Kind == exchange.StreamOpened:
 		isReconnect := node.stream.openedOrder != 0
 		node.stream.phase, node.stream.openedOrder = streamOpen, m.advanceOrder()
 		if isReconnect {
 			m.recheckSpec(node, node.stream.openedOrder)
 		}
 		m.recheckRoots(node)
-	case event.Kind == upstream.StreamClosed:
+	case event.Kind == exchange.StreamClosed:
 		m.applyStreamClosed(node, event)
 	case node.needsSpec || m.spec == nil:
 		if node.stream.earlyEvents = append(node.stream.earlyEvents, event); len(node.stream.earlyEvents) > maxEarlyEventCount {
@@ -99,17 +102,17 @@ func (m *Machine) applyStreamEvent(event upstream.Event) {
 		m.recheckRoots(node)
 	case !isSameChain(node.spec, m.spec):
 		m.recheckRoots(node)
-	case event.Kind == upstream.Head:
+	case event.Kind == exchange.Head:
 		node.stream.silentSince, node.stream.reconnect = 0, job{}
 		copy(node.recentHeads[1:], node.recentHeads[:])
 		node.recentHeads[0] = event
 		m.applyHead(node, event)
-	case event.Kind == upstream.ChainReorg:
+	case event.Kind == exchange.ChainReorg:
 		m.applyChainReorg(node, event)
 	}
 }
 
-func (m *Machine) applyStreamClosed(node *upstreamNode, event upstream.Event) {
+func (m *Machine) applyStreamClosed(node *upstreamNode, event exchange.Event) {
 	stream := &node.stream
 	wasOpen := stream.phase == streamOpen
 	stream.phase, stream.earlyEvents, node.lastError = streamClosed, nil, event.Err

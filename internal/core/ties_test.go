@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
-var connectionRefused = upstream.Response{Err: errors.New("connection refused")}
+var connectionRefused = exchange.Response{Err: errors.New("connection refused")}
 
 // disconnectUpstream closes the upstream's stream and refuses its requests until offset into slot.
 func (f *fixture) disconnectUpstream(index int, slot duty.Slot, offset time.Duration) {
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == index }
-	f.sendInput(upstream.Event{Upstream: index, Kind: upstream.StreamClosed})
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == index }
+	f.sendInput(exchange.Event{Upstream: index, Kind: exchange.StreamClosed})
 	for remaining := f.spec.SlotStart(slot).Add(offset).Sub(f.sample.Wall); remaining >= 0; remaining -= 100 * time.Millisecond {
 		f.advanceTo(slot, offset-remaining)
 		f.failPendingRequests(connectionRefused)
@@ -64,7 +64,7 @@ func TestUnreachableUpstreamIsRetriedTwicePerShortSlot(t *testing.T) {
 	f.startMachine()
 	f.disconnectUpstream(1, testSlot+10, 0)
 	f.advanceTo(testSlot+10, time.Second)
-	if !slices.ContainsFunc(f.pending, func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec }) {
+	if !slices.ContainsFunc(f.pending, func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }) {
 		t.Fatal("no request was sent within 1 s of the last failure")
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // upstreamNode is what the machine knows about one beacon node.
@@ -47,7 +47,7 @@ type upstreamNode struct {
 	// lastHead supplies the roots of boundaries that are reached before the next event.
 	lastHead headEvent
 	// recentHeads holds the last head events, newest first.
-	recentHeads [8]upstream.Event
+	recentHeads [8]exchange.Event
 	// replacedHead is the event that preceded the last chain_reorg.
 	replacedHead headEvent
 }

@@ -8,7 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 var unresolvedRoot duty.Root
@@ -34,7 +34,7 @@ func TestProbeFromTheBranchBeforeTwoReorgsIsNotTrusted(t *testing.T) {
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 2})
 	f.nodes[0].branch = 0
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.advanceTo(testSlot, 6*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 	f.nodes[0].branch = 2
@@ -57,7 +57,7 @@ func TestLeaseOfAnImpliedRootIsRenewedInTime(t *testing.T) {
 
 func TestNewBoundaryIsNotProbedBeforeEveryUpstreamClockReachesIt(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot && r.Epoch == testEpoch+2 }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot && r.Epoch == testEpoch+2 }
 	f.machine.upstreams[0].probePhase = 0 // The earliest of the random probe times.
 	for expectedCount, offset := range []time.Duration{999 * time.Millisecond, time.Second} {
 		if f.advanceTo(f.spec.FirstSlot(testEpoch+1), offset); len(f.pending) != expectedCount {
@@ -80,13 +80,13 @@ func TestPredictedProposersAreRequestedAgainWithoutBackoff(t *testing.T) {
 
 func TestV1ProposersAreNotKeyedByARootFromBeforeAReorg(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch } // The duties, and the probe of R(9).
+	f.isHeld = func(r exchange.Request) bool { return r.Epoch == testEpoch } // The duties, and the probe of R(9).
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.advanceTo(testSlot, 5*time.Second)
 	// A restart of the upstream hides a second reorg, and the machine has no earlier R(10) to compare with.
 	f.nodes[0].branch = 2
 	f.machine.upstreams[0].lastHead, f.machine.findBoundary(testEpoch).reports[0] = headEvent{}, report{}
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.answerFetch(dutyset.ProposerEndpoint, testEpoch, duty.Root{10, 2})
 	if f.machine.findTrack(dutyset.ProposerEndpoint, testEpoch).isUsable() {
 		t.Fatal("the proposers of branch 2 can fire under the root of branch 1")
@@ -99,7 +99,7 @@ func TestV1ProposersAreNotKeyedByARootFromBeforeAReorg(t *testing.T) {
 func TestSyncDutiesAreUsedOnlyAfterTheChainIsVerifiedAgain(t *testing.T) {
 	for chainRoot, expected := range map[duty.Root]bool{{1}: true, {2}: false} {
 		f := newFixture(t, 1, 0)
-		f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchSpec && r.Spec != nil } // All but the first.
+		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec && r.Spec != nil } // All but the first.
 		f.startMachineWithLateStreams()
 		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 		if syncTrack.isUsable() {
@@ -114,10 +114,10 @@ func TestSyncDutiesAreUsedOnlyAfterTheChainIsVerifiedAgain(t *testing.T) {
 
 func TestStreamStaysOpenIfItMissedOnlyAnEarlierHead(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth }
 	f.advanceTo(testSlot+1, 2*time.Second)
 	f.nodes[0].headSlot++
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.advanceTo(testSlot+1, 3*time.Second)
 	f.isHeld = nil
 	if f.advanceTo(testSlot+8, 0); f.closedStreamCount != 0 {
@@ -127,7 +127,7 @@ func TestStreamStaysOpenIfItMissedOnlyAnEarlierHead(t *testing.T) {
 
 func TestNextEpochIsNotFetchedWhileTheCurrentOneFails(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties }
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.answerFetch(dutyset.AttesterEndpoint, testEpoch, duty.Root{9})
 	if slices.ContainsFunc(f.pending, selectFetches(dutyset.AttesterEndpoint, testEpoch+1)) {
@@ -140,9 +140,9 @@ func TestNextEpochIsNotFetchedWhileTheCurrentOneFails(t *testing.T) {
 
 func TestRejoiningUpstreamDoesNotInterruptAVerifiedRoot(t *testing.T) {
 	f := newFixture(t, 2, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 1 }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == 1 }
 	f.advanceTo(testSlot+3, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 1 && r.Epoch == testEpoch }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == 1 && r.Epoch == testEpoch }
 	f.advanceTo(testSlot+3, time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
@@ -152,7 +152,7 @@ func TestFirstFiringWaitsForTheVote(t *testing.T) {
 		f := newFixture(t, 3, 0)
 		f.advanceTo(testSlot, 10*time.Second)
 		f.nodes[0].branch, f.firedRoots = 1, nil
-		f.isHeld = func(r upstream.Request) bool { return r.Upstream != 0 && r.Kind != upstream.FetchSpec }
+		f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 && r.Kind != exchange.FetchSpec }
 		f.startMachine()
 		f.advanceTo(testSlot, 10*time.Second+majorityDelay)
 		f.isHeld = nil
@@ -168,8 +168,8 @@ func TestReorgDepthCountsFromTheLastAnnouncedHead(t *testing.T) {
 	f.announceHead(0, testNode{headSlot: testSlot})
 	f.nodes[0].headSlot = testSlot + 2
 	f.advanceTo(testSlot+2, 11*time.Second)
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot + 2, Depth: uint64(testSlot - f.spec.FirstSlot(testEpoch) + 2)})
+	f.isHeld = func(exchange.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot + 2, Depth: uint64(testSlot - f.spec.FirstSlot(testEpoch) + 2)})
 	f.assertVerifiedRoot(duty.Attester, testEpoch+1, unresolvedRoot)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
@@ -184,7 +184,7 @@ func TestLookupStaysValidWhenItsSourceLaterSyncs(t *testing.T) {
 
 func TestProbeBetweenTwoUnannouncedBranchesIsNotTrusted(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	reorg := upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100}
+	reorg := exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100}
 	f.sendInput(reorg)
 	f.nodes[0].branch = 1
 	f.sendInput(reorg)
@@ -198,7 +198,7 @@ func TestRepeatedRootIsDistrustedIfOnlyTheLowerHeadReachesIt(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.announceHead(0, testNode{headSlot: testSlot})
 	depth := uint64(testSlot - f.spec.FirstSlot(testEpoch))
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot - 2, Block: duty.Root{0, 1}, Depth: depth})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot - 2, Block: duty.Root{0, 1}, Depth: depth})
 	f.assertUnresolvedUntil(testEpoch+1, testSlot+1, 2*time.Second)
 	f.announceHead(0, testNode{headSlot: testSlot + 1})
 	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10})
@@ -206,9 +206,9 @@ func TestRepeatedRootIsDistrustedIfOnlyTheLowerHeadReachesIt(t *testing.T) {
 
 func TestFirstRootAfterAChainReorgFiresButIsNotVerified(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot || r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot || r.Kind == exchange.FetchDuties }
 	f.startMachine()
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Block: duty.Root{0, 1}, Depth: 100})
 	f.isHeld, f.firedRoots = nil, nil
 	f.assertUnresolvedUntil(testEpoch, testSlot+1, 2*time.Second)
 	f.assertFiredRoots(duty.Root{9}, duty.Root{9}) // The proposals of both slots.
@@ -219,7 +219,7 @@ func TestFirstRootAfterAChainReorgFiresButIsNotVerified(t *testing.T) {
 func TestPastEpochIsNotKeyedByARootOfAnotherBranch(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.advanceTo(lastSlot, 11*time.Second)
-	f.isHeld = func(r upstream.Request) bool { return r.Epoch > testEpoch }
+	f.isHeld = func(r exchange.Request) bool { return r.Epoch > testEpoch }
 	f.startMachine()
 	f.nodes[0].branch, f.isHeld = 1, nil // R(9) is known from branch 0, and R(10) comes from branch 1.
 	f.sendInput(Wakeup{})
@@ -241,14 +241,14 @@ func TestLostLastBlockLeavesEarlierRootsVerified(t *testing.T) {
 	f.advanceTo(lastSlot-1, 11*time.Second)
 	f.announceHead(0, testNode{headSlot: lastSlot - 1})
 	f.advanceTo(lastSlot+1, 900*time.Millisecond)
-	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch+1 }
+	f.isHeld = func(r exchange.Request) bool { return r.Epoch == testEpoch+1 }
 	f.advanceTo(lastSlot+1, 1100*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10})
 }
 
 func TestForwardClockStepDoesNotEndTheDistrustOfAnOldBranch(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
 	f.sample.Wall = f.sample.Wall.Add(time.Second)
 	f.advanceTo(testSlot, 4500*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
@@ -257,7 +257,7 @@ func TestForwardClockStepDoesNotEndTheDistrustOfAnOldBranch(t *testing.T) {
 func TestReorgJustBeforeABoundaryDelaysItsFirstRoot(t *testing.T) {
 	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.advanceTo(lastSlot, 11400*time.Millisecond)
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 1})
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 1})
 	f.advanceTo(lastSlot+1, 0)
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
 	f.firedRoots = nil
@@ -274,18 +274,18 @@ func TestClosingASilentStreamKeepsTheLease(t *testing.T) {
 	if f.advanceTo(testSlot+11, 0); f.closedStreamCount != 1 {
 		t.Fatalf("the stream was closed %d times, expected once", f.closedStreamCount)
 	}
-	f.isHeld = func(upstream.Request) bool { return true }
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.isHeld = func(exchange.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 }
 
 func TestUpstreamThatCatchesUpDoesNotContestAnUnchangedRoot(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.nodes[2] = testNode{headSlot: testSlot, branch: 1, forkEpoch: testEpoch}
-	f.isHeld = func(r upstream.Request) bool { return r.Upstream == 2 }
+	f.isHeld = func(r exchange.Request) bool { return r.Upstream == 2 }
 	f.announceHead(0, f.nodes[2])
 	f.announceHead(1, f.nodes[2])
-	f.isHeld = func(r upstream.Request) bool { return r.Epoch == testEpoch }
+	f.isHeld = func(r exchange.Request) bool { return r.Epoch == testEpoch }
 	f.sendInput(Wakeup{})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 	f.assertVerifiedRoot(duty.Attester, testEpoch+1, duty.Root{10, 1})
@@ -293,7 +293,7 @@ func TestUpstreamThatCatchesUpDoesNotContestAnUnchangedRoot(t *testing.T) {
 
 func TestReorgInAHeadBeyondTheCursorUnverifiesTheUnnamedRoot(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.isHeld = func(exchange.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: lastSlot + 1, branch: 1})
 	f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 }
@@ -301,8 +301,8 @@ func TestReorgInAHeadBeyondTheCursorUnverifiesTheUnnamedRoot(t *testing.T) {
 func TestHeadThatRevertsAnAnnouncedReorgIsTrusted(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.nodes[0].branch = 1
-	f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
+	f.isHeld = func(exchange.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: testSlot})
 	f.nodes[0].branch, f.isHeld = 1, nil
 	f.machine.recheckRoots(f.machine.upstreams[0]) // The probes are answered from the old branch.
@@ -312,7 +312,7 @@ func TestHeadThatRevertsAnAnnouncedReorgIsTrusted(t *testing.T) {
 
 func TestLookupFromASyncingUpstreamIsIgnored(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.LookUpValidators }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.LookUpValidators }
 	f.advanceTo(testSlot+32, 0)
 	f.nodes[0].isSyncing = true
 	f.advanceTo(testSlot+42, 0)
@@ -327,7 +327,7 @@ func TestRevertThatOnlyChainReorgAnnouncesIsFollowedAtOnce(t *testing.T) {
 	f.announceHead(0, testNode{headSlot: testSlot})
 	for index, branch := range []byte{1, 0} {
 		f.nodes[0].branch = branch
-		f.sendInput(upstream.Event{Kind: upstream.ChainReorg, Slot: testSlot, Depth: 100})
+		f.sendInput(exchange.Event{Kind: exchange.ChainReorg, Slot: testSlot, Depth: 100})
 		f.advanceTo(testSlot, time.Duration(3100+100*index)*time.Millisecond)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, branch})
 	}
@@ -337,7 +337,7 @@ func TestRootThatWasNeverServedIsNotReplacedAfterAReconnect(t *testing.T) {
 	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.advanceTo(lastSlot, 9*time.Second)
 	f.announceHead(0, testNode{headSlot: lastSlot}) // Its block is R(11), which the probes then contradict.
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.advanceTo(lastSlot+1, time.Second)
 	f.assertVerifiedRoot(duty.Proposer, testEpoch+1, unresolvedRoot)
 }
@@ -345,7 +345,7 @@ func TestRootThatWasNeverServedIsNotReplacedAfterAReconnect(t *testing.T) {
 func TestForkAdoptedDuringItsEpochAddsItsDutiesAndExcludesObsoleteUpstreams(t *testing.T) {
 	f := newFixture(t, 2, 0)
 	f.spec.GloasForkEpoch = testEpoch
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.advanceTo(testSlot, 4*time.Second)
 	f.assertVerifiedRoot(duty.PayloadAttester, testEpoch, duty.Root{10})
 	if f.machine.isVoter(f.machine.upstreams[1]) {
@@ -375,7 +375,7 @@ func TestSyncDutiesOfTheEpochAfterAltairWaitForTheFork(t *testing.T) {
 	f := newFixture(t, 1, duty.FarFutureEpoch)
 	f.spec.SlotsPerEpoch = 4 // The next epoch is then always due soon.
 	f.spec.AltairForkEpoch = f.spec.EpochOf(testSlot + 4)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchDuties }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchDuties }
 	f.startMachine()
 	f.machine.prefetchPhase = 0
 	for _, offset := range []time.Duration{900 * time.Millisecond, time.Second} {
@@ -398,9 +398,9 @@ func TestBackoffEndsAtGenesis(t *testing.T) {
 func TestOldEventOfAStreamThatClosedDuringAPauseDoesNotOverruleProbes(t *testing.T) {
 	f := newFixture(t, 1, 0)
 	f.sample = clock.Sample{Wall: f.sample.Wall.Add(time.Minute), Monotonic: f.sample.Monotonic + time.Minute}
-	f.isHeld = func(upstream.Request) bool { return true }
+	f.isHeld = func(exchange.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: testSlot + 1})
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	f.nodes[0].branch, f.isHeld = 1, nil
 	f.advanceTo(testSlot+5, 4*time.Second)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 1})
@@ -411,7 +411,7 @@ func TestReorgWithoutHeadIsFollowedOnUpstreamsThatWereNeverProbed(t *testing.T) 
 	for slot := testSlot; slot <= testSlot+2; slot++ {
 		for _, offset := range []time.Duration{3 * time.Second, 9 * time.Second} { // Frequent events leave no lease to probe.
 			f.advanceTo(slot, offset)
-			f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.ProbeRoot }
+			f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.ProbeRoot }
 			for index := range f.nodes {
 				f.announceHead(index, testNode{headSlot: slot, branch: 1})
 			}
@@ -419,7 +419,7 @@ func TestReorgWithoutHeadIsFollowedOnUpstreamsThatWereNeverProbed(t *testing.T) 
 	}
 	for index := range f.nodes {
 		f.nodes[index].branch = 2
-		f.sendInput(upstream.Event{Upstream: index, Kind: upstream.ChainReorg, Slot: testSlot + 2, Depth: 100})
+		f.sendInput(exchange.Event{Upstream: index, Kind: exchange.ChainReorg, Slot: testSlot + 2, Depth: 100})
 	}
 	f.isHeld = nil
 	f.advanceTo(testSlot+2, 9100*time.Millisecond)
@@ -434,14 +434,14 @@ func TestSlowSlotCheckIsHedgedWhileTheClockIsUnconfirmed(t *testing.T) {
 	f.machine = New(config)
 	f.sendInput(Wakeup{})
 	f.advanceTo(testSlot+1, 0)
-	f.isHeld = func(r upstream.Request) bool { return r.Kind == upstream.FetchHealth && r.Upstream > 0 }
+	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth && r.Upstream > 0 }
 	f.advanceTo(testSlot+1, 100*time.Millisecond) // The first check after the boundary is sent at 20 ms.
 	if f.machine.now.Confirmed {
 		t.Fatal("1 of 3 upstreams confirmed the clock")
 	}
 	stalled := slices.Clone(f.pending)
-	f.isHeld = func(r upstream.Request) bool {
-		return slices.ContainsFunc(stalled, func(held upstream.Request) bool { return held.ID == r.ID })
+	f.isHeld = func(r exchange.Request) bool {
+		return slices.ContainsFunc(stalled, func(held exchange.Request) bool { return held.ID == r.ID })
 	}
 	if f.advanceTo(testSlot+1, 500*time.Millisecond); !f.machine.now.Confirmed {
 		t.Fatal("the clock is unconfirmed 480 ms after 2 of 3 slot checks stalled, expected hedges to confirm it")
@@ -464,7 +464,7 @@ func TestRequestsInFlightAreCancelledWhenTheChainDiffers(t *testing.T) {
 	f.isHeld = selectFetches(dutyset.SyncEndpoint, testEpoch)
 	f.startMachine()
 	f.spec.GenesisValidatorsRoot = duty.Root{2}
-	f.sendInput(upstream.Event{Kind: upstream.StreamClosed})
+	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 	if count := len(f.machine.findTrack(dutyset.SyncEndpoint, testEpoch).fetchJob.inFlight); count != 0 {
 		t.Errorf("%d sync requests are still in flight at the other chain, expected 0", count)
 	}

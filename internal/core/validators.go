@@ -5,7 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/upstream"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // lookupValidityEpochs is how long a validator that a lookup did not find certainly has no duty. An activation is
@@ -41,7 +41,7 @@ func (m *Machine) lookUpValidators() {
 			return (node == v.source && v.awaitsSourceHealth) || m.wouldOutdateLookup(node) ||
 				(node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getLookupEpoch()))
 		})
-		m.sendNextAttempt(&v.lookupJob, upstream.Request{Kind: upstream.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
+		m.sendNextAttempt(&v.lookupJob, exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, sources, isUrgent)
 	}
 }
 
@@ -71,7 +71,7 @@ func (m *Machine) isHeadBehind(headSlot duty.Slot, epoch duty.Epoch) bool {
 }
 
 // checkLookupSource dates a lookup that ran beside its source's first health request.
-func (m *Machine) checkLookupSource(node *upstreamNode, health upstream.Health) {
+func (m *Machine) checkLookupSource(node *upstreamNode, health exchange.Health) {
 	if v := &m.validators; v.source == node && v.awaitsSourceHealth {
 		v.sourceHeadSlot, v.awaitsSourceHealth, v.lookupJob.retryAt = health.HeadSlot, false, 0
 		if health.Syncing {

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/telemetry"
-	"bifrost.internal/dutyd/internal/upstream"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -24,7 +24,7 @@ func TestMetricReference(t *testing.T) {
 		}
 	})
 	require.NoError(t, err)
-	observer.ObserveRequest("upstream", upstream.Request{}, upstream.Response{}, 0)
+	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
 	families, err := registry.Gather()
 	require.NoError(t, err)
 

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // metrics is a single collector, so that registration succeeds or fails as a whole.
@@ -109,7 +109,7 @@ func (m *metrics) observeDuty(event *record.Record) {
 }
 
 // classifyResponse returns the value of the result label.
-func classifyResponse(response *upstream.Response) string {
+func classifyResponse(response *exchange.Response) string {
 	switch {
 	case response.Err == nil:
 		return "success"

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // Telemetry holds one scheduler's metrics and log state.
@@ -68,7 +68,7 @@ func (t *Telemetry) ObserveStatus(status duty.NodeStatus) {
 }
 
 // ObserveRequest counts a completed request to the upstream named upstreamName, and logs it at debug level.
-func (t *Telemetry) ObserveRequest(upstreamName string, request upstream.Request, response upstream.Response, duration time.Duration) {
+func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request, response exchange.Response, duration time.Duration) {
 	kind, result := request.Kind.String(), classifyResponse(&response)
 	t.metrics.requests.WithLabelValues(upstreamName, kind, result).Inc()
 	if response.Err == nil {

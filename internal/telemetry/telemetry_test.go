@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 type fixture struct {
@@ -188,11 +188,11 @@ func TestGaugesFollowStatus(t *testing.T) {
 func TestRequestResults(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		failure := errors.New("failure")
-		for result, response := range map[string]upstream.Response{
+		for result, response := range map[string]exchange.Response{
 			"success": {}, "cancelled": {Err: context.Canceled}, "no_response": {Err: failure}, "invalid_body": {Err: failure, StatusCode: 200},
 			"rejected": {Err: failure, StatusCode: 400}, "rate_limited": {Err: failure, StatusCode: 429}, "server_error": {Err: failure, StatusCode: 503},
 		} {
-			f.ObserveRequest("a", upstream.Request{Kind: upstream.FetchDuties}, response, time.Second)
+			f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchDuties}, response, time.Second)
 			f.assertSamples(`dutyd_upstream_requests_total{kind="duties",result="` + result + `",upstream="a"} 1`)
 		}
 		f.assertSamples(`dutyd_upstream_request_duration_seconds_sum{kind="duties",upstream="a"} 1`)

@@ -10,9 +10,9 @@ import (
 	"bifrost.internal/dutyd/internal/beacon"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // NewNode returns a node with config, on a chain of validatorCount validators whose genesis is now.
@@ -37,9 +37,9 @@ func NewClient(t testing.TB, url string, httpClient *http.Client) *beacon.Client
 }
 
 // NewRequests divides the validators 0 to validatorCount-1 into batchCount requests for the attesters of epoch 0.
-func NewRequests(t testing.TB, validatorCount, batchCount int) []upstream.Request {
+func NewRequests(t testing.TB, validatorCount, batchCount int) []exchange.Request {
 	t.Helper()
-	requests := make([]upstream.Request, batchCount)
+	requests := make([]exchange.Request, batchCount)
 	for batch := range requests {
 		var validators []duty.Validator
 		var rows []dutyset.LookupRow
@@ -52,7 +52,7 @@ func NewRequests(t testing.TB, validatorCount, batchCount int) []upstream.Reques
 		if err != nil {
 			t.Fatal(err)
 		}
-		requests[batch] = upstream.Request{Kind: upstream.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: dutysettest.ApplyLookup(registry, rows), Endpoint: dutyset.AttesterEndpoint}
+		requests[batch] = exchange.Request{Kind: exchange.FetchDuties, Spec: &duty.ChainSpec{SlotsPerEpoch: 32}, Registry: dutysettest.ApplyLookup(registry, rows), Endpoint: dutyset.AttesterEndpoint}
 	}
 	return requests
 }

@@ -9,10 +9,10 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
-	"bifrost.internal/dutyd/internal/upstream"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -43,7 +43,7 @@ type fleet struct {
 	seats       []*seat
 	queues      []fleetQueue
 	// requestCounts holds the HTTP requests sent in each second, by kind.
-	requestCounts [][upstream.FetchDuties + 1]int
+	requestCounts [][exchange.FetchDuties + 1]int
 }
 
 // seat is one process of a fleet.
@@ -78,7 +78,7 @@ func newFleet(t *testing.T, scenario *Scenario, config fleetConfig) *fleet {
 	f := &fleet{simulation: s, fleetConfig: config, queues: make([]fleetQueue, config.upstreamCount)}
 	f.serviceTime = fleetRoundTime / time.Duration(config.seatsPerUpstream)
 	f.queueLength = beaconnode.DefaultQueueLength * config.seatsPerUpstream / fullSeatsPerUpstream
-	f.requestCounts = make([][upstream.FetchDuties + 1]int, scenario.getDuration()/time.Second)
+	f.requestCounts = make([][exchange.FetchDuties + 1]int, scenario.getDuration()/time.Second)
 	for index := range config.upstreamCount * config.seatsPerUpstream {
 		var validators []duty.Validator
 		for offset := range seatValidatorCount {
@@ -118,9 +118,10 @@ func (s *seat) stepMachine(input core.Input) {
 	for _, requestID := range effects.CancelRequests {
 		s.cancelRequest(requestID)
 	}
-	for _, index := range effects.OpenStreams {
+	for _, subscription := range effects.OpenStreams {
+		index := subscription.Upstream
 		s.scheduleAfter(2*siteRoundTrip, func() {
-			s.sendEvents(upstream.Event{Upstream: index, Kind: upstream.StreamOpened})
+			s.sendEvents(exchange.Event{Upstream: index, Kind: exchange.StreamOpened})
 			s.followHead(index, s.chain.GetHead(s.now))
 		})
 	}
@@ -134,7 +135,7 @@ func (s *seat) stepMachine(input core.Input) {
 	}
 }
 
-func (s *seat) sendEvents(events ...upstream.Event) {
+func (s *seat) sendEvents(events ...exchange.Event) {
 	index := events[0].Upstream
 	delay := s.random.drawDuration(0, maxEventDelay) + s.drawTransitTime(index, dataRetransmissionTimeout)
 	s.lastEventAt[index] = max(s.lastEventAt[index], s.elapsed+delay) // A stream delivers in order.
@@ -148,13 +149,13 @@ func (s *seat) sendEvents(events ...upstream.Event) {
 func (s *seat) followHead(index int, previous chain.Block) {
 	s.scheduleAt(s.chain.GetNextHeadTime(s.now), func() {
 		c, head := s.chain, s.chain.GetHead(s.now)
-		var events []upstream.Event
+		var events []exchange.Event
 		if depth := previous.Slot - c.GetCommonAncestor(previous, head).Slot; depth > 0 {
-			events = append(events, upstream.Event{Upstream: index, Kind: upstream.ChainReorg, Slot: head.Slot, Block: head.Root, Depth: uint64(depth)})
+			events = append(events, exchange.Event{Upstream: index, Kind: exchange.ChainReorg, Slot: head.Slot, Block: head.Root, Depth: uint64(depth)})
 		}
 		if epoch := c.GetEpoch(head.Slot); head.Root != previous.Root {
-			s.sendEvents(append(events, upstream.Event{
-				Upstream: index, Kind: upstream.Head, Slot: head.Slot, Block: head.Root,
+			s.sendEvents(append(events, exchange.Event{
+				Upstream: index, Kind: exchange.Head, Slot: head.Slot, Block: head.Root,
 				PreviousRoot: c.GetBoundaryRoot(head, epoch-1), CurrentRoot: c.GetBoundaryRoot(head, epoch),
 			})...)
 		}

@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"time"
 
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 const (
@@ -61,9 +61,9 @@ func (s *seat) drawConnectTime(upstreamIndex int) time.Duration {
 }
 
 // sendRequest applies latency and capacity in the same order as beaconnode.
-func (s *seat) sendRequest(request *upstream.Request) {
+func (s *seat) sendRequest(request *exchange.Request) {
 	serverIndex, remainingCount := s.getServerIndex(request.Upstream), 1
-	if request.Kind == upstream.FetchSpec {
+	if request.Kind == exchange.FetchSpec {
 		remainingCount = 2 // Genesis and spec.
 	}
 	for range remainingCount {
@@ -112,7 +112,7 @@ func (r *fleetRequest) leaveQueue() bool {
 	return true
 }
 
-func (f *fleet) buildResponse(serverIndex int, request *upstream.Request, isRejected bool) upstream.Response {
+func (f *fleet) buildResponse(serverIndex int, request *exchange.Request, isRejected bool) exchange.Response {
 	response := newFailure(http.StatusTooManyRequests)
 	response.RetryAfter = (time.Duration(f.queueLength)*f.serviceTime + time.Second).Truncate(time.Second)
 	if server := f.upstreams[serverIndex]; !isRejected {

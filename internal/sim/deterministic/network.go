@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // network holds a process's connections. Its slices have an element per upstream.
@@ -24,7 +24,7 @@ type network struct {
 
 // requestKey identifies the attempts that ask for the same information.
 type requestKey struct {
-	kind     upstream.RequestKind
+	kind     exchange.RequestKind
 	endpoint dutyset.Endpoint
 	upstream int
 	epoch    duty.Epoch
@@ -52,7 +52,8 @@ func (p *process) applyNetworkEffects(effects *core.Effects) {
 	for _, requestID := range effects.CancelRequests {
 		delete(p.network.inFlight, requestID)
 	}
-	for _, index := range effects.OpenStreams {
+	for _, subscription := range effects.OpenStreams {
+		index := subscription.Upstream
 		p.openStream(index)
 	}
 	for _, index := range effects.CloseStreams {
@@ -60,9 +61,9 @@ func (p *process) applyNetworkEffects(effects *core.Effects) {
 	}
 }
 
-func (p *process) drawLatency(request *upstream.Request) time.Duration {
+func (p *process) drawLatency(request *exchange.Request) time.Duration {
 	key := requestKey{request.Kind, request.Endpoint, request.Upstream, request.Epoch}
-	if request.Kind == upstream.FetchDuties || request.Kind == upstream.LookUpValidators {
+	if request.Kind == exchange.FetchDuties || request.Kind == exchange.LookUpValidators {
 		key.upstream = 0 // Any upstream can answer.
 	}
 	profile := p.scenario.getLatencyProfile()
@@ -78,10 +79,10 @@ func (p *process) drawLatency(request *upstream.Request) time.Duration {
 }
 
 // sendRequest lets the upstream evaluate request at a uniformly random point of its latency.
-func (p *process) sendRequest(request *upstream.Request) {
+func (p *process) sendRequest(request *exchange.Request) {
 	p.counts[CountRequests]++
 	p.network.inFlight[request.ID] = true
-	if request.Kind == upstream.FetchDuties {
+	if request.Kind == exchange.FetchDuties {
 		p.triggerFaults(TriggerFetch)
 	}
 	latency := p.drawLatency(request)
@@ -89,7 +90,7 @@ func (p *process) sendRequest(request *upstream.Request) {
 	p.scheduleAfter(latency-responseDelay, func() { p.evaluateRequest(request, responseDelay) })
 }
 
-func (p *process) evaluateRequest(request *upstream.Request, responseDelay time.Duration) {
+func (p *process) evaluateRequest(request *exchange.Request, responseDelay time.Duration) {
 	if p.process != p || !p.network.inFlight[request.ID] {
 		return
 	}
@@ -98,15 +99,15 @@ func (p *process) evaluateRequest(request *upstream.Request, responseDelay time.
 	switch hang := view.FindFault(beaconnode.FaultHang); {
 	case hang == nil || view.HasFault(beaconnode.FaultCutOff):
 		p.deliverResponse(request, server.answerRequest(request, &view), responseDelay)
-	case hang.End.Sub(p.now) > upstream.RequestTimeout:
-		p.deliverResponse(request, newFailure(0), upstream.RequestTimeout)
+	case hang.End.Sub(p.now) > exchange.RequestTimeout:
+		p.deliverResponse(request, newFailure(0), exchange.RequestTimeout)
 	default:
 		p.scheduleAt(server.node.GetNextChangeTime(&view, p.now), func() { p.evaluateRequest(request, responseDelay) })
 	}
 }
 
 // deliverResponse also delivers the response of a request that is cancelled meanwhile, which the machine must ignore.
-func (p *process) deliverResponse(request *upstream.Request, response upstream.Response, delay time.Duration) {
+func (p *process) deliverResponse(request *exchange.Request, response exchange.Response, delay time.Duration) {
 	delete(p.network.inFlight, request.ID)
 	response.RequestID = request.ID
 	if response.Set != nil {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // receivedEvents is what one upstream has told a process.
@@ -22,14 +22,14 @@ type receivedEvents struct {
 
 func (p *process) recordEvent(event sentEvent) {
 	view := p.upstreams[event.Upstream].node.GetView(beaconnode.EndpointAttester, event.sentAt)
-	if view.HasFault(beaconnode.FaultOtherChain) && event.Kind != upstream.StreamClosed {
+	if view.HasFault(beaconnode.FaultOtherChain) && event.Kind != exchange.StreamClosed {
 		return
 	}
 	switch received := &p.network.received[event.Upstream]; event.Kind {
-	case upstream.Head:
+	case exchange.Head:
 		received.lastHead, received.conclusiveReorgs, received.hasOneReorg = event, nil, false
 		received.headTimes = append(received.headTimes, event.sentAt)
-	case upstream.ChainReorg:
+	case exchange.ChainReorg:
 		received.hasOneReorg = event.sentAt.After(received.lastHead.sentAt) && !received.lastReorg.sentAt.After(received.lastHead.sentAt)
 		received.lastReorg = event
 		if event.isContiguous {
@@ -42,12 +42,12 @@ func (p *process) recordEvent(event sentEvent) {
 		if view.HasFault(beaconnode.FaultReorgWithoutHead) && epoch <= p.scenario.Chain.FuluEpoch && epoch > p.chain.GetEpoch(p.chain.GetSlot(event.sentAt)) {
 			p.counts[CountBoundaryReorgs]++
 		}
-	case upstream.StreamClosed:
+	case exchange.StreamClosed:
 		// The last events of a stream that closed during a pause can be of any age, unless their slot is recent.
 		if p.now.Sub(event.sentAt) > maxEventDelay && p.chain.GetSlot(p.now) >= max(received.lastHead.Slot, received.lastReorg.Slot)+2 {
 			*received = receivedEvents{}
 		}
-	case upstream.StreamOpened:
+	case exchange.StreamOpened:
 	}
 }
 

@@ -3,8 +3,8 @@ package deterministic
 import (
 	"time"
 
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 const maxEventDelay = 50 * time.Millisecond
@@ -21,7 +21,7 @@ type stream struct {
 }
 
 type sentEvent struct {
-	upstream.Event
+	exchange.Event
 	sentAt       time.Time
 	isContiguous bool
 	// followsGap is true if the stream may have missed the upstream's previous head.
@@ -63,25 +63,25 @@ func (s *stream) acceptConnection() {
 		s.closeStream(failure.RetryAfter)
 	} else if !s.view.HasFault(beaconnode.FaultHang) {
 		s.isOpen = true
-		s.sendEvent(upstream.Event{Kind: upstream.StreamOpened})
+		s.sendEvent(exchange.Event{Kind: exchange.StreamOpened})
 	}
 }
 
 func (s *stream) closeStream(retryAfter time.Duration) {
 	if !s.isClosed {
 		s.isClosed = true
-		s.sendEvent(upstream.Event{Kind: upstream.StreamClosed, Err: errInjected, RetryAfter: retryAfter})
+		s.sendEvent(exchange.Event{Kind: exchange.StreamClosed, Err: errInjected, RetryAfter: retryAfter})
 	}
 }
 
 func (s *stream) announceHead(reorgDepth uint64) {
 	c, head := s.view.Chain, s.view.Head
 	epoch := c.GetEpoch(head.Slot)
-	headEvent := upstream.Event{
-		Kind: upstream.Head, Slot: head.Slot, Block: head.Root,
+	headEvent := exchange.Event{
+		Kind: exchange.Head, Slot: head.Slot, Block: head.Root,
 		PreviousRoot: c.GetBoundaryRoot(head, max(epoch, 1)-1), CurrentRoot: c.GetBoundaryRoot(head, epoch),
 	}
-	reorgEvent := upstream.Event{Kind: upstream.ChainReorg, Slot: head.Slot, Block: head.Root, Depth: reorgDepth}
+	reorgEvent := exchange.Event{Kind: exchange.ChainReorg, Slot: head.Slot, Block: head.Root, Depth: reorgDepth}
 	switch {
 	case reorgDepth == 0:
 		s.sendUnlessLost(headEvent)
@@ -94,7 +94,7 @@ func (s *stream) announceHead(reorgDepth uint64) {
 	}
 }
 
-func (s *stream) sendUnlessLost(events ...upstream.Event) {
+func (s *stream) sendUnlessLost(events ...exchange.Event) {
 	for _, event := range events {
 		if fault := s.view.FindFault(beaconnode.FaultStreamLossy); fault == nil || !s.client.random.drawBool(fault.Probability) {
 			s.sendEvent(event)
@@ -104,10 +104,10 @@ func (s *stream) sendUnlessLost(events ...upstream.Event) {
 	}
 }
 
-func (s *stream) sendEvent(event upstream.Event) {
+func (s *stream) sendEvent(event exchange.Event) {
 	event.Upstream = s.upstreamIndex
 	followsGap := !s.isContiguous
-	s.isContiguous = s.isContiguous || event.Kind == upstream.Head
+	s.isContiguous = s.isContiguous || event.Kind == exchange.Head
 	s.queue = append(s.queue, sentEvent{event, s.client.now, s.isContiguous, followsGap})
 	s.client.scheduleTask(s.client.random.drawDuration(0, maxEventDelay), s.deliverEvent)
 }
@@ -117,7 +117,7 @@ func (s *stream) deliverEvent() {
 	s.queue = s.queue[1:]
 	s.client.recordEvent(event)
 	s.client.stepMachine(event.Event)
-	if event.Kind == upstream.ChainReorg {
+	if event.Kind == exchange.ChainReorg {
 		s.client.checkQueries()
 	}
 }

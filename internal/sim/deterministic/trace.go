@@ -5,8 +5,8 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 func (o *operator) writeTrace(format string, arguments ...any) {
@@ -44,10 +44,10 @@ func (p *process) traceStep(input core.Input, effects *core.Effects) {
 
 func formatInput(input core.Input) string {
 	switch input := input.(type) {
-	case upstream.Event:
+	case exchange.Event:
 		return fmt.Sprintf("u%d %s slot %d block %s roots %s %s depth %d", input.Upstream, [...]string{"opened", "closed", "head", "chain_reorg"}[input.Kind],
 			input.Slot, formatRoot(input.Block), formatRoot(input.PreviousRoot), formatRoot(input.CurrentRoot), input.Depth)
-	case upstream.Response:
+	case exchange.Response:
 		return fmt.Sprintf("response #%d %s", input.RequestID, formatResponse(input))
 	case record.Result:
 		return fmt.Sprintf("store result %v", input.Err)
@@ -55,7 +55,7 @@ func formatInput(input core.Input) string {
 	return fmt.Sprintf("%T", input)
 }
 
-func formatResponse(response upstream.Response) string {
+func formatResponse(response exchange.Response) string {
 	switch {
 	case response.Err != nil:
 		return fmt.Sprintf("status %d: %v", response.StatusCode, response.Err)

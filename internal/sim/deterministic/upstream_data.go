@@ -4,9 +4,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/internal/sim/chain"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 func buildSpec(c *chain.Chain) *duty.ChainSpec {
@@ -22,7 +22,7 @@ func buildSpec(c *chain.Chain) *duty.ChainSpec {
 	return spec
 }
 
-func lookUpValidators(request *upstream.Request, view *beaconnode.View) *dutyset.Registry {
+func lookUpValidators(request *exchange.Request, view *beaconnode.View) *dutyset.Registry {
 	headEpoch := view.Chain.GetEpoch(view.Head.Slot)
 	hideUnscheduled := func(epoch duty.Epoch) duty.Epoch {
 		if epoch > headEpoch+scheduleLeadEpochs {
@@ -54,7 +54,7 @@ func getDutyType(endpoint dutyset.Endpoint) duty.Type {
 	}[endpoint]
 }
 
-func buildSet(request *upstream.Request, view *beaconnode.View) (*dutyset.Set, error) {
+func buildSet(request *exchange.Request, view *beaconnode.View) (*dutyset.Set, error) {
 	dutyType, c := getDutyType(request.Endpoint), view.Chain
 	root := c.GetDependentRoot(dutyType, request.Epoch, view.Head)
 	duties := c.GetDuties(dutyType, request.Epoch, root)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/upstream"
 )
 
 // upstreamServer is a simulated beacon node behind the Beacon API client: it turns the node's views into the
@@ -49,18 +49,18 @@ func (u *upstreamServer) hadFault(since time.Time, kinds ...beaconnode.FaultKind
 	return false
 }
 
-func getEndpoint(request *upstream.Request) beaconnode.Endpoint {
+func getEndpoint(request *exchange.Request) beaconnode.Endpoint {
 	return [...]beaconnode.Endpoint{
-		upstream.FetchSpec:        beaconnode.EndpointSpec,
-		upstream.FetchHealth:      beaconnode.EndpointSyncing,
-		upstream.ProbeRoot:        beaconnode.EndpointAttester,
-		upstream.LookUpValidators: beaconnode.EndpointValidators,
-		upstream.FetchDuties:      beaconnode.Endpoint(request.Endpoint.String()),
+		exchange.FetchSpec:        beaconnode.EndpointSpec,
+		exchange.FetchHealth:      beaconnode.EndpointSyncing,
+		exchange.ProbeRoot:        beaconnode.EndpointAttester,
+		exchange.LookUpValidators: beaconnode.EndpointValidators,
+		exchange.FetchDuties:      beaconnode.Endpoint(request.Endpoint.String()),
 	}[request.Kind]
 }
 
-func newFailure(statusCode int) upstream.Response {
-	response := upstream.Response{Err: errInjected, StatusCode: statusCode}
+func newFailure(statusCode int) exchange.Response {
+	response := exchange.Response{Err: errInjected, StatusCode: statusCode}
 	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
 		response.RetryAfter = time.Second
 	}
@@ -68,14 +68,14 @@ func newFailure(statusCode int) upstream.Response {
 }
 
 // findConnectionFailure returns the failure that view gives every request, including a subscription.
-func findConnectionFailure(view *beaconnode.View) (upstream.Response, bool) {
+func findConnectionFailure(view *beaconnode.View) (exchange.Response, bool) {
 	if fault := view.FindFault(beaconnode.FaultError); fault != nil {
 		return newFailure(fault.StatusCode), true
 	}
 	return newFailure(0), view.HasFault(beaconnode.FaultCutOff)
 }
 
-func (u *upstreamServer) answerRequest(request *upstream.Request, view *beaconnode.View) upstream.Response {
+func (u *upstreamServer) answerRequest(request *exchange.Request, view *beaconnode.View) exchange.Response {
 	if failure, found := findConnectionFailure(view); found {
 		return failure
 	}
@@ -84,23 +84,23 @@ func (u *upstreamServer) answerRequest(request *upstream.Request, view *beaconno
 	}
 	currentSlot := max(u.chain.GetSlot(u.now.Add(u.config.ClockOffset)), view.Head.Slot)
 	switch request.Kind {
-	case upstream.FetchSpec:
-		return upstream.Response{Spec: buildSpec(view.Chain)}
-	case upstream.FetchHealth:
-		health := upstream.Health{HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing)}
+	case exchange.FetchSpec:
+		return exchange.Response{Spec: buildSpec(view.Chain)}
+	case exchange.FetchHealth:
+		health := exchange.Health{HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing)}
 		if !u.config.OmitsDate {
 			health.Date = u.now.Add(u.config.ClockOffset).Truncate(time.Second)
 		}
-		return upstream.Response{Health: health}
-	case upstream.LookUpValidators:
-		return upstream.Response{Registry: lookUpValidators(request, view)}
+		return exchange.Response{Health: health}
+	case exchange.LookUpValidators:
+		return exchange.Response{Registry: lookUpValidators(request, view)}
 	}
 	return u.answerDutyRequest(request, view, u.chain.GetEpoch(currentSlot))
 }
 
-func (u *upstreamServer) answerDutyRequest(request *upstream.Request, view *beaconnode.View, currentEpoch duty.Epoch) upstream.Response {
+func (u *upstreamServer) answerDutyRequest(request *exchange.Request, view *beaconnode.View, currentEpoch duty.Epoch) exchange.Response {
 	dutyType, indices := getDutyType(request.Endpoint), request.Registry.GetIndices()
-	if request.Kind == upstream.ProbeRoot {
+	if request.Kind == exchange.ProbeRoot {
 		dutyType, indices = duty.Attester, indices[:1]
 	}
 	switch {
@@ -109,18 +109,18 @@ func (u *upstreamServer) answerDutyRequest(request *upstream.Request, view *beac
 	case dutyType != duty.SyncMessage && (request.Epoch > currentEpoch+1 || !u.chain.IsEnabled(dutyType, currentEpoch)),
 		dutyType != duty.Proposer && !u.chain.IsKnown(indices[len(indices)-1], currentEpoch):
 		return newFailure(http.StatusBadRequest)
-	case request.Kind == upstream.ProbeRoot:
-		return upstream.Response{Root: view.Chain.GetDependentRoot(dutyType, request.Epoch, view.Head)}
+	case request.Kind == exchange.ProbeRoot:
+		return exchange.Response{Root: view.Chain.GetDependentRoot(dutyType, request.Epoch, view.Head)}
 	case view.HasFault(beaconnode.FaultInconsistentBody):
 		return newFailure(http.StatusOK)
 	}
 	set, err := buildSet(request, view)
 	if err != nil {
-		return upstream.Response{Err: err, StatusCode: http.StatusOK}
+		return exchange.Response{Err: err, StatusCode: http.StatusOK}
 	}
 	isV1 := dutyType == duty.Proposer && (u.config.V1Only || request.Epoch <= request.Spec.FuluForkEpoch)
 	if isV1 {
 		set = set.ReplaceDependentRoot(view.Chain.GetBoundaryRoot(view.Head, min(request.Epoch, currentEpoch)))
 	}
-	return upstream.Response{Set: set, ProposerV1: isV1}
+	return exchange.Response{Set: set, ProposerV1: isV1}
 }

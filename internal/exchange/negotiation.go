@@ -1,0 +1,173 @@
+package exchange
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+const (
+	// NegotiationLifetime is how long a failure affects later requests. The node behind a URL can be upgraded, so the
+	// first variant is then tried again.
+	NegotiationLifetime = 5 * time.Minute
+	// minSplitIDCount is the size up to which a batch that is refused as too large is not split.
+	minSplitIDCount = 16
+)
+
+// Advice tells the caller how to follow up a failure.
+type Advice uint8
+
+// The kinds of advice.
+const (
+	// BackOff means that the failure counts, as any other.
+	BackOff Advice = iota
+	// Continue means that the next attempt has another variant, smaller batches or fewer batches. The failure must not
+	// lengthen the backoff. Retry-After still applies.
+	Continue
+	// RecheckValidators is BackOff, and a lookup of all confirmed validators is needed: some servers fail a whole
+	// request that names an exited validator, and only a lookup shows which one has exited. It is given once per epoch.
+	RecheckValidators
+)
+
+// Negotiation learns from one upstream's failures which variant and batch size of a request it accepts, and keeps the
+// completed batches of failed attempts. The next attempt then starts where the last one failed. If one attempt sent the
+// fallback right after the 404, a rate limit without burst would reject the fallback every time.
+//
+// The zero value is ready for use. Each now is a reading of one monotonic clock.
+type Negotiation struct {
+	variants    map[route]variant
+	checkpoints map[checkpointKey]checkpoint
+	// nextRecheckEpoch is the first request epoch for which RecheckValidators has not been advised.
+	nextRecheckEpoch duty.Epoch
+}
+
+type route struct {
+	kind     RequestKind
+	endpoint dutyset.Endpoint
+}
+
+type variant struct {
+	isFallback bool
+	maxIDCount int
+	expiresAt  time.Duration
+}
+
+type checkpointKey struct {
+	route
+	epoch duty.Epoch
+}
+
+// checkpoint is a failed request, whose Progress is that of its response.
+type checkpoint struct {
+	request   Request
+	expiresAt time.Duration
+}
+
+func getCheckpointKey(request *Request) checkpointKey {
+	return checkpointKey{route{request.Kind, request.Endpoint}, request.Epoch}
+}
+
+// PrepareRequest sets IsFallback, MaxIDCount and Progress. All other arguments of request must be set.
+func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
+	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
+	maps.DeleteFunc(n.checkpoints, func(_ checkpointKey, c checkpoint) bool { return now >= c.expiresAt })
+	key := getCheckpointKey(request)
+	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
+	request.Progress = n.findProgress(request)
+}
+
+// findProgress returns the progress of an earlier request for the same list of validators, or nil.
+func (n *Negotiation) findProgress(request *Request) *Progress {
+	failed := n.checkpoints[getCheckpointKey(request)].request
+	isSameList := failed.Registry == request.Registry && slices.Equal(failed.Recheck, request.Recheck) && slices.Equal(failed.Indices, request.Indices)
+	// Both variants of a lookup name the same validators, and those of a duty request do not.
+	if isSameList && (request.Kind == LookUpValidators || failed.IsFallback == request.IsFallback) {
+		return failed.Progress
+	}
+	return nil
+}
+
+// ObserveResponse records the outcome of a prepared request, and returns BackOff for a success. Omit a failure that the
+// caller can explain, such as status 400 for an epoch that has not started on the upstream's clock.
+func (n *Negotiation) ObserveResponse(request *Request, response *Response, now time.Duration) Advice {
+	hasAdvanced := n.saveProgress(request, response, now)
+	switch namesValidators := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint); {
+	case response.isTooLarge():
+		return n.splitBatches(request, response.FailedIDCount, now)
+	case namesValidators && (response.StatusCode == StatusBadRequest || response.StatusCode == StatusInternalError):
+		return n.excludeValidators(request, now)
+	case !namesValidators && response.IsUnsupported():
+		return n.switchVariant(request, now)
+	case hasAdvanced:
+		return Continue
+	}
+	return BackOff
+}
+
+// saveProgress reports whether response has more batches than any earlier attempt.
+func (n *Negotiation) saveProgress(request *Request, response *Response, now time.Duration) bool {
+	key, progress := getCheckpointKey(request), response.Progress
+	if progress == nil {
+		// The failure of an attempt that started without progress says nothing about the progress of its hedge.
+		if response.Err == nil || request.Progress != nil {
+			delete(n.checkpoints, key)
+		}
+		return false
+	}
+	if saved := n.findProgress(request); saved != nil && saved.IDCount >= progress.IDCount {
+		return false
+	}
+	if n.checkpoints == nil {
+		n.checkpoints = map[checkpointKey]checkpoint{}
+	}
+	failed := *request
+	failed.Progress = progress
+	n.checkpoints[key] = checkpoint{failed, now + NegotiationLifetime}
+	return true
+}
+
+func (n *Negotiation) setVariant(request *Request, isFallback bool, maxIDCount int, now time.Duration) {
+	if n.variants == nil {
+		n.variants = map[route]variant{}
+	}
+	n.variants[getCheckpointKey(request).route] = variant{isFallback, maxIDCount, now + NegotiationLifetime}
+}
+
+func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time.Duration) Advice {
+	if failedIDCount <= minSplitIDCount {
+		// The size is not the cause, so small batches must not outlast the failure.
+		n.setVariant(request, request.IsFallback, 0, now)
+		return BackOff
+	}
+	n.setVariant(request, request.IsFallback, (failedIDCount+1)/2, now)
+	return Continue
+}
+
+// switchVariant alternates between the variants, so that a failure with another cause does not leave the wrong one.
+func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice {
+	hasFallback := request.Kind == FetchHead || request.Kind == LookUpValidators || (request.Kind == FetchDuties && !request.IsProposerV1())
+	isFallbackNext := hasFallback && !request.IsFallback
+	n.setVariant(request, isFallbackNext, 0, now)
+	if isFallbackNext {
+		return Continue
+	}
+	return BackOff
+}
+
+// excludeValidators first leaves out the validators that are known to be inactive, as a probe always does. If that
+// request fails too, one may have exited since its lookup. An exit is scheduled five epochs ahead, so one lookup per
+// epoch finds every exit in time.
+func (n *Negotiation) excludeValidators(request *Request, now time.Duration) Advice {
+	if request.Kind == FetchDuties && !request.IsFallback {
+		n.setVariant(request, true, request.MaxIDCount, now)
+		return BackOff
+	}
+	if request.Epoch < n.nextRecheckEpoch {
+		return BackOff
+	}
+	n.nextRecheckEpoch = request.Epoch + 1
+	return RecheckValidators
+}

@@ -1,0 +1,95 @@
+// Package exchange holds the messages between the state machine and the adapter of a beacon node, and the state that
+// selects the variant of a request that a node accepts.
+package exchange
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// RequestTimeout bounds the wait for a response's first row, and then for the rest. It does not depend on the slot
+// length. The caller of the adapter applies it.
+const RequestTimeout = 60 * time.Second
+
+// RequestKind selects what a request fetches, and the field of Response that carries it.
+type RequestKind uint8
+
+// The kinds of requests.
+const (
+	// FetchSpec fetches Response.Parameters.
+	FetchSpec RequestKind = iota
+	// FetchHealth fetches the sync status into Response.Health.
+	FetchHealth
+	// ProbeRoot requests the attester duties of Epoch for one validator of Registry, and returns only Response.Root.
+	ProbeRoot
+	// LookUpValidators looks up Registry.GetLookupIDs(Recheck), and returns the result in Response.Registry.
+	LookUpValidators
+	// FetchDuties fetches Endpoint's duties of Epoch into Response.Set.
+	FetchDuties
+	// FetchGenesis fetches Response.Genesis.
+	FetchGenesis
+	// FetchHead fetches Response.Head.
+	FetchHead
+	// FetchFinality fetches Response.Finality.
+	FetchFinality
+
+	// RequestKindCount is the number of kinds.
+	RequestKindCount
+)
+
+func (k RequestKind) String() string {
+	return [...]string{"spec", "health", "probe", "validators", "duties", "genesis", "head", "finality"}[k]
+}
+
+// Request is one attempt at one upstream. The state machine decides on retries and hedges. An attempt is one call of
+// upstream.Client, unless its validators need several batches.
+type Request struct {
+	ID       uint64
+	Upstream int
+	Kind     RequestKind
+
+	Spec     *duty.ChainSpec
+	Registry *dutyset.Registry
+	// Recheck is sorted.
+	Recheck  []duty.ValidatorIndex
+	Endpoint dutyset.Endpoint
+	Epoch    duty.Epoch
+	// Indices restricts FetchDuties to these confirmed validators of Registry, and the set then covers only them. It is
+	// sorted. Nil selects all.
+	Indices []duty.ValidatorIndex
+	// ProbesForkRoot lets the adapter key the PTC set of the Gloas fork epoch e by R(e), at the cost of three probes.
+	ProbesForkRoot bool
+
+	// Negotiation.PrepareRequest sets the remaining fields.
+
+	// IsFallback selects the second variant of the request:
+	//
+	//	FetchHead                 /node/syncing instead of the header, which leaves both roots zero
+	//	LookUpValidators          GET instead of POST
+	//	FetchDuties of proposers  v1 instead of v2
+	//	other FetchDuties         without the validators that, according to Registry, cannot have such a duty
+	IsFallback bool
+	// MaxIDCount limits the validators in one batch. Zero selects the adapter's limit.
+	MaxIDCount int
+	// Progress resumes an earlier attempt with the same arguments. It can be nil.
+	Progress *Progress
+}
+
+// IsProposerV1 reports whether the request is for the v1 proposer endpoint. Up to and including the Fulu fork epoch,
+// servers disagree on the dependent root of v2.
+func (r *Request) IsProposerV1() bool {
+	return r.Kind == FetchDuties && r.Endpoint == dutyset.ProposerEndpoint && (r.IsFallback || r.Epoch <= r.Spec.FuluForkEpoch)
+}
+
+// Progress holds the completed batches of a failed attempt. It is immutable, so that hedges can share it: the adapter
+// continues with a clone of the builder.
+type Progress struct {
+	// IDCount is the number of validators in those batches.
+	IDCount int
+	// Root is their dependent root.
+	Root   duty.Root
+	Duties *dutyset.Builder
+	Lookup *dutyset.LookupBuilder
+}

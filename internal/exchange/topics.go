@@ -1,0 +1,30 @@
+package exchange
+
+// TopicNegotiation selects the head topic of one upstream's event stream. The zero value selects head, which every
+// current server has.
+type TopicNegotiation struct {
+	isFallback bool
+	// hasDeliveredHead is true if the upstream has sent a head event since isFallback last changed.
+	hasDeliveredHead bool
+}
+
+// GetSubscription returns the next connection attempt.
+func (n *TopicNegotiation) GetSubscription(upstreamIndex int) Subscription {
+	return Subscription{Upstream: upstreamIndex, IsFallback: n.isFallback}
+}
+
+// ObserveEvent selects the other topic if the upstream has rejected this one.
+func (n *TopicNegotiation) ObserveEvent(event *Event) {
+	if event.Kind == Head {
+		n.hasDeliveredHead = true
+	} else if event.Kind == StreamClosed && event.StatusCode == StatusBadRequest {
+		*n = TopicNegotiation{isFallback: !n.isFallback}
+	}
+}
+
+// ObserveSilence records that the caller closes a subscription, open or not, because probes show heads that it has not
+// announced. A server can ignore an unknown topic, so the other one is selected, unless this one has delivered a head
+// since the last silence: then the connection has stalled.
+func (n *TopicNegotiation) ObserveSilence() {
+	*n = TopicNegotiation{isFallback: n.isFallback == n.hasDeliveredHead}
+}
