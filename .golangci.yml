@@ -45,9 +45,9 @@ linters:
           list-mode: strict
           allow: [cmp$, errors$, fmt$, iter$, maps$, math$, math/bits$, math/rand/v2$, slices$, strings$, time$,
                   bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/clock$, bifrost.internal/dutyd/internal/core/, bifrost.internal/dutyd/internal/dutyset$,
-                  bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/exchange$]
+                  bifrost.internal/dutyd/internal/record$, bifrost.internal/dutyd/internal/record/stored$, bifrost.internal/dutyd/internal/exchange$]
         values-perform-no-io:
-          files: ["${config-path}/{duty,internal/dutyset,internal/record,internal/exchange}/*.go", "!$test"]
+          files: ["${config-path}/{duty,internal/dutyset,internal/record,internal/record/stored,internal/exchange}/*.go", "!$test"]
           list-mode: strict
           allow: [bufio$, bytes$, cmp$, context$, crypto/sha256$, encoding, errors$, fmt$, hash/crc32$, hash/fnv$, io$, iter$, maps$, math$, math/bits$,
                   slices$, sort$, strconv$, strings$, sync$, time$, unicode, github.com/go-faster/jx$,

@@ -15,6 +15,10 @@ type Record struct {
 	Header duty.Event
 	// Rows is nil in slot events and if the validators are unknown.
 	Rows *Rows
+	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
+	IsAhead bool
+	// SavedAs is set in the outcome of such a record. It is the provisional ID, which Header.ID replaces.
+	SavedAs duty.EventID
 }
 
 // Rows holds the duties of one event in parallel slices, in increasing validator index. It is immutable, and is

@@ -8,17 +8,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// ChainID identifies the chain that a store is bound to. The zero value means unbound.
-type ChainID struct {
-	GenesisValidatorsRoot duty.Root
-	GenesisUnixSeconds    int64
-}
-
-// NewChainID returns the identity of the chain that spec describes.
-func NewChainID(spec *duty.ChainSpec) ChainID {
-	return ChainID{spec.GenesisValidatorsRoot, spec.GenesisTime.Unix()}
-}
-
 // Fence bars the duties that an earlier process or another node could have fired.
 type Fence struct {
 	// DueBefore bars each duty whose slot start plus offset is earlier.
@@ -28,6 +17,39 @@ type Fence struct {
 	// Indices and PublicKeys are sorted and name the fenced validators. If both are empty, the fence is global.
 	Indices    []duty.ValidatorIndex
 	PublicKeys []duty.PublicKey
+	// IsDueOnly disables the rule of LastEpoch, which then only limits how long the fence is stored.
+	IsDueOnly bool
+	// Exemption is the lock whose attestations the rule of LastEpoch does not bar. It is zero if there is none.
+	Exemption LockID
+	// Clock is the clock that dated the fence. It is zero in a fence of format 1.
+	Clock FenceClock
+}
+
+// FenceClock lets a later process of the same boot date a fence again on another clock.
+type FenceClock struct {
+	// BootID identifies the host's boot.
+	BootID uint64
+	// BootTime is the time of that boot according to the clock.
+	BootTime time.Time
+	// Uptime is the host's uptime when the fence was requested.
+	Uptime time.Duration
+}
+
+// SetDigest is the SHA-256 of a stored duty set: its endpoint, epoch, root, covered validators and duties.
+type SetDigest [32]byte
+
+// LockID names one instant in Epoch for each validator of an attester set: its slot in the set, plus Offset.
+type LockID struct {
+	Epoch  duty.Epoch
+	Set    SetDigest
+	Offset time.Duration
+}
+
+// Lock is a store's promise to attest in an epoch only at the instants that LockID names.
+type Lock struct {
+	LockID
+	// IsConfirmed is true in the entry that is written after the first entry's sync has returned.
+	IsConfirmed bool
 }
 
 // NewFence returns a fence that names validators. The caller sets its times.
@@ -57,27 +79,3 @@ func (f *Fence) CoversValidator(index duty.ValidatorIndex, publicKey duty.Public
 
 // comparePublicKeys is the order of Fence.PublicKeys.
 func comparePublicKeys(a, b duty.PublicKey) int { return bytes.Compare(a[:], b[:]) }
-
-// Commit is the content of one write and one sync. An empty commit tests the disk.
-type Commit struct {
-	Chain   ChainID
-	Fences  []Fence
-	Records []Record
-}
-
-// HistoryRequest selects what recovery loads.
-type HistoryRequest struct {
-	// FromSlot is the first slot whose records are loaded. There is no upper bound.
-	FromSlot duty.Slot
-	// FromEpoch is the epoch of FromSlot. Fences with LastEpoch+1 < FromEpoch can be left out.
-	FromEpoch duty.Epoch
-	// DefinitionsFromSlot is the first slot whose records need their definitions.
-	DefinitionsFromSlot duty.Slot
-}
-
-// History is what earlier processes stored. Everything in it is durable.
-type History struct {
-	// Records is sorted by ID and has each ID once, with its outcome if one was stored.
-	Records []Record
-	Fences  []Fence
-}

@@ -1,0 +1,64 @@
+package record
+
+import (
+	"errors"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// ChainID identifies the chain that a store is bound to. The zero value means unbound.
+type ChainID struct {
+	GenesisValidatorsRoot duty.Root
+	GenesisUnixSeconds    int64
+}
+
+// NewChainID returns the identity of the chain that spec describes.
+func NewChainID(spec *duty.ChainSpec) ChainID {
+	return ChainID{spec.GenesisValidatorsRoot, spec.GenesisTime.Unix()}
+}
+
+// ListID names a validator list that the store has made durable. Zero names none.
+type ListID uint64
+
+// Commit is the content of one write and one sync. An empty commit tests the disk.
+type Commit struct {
+	// Chain binds the store, unless it is zero. Another chain than the bound one is an error without Rebinds.
+	Chain ChainID
+	// Rebinds lets Chain replace another chain. The store then drops its records, fences, locks and list, as in a wipe.
+	Rebinds bool
+	// Earliest is the clock's lower bound. The zero value keeps the previous commit's.
+	Earliest time.Time
+	// Records holds undecided records, and Outcomes the final state of earlier records and of missed duties.
+	Records, Outcomes []Record
+	Fences            []Fence
+	Locks             []Lock
+	// List replaces the store's validator list, unless it is zero. The fence of the validators that it adds must be in
+	// this commit or in an earlier one.
+	List ListID
+	// MarkerGeneration is the highest argument of EmptyMarker whose cause this commit or an earlier one has stored.
+	MarkerGeneration uint64
+	// Uptime becomes the marker's refresh time, unless it is zero.
+	Uptime time.Duration
+}
+
+// ErrIncompleteHistory means that requested records are corrupt, missing or pruned. After any other error of
+// LoadHistory, such as EIO, the call can be repeated.
+var ErrIncompleteHistory = errors.New("the history is incomplete")
+
+// HistoryRequest selects what recovery loads.
+type HistoryRequest struct {
+	// FromSlot is the first slot whose records are loaded. There is no upper bound.
+	FromSlot duty.Slot
+	// FromEpoch is the epoch of FromSlot. Fences with LastEpoch+1 < FromEpoch can be left out.
+	FromEpoch duty.Epoch
+	// DefinitionsFromSlot is the first slot whose records need their clusters and definitions.
+	DefinitionsFromSlot duty.Slot
+}
+
+// History is what earlier processes stored.
+type History struct {
+	// Records is sorted by ID and has each record once, with its outcome if one was stored.
+	Records []Record
+	Fences  []Fence
+}

@@ -1,0 +1,117 @@
+// Package stored holds the state that the store keeps for the next start, besides records.
+package stored
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// State is the argument of SaveState. Each one replaces the previous one whole.
+type State struct {
+	// Spec is nil while the chain is unknown.
+	Spec *duty.ChainSpec
+	// IsSpecConfirmed is false if neither the configuration nor a majority of the upstreams named the chain.
+	IsSpecConfirmed bool
+	// HeadSlot is the slot of the newest head that was seen.
+	HeadSlot duty.Slot
+	Sets     []Set
+	// List is written if it differs from the last one. It is the store's list only once a commit names it.
+	List List
+}
+
+// Set is a duty set with its key and the state of its root.
+type Set struct {
+	Endpoint dutyset.Endpoint
+	Epoch    duty.Epoch
+	Root     duty.Root
+	// IsFinal is true if a head has passed the epoch boundary of Root, and IsOrphaned if the vote has replaced Root.
+	IsFinal, IsOrphaned bool
+	Duties              *dutyset.Set
+	// Digest is set by the store.
+	Digest record.SetDigest
+}
+
+// List is a validator list with its lookup results. The zero value is no list.
+type List struct {
+	Registry *dutyset.Registry
+	// SourceDigest identifies the input that the list was parsed from. It is zero if there is none.
+	SourceDigest [32]byte
+}
+
+// SaveResult says which parts of a State are durable. With Err it lists those that were saved before the error.
+type SaveResult struct {
+	// Sets holds the durable elements of State.Sets, with their digests.
+	Sets []Set
+	// List is State.List, and ListID its name for a commit. Both are zero unless it is durable.
+	List   List
+	ListID record.ListID
+	Err    error
+}
+
+// ListOrigin says what a start knows about the validators of the previous process.
+type ListOrigin uint8
+
+// The origins of Start.List.
+const (
+	// ListUnknown means that the list is missing or damaged, so every validator counts as added.
+	ListUnknown ListOrigin = iota
+	// ListNeverUsed means that the store was initialized and has no record or list yet, so no validator counts as added.
+	ListNeverUsed
+	// ListLoaded means that Start.List is the list of the last commit that named one.
+	ListLoaded
+	// ListImported means that Start.ImportedNames is the list record of release 0.1.0.
+	ListImported
+)
+
+// Start is what a process loads before it reads records.
+type Start struct {
+	// State is the last saved one, without damaged sets. Its List is the committed one.
+	State
+	ListOrigin ListOrigin
+	// ListID names List.
+	ListID        record.ListID
+	ImportedNames dutyset.ListDigest
+
+	// Chain is zero if no commit has bound the store. Otherwise Spec is nil or of this chain.
+	Chain record.ChainID
+	// LastEarliest is the Earliest of the last commit that had one.
+	LastEarliest time.Time
+	// HistoryLoss says why the store may lack a published record. It is empty if the history is complete.
+	HistoryLoss string
+	// BootID identifies this boot of the host.
+	BootID uint64
+	Marker Marker
+	Fences []record.Fence
+	Locks  []LoadedLock
+}
+
+// LoadedLock is a stored lock with the set that it names.
+type LoadedLock struct {
+	record.Lock
+	// Duties is nil if the set is missing or damaged.
+	Duties *dutyset.Set
+	// Unlisted is sorted, and holds the validators that the lock binds, but that Duties lacks because Start.List has
+	// no public key for them.
+	Unlisted []duty.ValidatorIndex
+}
+
+// Marker describes the last refresh of the rollback marker.
+type Marker struct {
+	// IsOfThisBoot is false if the marker is missing, empty, torn or from another boot.
+	IsOfThisBoot bool
+	// Uptime is the host's uptime at the refresh.
+	Uptime time.Duration
+	// ModifiedAt is set instead of Uptime if release 0.1.0 wrote the marker. It is the file's modification time.
+	ModifiedAt time.Time
+}
+
+// GetAge returns the time since the refresh, given the host's uptime and wall clock. It requires IsOfThisBoot.
+func (m Marker) GetAge(uptime time.Duration, wall time.Time) time.Duration {
+	if !m.ModifiedAt.IsZero() {
+		return wall.Sub(m.ModifiedAt)
+	}
+	return uptime - m.Uptime
+}
