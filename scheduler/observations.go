@@ -36,31 +36,31 @@ func (q *observationQueue) takeEvents() []record.Record {
 	return events
 }
 
-func (a *actor) reportObservations() {
-	if a.faults != nil {
-		a.config.Logger.Warn("fault injection is enabled; never use it in production", "fault_file", a.config.FaultFile)
+func (d *driver) reportObservations() {
+	if d.faults != nil {
+		d.config.Logger.Warn("fault injection is enabled; never use it in production", "fault_file", d.config.FaultFile)
 	}
 	var reported *dutyset.Registry
-	for a.ctx.Err() == nil {
+	for d.ctx.Err() == nil {
 		select {
-		case <-a.observations.wakeup:
-		case <-a.ctx.Done():
+		case <-d.observations.wakeup:
+		case <-d.ctx.Done():
 		}
-		for _, event := range a.observations.takeEvents() {
-			a.telemetry.ObserveEvent(event)
+		for _, event := range d.observations.takeEvents() {
+			d.telemetry.ObserveEvent(event)
 		}
-		a.telemetry.ObserveStatus(a.getMachineStatus())
-		if registry := a.snapshot.Load().Registry; registry != reported {
-			a.logConflicts(registry.ListNewConflicts(reported))
+		d.telemetry.ObserveStatus(d.getMachineStatus())
+		if registry := d.actor.GetSnapshot().Registry; registry != reported {
+			d.logConflicts(registry.ListNewConflicts(reported))
 			reported = registry
 		}
 	}
 }
 
-func (a *actor) logConflicts(conflicts []dutyset.Conflict) {
+func (d *driver) logConflicts(conflicts []dutyset.Conflict) {
 	if len(conflicts) > 0 {
 		first := conflicts[0]
-		a.config.Logger.Warn("validator is listed by public key and by index in different clusters; the key's cluster is used",
+		d.config.Logger.Warn("validator is listed by public key and by index in different clusters; the key's cluster is used",
 			"validator", first.Index, "key_cluster", first.KeyCluster, "index_cluster", first.IndexCluster, "conflict_count", len(conflicts))
 	}
 }

@@ -4,31 +4,12 @@ import (
 	"context"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core"
 )
-
-// sharedSnapshot is a snapshot and the channel that is closed when its version is superseded.
-type sharedSnapshot struct {
-	*core.Snapshot
-	superseded chan struct{}
-}
-
-func (s *Scheduler) publishSnapshot(snapshot *core.Snapshot) {
-	previous := s.snapshot.Load()
-	if previous != nil && previous.Version == snapshot.Version {
-		s.snapshot.Store(&sharedSnapshot{snapshot, previous.superseded})
-		return
-	}
-	s.snapshot.Store(&sharedSnapshot{snapshot, make(chan struct{})})
-	if previous != nil {
-		close(previous.superseded)
-	}
-}
 
 // QueryDuty returns a validator's duty in slot: assigned, not assigned, or unresolved. The previous, current and
 // next epoch can be answered. It never blocks, allocates or causes a fetch.
 func (s *Scheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
-	return s.snapshot.Load().QueryDuty(s.readClock().Elapsed, dutyType, slot, duty.Validator{Index: index})
+	return s.actor.GetSnapshot().QueryDuty(s.actor.ReadClock().Elapsed, dutyType, slot, duty.Validator{Index: index})
 }
 
 // QueryDutyByPublicKey is QueryDuty for a validator that is named by its public key.
@@ -36,7 +17,7 @@ func (s *Scheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, pub
 	if publicKey.IsZero() { // In a duty.Validator, the zero key would name index 0.
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
-	return s.snapshot.Load().QueryDuty(s.readClock().Elapsed, dutyType, slot, duty.Validator{PublicKey: publicKey})
+	return s.actor.GetSnapshot().QueryDuty(s.actor.ReadClock().Elapsed, dutyType, slot, duty.Validator{PublicKey: publicKey})
 }
 
 // QueryDuties returns a view of all managed validators' duties in slot. It is unresolved while any of them is.
@@ -46,7 +27,7 @@ func (s *Scheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResu
 
 // QueryClusterDuties is QueryDuties for the validators of one cluster. An empty clusterID selects all validators.
 func (s *Scheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
-	return s.snapshot.Load().QueryDuties(s.readClock().Elapsed, dutyType, slot, clusterID)
+	return s.actor.GetSnapshot().QueryDuties(s.actor.ReadClock().Elapsed, dutyType, slot, clusterID)
 }
 
 // WaitForChange waits until duties have resolved or been invalidated since snapshotVersion, and returns the current
@@ -54,12 +35,12 @@ func (s *Scheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, clust
 // or ErrStopped.
 func (s *Scheduler) WaitForChange(ctx context.Context, snapshotVersion uint64) (uint64, error) {
 	for {
-		snapshot := s.snapshot.Load()
+		snapshot := s.actor.GetSnapshot()
 		if snapshot.Version != snapshotVersion {
 			return snapshot.Version, nil
 		}
 		select {
-		case <-snapshot.superseded:
+		case <-snapshot.Superseded:
 		case <-s.stopped:
 			return snapshotVersion, ErrStopped
 		case <-ctx.Done():
@@ -71,7 +52,7 @@ func (s *Scheduler) WaitForChange(ctx context.Context, snapshotVersion uint64) (
 // GetChainSpec returns the chain's parameters, with Config.DutyOffsets applied. ok is false until an upstream has
 // provided them; WaitForChange returns when one has.
 func (s *Scheduler) GetChainSpec() (spec duty.ChainSpec, ok bool) {
-	if known := s.snapshot.Load().Spec; known != nil {
+	if known := s.actor.GetSnapshot().Spec; known != nil {
 		return *known, true
 	}
 	return duty.ChainSpec{}, false

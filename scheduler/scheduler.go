@@ -9,15 +9,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/store"
@@ -34,25 +34,22 @@ type Scheduler struct {
 	log         *eventlog.Log
 	telemetry   *telemetry.Telemetry
 
-	// Once Run has started, only the actor stores these.
-	snapshot atomic.Pointer[sharedSnapshot]
-	reading  atomic.Pointer[clock.Reading]
-	status   atomic.Pointer[duty.NodeStatus]
-
-	listRecorder listRecorder
+	actor *actor.Actor
+	// status is stored by the goroutine that steps the actor.
+	status atomic.Pointer[duty.NodeStatus]
 
 	// mutex serializes SetValidators with itself and with the start of Run.
-	mutex            sync.Mutex
-	hasStarted       bool
-	validatorUpdates chan validatorUpdate
-	stopped          chan struct{}
+	mutex      sync.Mutex
+	hasStarted bool
+	inputs     chan core.Input
+	stopped    chan struct{}
 }
 
 // InitStore creates an empty store and declares a first start, which has no history to lose. It uses only DataDir
 // and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
 // the directory as a lost disk and fires no attestation until the next epoch.
 func InitStore(config Config) error {
-	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir, ClockRecord: newInitialClockRecord()})
+	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir}, hostClock{host.New(nil)})
 }
 
 // New validates config and returns a scheduler. It starts no goroutine and does not open the store.
@@ -61,13 +58,8 @@ func New(config Config) (*Scheduler, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	registry, err := dutyset.NewRegistry(config.Validators)
-	if err != nil {
-		return nil, fmt.Errorf("validators: %w", err)
-	}
-	digest := dutyset.NewListDigest(config.Validators)
-	config.Validators = nil
-	s := &Scheduler{config: config, validatorUpdates: make(chan validatorUpdate), stopped: make(chan struct{})}
+	s := &Scheduler{config: config, inputs: make(chan core.Input), stopped: make(chan struct{})}
+	var err error
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
 		return nil, err
 	}
@@ -77,11 +69,12 @@ func New(config Config) (*Scheduler, error) {
 	if s.faults, err = fault.Load(config.FaultFile); err != nil {
 		return nil, fmt.Errorf("fault-file: %w", err)
 	}
-	s.clock, s.log = host.New(s.faults), eventlog.New(s.readClock)
-	s.reading.Store(new(clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift}).Read(s.clock.Now())))
+	s.clock = host.New(s.faults)
+	if s.actor, err = actor.New(s.newActorConfig()); err != nil {
+		return nil, err
+	}
+	s.log, s.config.Validators = s.actor.GetLog(), nil
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
-	s.listRecorder.listed = digest
-	s.publishSnapshot(core.NewSnapshot(registry))
 	if s.telemetry, err = telemetry.New(config.Logger, config.Registerer, s.GetStatus); err != nil {
 		return nil, err
 	}
@@ -105,7 +98,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer close(s.stopped)
 	defer s.log.Close()
 	s.log.StopOn(ctx.Done())
-	return runActor(ctx, s)
+	return runDriver(ctx, s)
 }
 
 // ReloadFaults reads Config.FaultFile again. After an error the previous faults stay in effect.
@@ -116,8 +109,14 @@ func (s *Scheduler) ReloadFaults() error {
 	return s.faults.Reload()
 }
 
-// readClock extrapolates the actor's last reading to the present.
-func (s *Scheduler) readClock() clock.Reading {
-	last := s.reading.Load() // The reading must be loaded first, so that it precedes the sample.
-	return last.Advance(s.clock.Now())
+func (s *Scheduler) newActorConfig() actor.Config {
+	c := &s.config
+	machine := core.Config{UpstreamNames: s.upstreams.names, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets, Retention: c.Retention, Seed: rand.Uint64()}
+	for _, source := range s.timeSources {
+		machine.TimeSourceNames = append(machine.TimeSourceNames, source.GetName())
+	}
+	return actor.Config{
+		Machine: machine, Validators: c.Validators, Clock: hostClock{s.clock}, Logger: c.Logger,
+		Store: store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, TrustStore: c.TrustStore, Faults: s.faults},
+	}
 }

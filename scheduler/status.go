@@ -5,7 +5,7 @@ import "bifrost.internal/dutyd/duty"
 // GetStatus describes the node. It does not wait for the actor. The result's slices must not be modified.
 func (s *Scheduler) GetStatus() duty.NodeStatus {
 	status := s.getMachineStatus()
-	status.Validators, status.Subscribers = s.snapshot.Load().Registry.CountValidators(status.Epoch), s.log.GetSubscribers()
+	status.Validators, status.Subscribers = s.actor.GetSnapshot().Registry.CountValidators(status.Epoch), s.log.GetSubscribers()
 	if status.Chain != nil {
 		status.Chain = new(*status.Chain)
 	}
@@ -19,8 +19,8 @@ func (s *Scheduler) GetStatus() duty.NodeStatus {
 
 // getMachineStatus returns the part of the status that takes constant time.
 func (s *Scheduler) getMachineStatus() duty.NodeStatus {
-	status, now := *s.status.Load(), s.readClock()
-	status.FaultInjection, status.SnapshotVersion = s.faults != nil, s.snapshot.Load().Version
+	status, now := *s.status.Load(), s.actor.ReadClock()
+	status.FaultInjection, status.SnapshotVersion = s.faults != nil, s.actor.GetSnapshot().Version
 	status.Clock.Wall, status.Clock.Estimate, status.Clock.Earliest, status.Clock.Latest = now.Wall, now.Estimate, now.Earliest, now.Latest
 	if spec := status.Chain; spec != nil {
 		status.Slot = spec.SlotAt(now.Estimate)

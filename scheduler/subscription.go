@@ -37,7 +37,7 @@ func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
 // A Cluster that is not in the validator list is logged but accepted, since a later list can add it.
 func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	cursor, err := s.log.Subscribe(options)
-	if err == nil && options.Cluster != "" && !s.snapshot.Load().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
+	if err == nil && options.Cluster != "" && !s.actor.GetSnapshot().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
 		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
 	}
 	return (*Subscription)(cursor), err

@@ -57,47 +57,43 @@ func (p *upstreamPool) closeConnections() {
 	}
 }
 
-// applyUpstreamEffects runs each request and each event stream in a goroutine of its own.
-func (a *actor) applyUpstreamEffects(effects *core.Effects) {
-	for _, request := range effects.Requests {
-		ctx, cancel := context.WithCancel(a.ctx)
-		a.cancelRequest[request.ID] = cancel
-		a.workers.Go(func() { a.executeRequest(ctx, request) })
-	}
-	for _, requestID := range effects.CancelRequests {
-		a.endRequest(requestID)
-	}
-	for _, subscription := range effects.OpenStreams {
-		index := subscription.Upstream
-		ctx, cancel := context.WithCancel(a.ctx)
-		a.cancelStream[index] = cancel
-		a.workers.Go(func() {
-			defer cancel()
-			a.upstreams.clients[index].FollowEvents(ctx, func(event exchange.Event) {
-				event.Upstream = index
-				a.sendInput(event)
-			})
-		})
-	}
-	for _, index := range effects.CloseStreams {
-		a.cancelStream[index]()
-	}
+// SendRequest runs the request in a goroutine of its own.
+func (d *driver) SendRequest(request exchange.Request) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.cancelRequest[request.ID] = cancel
+	d.workers.Go(func() { d.executeRequest(ctx, request) })
 }
 
-func (a *actor) executeRequest(ctx context.Context, request exchange.Request) {
+// OpenStream follows the event stream in a goroutine of its own.
+func (d *driver) OpenStream(subscription exchange.Subscription) {
+	index := subscription.Upstream
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.cancelStream[index] = cancel
+	d.workers.Go(func() {
+		defer cancel()
+		d.upstreams.clients[index].FollowEvents(ctx, func(event exchange.Event) {
+			event.Upstream = index
+			d.sendInput(event)
+		})
+	})
+}
+
+func (d *driver) CloseStream(index int) { d.cancelStream[index]() }
+
+func (d *driver) executeRequest(ctx context.Context, request exchange.Request) {
 	startedAt := time.Now()
-	response := a.upstreams.clients[request.Upstream].Execute(ctx, request, func() { a.sendInput(core.ResponseStarted{RequestID: request.ID}) })
+	response := d.upstreams.clients[request.Upstream].Execute(ctx, request, func() { d.sendInput(core.ResponseStarted{RequestID: request.ID}) })
 	if ctx.Err() == nil {
 		duration := time.Since(startedAt)
-		a.sendInput(response)
-		a.telemetry.ObserveRequest(a.upstreams.names[request.Upstream], request, response, duration)
+		d.sendInput(response)
+		d.telemetry.ObserveRequest(d.upstreams.names[request.Upstream], request, response, duration)
 	}
 }
 
-// endRequest cancels a request's context, or releases it after the response.
-func (a *actor) endRequest(requestID uint64) {
-	if cancel := a.cancelRequest[requestID]; cancel != nil {
+// CancelRequest cancels a request's context, or releases it after the response.
+func (d *driver) CancelRequest(requestID uint64) {
+	if cancel := d.cancelRequest[requestID]; cancel != nil {
 		cancel()
-		delete(a.cancelRequest, requestID)
+		delete(d.cancelRequest, requestID)
 	}
 }

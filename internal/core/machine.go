@@ -204,3 +204,11 @@ func (m *Machine) advanceOrder() uint64 {
 func (m *Machine) addJitter(duration time.Duration) time.Duration {
 	return duration + time.Duration(m.random.Float64()*float64(duration)/2)
 }
+
+// CheckInvariants returns an error if the last step has left the machine in an invalid state.
+func (m *Machine) CheckInvariants() error {
+	if m.write != nil && !m.cursor.isOpen {
+		return fmt.Errorf("slot %d has a pending write but is not open", m.cursor.slot)
+	}
+	return nil
+}

@@ -15,17 +15,17 @@ type replacement struct{ path, original, modified string }
 
 const waitForFetch = `
 	for {
-		snapshot := s.snapshot.Load()
-		reason := snapshot.QueryDuties(s.readClock().Elapsed, dutyType, slot, "").Reason
+		snapshot := s.actor.GetSnapshot()
+		reason := snapshot.QueryDuties(s.actor.ReadClock().Elapsed, dutyType, slot, "").Reason
 		if reason != duty.ReasonFetching && reason != duty.ReasonReorg {
 			break
 		}
-		<-snapshot.superseded
+		<-snapshot.Superseded
 	}`
 
 func listMutants() []mutant {
 	ignoreStreamCancellation := replacement{
-		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
+		"scheduler/upstreams.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
 	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
 	ignoreEarliestBound := replacement{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}
@@ -141,12 +141,12 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "shutdown waits for a goroutine that ignores cancellation",
-			replacements: []replacement{ignoreStreamCancellation, {"scheduler/actor.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
+			replacements: []replacement{ignoreStreamCancellation, {"scheduler/driver.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
 			scenario:     "outage", rule: "P4 exit_slow",
 		},
 		{
 			name: "actor notices cancellation one second late",
-			replacements: []replacement{{"scheduler/actor.go", "ctx, cancel := context.WithCancel(ctx)", `parent := ctx
+			replacements: []replacement{{"scheduler/driver.go", "ctx, cancel := context.WithCancel(ctx)", `parent := ctx
 				ctx, cancel := context.WithCancel(context.Background())
 				context.AfterFunc(parent, func() { time.AfterFunc(time.Second, cancel) })`}},
 			scenario: "restart", rule: "P4 fired_after_cancellation",

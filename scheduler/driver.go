@@ -1,0 +1,137 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/internal/actor"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/clock/host"
+	"bifrost.internal/dutyd/internal/clock/timesource"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// joinTimeout bounds the wait for goroutines that cancellation cannot interrupt.
+const joinTimeout = 70 * time.Millisecond
+
+// hostClock implements actor.Clock.
+type hostClock struct{ *host.Clock }
+
+func (hostClock) ReadUptime() time.Duration { return host.ReadUptime() }
+
+// driver implements actor.Driver with goroutines. The goroutine of Run steps the actor, and blocks only while it
+// waits for an input.
+type driver struct {
+	*Scheduler
+	ctx   context.Context
+	timer *host.Timer
+
+	workers       sync.WaitGroup
+	queues        [actor.QueueCount]chan actor.Task
+	observations  observationQueue
+	cancelRequest map[uint64]context.CancelFunc
+	cancelStream  map[int]context.CancelFunc
+}
+
+func runDriver(ctx context.Context, s *Scheduler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer, err := s.clock.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
+	d := &driver{
+		Scheduler: s, ctx: ctx, timer: timer, observations: newObservationQueue(),
+		cancelRequest: map[uint64]context.CancelFunc{}, cancelStream: map[int]context.CancelFunc{},
+	}
+	for queue := range d.queues {
+		d.queues[queue] = make(chan actor.Task, actor.MaxQueueLength)
+		d.workers.Go(func() { d.runTasks(d.queues[queue]) })
+	}
+	if err = s.actor.Start(ctx, d); err == nil {
+		d.workers.Go(d.reportObservations)
+		d.workers.Go(func() {
+			timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { d.sendInput(measurement) })
+		})
+		err = d.processInputs()
+		cancel()
+		s.actor.Stop()
+	} else if errors.Is(err, ctx.Err()) {
+		err = nil
+	}
+	cancel()
+	d.joinWorkers()
+	s.upstreams.closeConnections()
+	return err
+}
+
+func (d *driver) processInputs() error {
+	for input := d.receiveInput(); d.ctx.Err() == nil; input = d.receiveInput() {
+		if response, ok := input.(exchange.Response); ok {
+			d.CancelRequest(response.RequestID)
+		}
+		if err := d.actor.Step(input); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *driver) receiveInput() core.Input {
+	select {
+	case input := <-d.inputs:
+		return input
+	case <-d.timer.GetWakeupChannel():
+	case <-d.ctx.Done():
+	}
+	return core.Wakeup{}
+}
+
+// sendInput hands input to the actor, unless that has stopped.
+func (d *driver) sendInput(input core.Input) {
+	select {
+	case d.inputs <- input:
+	case <-d.ctx.Done():
+	}
+}
+
+func (d *driver) ArmTimer(delay time.Duration) { d.timer.Reset(delay) }
+
+func (d *driver) RunTask(task actor.Task) { d.queues[task.Queue] <- task }
+
+func (d *driver) runTasks(queue <-chan actor.Task) {
+	for task := range queue {
+		if input := task.Run(); input != nil {
+			d.sendInput(input)
+		}
+	}
+}
+
+func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
+	if len(effects.Publish) > 0 {
+		d.observations.addEvents(effects.Publish)
+	}
+	if !actor.IsFiringStep(effects) {
+		d.status.Store(new(d.actor.GetStatus()))
+		d.observations.wakeup.wakeWorker()
+	}
+}
+
+func (d *driver) joinWorkers() {
+	for _, queue := range d.queues {
+		close(queue)
+	}
+	joined := make(chan struct{})
+	go func() {
+		d.workers.Wait()
+		close(joined)
+	}()
+	select {
+	case <-joined:
+	case <-time.After(joinTimeout):
+	}
+}
