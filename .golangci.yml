@@ -50,7 +50,7 @@ linters:
           files: ["${config-path}/{duty,internal/dutyset,internal/record,internal/record/stored,internal/exchange}/*.go", "!$test"]
           list-mode: strict
           allow: [bufio$, bytes$, cmp$, context$, crypto/sha256$, encoding, errors$, fmt$, hash/crc32$, hash/fnv$, io$, iter$, maps$, math$, math/bits$,
-                  slices$, sort$, strconv$, strings$, sync$, time$, unicode, github.com/go-faster/jx$,
+                  slices$, sort$, strconv$, strings$, sync$, sync/atomic$, time$, unicode, github.com/go-faster/jx$,
                   bifrost.internal/dutyd/duty$, bifrost.internal/dutyd/internal/dutyset$, bifrost.internal/dutyd/internal/record$]
     forbidigo:
       analyze-types: true

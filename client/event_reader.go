@@ -3,14 +3,19 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-const readBufferBytes = 32 << 10
+const (
+	readBufferBytes = 32 << 10
+	readErrorKind   = "read_error"
+)
 
 var (
 	// ErrProtocol ends a subscription whose response is not a dutyd event stream.
@@ -46,6 +51,8 @@ func (r *eventReader) readEvent() (duty.Event, error) {
 			kind = duty.EventKind(value)
 		case string(name) == "data" && (kind == duty.SlotEvent || kind == duty.DutyEvent):
 			return decodeEvent(kind, value)
+		case string(name) == "data" && kind == readErrorKind:
+			return duty.Event{}, decodeReadError(value)
 		}
 	}
 }
@@ -70,4 +77,12 @@ func decodeEvent(kind duty.EventKind, data []byte) (event duty.Event, err error)
 		return duty.Event{}, fmt.Errorf("%w: data %.100q is not a %s event with an id", ErrProtocol, data, kind)
 	}
 	return event, nil
+}
+
+func decodeReadError(data []byte) error {
+	var body Error
+	if err := json.Unmarshal(data, &body); err != nil {
+		return fmt.Errorf("%w: %s", ErrProtocol, err.Error())
+	}
+	return fmt.Errorf("%w: %s", duty.ErrStoreRead, strings.TrimPrefix(body.Message, duty.ErrStoreRead.Error()+": "))
 }

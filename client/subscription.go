@@ -29,7 +29,9 @@ type Subscription struct {
 	// cursor is the last event passed to Next. Only the receiving goroutine uses it.
 	cursor duty.EventID
 	events chan duty.Event
-	cancel context.CancelCauseFunc
+	// readErrors receives the errors that wrap duty.ErrStoreRead.
+	readErrors chan error
+	cancel     context.CancelCauseFunc
 	// err is set before done is closed.
 	err  error
 	done chan struct{}
@@ -46,7 +48,7 @@ func (c *Client) Subscribe(ctx context.Context, options duty.SubscribeOptions) (
 	ctx, cancel := context.WithCancelCause(ctx)
 	subscription := &Subscription{
 		client: c, target: target, cursor: options.Cursor, cancel: cancel,
-		events: make(chan duty.Event), done: make(chan struct{}),
+		events: make(chan duty.Event), readErrors: make(chan error), done: make(chan struct{}),
 	}
 	go func() {
 		defer close(subscription.done)
@@ -59,8 +61,9 @@ func (c *Client) Subscribe(ctx context.Context, options duty.SubscribeOptions) (
 // Next waits for the next event and checks its deadline again on this host's clock, since socket buffers hide
 // delay from the daemon. Act on a duty only if its status is [duty.Fired].
 //
-// The error of ctx consumes no event. Any other error is final: [io.EOF] after ToSlot, [ErrSubscriptionClosed],
-// [ErrProtocol], an [*Error] that a retry cannot resolve, such as 401, or the error of Subscribe's context.
+// The error of ctx and [duty.ErrStoreRead] consume no event. Any other error is final: [io.EOF] after ToSlot,
+// [ErrSubscriptionClosed], [ErrProtocol], an [*Error] that a retry cannot resolve, such as 401, or the error of
+// Subscribe's context.
 func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 	if err := ctx.Err(); err != nil {
 		return duty.Event{}, err
@@ -69,6 +72,8 @@ func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 	case event := <-s.events:
 		recheckDeadline(&event, time.Now().Add(s.client.options.MaxDrift))
 		return event, nil
+	case err := <-s.readErrors:
+		return duty.Event{}, err
 	case <-s.done:
 		return duty.Event{}, s.err
 	case <-ctx.Done():
@@ -118,12 +123,19 @@ func (s *Subscription) forwardEvents(ctx context.Context, source *stream) error 
 	reader := newEventReader(source)
 	for {
 		event, err := reader.readEvent()
-		if err != nil {
+		events, readErrors := s.events, s.readErrors
+		switch {
+		case err == nil:
+			readErrors = nil
+		case errors.Is(err, duty.ErrStoreRead):
+			events = nil
+		default:
 			return err
 		}
 		select {
-		case s.events <- event:
+		case events <- event:
 			s.cursor = event.ID
+		case readErrors <- err:
 		case <-ctx.Done():
 			return ctx.Err()
 		}

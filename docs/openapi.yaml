@@ -349,6 +349,7 @@ components:
         name: {type: string}
         slot: {$ref: "#/components/schemas/Decimal"}
         lag_slots: {type: integer, format: int64}
+        ahead_slots: {type: integer, minimum: 0, description: Set while the subscriber waits for a future slot.}
     StoreStatus:
       type: object
       properties:

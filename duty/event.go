@@ -2,11 +2,17 @@ package duty
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 )
+
+// ErrStoreRead is wrapped in the error of a subscription that cannot read the rest of a slot whose slot event it has
+// already delivered. It does not end the subscription. Further calls of Next repeat the read until the next slot
+// starts, and then continue with the events that are readable.
+var ErrStoreRead = errors.New("stored events are unreadable")
 
 // EventKind tells slot events from duty events.
 type EventKind string

@@ -71,9 +71,11 @@ type EpochStatus struct {
 // SubscriberStatus describes one open subscription.
 type SubscriberStatus struct {
 	Name string `json:"name"`
-	// Slot is the slot of the last event that the subscriber received.
+	// Slot is the slot of the last event that the subscriber received, or the slot at which it starts.
 	Slot     Slot   `json:"slot"`
 	LagSlots uint64 `json:"lag_slots"`
+	// AheadSlots is how far Slot is in the node's future. The subscriber receives nothing until then.
+	AheadSlots uint64 `json:"ahead_slots,omitempty"`
 }
 
 // StoreStatus describes the durable records.

@@ -24,8 +24,9 @@ type Subscription eventlog.Cursor
 
 // Next waits for the next event and computes its status as of now. Act on a duty only if that is [duty.Fired].
 //
-// Next returns [io.EOF] after ToSlot, [ErrStopped], [ErrSubscriptionClosed], or the error of ctx. An error consumes
-// no event, so Next can be called again after a timeout. It must not be called concurrently with itself.
+// Next returns [io.EOF] after ToSlot, [ErrStopped], [ErrSubscriptionClosed], [duty.ErrStoreRead], or the error of
+// ctx. An error consumes no event, so Next can be called again after the last two. It must not be called concurrently
+// with itself.
 func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 	return (*eventlog.Cursor)(s).Next(ctx)
 }

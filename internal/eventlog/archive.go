@@ -1,34 +1,81 @@
 package eventlog
 
 import (
-	"sync/atomic"
+	"container/list"
+	"sync"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 )
 
+const (
+	// maxCacheBytes bounds the cached slots, unless minCacheSlotCount slots are larger.
+	maxCacheBytes = 8 << 20
+	// minCacheSlotCount holds the slots of one replay group together with those of the cursors that resume.
+	minCacheSlotCount = groupSlotCount + resumeSlotCount
+)
+
 // Archive reads the stored duty events.
 type Archive interface {
 	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
-	// With an error it returns the records that are readable.
+	// If the slot is damaged, it returns the readable records and an error. If a read fails, it returns no record.
 	ReadSlot(duty.Slot) ([]record.Record, error)
 }
 
-// cachedArchive shares a read among the subscribers that resume from the same slot. It is direct-mapped.
-type cachedArchive struct {
-	source  Archive
-	entries [resumeSlotCount]atomic.Pointer[[]record.Record]
+// slotEvents holds the duty events of one slot. It is immutable, and shared by all cursors.
+type slotEvents struct {
+	slot    duty.Slot
+	records []record.Record
+	// err is set if records is incomplete.
+	err error
 }
 
-// readSlot caches neither errors nor empty slots, so the slots of a downtime evict nothing.
-func (a *cachedArchive) readSlot(slot duty.Slot) ([]record.Record, error) {
-	entry := &a.entries[slot%resumeSlotCount]
-	if cached := entry.Load(); cached != nil && (*cached)[0].Header.ID.Slot == slot {
-		return *cached, nil
+// slotCache holds the slots that were last read from the archive, and evicts the least recently used.
+type slotCache struct {
+	archive Archive
+
+	mutex     sync.Mutex
+	elements  map[duty.Slot]*list.Element
+	useOrder  list.List // of slotEvents, the most recently used first
+	sizeBytes int
+}
+
+// readSlot caches no result without records: a failed read can succeed later, and a long downtime must evict nothing.
+// The replay queue admits one caller at a time, so cursors that need the same slot cause one read.
+func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
+	if cached, found := c.findSlot(slot); found {
+		return cached
 	}
-	records, err := a.source.ReadSlot(slot)
-	if err == nil && len(records) > 0 {
-		entry.Store(new(records))
+	records, err := c.archive.ReadSlot(slot)
+	events := slotEvents{slot, records, err}
+	if len(records) > 0 {
+		c.addSlot(events)
 	}
-	return records, err
+	return events
+}
+
+func (c *slotCache) findSlot(slot duty.Slot) (slotEvents, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element, found := c.elements[slot]
+	if !found {
+		return slotEvents{}, false
+	}
+	c.useOrder.MoveToFront(element)
+	return element.Value.(slotEvents), true
+}
+
+func (c *slotCache) addSlot(events slotEvents) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.elements[events.slot] != nil {
+		return
+	}
+	c.elements[events.slot] = c.useOrder.PushFront(events)
+	c.sizeBytes += estimateBytes(events.records)
+	for c.sizeBytes > maxCacheBytes && c.useOrder.Len() > minCacheSlotCount {
+		evicted := c.useOrder.Remove(c.useOrder.Back()).(slotEvents)
+		delete(c.elements, evicted.slot)
+		c.sizeBytes -= estimateBytes(evicted.records)
+	}
 }

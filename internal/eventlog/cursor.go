@@ -1,37 +1,40 @@
 package eventlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
 const clockRetryInterval = 5 * time.Millisecond
 
-// Cursor is one subscriber's position in the log. Only Close is safe to call concurrently with its other methods.
+// Cursor is one subscriber's position in the log. Only Close and GetStatus are safe to call concurrently with its other methods.
 type Cursor struct {
 	log      *Log
 	name     string
 	filter   filter
 	lastSlot duty.Slot
 	position position
-	// delivery is the event being delivered. It is a field so that a read allocates nothing.
-	delivery Delivery
-	// selection backs the rows of delivery if the cursor has a cluster filter. It is set only during a read.
-	selection *record.Rows
-	wait      waitState
+	wait     waitState
+	replay   replayState
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
-	reportedSlot    atomic.Uint64
-	encoded, closed atomic.Bool
+	reportedSlot atomic.Uint64
+	// startsWithLog is true if the cursor was opened with no first slot, before the log had one.
+	startsWithLog bool
+	encoded       atomic.Bool
+	closed        chan struct{}
+	closeOnce     sync.Once
 }
 
 // Subscribe opens a cursor, also before Start. The caller must close it.
@@ -50,8 +53,12 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 		}
 		cursor.lastSlot = *options.ToSlot
 	}
-	cursor.wait.wakeup = make(chan struct{}, 1)
+	cursor.wait.wakeup, cursor.replay.granted, cursor.closed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
 	cursor.position = l.getStartPosition(&options)
+	cursor.startsWithLog = cursor.position.awaitsFirstSlot
+	if selection.cluster != allClusters {
+		l.clusterCursorCount.Add(1)
+	}
 	cursor.reportedSlot.Store(uint64(cursor.position.slot))
 	l.notifier.addCursor(cursor)
 	return cursor, nil
@@ -66,18 +73,48 @@ func (c *Cursor) EnableEncoding() {
 
 // Close makes blocked and future reads fail with ErrClosed. It is idempotent.
 func (c *Cursor) Close() {
-	if c.closed.Swap(true) {
-		return
-	}
-	if c.encoded.Load() {
-		c.log.encodedCursorCount.Add(-1)
-	}
-	c.log.notifier.removeCursor(c)
+	c.closeOnce.Do(func() {
+		close(c.closed)
+		if c.encoded.Load() {
+			c.log.encodedCursorCount.Add(-1)
+		}
+		if c.filter.cluster != allClusters {
+			c.log.clusterCursorCount.Add(-1)
+		}
+		c.log.notifier.removeCursor(c)
+	})
 }
 
-// Poll is Next without waiting: found is false if no event is available.
+// GetStatus compares the cursor with the last slot event.
+func (c *Cursor) GetStatus() duty.SubscriberStatus {
+	slot, current := duty.Slot(c.reportedSlot.Load()), c.log.snapshot.Load()
+	if current == nil {
+		return duty.SubscriberStatus{Name: c.name}
+	}
+	if c.startsWithLog && slot > current.headSlot {
+		slot = current.firstSlot
+	}
+	commonSlot := min(slot, current.headSlot)
+	return duty.SubscriberStatus{Name: c.name, Slot: slot, LagSlots: uint64(current.headSlot - commonSlot), AheadSlots: uint64(slot - commonSlot)}
+}
+
+// IsFinished reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
+func (c *Cursor) IsFinished(ctx context.Context) bool {
+	current, start := c.log.snapshot.Load(), c.position
+	switch {
+	case start.awaitsFirstSlot || start.slot < c.lastSlot:
+		return false
+	case start.slot > c.lastSlot:
+		return true
+	}
+	defer func() { c.position = start }()
+	return errors.Is(c.readAvailable(ctx, current, func(*Delivery) bool { return false }), io.EOF)
+}
+
+// Poll is Next without waiting: found is false if no event is available. It reads the archive on the caller's
+// goroutine, and does not queue behind other replays.
 func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
-	err = c.readAvailable(c.log.snapshot.Load(), func(delivery *Delivery) bool {
+	err = c.readBatch(c.log.snapshot.Load(), math.MaxUint64, func(delivery *Delivery) bool {
 		event, found = c.copyEvent(delivery), true
 		return false
 	})
@@ -111,38 +148,29 @@ func (c *Cursor) copyEvent(delivery *Delivery) duty.Event {
 func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) error {
 	for ctx.Err() == nil {
 		current := c.log.snapshot.Load()
-		var err error
-		if current != nil && c.position.slot < current.getOldestSlot() {
-			err = c.replayArchive(ctx, consume)
-		} else {
-			err = c.readAvailable(current, consume)
-		}
-		if !isTemporary(err) {
+		switch err := c.readAvailable(ctx, current, consume); {
+		case errors.Is(err, errNoEvent):
+			c.waitForChange(ctx, current, nil)
+		case errors.Is(err, errClockUnconfirmed):
+			c.waitForChange(ctx, current, time.After(clockRetryInterval))
+		case !errors.Is(err, errGroupEnded):
 			return err
 		}
-		var retry <-chan time.Time
-		if errors.Is(err, errClockUnconfirmed) {
-			retry = time.After(clockRetryInterval)
-		}
-		c.waitForChange(ctx, current, retry)
 	}
 	return ctx.Err()
 }
 
-// readAvailable returns nil if it has called consume. The error that ended such a batch recurs in the next call.
-func (c *Cursor) readAvailable(current *snapshot, consume func(*Delivery) bool) error {
-	c.selection = c.log.selectionBuffers.Get().(*record.Rows)
-	defer func() {
-		c.log.selectionBuffers.Put(c.selection)
-		c.delivery, c.selection = Delivery{}, nil // An idle cursor must not keep definitions in memory.
-	}()
-	if err := c.readEvent(current); err != nil {
-		return err
+// readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
+func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
+	if current == nil || c.position.slot >= current.getOldestSlot() {
+		return c.readBatch(current, math.MaxUint64, consume)
 	}
-	for hasEvent := true; hasEvent; {
-		hasEvent = consume(&c.delivery) && c.readEvent(current) == nil
+	group := getReplayGroup(c.position.slot, current.headSlot)
+	if !c.log.replays.acquireLock(ctx, c, group) {
+		return cmp.Or(c.checkOpen(), ctx.Err())
 	}
-	return nil
+	defer c.log.replays.releaseLock()
+	return c.readBatch(c.log.snapshot.Load(), group, consume)
 }
 
 func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {
@@ -160,7 +188,7 @@ func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-
 
 func (c *Cursor) checkOpen() error {
 	switch {
-	case c.closed.Load():
+	case isClosed(c.closed):
 		return ErrClosed
 	case c.log.isStopped():
 		return ErrStopped

@@ -122,6 +122,7 @@ func TestBackwardClockStepDoesNotFireEndedSlot(t *testing.T) {
 func TestFiredDutyWaitsForConfirmedClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode()
+		defer node.Log.Close()
 		cursor := openCursor(t, node, duty.SubscribeOptions{})
 		publishSlots(node, 7, 7)
 		node.SetClock(0, false)
@@ -182,7 +183,7 @@ func TestUnreadableArchiveDoesNotEndSubscription(t *testing.T) {
 func TestUnstoredSlotsStayInBoundedMemory(t *testing.T) {
 	node := newNode()
 	node.DiskFull = true
-	rows := eventlogtest.NewRows(0, 31_250, 1) // 0.5 MB per slot without definitions
+	rows := eventlogtest.NewRows(0, 17_857, 1) // 0.5 MB per slot without definitions
 	for slot := range duty.Slot(100) {
 		node.PublishSlot(slot)
 		node.PublishDuty(duty.Attester, rows)
@@ -191,6 +192,9 @@ func TestUnstoredSlotsStayInBoundedMemory(t *testing.T) {
 	for slot := range duty.Slot(30) {
 		expectEvent(t, dropped, duty.SlotEvent, slot, duty.Missed, duty.ReasonStoreError)
 	}
+	interrupted := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 5, Incarnation: 1}})
+	expectNoEvent(t, interrupted, duty.ErrStoreRead)
+	expectEvent(t, interrupted, duty.SlotEvent, 6, duty.Missed, duty.ReasonStoreError)
 	retained := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(40))})
 	expectEvent(t, retained, duty.SlotEvent, 40, duty.Missed, duty.ReasonDeadline)
 	expectEvent(t, retained, duty.DutyEvent, 40, duty.Expired, "")
@@ -240,8 +244,8 @@ func TestMaximumSlotDoesNotOverflow(t *testing.T) {
 		expectNoEvent(t, openCursor(t, node, options), nil)
 	}
 	for _, status := range node.Log.GetSubscribers() {
-		if status.LagSlots != 0 {
-			t.Errorf("LagSlots = %d for a cursor ahead of the node, expected 0", status.LagSlots)
+		if expected := (duty.SubscriberStatus{Slot: maximum, AheadSlots: math.MaxUint64 - 3}); status != expected {
+			t.Errorf("status of a cursor ahead of the node is %+v, expected %+v", status, expected)
 		}
 	}
 }

@@ -25,15 +25,18 @@ func newFilter(options *duty.SubscribeOptions) (filter, error) {
 	return result, nil
 }
 
-func (f *filter) matchesType(dutyType duty.Type) bool {
-	return f.typeMask == 0 || f.typeMask&(1<<dutyType) != 0
+// matchesRecord keeps an event whose validators are unknown, because it can concern any cluster.
+func (f *filter) matchesRecord(stored *record.Record) bool {
+	if f.typeMask != 0 && f.typeMask&(1<<stored.Header.Type) == 0 {
+		return false
+	}
+	return f.cluster == allClusters || stored.Rows.Len() == 0 || stored.Rows.GetClusterIndex().HasCluster(f.cluster)
 }
 
-// selectRows sets the event's Validators and Definitions. It returns false if no row is in the filter's cluster.
-// An event whose validators are unknown can concern any cluster, so it is kept. A cluster's rows are copied to buffer.
-func (f *filter) selectRows(event *duty.Event, rows, buffer *record.Rows) bool {
+// selectRows sets the event's Validators and Definitions. A cluster's rows are copied to buffer.
+func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuffer) {
 	if rows.Len() == 0 {
-		return true
+		return
 	}
 	definitions := rows.Definitions
 	if f.omitDefinitions || event.Status != duty.Fired {
@@ -41,20 +44,22 @@ func (f *filter) selectRows(event *duty.Event, rows, buffer *record.Rows) bool {
 	}
 	if f.cluster == allClusters {
 		event.Validators, event.Definitions = rows.Validators, definitions
-		return true
+		return
 	}
-	event.Validators = buffer.Validators
-	if len(definitions) > 0 {
-		event.Definitions = buffer.Definitions
-	}
-	for index, key := range rows.Clusters {
-		if key == f.cluster {
-			rows.AppendToEvent(event, index, len(definitions) > 0)
+	buffer.validators, buffer.definitions = buffer.validators[:0], buffer.definitions[:0]
+	for rowIndex := range rows.GetClusterIndex().FindRows(f.cluster) {
+		buffer.validators = append(buffer.validators, rows.Validators[rowIndex])
+		if len(definitions) > 0 {
+			buffer.definitions = append(buffer.definitions, definitions[rowIndex])
 		}
 	}
-	buffer.Validators = event.Validators[:0]
-	if len(definitions) > 0 {
-		buffer.Definitions = event.Definitions[:0]
+	if event.Validators = buffer.validators; len(definitions) > 0 {
+		event.Definitions = buffer.definitions
 	}
-	return len(event.Validators) > 0
+}
+
+// rowBuffer backs the rows of an event that was filtered by cluster.
+type rowBuffer struct {
+	validators  []duty.ValidatorIndex
+	definitions []duty.Definition
 }

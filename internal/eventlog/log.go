@@ -1,12 +1,13 @@
 // Package eventlog holds the node's one append-only event log. A subscriber is a cursor into it, with no queue of
-// its own. Recent slots come from memory and older ones from the archive. The package starts no goroutine.
+// its own. Recent slots come from memory and older ones from the archive. The publisher shares no lock with cursors.
+// A log whose cursors only call Poll starts no goroutine and reads no clock but readClock.
 package eventlog
 
 import (
+	"container/list"
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -19,28 +20,23 @@ var (
 	ErrClosed  = errors.New("subscription closed")
 )
 
-// Log is the event log. Its methods are safe for concurrent use.
+// Log is the event log. One goroutine calls Start and Publish, and one calls MarkStored. Any can call the rest.
 type Log struct {
 	readClock func() clock.Reading
-	// spec and archive are set before the first snapshot is stored, and read only after one is loaded.
-	spec    *duty.ChainSpec
-	archive cachedArchive
+	// spec and cache.archive are set before the first snapshot is stored, and read only after one is loaded.
+	spec  *duty.ChainSpec
+	cache slotCache
 
-	// writeMutex orders Publish and MarkStored. Cursors never take it.
-	writeMutex sync.Mutex
-	storedID   duty.EventID
-	snapshot   atomic.Pointer[snapshot] // nil until the first slot event
+	storedID atomic.Pointer[duty.EventID]
+	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 
 	notifier notifier
-	// selectionBuffers holds empty *record.Rows, into which cluster filters copy. A goroutine that allocates during
-	// a garbage collection must assist it, which delays every subscriber behind it.
-	selectionBuffers sync.Pool
-	// encodedCursorCount counts the cursors that use Rows.JSONEncoding.
-	encodedCursorCount atomic.Int64
-	// Each semaphore admits one archive reader. replaySemaphore also guards replayBusyTime.
-	replaySemaphore, resumeSemaphore chan struct{}
-	// replayBusyTime is the time that replays have used since their last pause.
-	replayBusyTime time.Duration
+	replays  replayQueue
+	// batches holds idle *batch values. A goroutine that allocates during a garbage collection must assist it,
+	// which delays every subscriber behind it.
+	batches sync.Pool
+	// encodedCursorCount counts the cursors that use Rows.JSONEncoding, and clusterCursorCount those with a cluster.
+	encodedCursorCount, clusterCursorCount atomic.Int64
 
 	done      atomic.Pointer[<-chan struct{}]
 	closed    chan struct{}
@@ -49,26 +45,28 @@ type Log struct {
 
 // New returns an empty log. readClock must be safe for concurrent use, and is not called before the first Publish.
 func New(readClock func() clock.Reading) *Log {
-	return &Log{
-		readClock:        readClock,
-		notifier:         notifier{byCluster: map[record.ClusterKey][]*Cursor{}},
-		selectionBuffers: sync.Pool{New: func() any { return &record.Rows{} }},
-		replaySemaphore:  make(chan struct{}, 1),
-		resumeSemaphore:  make(chan struct{}, 1),
-		closed:           make(chan struct{}),
+	l := &Log{
+		readClock: readClock,
+		cache:     slotCache{elements: map[duty.Slot]*list.Element{}},
+		replays:   replayQueue{groups: map[duty.Slot]*list.List{}},
+		batches:   sync.Pool{New: func() any { return &batch{} }},
+		closed:    make(chan struct{}),
 	}
+	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
+	l.storedID.Store(&duty.EventID{})
+	return l
 }
 
 // Start supplies the chain and the archive. Call it once, before the first Publish.
-func (l *Log) Start(spec *duty.ChainSpec, archive Archive) { l.spec, l.archive.source = spec, archive }
+func (l *Log) Start(spec *duty.ChainSpec, archive Archive) { l.spec, l.cache.archive = spec, archive }
 
-// Publish appends records. It never waits for a subscriber and does not retain the slice.
+// Publish appends records. It stores a pointer and signals: its cost depends on neither rows nor cursors.
 // IDs must increase, slot events must be consecutive, and a duty event must belong to the last slot event's slot.
+// It does not retain the slice.
 func (l *Log) Publish(records []record.Record) {
 	if len(records) == 0 {
 		return
 	}
-	l.writeMutex.Lock()
 	next := newSnapshot(records[0].Header.ID)
 	if previous := l.snapshot.Load(); previous != nil {
 		next = *previous
@@ -76,39 +74,38 @@ func (l *Log) Publish(records []record.Record) {
 	for index := range records {
 		next.appendRecord(&records[index])
 	}
-	next.trimSlots(l.storedID)
+	next.trimSlots(*l.storedID.Load())
 	l.snapshot.Store(&next)
-	l.writeMutex.Unlock()
-	l.notifier.notifyRecords(records)
+	l.notifier.signalDispatcher()
 }
 
 // MarkStored declares that the outcomes up to id are readable from the archive. The next Publish frees their memory.
 func (l *Log) MarkStored(id duty.EventID) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	if id.Compare(l.storedID) > 0 {
-		l.storedID = id
+	if id.Compare(*l.storedID.Load()) > 0 {
+		l.storedID.Store(&id)
 	}
 }
 
-// PrepareRows encodes rows ahead of their due time, if a subscriber will use the encoding.
+// PrepareRows encodes and indexes rows ahead of their due time, as far as the open cursors need it. It is optional,
+// and takes time in proportion to the rows, so the actor must not call it.
 func (l *Log) PrepareRows(rows *record.Rows) {
-	if rows != nil && len(rows.Definitions) > 0 && l.encodedCursorCount.Load() > 0 {
+	if rows.Len() == 0 {
+		return
+	}
+	if l.clusterCursorCount.Load() > 0 {
+		rows.GetClusterIndex()
+	}
+	if len(rows.Definitions) > 0 && l.encodedCursorCount.Load() > 0 {
 		getJSONSuffix(rows)
 	}
 }
 
 // GetSubscribers describes the open cursors.
 func (l *Log) GetSubscribers() []duty.SubscriberStatus {
-	var headSlot duty.Slot
-	if current := l.snapshot.Load(); current != nil {
-		headSlot = current.headSlot
-	}
 	cursors := l.notifier.listCursors()
 	statuses := make([]duty.SubscriberStatus, len(cursors))
 	for index, cursor := range cursors {
-		slot := min(duty.Slot(cursor.reportedSlot.Load()), headSlot)
-		statuses[index] = duty.SubscriberStatus{Name: cursor.name, Slot: slot, LagSlots: uint64(headSlot - slot)}
+		statuses[index] = cursor.GetStatus()
 	}
 	return statuses
 }
@@ -116,10 +113,10 @@ func (l *Log) GetSubscribers() []duty.SubscriberStatus {
 // StopOn makes every read fail with ErrStopped once done is closed. Blocked reads return at Close.
 func (l *Log) StopOn(done <-chan struct{}) { l.done.Store(&done) }
 
-// Close makes blocked and future reads fail with ErrStopped.
+// Close makes blocked and future reads fail with ErrStopped, and joins the log's goroutine.
 func (l *Log) Close() {
 	l.closeOnce.Do(func() { close(l.closed) })
-	l.notifier.notifyAll()
+	l.notifier.stopDispatcher()
 }
 
 func (l *Log) isStopped() bool {

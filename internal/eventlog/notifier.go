@@ -1,8 +1,10 @@
 package eventlog
 
 import (
+	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -14,12 +16,21 @@ const wakeBatchSize = 32
 // allClusters is the key of cursors without a cluster filter.
 const allClusters record.ClusterKey = 0
 
-// notifier wakes the cursors that an event concerns. The publisher wakes one batch, and the last cursor of each batch
-// to resume wakes the next, before it returns to its subscriber. So no wake-up depends on a subscriber's speed.
+// notifier wakes the cursors that an event concerns. The publisher signals the dispatcher, a goroutine that runs from
+// the first wait of a cursor until none is open. It wakes one batch, and the last cursor of each batch to resume wakes
+// the next, before it returns to its subscriber. So no wake-up depends on a subscriber's speed.
 type notifier struct {
-	mutex     sync.Mutex
-	cursors   []*Cursor
-	byCluster map[record.ClusterKey][]*Cursor
+	snapshot   *atomic.Pointer[snapshot]
+	signal     chan struct{}
+	dispatcher sync.WaitGroup
+
+	mutex                    sync.Mutex
+	isDispatching, isStopped bool
+	// dispatched is the end of the events whose cursors have been queued.
+	dispatched logEnd
+	cursors    []*Cursor
+	// byCluster holds lists of *Cursor.
+	byCluster map[record.ClusterKey]*list.List
 	// priorityQueue holds the unfiltered cursors and those whose cluster has a new duty. It is drained first, so
 	// that a proposal does not wait for the broadcast of its slot event.
 	priorityQueue []*Cursor
@@ -33,18 +44,22 @@ type notifier struct {
 type waitState struct {
 	wakeup         chan struct{}
 	parked, queued bool
-	index          int // in notifier.cursors
+	index          int           // in notifier.cursors
+	element        *list.Element // in notifier.byCluster
 }
 
 func (n *notifier) addCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	cursor.wait.index = len(n.cursors)
+	key := cursor.filter.cluster
+	if n.byCluster[key] == nil {
+		n.byCluster[key] = list.New()
+	}
+	cursor.wait.index, cursor.wait.element = len(n.cursors), n.byCluster[key].PushBack(cursor)
 	n.cursors = append(n.cursors, cursor)
-	n.byCluster[cursor.filter.cluster] = append(n.byCluster[cursor.filter.cluster], cursor)
 }
 
-// removeCursor also wakes the cursor if it is parked.
+// removeCursor takes constant time. It also wakes the cursor if it is parked.
 func (n *notifier) removeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -55,11 +70,13 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	n.cursors = slices.Delete(n.cursors, lastIndex, lastIndex+1)
 	n.broadcastCount = min(n.broadcastCount, len(n.cursors))
 	key := cursor.filter.cluster
-	n.byCluster[key] = slices.DeleteFunc(n.byCluster[key], func(other *Cursor) bool { return other == cursor })
-	if len(n.byCluster[key]) == 0 {
+	if n.byCluster[key].Remove(cursor.wait.element); n.byCluster[key].Len() == 0 {
 		delete(n.byCluster, key)
 	}
 	n.wakeCursor(cursor)
+	if len(n.cursors) == 0 {
+		n.signalDispatcher()
+	}
 }
 
 func (n *notifier) listCursors() []*Cursor {
@@ -68,41 +85,82 @@ func (n *notifier) listCursors() []*Cursor {
 	return slices.Clone(n.cursors)
 }
 
-func (n *notifier) notifyRecords(records []record.Record) {
+// signalDispatcher never blocks, and does not take the mutex.
+func (n *notifier) signalDispatcher() {
+	select {
+	case n.signal <- struct{}{}:
+	default:
+	}
+}
+
+// stopDispatcher also wakes every cursor.
+func (n *notifier) stopDispatcher() {
+	n.mutex.Lock()
+	n.isStopped, n.broadcastCount = true, len(n.cursors)
+	n.wakeBatch()
+	n.mutex.Unlock()
+	n.signalDispatcher()
+	n.dispatcher.Wait()
+}
+
+func (n *notifier) runDispatcher() {
+	for n.dispatchEvents() {
+		<-n.signal
+	}
+}
+
+// dispatchEvents queues the cursors of the events that were published since its last call. It returns false if the
+// dispatcher must exit.
+func (n *notifier) dispatchEvents() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.isDispatching = !n.isStopped && len(n.cursors) > 0; !n.isDispatching {
+		return false
+	}
+	current, start := n.snapshot.Load(), n.dispatched
+	if n.dispatched = current.getEnd(); n.dispatched == start {
+		return true
+	}
 	n.enqueueCluster(allClusters)
-	if len(n.byCluster[allClusters]) < len(n.cursors) {
-		for index := range records {
-			n.enqueueRows(records[index].Rows)
+	n.wakeBatch()
+	if start.slotCount != n.dispatched.slotCount {
+		n.broadcastCount, start.recordCount = len(n.cursors), 0
+	}
+	if unfiltered := n.byCluster[allClusters]; unfiltered == nil || unfiltered.Len() < len(n.cursors) {
+		for index := start.recordCount; index < len(current.headRecords); index++ {
+			n.enqueueRows(current.headRecords[index].Rows)
 		}
 	}
 	n.wakeBatch()
-}
-
-func (n *notifier) notifyAll() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.broadcastCount = len(n.cursors)
-	n.wakeBatch()
+	return true
 }
 
 // enqueueRows restarts the broadcast for an event without rows, because every cluster filter keeps it.
 func (n *notifier) enqueueRows(rows *record.Rows) {
-	if rows.Len() == 0 {
+	switch {
+	case rows.Len() == 0:
 		n.broadcastCount = len(n.cursors)
-		return
-	}
-	for _, key := range rows.Clusters {
-		if key != allClusters {
+	case rows.Len() < len(n.byCluster):
+		for _, key := range rows.Clusters {
 			n.enqueueCluster(key)
+		}
+	default:
+		index := rows.GetClusterIndex()
+		for key := range n.byCluster {
+			if index.HasCluster(key) {
+				n.enqueueCluster(key)
+			}
 		}
 	}
 }
 
 func (n *notifier) enqueueCluster(key record.ClusterKey) {
-	for _, cursor := range n.byCluster[key] {
-		if !cursor.wait.queued {
+	cursors := n.byCluster[key]
+	if cursors == nil {
+		return
+	}
+	for element := cursors.Front(); element != nil; element = element.Next() {
+		if cursor := element.Value.(*Cursor); !cursor.wait.queued {
 			cursor.wait.queued = true
 			n.priorityQueue = append(n.priorityQueue, cursor)
 		}
@@ -140,6 +198,11 @@ func (n *notifier) parkCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	cursor.wait.parked = true
+	if !n.isDispatching && !n.isStopped {
+		// The cursor compares the snapshot with its own after this call, so it needs no wake-up for this one.
+		n.isDispatching, n.dispatched = true, n.snapshot.Load().getEnd()
+		n.dispatcher.Go(n.runDispatcher)
+	}
 }
 
 func (n *notifier) resumeCursor(cursor *Cursor) {

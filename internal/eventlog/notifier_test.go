@@ -3,7 +3,6 @@ package eventlog_test
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,76 +79,6 @@ func TestCloseUnblocksNext(t *testing.T) {
 		time.AfterFunc(time.Second, node.Log.Close)
 		if _, err := second.Next(t.Context()); !errors.Is(err, eventlog.ErrStopped) {
 			t.Errorf("Next() error = %v, expected ErrStopped", err)
-		}
-	})
-}
-
-func TestBlockedArchiveReadDelaysOnlyReplays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		release := make(chan struct{})
-		var readCount atomic.Int64
-		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
-			readCount.Add(1)
-			<-release
-			return nil
-		}})
-		node.PublishSlot(100)
-		for range 32 {
-			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))})
-			go readUntilError(t, cursor, time.Hour, new(atomic.Int64), eventlog.ErrStopped)
-		}
-		var liveCount atomic.Int64
-		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{}), time.Hour, &liveCount, eventlog.ErrStopped)
-		synctest.Wait()
-		node.PublishDuty(duty.Proposer, eventlogtest.NewRows(100, 1, 1))
-		synctest.Wait()
-		if liveCount.Load() != 2 || readCount.Load() != 1 {
-			t.Errorf("%d live events and %d concurrent archive reads, expected 2 and 1", liveCount.Load(), readCount.Load())
-		}
-		node.Log.Close()
-		close(release)
-		synctest.Wait()
-	})
-}
-
-func TestReplayUsesAThirdOfTheTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
-			time.Sleep(time.Millisecond)
-			return nil
-		}})
-		node.PublishSlot(200)
-		start := time.Now()
-		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), ToSlot: new(duty.Slot(100))})
-		readUntilError(t, cursor, time.Hour, new(atomic.Int64), io.EOF)
-		if elapsed := time.Since(start); elapsed != 300*time.Millisecond {
-			t.Errorf("100 reads of 1ms took %s, expected 300ms", elapsed)
-		}
-	})
-}
-
-func TestResumingSubscribersShareOneReadAndBypassReplays(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		readCount := 0
-		archive := &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
-			if slot == 0 {
-				<-t.Context().Done()
-				return io.ErrClosedPipe
-			}
-			readCount++
-			return nil
-		}}
-		publishSlots(eventlogtest.NewNode(1, archive), 99, 99)
-		node := eventlogtest.NewNode(2, archive)
-		node.Log.StopOn(t.Context().Done())
-		node.PublishSlot(100)
-		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour, new(atomic.Int64), eventlog.ErrStopped)
-		synctest.Wait()
-		for range 100 {
-			cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 99, Incarnation: 1, Sequence: 1}})
-			if event, err := cursor.Next(t.Context()); err != nil || event.Slot != 100 || readCount != 1 {
-				t.Fatalf("Next() = %s, %v after %d archive reads; expected slot 100 after 1", event.ID, err, readCount)
-			}
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 // position is a cursor's progress through one slot.
@@ -14,11 +13,10 @@ type position struct {
 	awaitsFirstSlot bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
-
-	// The remaining fields cache the slot once it has been read from the archive.
-	isArchived      bool
-	archivedRecords []record.Record
-	archivedReason  duty.Reason
+	// retryEnd is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
+	retryEnd duty.Slot
+	// isLossReported is true once the subscriber has been told that the slot is incomplete.
+	isLossReported bool
 }
 
 func (l *Log) getStartPosition(options *duty.SubscribeOptions) position {

@@ -3,113 +3,184 @@ package eventlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// Causes for which a read waits.
+// Causes for which a read is repeated.
 var (
 	errNoEvent          = errors.New("no event is available")
 	errClockUnconfirmed = errors.New("the clock is not confirmed")
+	errGroupEnded       = errors.New("the next slot belongs to another replay group")
 )
+
+var errNotStored = errors.New("the store accepted no write before they left memory")
 
 func isTemporary(err error) bool {
 	return errors.Is(err, errNoEvent) || errors.Is(err, errClockUnconfirmed)
 }
 
-// readEvent stores the next event in c.delivery and advances past it.
-func (c *Cursor) readEvent(current *snapshot) error {
-	if err := c.checkOpen(); err != nil {
+// batch is the state of one read of consecutive events. It is pooled, so an idle cursor holds no event in memory.
+type batch struct {
+	*Cursor
+	current *snapshot
+	// groupEnd is the last slot that the batch may read from the archive.
+	groupEnd duty.Slot
+	// events is the slot that was loaded last, if isLoaded is true.
+	events   slotEvents
+	isLoaded bool
+	// reading is from the start of the batch. It is taken again for each event of the head slot.
+	reading  clock.Reading
+	delivery Delivery
+	rows     rowBuffer
+}
+
+// readBatch returns nil if it has called consume. The error that ended such a batch recurs in the next call.
+func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool) error {
+	if current == nil {
+		return cmp.Or(c.checkOpen(), errNoEvent)
+	}
+	b := c.log.batches.Get().(*batch)
+	defer func() {
+		*b = batch{rows: b.rows}
+		c.log.batches.Put(b)
+	}()
+	b.Cursor, b.current, b.groupEnd, b.reading = c, current, groupEnd, c.log.readClock()
+	if err := b.readEvent(); err != nil {
+		if errors.Is(err, duty.ErrStoreRead) {
+			b.recordFailedRead()
+		}
 		return err
 	}
-	findErr := c.findEvent(current)
-	// The log can stop during an archive read.
-	if err := cmp.Or(c.checkOpen(), findErr); err != nil {
-		return err
+	for hasEvent := true; hasEvent; {
+		hasEvent = consume(&b.delivery) && b.readEvent() == nil
 	}
-	c.position.lastID = c.delivery.Event.ID
-	c.reportedSlot.Store(uint64(c.position.slot))
 	return nil
 }
 
-func (c *Cursor) findEvent(current *snapshot) error {
-	if current == nil {
-		return errNoEvent
+// readEvent stores the next event in b.delivery and advances past it.
+func (b *batch) readEvent() error {
+	if err := b.checkOpen(); err != nil {
+		return err
 	}
-	if c.position.awaitsFirstSlot {
-		c.position = position{slot: current.firstSlot}
+	findErr := b.findEvent()
+	// The log can stop during an archive read.
+	if err := cmp.Or(b.checkOpen(), findErr); err != nil {
+		return err
 	}
-	for ; c.position.slot <= c.lastSlot; c.position = (position{slot: c.position.slot + 1}) {
-		if c.position.slot > current.headSlot {
+	b.position.lastID = b.delivery.Event.ID
+	b.reportedSlot.Store(uint64(b.position.slot))
+	return nil
+}
+
+func (b *batch) findEvent() error {
+	if b.position.awaitsFirstSlot {
+		b.position = position{slot: b.current.firstSlot}
+	}
+	for ; b.position.slot <= b.lastSlot; b.position = (position{slot: b.position.slot + 1}) {
+		if b.position.slot > b.current.headSlot {
 			return errNoEvent
 		}
-		records := c.loadRecords(current)
-		if c.position.lastID.IsZero() {
-			c.generateSlotEvent(current)
+		if err := b.loadSlot(); err != nil {
+			return err
+		}
+		if b.position.lastID.IsZero() {
+			b.generateSlotEvent()
 			return nil
 		}
-		if err := c.findDutyEvent(current, records); !errors.Is(err, errNoEvent) || c.position.slot == current.headSlot {
-			return err
+		if b.events.err != nil && !b.position.isLossReported {
+			return fmt.Errorf("%w: slot %d after event %s: %w", duty.ErrStoreRead, b.position.slot, b.position.lastID, b.events.err)
+		}
+		if next := b.findRecord(); next != nil {
+			return b.generateDutyEvent(next)
+		}
+		if b.position.slot == b.current.headSlot {
+			return errNoEvent
 		}
 	}
 	return io.EOF
 }
 
-// loadRecords returns the duty events of the cursor's slot. A failed archive read becomes the slot event's reason.
-func (c *Cursor) loadRecords(current *snapshot) []record.Record {
-	slot := c.position.slot
-	if slot >= current.getOldestSlot() {
-		return current.getRecords(slot)
-	}
-	if !c.position.isArchived {
-		records, err := c.log.archive.readSlot(slot)
-		c.position.isArchived, c.position.archivedRecords = true, records
-		switch {
-		case err != nil || current.droppedStart <= slot && slot < current.droppedEnd:
-			c.position.archivedReason = duty.ReasonStoreError
-		case len(records) == 0 && slot < current.firstSlot:
-			c.position.archivedReason = duty.ReasonNoRecord
+// loadSlot sets b.events to the cursor's slot.
+func (b *batch) loadSlot() error {
+	switch slot := b.position.slot; {
+	case b.isLoaded && b.events.slot == slot:
+	case slot >= b.current.getOldestSlot():
+		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
+	case slot > b.groupEnd:
+		return errGroupEnded
+	default:
+		b.events = b.log.cache.readSlot(slot)
+		if b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
+			b.events.err = errNotStored
 		}
 	}
-	return c.position.archivedRecords
+	b.isLoaded = true
+	return nil
 }
 
-func (c *Cursor) generateSlotEvent(current *snapshot) {
-	slot, spec, reading := c.position.slot, c.log.spec, c.log.readClock()
-	c.delivery = Delivery{Event: duty.Event{
-		ID:        duty.EventID{Slot: slot, Incarnation: current.incarnation},
+// recordFailedRead follows the report of b.events.err to the subscriber. Damage is permanent, so the cursor goes on
+// with the readable records. A read that returned nothing is repeated, but only until the next slot starts: a bad
+// sector must not keep a signer from the live duties.
+func (b *batch) recordFailedRead() {
+	b.position.retryEnd = cmp.Or(b.position.retryEnd, b.current.headSlot+1)
+	isPermanent := len(b.events.records) > 0 || errors.Is(b.events.err, errNotStored)
+	b.position.isLossReported = isPermanent || b.current.headSlot >= b.position.retryEnd
+}
+
+func (b *batch) generateSlotEvent() {
+	slot, spec, reason := b.position.slot, b.log.spec, duty.ReasonDeadline
+	switch {
+	case b.events.err != nil:
+		reason, b.position.isLossReported = duty.ReasonStoreError, true
+	case len(b.events.records) == 0 && slot < b.current.firstSlot:
+		reason = duty.ReasonNoRecord
+	}
+	b.delivery = Delivery{Event: duty.Event{
+		ID:        duty.EventID{Slot: slot, Incarnation: b.current.incarnation},
 		Kind:      duty.SlotEvent,
 		Slot:      slot,
 		Epoch:     spec.EpochOf(slot),
 		Status:    duty.Missed,
-		Reason:    cmp.Or(c.position.archivedReason, duty.ReasonDeadline),
+		Reason:    reason,
 		SlotStart: spec.SlotStart(slot),
 		SlotEnd:   spec.SlotStart(slot + 1),
 	}}
-	setDeliveryStatus(&c.delivery.Event, &reading, slot == current.headSlot)
+	b.updateStatus()
 }
 
-func (c *Cursor) findDutyEvent(current *snapshot, records []record.Record) error {
-	for index := range records {
-		header, rows := &records[index].Header, records[index].Rows
-		if !c.position.precedesEvent(header.ID, current.incarnation) || !c.filter.matchesType(header.Type) {
-			continue
+// findRecord returns the next duty event of the slot that the filter keeps, or nil.
+func (b *batch) findRecord() *record.Record {
+	for index := range b.events.records {
+		next := &b.events.records[index]
+		if b.position.precedesEvent(next.Header.ID, b.current.incarnation) && b.filter.matchesRecord(next) {
+			return next
 		}
-		c.delivery = Delivery{Event: *header}
-		event, reading := &c.delivery.Event, c.log.readClock()
-		setDeliveryStatus(event, &reading, c.position.slot == current.headSlot)
-		switch {
-		case !c.filter.selectRows(event, rows, c.selection):
-			c.position.lastID = header.ID
-			continue
-		case event.Status == duty.Fired && !reading.Confirmed:
-			return errClockUnconfirmed
-		case c.filter.cluster == allClusters && len(event.Definitions) > 0:
-			c.delivery.sharedRows = rows
-		}
-		return nil
 	}
-	return errNoEvent
+	return nil
+}
+
+func (b *batch) generateDutyEvent(next *record.Record) error {
+	b.delivery = Delivery{Event: next.Header}
+	event := &b.delivery.Event
+	if b.updateStatus(); event.Status == duty.Fired && !b.reading.Confirmed {
+		return errClockUnconfirmed
+	}
+	b.filter.selectRows(event, next.Rows, &b.rows)
+	if b.filter.cluster == allClusters && len(event.Definitions) > 0 {
+		b.delivery.sharedRows = next.Rows
+	}
+	return nil
+}
+
+func (b *batch) updateStatus() {
+	isHeadSlot := b.position.slot == b.current.headSlot
+	if isHeadSlot {
+		b.reading = b.log.readClock()
+	}
+	setDeliveryStatus(&b.delivery.Event, &b.reading, isHeadSlot)
 }

@@ -1,61 +1,130 @@
 package eventlog
 
 import (
+	"container/list"
 	"context"
-	"time"
+	"math"
+	"sync"
+
+	"bifrost.internal/dutyd/duty"
 )
 
-// All replays together use about a third of one core. The Go runtime polls the network promptly only on an idle
-// processor, so replays that keep one busy delay queries and live events. See journal/cursor-log.md.
 const (
-	replayBurst       = 500 * time.Microsecond
-	replayPauseFactor = 2
-	// maxReplayPause keeps a slow disk read, which uses no CPU, from causing a long pause.
-	maxReplayPause = 10 * time.Millisecond
+	// groupSlotCount is the length of the aligned slot ranges by which waiting cursors are grouped.
+	groupSlotCount = 32
+	// resumeSlotCount is the lag up to which a cursor precedes the other replays. After a restart every subscriber
+	// resumes in the archive, and still needs the duties of the slot in progress.
+	resumeSlotCount = 8
+	// resumeGroup is the key of those cursors' group.
+	resumeGroup duty.Slot = math.MaxUint64
 )
 
-// resumeSlotCount is the lag up to which a cursor bypasses the replays and their throttle. After a restart every
-// subscriber resumes in the archive, and still needs the duties of the slot in progress.
-const resumeSlotCount = 8
-
-// replayArchive is readAvailable for a cursor that is behind the slots in memory.
-func (c *Cursor) replayArchive(ctx context.Context, consume func(*Delivery) bool) error {
-	semaphore := c.log.replaySemaphore
-	isResuming := c.log.snapshot.Load().headSlot-c.position.slot <= resumeSlotCount
-	if isResuming {
-		semaphore = c.log.resumeSemaphore
-	}
-	select {
-	case semaphore <- struct{}{}:
-		defer func() { <-semaphore }()
-	case <-c.log.closed:
-		return ErrStopped
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if isResuming {
-		return c.readAvailable(c.log.snapshot.Load(), consume)
-	}
-	if err := c.log.throttleReplay(ctx); err != nil {
-		return err
-	}
-	start := time.Now()
-	err := c.readAvailable(c.log.snapshot.Load(), consume)
-	c.log.replayBusyTime += time.Since(start)
-	return err
+// replayQueue is the lock that a cursor holds while it reads slots from the archive, so all replays together use one
+// core. The cursors that wait for one slot range acquire it consecutively, and the ranges are served in FIFO order.
+// The first cursor of a group therefore fills the cache for the others, however small the cache is compared with the
+// lag, and every cursor advances once per round. See journal/cursor-log.md.
+type replayQueue struct {
+	mutex  sync.Mutex
+	isHeld bool
+	// groups holds the lists of *Cursor that a cursor can join, by the last slot of their range.
+	groups     map[duty.Slot]*list.List
+	groupOrder []duty.Slot
+	// activeGroup is being served. It accepts no cursor, so one range cannot starve the others.
+	activeGroup *list.List
 }
 
-func (l *Log) throttleReplay(ctx context.Context) error {
-	if l.replayBusyTime < replayBurst {
-		return nil
+// replayState is a cursor's part of the replay queue. The queue's mutex guards it.
+type replayState struct {
+	granted chan struct{}
+	// group and element are set while the cursor waits.
+	group   *list.List
+	element *list.Element
+}
+
+// getReplayGroup returns the last slot that a cursor at slot may read under one acquisition of the queue.
+func getReplayGroup(slot, headSlot duty.Slot) duty.Slot {
+	if headSlot-slot <= resumeSlotCount {
+		return resumeGroup
+	}
+	return slot - slot%groupSlotCount + groupSlotCount - 1
+}
+
+// acquireLock waits until cursor holds the lock. It returns false if ctx or the cursor is closed first.
+func (q *replayQueue) acquireLock(ctx context.Context, cursor *Cursor, group duty.Slot) bool {
+	if q.enqueueCursor(cursor, group) {
+		return true
 	}
 	select {
-	case <-time.After(min(replayPauseFactor*l.replayBusyTime, maxReplayPause)):
-		l.replayBusyTime = 0
-		return nil
-	case <-l.closed:
-		return ErrStopped
+	case <-cursor.replay.granted:
+		return true
+	case <-cursor.closed:
+	case <-cursor.log.closed:
 	case <-ctx.Done():
-		return ctx.Err()
 	}
+	if !q.dequeueCursor(cursor) {
+		<-cursor.replay.granted
+		q.releaseLock()
+	}
+	return false
+}
+
+// enqueueCursor returns true if the lock was free, and is now the cursor's.
+func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isHeld {
+		q.isHeld = true
+		return true
+	}
+	if q.groups[group] == nil {
+		q.groups[group] = list.New()
+		if group != resumeGroup {
+			q.groupOrder = append(q.groupOrder, group)
+		}
+	}
+	cursor.replay.group, cursor.replay.element = q.groups[group], q.groups[group].PushBack(cursor)
+	return false
+}
+
+// dequeueCursor returns false if the cursor has been granted the lock.
+func (q *replayQueue) dequeueCursor(cursor *Cursor) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return cursor.replay.leaveGroup()
+}
+
+func (s *replayState) leaveGroup() bool {
+	if s.group == nil {
+		return false
+	}
+	s.group.Remove(s.element)
+	s.group, s.element = nil, nil
+	return true
+}
+
+func (q *replayQueue) releaseLock() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	group := q.selectGroup()
+	if q.isHeld = group != nil; q.isHeld {
+		next := group.Front().Value.(*Cursor)
+		next.replay.leaveGroup()
+		next.replay.granted <- struct{}{}
+	}
+}
+
+// selectGroup returns the group whose first cursor is next, or nil if no cursor waits.
+func (q *replayQueue) selectGroup() *list.List {
+	if resuming := q.groups[resumeGroup]; resuming != nil && resuming.Len() > 0 {
+		return resuming
+	}
+	for q.activeGroup == nil || q.activeGroup.Len() == 0 {
+		if len(q.groupOrder) == 0 {
+			return nil
+		}
+		q.activeGroup = q.groups[q.groupOrder[0]]
+		delete(q.groups, q.groupOrder[0])
+		q.groupOrder = q.groupOrder[1:]
+	}
+	return q.activeGroup
 }

@@ -14,7 +14,8 @@ const (
 	// Approximate sizes in memory.
 	slotBytes   = 24
 	recordBytes = 512
-	rowBytes    = 16
+	// rowBytes includes the cluster index.
+	rowBytes = 28
 )
 
 // snapshot is the part of the log that is in memory. It holds duty events only: slot events follow from the chain
@@ -33,6 +34,17 @@ type snapshot struct {
 
 func newSnapshot(firstID duty.EventID) snapshot {
 	return snapshot{incarnation: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot}
+}
+
+// logEnd differs between any two snapshots of one log that hold different events.
+type logEnd struct{ slotCount, recordCount int }
+
+// getEnd is valid on a nil receiver.
+func (s *snapshot) getEnd() logEnd {
+	if s == nil {
+		return logEnd{}
+	}
+	return logEnd{int(s.headSlot-s.firstSlot) + 1, len(s.headRecords)}
 }
 
 func (s *snapshot) getOldestSlot() duty.Slot { return s.headSlot - duty.Slot(len(s.endedSlots)) }
@@ -77,15 +89,31 @@ func (s *snapshot) trimSlots(storedID duty.EventID) {
 func copyWithoutDefinitions(records []record.Record) []record.Record {
 	copies := make([]record.Record, len(records))
 	for index := range records {
-		copies[index].Header, copies[index].Rows = records[index].Header, records[index].Rows.StripDefinitions()
+		copies[index].Header = records[index].Header
+		if first := findRows(records, records[index].Rows); first < index {
+			copies[index].Rows = copies[first].Rows
+		} else {
+			copies[index].Rows = records[index].Rows.StripDefinitions()
+		}
 	}
 	return copies
 }
 
+// findRows returns the index of the first record with rows, which one of records must have.
+func findRows(records []record.Record, rows *record.Rows) (index int) {
+	for records[index].Rows != rows {
+		index++
+	}
+	return index
+}
+
+// estimateBytes counts rows once if several records share them, as a slot's attester and aggregator events do.
 func estimateBytes(records []record.Record) int {
 	size := slotBytes + len(records)*recordBytes
 	for index := range records {
-		size += records[index].Rows.Len() * rowBytes
+		if rows := records[index].Rows; findRows(records, rows) == index {
+			size += rows.Len() * rowBytes
+		}
 	}
 	return size
 }

@@ -71,13 +71,15 @@ type fixture struct {
 	*server
 	t          *testing.T
 	node       *fakeScheduler
+	archive    *eventlogtest.Archive
 	address    string
 	httpClient *http.Client
 	stopServer func()
 }
 
 func newFixture(t *testing.T) *fixture {
-	node := &fakeScheduler{Node: eventlogtest.NewNode(1, &eventlogtest.Archive{})}
+	archive := &eventlogtest.Archive{}
+	node := &fakeScheduler{Node: eventlogtest.NewNode(1, archive)}
 	node.Spec.GenesisTime = time.Now().UTC() // Slot 100 stays open on the client's clock for 20 minutes.
 	node.PublishSlot(100)
 	options := Options{
@@ -88,7 +90,7 @@ func newFixture(t *testing.T) *fixture {
 		},
 	}
 	return &fixture{
-		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80, refusalConnections: maxRefusalConnections}), t: t, node: node,
+		server: newServer(options, limits{maxConnections: 100, maxSubscribers: 80, refusalConnections: maxRefusalConnections}), t: t, node: node, archive: archive,
 		httpClient: &http.Client{Transport: &http.Transport{}, Timeout: testTimeout},
 	}
 }

@@ -2,20 +2,25 @@ package httpapi
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 )
 
 const (
 	// heartbeatInterval is the longest time without a write. It lets a client detect a dead connection.
 	heartbeatInterval = 3 * time.Second
+	// readRetryDelay separates the attempts to read a slot from a failing disk.
+	readRetryDelay = 50 * time.Millisecond
 
 	streamHeaders = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n" +
 		"X-Accel-Buffering: no\r\nConnection: close\r\n"
@@ -96,6 +101,10 @@ func (s *stream) writeEvents() error {
 		if err == nil {
 			err = s.writeChunk(events)
 			s.chunks.releaseChunk(events)
+		} else if errors.Is(err, duty.ErrStoreRead) {
+			body, _ := json.Marshal(newError(http.StatusInternalServerError, "%v", err)) // Integers and strings always encode.
+			err = s.writeChunk(newTextChunk("event: read_error\ndata: " + string(body) + "\n\n"))
+			time.Sleep(readRetryDelay)
 		}
 		if err != nil {
 			return err

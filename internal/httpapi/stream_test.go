@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -127,4 +129,27 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		clientConnection.Close()
 		require.NoError(f.t, <-result)
 	})
+}
+
+func TestClientReceivesAReadErrorAndThenTheRestOfTheSlot(t *testing.T) {
+	f := newFixture(t)
+	var isFailing atomic.Bool
+	isFailing.Store(true)
+	f.archive.BeforeRead = func(duty.Slot) error {
+		if isFailing.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	firstID := f.node.PublishDuty(duty.Proposer, eventlogtest.NewRows(100, 1, 1))
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 4, 1))
+	for slot := duty.Slot(101); slot < 110; slot++ {
+		f.node.PublishSlot(slot)
+	}
+	subscription := f.startServer().openSubscription(duty.SubscribeOptions{Cursor: firstID})
+	if _, err := subscription.Next(t.Context()); !errors.Is(err, duty.ErrStoreRead) || !strings.Contains(err.Error(), syscall.EIO.Error()) {
+		t.Fatalf("Next() error = %v, expected ErrStoreRead that names EIO", err)
+	}
+	f.expectEvent(subscription, 100, duty.Expired)
+	f.expectEvent(subscription, 101, duty.Missed)
 }

@@ -31,6 +31,7 @@ type Rows struct {
 
 	// StoreEncoding and JSONEncoding are filled outside the actor, ahead of the due time if possible.
 	StoreEncoding, JSONEncoding Encoding
+	clusterIndex                lazyClusterIndex
 }
 
 // Len returns the number of rows. It is valid on a nil receiver.
@@ -74,7 +75,9 @@ func (r *Rows) StripDefinitions() *Rows {
 	if r == nil {
 		return nil
 	}
-	return &Rows{Validators: r.Validators, Clusters: r.Clusters}
+	stripped := &Rows{Validators: r.Validators, Clusters: r.Clusters}
+	stripped.clusterIndex.built.Store(r.clusterIndex.built.Load())
+	return stripped
 }
 
 // Encoding caches bytes that are built at most once.

@@ -43,21 +43,21 @@ func listMutants() []mutant {
 		{
 			name: "subscriber 100 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot+100 < current.headSlot { return ErrClosed } else if c.position.slot > current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot+100 < b.current.headSlot { return ErrClosed } else if b.position.slot > b.current.headSlot {",
 			}},
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
 		{
 			name: "subscriber 3 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+2 < current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot > b.current.headSlot || b.position.slot+2 < b.current.headSlot {",
 			}},
 			scenario: "timing", rule: "P1 stream_ended",
 		},
 		{
 			name: "slots of a downtime are not reported",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.lastID.IsZero() {", "if c.position.lastID.IsZero() && c.position.archivedReason != duty.ReasonNoRecord {",
+				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && (len(b.events.records) > 0 || b.position.slot >= b.current.firstSlot) {",
 			}},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},

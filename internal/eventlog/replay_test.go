@@ -1,0 +1,141 @@
+package eventlog_test
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+)
+
+func TestBlockedArchiveReadDelaysOnlyReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		var readCount atomic.Int64
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+			readCount.Add(1)
+			<-release
+			return nil
+		}})
+		node.PublishSlot(100)
+		for range 32 {
+			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))})
+			go readUntilError(t, cursor, time.Hour, new(atomic.Int64), eventlog.ErrStopped)
+		}
+		var liveCount atomic.Int64
+		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{}), time.Hour, &liveCount, eventlog.ErrStopped)
+		synctest.Wait()
+		node.PublishDuty(duty.Proposer, eventlogtest.NewRows(100, 1, 1))
+		synctest.Wait()
+		if liveCount.Load() != 2 || readCount.Load() != 1 {
+			t.Errorf("%d live events and %d concurrent archive reads, expected 2 and 1", liveCount.Load(), readCount.Load())
+		}
+		node.Log.Close()
+		close(release)
+		synctest.Wait()
+	})
+}
+
+// replayBatches reads a cursor to its end in batches of any size, as the HTTP server does. It returns the event count.
+func replayBatches(t *testing.T, cursor *eventlog.Cursor) (eventCount int) {
+	defer cursor.Close()
+	var err error
+	for err == nil {
+		err = cursor.NextBatch(t.Context(), func(*eventlog.Delivery) bool { eventCount++; return true })
+	}
+	if err != io.EOF { //nolint:errorlint // The API returns io.EOF itself.
+		t.Errorf("NextBatch() = %v, expected io.EOF", err)
+	}
+	return eventCount
+}
+
+// The 200 slots take 100 MB, twelve times the cache. The first subscriber is one group ahead of the others.
+func TestSubscribersShareTheReadsOfARangeLargerThanTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, subscriberCount = 200, 50
+		readCount := 0
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+			readCount++
+			time.Sleep(time.Millisecond)
+			return nil
+		}})
+		rows := eventlogtest.NewRows(0, 17_857, subscriberCount)
+		for slot := range duty.Slot(slotCount + 20) {
+			node.PublishSlot(slot)
+			node.PublishDuty(duty.Attester, rows)
+		}
+		var group sync.WaitGroup
+		for index := range subscriberCount {
+			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0)), ToSlot: new(duty.Slot(slotCount - 1)), Cluster: eventlogtest.GetClusterID(index)})
+			group.Go(func() {
+				if count := replayBatches(t, cursor); count != 2*slotCount {
+					t.Errorf("subscriber %d received %d events, expected %d", index, count, 2*slotCount)
+				}
+			})
+		}
+		if group.Wait(); readCount > 2*slotCount {
+			t.Errorf("%d reads of %d slots for %d subscribers, expected at most two per slot", readCount, slotCount, subscriberCount)
+		}
+	})
+}
+
+func TestResumingSubscribersShareOneReadAndPrecedeReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readDuration = time.Second
+		resumeReadCount := 0
+		archive := &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+			if slot == 9999 {
+				resumeReadCount++
+			} else {
+				time.Sleep(readDuration)
+			}
+			return nil
+		}}
+		publishSlots(eventlogtest.NewNode(1, archive), 9999, 9999)
+		node := eventlogtest.NewNode(2, archive)
+		node.PublishSlot(10_000)
+		var replays, resumptions sync.WaitGroup
+		defer replays.Wait()
+		defer node.Log.Close()
+		for index := range duty.Slot(50) {
+			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(index * 100)})
+			replays.Go(func() { readUntilError(t, cursor, time.Hour, new(atomic.Int64), eventlog.ErrStopped) })
+		}
+		synctest.Wait()
+		start := time.Now()
+		for range 100 {
+			cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 9999, Incarnation: 1, Sequence: 1}})
+			resumptions.Go(func() {
+				if event, err := cursor.Next(t.Context()); err != nil || event.Slot != 10_000 || time.Since(start) > readDuration {
+					t.Errorf("Next() = %s, %v after %s; expected slot 10000 after the read in progress", event.ID, err, time.Since(start))
+				}
+			})
+		}
+		if resumptions.Wait(); resumeReadCount != 1 {
+			t.Errorf("slot 9999 was read %d times, expected once", resumeReadCount)
+		}
+	})
+}
+
+func TestFailingReadInsideASlotIsRepeatedUntilTheNextSlot(t *testing.T) {
+	node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+		if slot == 10 {
+			return syscall.EIO
+		}
+		return nil
+	}})
+	publishSlots(node, 10, 20)
+	cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}})
+	for range 10 {
+		expectNoEvent(t, cursor, syscall.EIO)
+	}
+	node.PublishSlot(21)
+	expectNoEvent(t, cursor, duty.ErrStoreRead)
+	expectEvent(t, cursor, duty.SlotEvent, 11, duty.Missed, duty.ReasonDeadline)
+}
