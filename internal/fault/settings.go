@@ -32,6 +32,8 @@ type Settings struct {
 	SyncStalled bool
 	// DiskFull fails writes with ENOSPC (disk_full).
 	DiskFull bool
+	// ReadError fails reads with EIO (read_error).
+	ReadError bool
 }
 
 func parseSettings(content []byte) (Settings, error) {
@@ -64,6 +66,8 @@ func (s *Settings) setValue(key string, value json.RawMessage) (err error) {
 		s.SyncStalled, err = parseBoolean(value)
 	case "disk_full":
 		s.DiskFull, err = parseBoolean(value)
+	case "read_error":
+		s.ReadError, err = parseBoolean(value)
 	default:
 		err = errors.New("unknown key")
 	}

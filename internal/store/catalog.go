@@ -131,11 +131,12 @@ func (c *catalog) scanFile(file fileID) ([]frameHeader, error) {
 	defer reader.Close()
 	headers, err := reader.scanHeaders()
 	if len(headers) == 0 {
-		return nil, err
+		return nil, cmp.Or(reader.readErr, err)
 	}
 	lastOffset := headers[len(headers)-1].offset
-	return slices.DeleteFunc(headers, func(header frameHeader) bool {
+	headers = slices.DeleteFunc(headers, func(header frameHeader) bool {
 		canBeTorn := header.offset == lastOffset || (file.kind == outcomeFile && header.rowsLength > 0)
 		return canBeTorn && !reader.isComplete(&header)
-	}), nil
+	})
+	return headers, reader.readErr
 }

@@ -59,6 +59,9 @@ func (m *crashModel) getFromSlot() duty.Slot {
 }
 
 func (m *crashModel) injectFault(operation memfs.Operation, path string) error {
+	if operation == memfs.Read {
+		return nil
+	}
 	switch m.random.IntN(100) {
 	case 0:
 		panic(simulatedCrash{})

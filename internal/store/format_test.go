@@ -66,7 +66,7 @@ func TestNewerFormatVersionIsRefused(t *testing.T) {
 	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": appendChecksum(header[:frameHeaderSize-checksumSize], 0)})
 	_, err := Open(t.Context(), n.options)
 	requireErrorText(t, err, "needs a newer dutyd: its format version is 2")
-	_, err = collectEvents(readDirectory(n.disk, testDataDir, Filter{}))
+	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 	requireErrorText(t, err, "needs a newer dutyd")
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"bifrost.internal/dutyd/duty"
@@ -11,10 +12,21 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
-// frameReader reads the frames of one file. Its read methods report every failure as errCorrupt.
+// frameReader reads the frames of one file. A failed read looks like corruption to its methods, so a caller must
+// check readErr before it uses their results.
 type frameReader struct {
 	vfs.Reader
-	size int64
+	size    int64
+	readErr error
+}
+
+// readAt returns the number of bytes read, and records each error but the end of the file.
+func (r *frameReader) readAt(buffer []byte, offset int64) int {
+	length, err := r.ReadAt(buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		r.readErr = err
+	}
+	return length
 }
 
 // openFrameReader reports a missing file as both errCorrupt and fs.ErrNotExist.
@@ -30,7 +42,7 @@ func openFrameReader(fileSystem vfs.FileSystem, path string) (*frameReader, erro
 	if err != nil {
 		return nil, errors.Join(err, reader.Close())
 	}
-	return &frameReader{reader, size}, nil
+	return &frameReader{Reader: reader, size: size}, nil
 }
 
 // readBytes returns nil, which no decoder accepts, if the range is outside the file or unreadable.
@@ -39,7 +51,7 @@ func (r *frameReader) readBytes(offset, length int64) []byte {
 		return nil
 	}
 	content := make([]byte, length)
-	if _, err := r.ReadAt(content, offset); err != nil {
+	if r.readAt(content, offset) < len(content) {
 		return nil
 	}
 	return content
@@ -103,7 +115,7 @@ func (r *frameReader) scanHeaders() (headers []frameHeader, err error) {
 func (r *frameReader) findHeader(offset int64) (frameHeader, bool) {
 	buffer := make([]byte, min(chunkSize+int64(len(frameMagic))-1, r.size-offset))
 	for ; offset < r.size; offset += chunkSize {
-		length, _ := r.ReadAt(buffer, offset) // The bytes after length are unreadable or past the end of the file.
+		length := r.readAt(buffer, offset)
 		for start := 0; ; start++ {
 			index := bytes.Index(buffer[start:length], []byte(frameMagic))
 			if index < 0 {

@@ -30,14 +30,15 @@ func (s *Store) LoadHistory(request record.HistoryRequest) (history record.Histo
 	}
 	reader := recordReader{catalog: s.catalog}
 	history.Records, err = reader.readRecords(slotRange{request.FromSlot, math.MaxUint64}, slotRange{request.DefinitionsFromSlot, math.MaxUint64})
-	if err == nil {
-		err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.fencedSegment })
+	if err != nil {
+		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
 	}
+	err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.fencedSegment })
 	if err == nil && request.FromSlot < s.state.prunedBefore {
 		err = fmt.Errorf("records up to slot %d are pruned", s.state.prunedBefore-1)
 	}
 	if err != nil {
-		return history, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
+		return history, fmt.Errorf("%w from slot %d: %w", record.ErrIncompleteHistory, request.FromSlot, err)
 	}
 	return history, nil
 }

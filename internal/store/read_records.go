@@ -15,10 +15,11 @@ import (
 // their rows narrowed to the filter. It takes no lock, so it works while a node runs. An error is the last element:
 // a corrupt store yields every readable event first.
 func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
-	return readDirectory(vfs.OS{}, dataDir, filter)
+	return ReadRecordsFrom(vfs.OS{}, dataDir, filter)
 }
 
-func readDirectory(fileSystem vfs.FileSystem, dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
+// ReadRecordsFrom is ReadRecords on fileSystem.
+func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return func(yield func(duty.Event, error) bool) {
 		reader := recordReader{catalog: &catalog{fileSystem: fileSystem, directory: dataDir}}
 		defer reader.closeFile()

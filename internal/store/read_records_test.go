@@ -26,7 +26,7 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 		{Filter{Validator: &duty.Validator{PublicKey: newRows(0, 3).Definitions[2].PublicKey}}, "3 attester [20]; 3 aggregator [20]; 5 attester [20]"},
 	} {
 		var summaries []string
-		for event, err := range readDirectory(n.disk, testDataDir, test.filter) {
+		for event, err := range ReadRecordsFrom(n.disk, testDataDir, test.filter) {
 			require.NoError(t, err)
 			summaries = append(summaries, fmt.Sprint(event.Slot, event.Type, event.Validators))
 			for index, definition := range event.Definitions {
@@ -40,7 +40,7 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 func TestPublicKeyWithoutADefinitionIsAnError(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	writeSampleStore(n)
-	_, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}))
+	_, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}))
 	requireErrorText(t, err, "no stored definition has public key 0x01")
 }
 
@@ -55,7 +55,7 @@ func TestReadRecordsReportsCorruptionAfterTheReadableEvents(t *testing.T) {
 	for offset := start; offset < end; offset++ {
 		snapshot["0000000002.log"][offset] ^= 1
 		n.disk.RestoreSnapshot(testDataDir, snapshot)
-		events, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{}))
+		events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 		requireErrorText(t, err, "0000000002.log: corrupt")
 		requireEqual(t, "events", events, expected)
 		snapshot["0000000002.log"][offset] ^= 1

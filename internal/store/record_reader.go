@@ -47,6 +47,9 @@ func (r *recordReader) closeFile() {
 
 // skipCorruption notes errCorrupt and returns nil for it. It returns any other error.
 func (r *recordReader) skipCorruption(file fileID, err error) error {
+	if r.openFile != nil && r.openFile.readErr != nil {
+		return r.openFile.readErr
+	}
 	if !errors.Is(err, errCorrupt) {
 		return err
 	}

@@ -16,7 +16,7 @@ const (
 	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
 	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
 	lossUnfenced = "an earlier process found a history loss and stopped before its fence was durable"
-	lossNoMarker = "the rollback marker is missing or torn: the host rebooted or the data directory was moved"
+	lossNoMarker = "the rollback marker is missing or torn: the host rebooted, the data directory was moved, or the runtime directory was deleted, as by a systemd unit without RuntimeDirectoryPreserve=yes"
 	lossRebooted = "the host rebooted, which cannot be told from a restored host"
 )
 
@@ -111,7 +111,7 @@ func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []fram
 	}
 	r.intactLengths[s] = intactLength
 	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(intactLength)
-	return commits, nil
+	return commits, reader.readErr
 }
 
 // findHistoryLoss returns why the store may lack a published record, or "". lastMarker can be nil.

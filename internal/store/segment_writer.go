@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -102,11 +101,10 @@ func (s *Store) linkLog(w *segmentWriter) error {
 	if w.isLogLinked {
 		return nil
 	}
-	if s.isParentUnsynced {
-		if err := s.catalog.fileSystem.SyncDirectory(filepath.Dir(s.catalog.directory)); err != nil {
+	for ; len(s.unsyncedParents) > 0; s.unsyncedParents = s.unsyncedParents[1:] {
+		if err := s.catalog.fileSystem.SyncDirectory(s.unsyncedParents[0]); err != nil {
 			return err
 		}
-		s.isParentUnsynced = false
 	}
 	err := s.catalog.fileSystem.SyncDirectory(s.catalog.directory)
 	w.isLogLinked = err == nil

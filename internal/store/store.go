@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
@@ -27,9 +26,10 @@ type Store struct {
 	markers                 markerFiles
 	clockRecord, listRecord *runtimeFile
 	// lock is nil while the data directory cannot be created.
-	lock             io.Closer
-	isClosed         bool
-	isParentUnsynced bool
+	lock     io.Closer
+	isClosed bool
+	// unsyncedParents holds the parent of each directory that this process created, until it is synced.
+	unsyncedParents []string
 
 	state       storeState
 	historyLoss string
@@ -105,7 +105,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 		return nil, err
 	}
 	switch err = s.lockDirectory(); {
-	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+	case vfs.IsDiskFull(err):
 		s.historyLoss, err = lossWiped, nil // The first write creates and locks the directory.
 	case err == nil:
 		err = s.recoverState(options.TrustStore)
@@ -153,10 +153,14 @@ func (s *Store) lockDirectory() (err error) {
 	if s.lock, err = fileSystem.LockDirectory(directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	for parent := directory; errors.Is(err, fs.ErrNotExist); _, err = fileSystem.ListDirectory(parent) {
+		if parent = filepath.Dir(parent); !slices.Contains(s.unsyncedParents, parent) {
+			s.unsyncedParents = append(s.unsyncedParents, parent)
+		}
+	}
 	if err := fileSystem.MakeDirectory(directory); err != nil {
 		return err
 	}
-	s.isParentUnsynced = true
 	s.lock, err = fileSystem.LockDirectory(directory)
 	return err
 }

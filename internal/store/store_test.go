@@ -144,7 +144,7 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 			size += int64(len(content))
 		}
 		requireEqual(t, "GetSize", n.GetSize(), size)
-		events, err := collectEvents(readDirectory(n.disk, testDataDir, Filter{}))
+		events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 		require.NoError(t, err)
 		if count := duty.Slot(len(events)); count < test.retentionSlots || count > test.retentionSlots*5/4 {
 			t.Fatalf("%+v: the store holds %d slots", test, count)

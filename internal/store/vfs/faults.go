@@ -9,7 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/fault"
 )
 
-// InjectFaults returns fileSystem with the disk faults of injector applied to each write and sync.
+// InjectFaults returns fileSystem with the disk faults of injector applied to each read, write and sync.
 // Cancelling ctx ends an injected latency or stall with the context's error.
 func InjectFaults(ctx context.Context, fileSystem FileSystem, injector *fault.Injector) FileSystem {
 	return &faultyFileSystem{fileSystem, ctx, injector}
@@ -36,6 +36,14 @@ func (f *faultyFileSystem) OpenWriter(path string) (Writer, error) {
 	return &faultyWriter{writer, f, path}, nil
 }
 
+func (f *faultyFileSystem) OpenReader(path string) (Reader, error) {
+	reader, err := f.FileSystem.OpenReader(path)
+	if err != nil {
+		return nil, err
+	}
+	return &faultyReader{reader, f.injector, path}, nil
+}
+
 // delaySync blocks while syncs are stalled and until the latency has passed. A reload applies to a waiting sync too.
 func (f *faultyFileSystem) delaySync() error {
 	var elapsed time.Duration
@@ -59,6 +67,19 @@ func (f *faultyFileSystem) delaySync() error {
 			return f.ctx.Err()
 		}
 	}
+}
+
+type faultyReader struct {
+	Reader
+	injector *fault.Injector
+	path     string
+}
+
+func (r *faultyReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.injector.GetSettings().ReadError {
+		return 0, &fs.PathError{Op: "read", Path: r.path, Err: syscall.EIO}
+	}
+	return r.Reader.ReadAt(buffer, offset)
 }
 
 type faultyWriter struct {

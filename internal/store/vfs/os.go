@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -43,28 +42,6 @@ func (OS) CheckPrivateDirectory(path string) error {
 			path, info.Mode(), ownerID, os.Geteuid())
 	}
 	return nil
-}
-
-// LockDirectory implements FileSystem.
-func (OS) LockDirectory(path string) (io.Closer, error) {
-	directory, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(err, directory.Close())
-	}
-	return directoryLock{directory}, nil
-}
-
-type directoryLock struct{ directory *os.File }
-
-// Close unlocks explicitly, because a child process shares the descriptor between its fork and its exec.
-func (l directoryLock) Close() error {
-	return errors.Join(syscall.Flock(int(l.directory.Fd()), syscall.LOCK_UN), l.directory.Close())
 }
 
 // ListDirectory implements FileSystem.

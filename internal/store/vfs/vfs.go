@@ -22,7 +22,7 @@ type FileSystem interface {
 	MakeDirectory(path string) error
 	// CheckPrivateDirectory returns an error unless path is a directory that only this user can access.
 	CheckPrivateDirectory(path string) error
-	// LockDirectory takes an exclusive lock that ends with the process, or returns ErrLocked. It writes nothing.
+	// LockDirectory takes an exclusive lock that ends with the process, or returns ErrLocked. It writes no data.
 	LockDirectory(path string) (io.Closer, error)
 	// ListDirectory returns the files in path, sorted by name.
 	ListDirectory(path string) ([]FileInfo, error)

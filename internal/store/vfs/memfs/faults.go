@@ -6,16 +6,17 @@ import (
 	"strconv"
 )
 
-// Operation is a kind of call that modifies the file system.
+// Operation is a kind of file system call.
 type Operation int
 
-// The operations that a Hook sees. Sync covers files and directories.
+// The operations that a Hook sees. Sync and Read cover files and directories.
 const (
 	MakeDirectory Operation = iota
 	OpenWriter
 	Write
 	Sync
 	Remove
+	Read
 )
 
 // Hook runs before an operation, which fails with the error that it returns. It can block, and can call KillProcess

@@ -71,8 +71,11 @@ type file struct {
 func (f *file) isStale() bool { return f.processGeneration != f.fileSystem.processGeneration }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.fileSystem.mutex.Lock()
+	err := f.fileSystem.beginOperation(Read, f.path)
 	defer f.fileSystem.mutex.Unlock()
+	if err != nil {
+		return 0, &fs.PathError{Op: "read", Path: f.path, Err: err}
+	}
 	return bytes.NewReader(f.inode.content).ReadAt(buffer, offset)
 }
 

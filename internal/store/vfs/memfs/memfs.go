@@ -32,7 +32,7 @@ type directory struct {
 
 // New returns an empty file system whose random choices follow from seed.
 func New(seed uint64) *FileSystem {
-	return &FileSystem{random: rand.New(rand.NewPCG(seed, 0)), bootID: "first boot", directories: map[string]*directory{}}
+	return &FileSystem{random: rand.New(rand.NewPCG(seed, 0)), bootID: "first boot", directories: map[string]*directory{"/": {entries: map[string]*inode{}}}}
 }
 
 func (f *FileSystem) findDirectory(path string) (*directory, error) {
@@ -122,8 +122,11 @@ func (l *directoryLock) Close() error {
 
 // ListDirectory implements vfs.FileSystem.
 func (f *FileSystem) ListDirectory(path string) (files []vfs.FileInfo, err error) {
-	f.mutex.Lock()
+	err = f.beginOperation(Read, path)
 	defer f.mutex.Unlock()
+	if err != nil {
+		return nil, &fs.PathError{Op: "readdir", Path: path, Err: err}
+	}
 	listed, err := f.findDirectory(path)
 	if err != nil {
 		return nil, err

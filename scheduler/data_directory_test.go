@@ -1,0 +1,68 @@
+package scheduler_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// runUntilError returns the error of a scheduler that is cancelled after a second.
+func runUntilError(t *testing.T, config scheduler.Config) error {
+	s, err := scheduler.New(config)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	return s.Run(ctx)
+}
+
+// On NFS, the only lock of another host that this host sees is that of a regular file.
+func TestLockOfAnotherHostRefusesTheStart(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		file, err := os.OpenFile(filepath.Join(f.config.DataDir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+		require.NoError(t, err)
+		defer file.Close()
+		require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB))
+		if err := runUntilError(t, f.config); !strings.Contains(fmt.Sprint(err), "locked by another dutyd process") {
+			t.Errorf("Run = %v, expected a lock error", err)
+		}
+		require.NoError(t, syscall.Flock(int(file.Fd()), syscall.LOCK_UN))
+		require.NoError(t, runUntilError(t, f.config))
+	})
+}
+
+func TestReadErrorAtAStartCausesNoFence(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.config.TrustStore, f.config.RuntimeDir = true, t.TempDir() // Without a marker, the first read is that of a log.
+		f.setFaults(`{"read_error": true}`)
+		if err := runUntilError(t, f.config); !errors.Is(err, syscall.EIO) {
+			t.Errorf("Run = %v, expected EIO", err)
+		}
+		f.setFaults(`{}`)
+		f.startScheduler()
+		f.sleepUntil(startSlot+5, 0)
+		f.assertFired(startSlot+3, startSlot+4, defaultTypes...)
+	})
+}
+
+func TestDeletedRuntimeDirectoryNamesTheSystemdSetting(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		if reasons := fmt.Sprint(f.scheduler.GetStatus().NotReadyReasons); !strings.Contains(reasons, "RuntimeDirectoryPreserve=yes") {
+			t.Errorf("not ready because of %s, expected a reason that names RuntimeDirectoryPreserve=yes", reasons)
+		}
+	})
+}
