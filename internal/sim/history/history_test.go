@@ -30,7 +30,7 @@ func newSampleRecords(index int) []Record {
 		&Stored{index, at, outcome},
 		&Query{index, duty.Attester, 8, 77, true, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index), duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42},
 		&Process{index, at, ProcessExited, -1},
-		&Fault{index, at, true},
+		&Fault{index, 3, at, true}, &Notice{2, 1, at, 7, duty.Root{9}, true},
 		&Resources{index, at, time.Second, 1, 2, 3, 4, 5},
 		&UpstreamRequests{index, at, 9, 1},
 		&Lateness{at, time.Millisecond},

@@ -14,6 +14,7 @@ const (
 	kindUpstreamRequests
 	kindLateness
 	kindClockOffset
+	kindNotice
 	kindCount
 )
 
@@ -27,11 +28,13 @@ func (*Resources) getKind() recordKind        { return kindResources }
 func (*UpstreamRequests) getKind() recordKind { return kindUpstreamRequests }
 func (*Lateness) getKind() recordKind         { return kindLateness }
 func (*ClockOffset) getKind() recordKind      { return kindClockOffset }
+func (*Notice) getKind() recordKind           { return kindNotice }
 
 // newRecords returns one empty record of each kind, indexed by kind.
 func newRecords() [kindCount]Record {
 	return [...]Record{
 		&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{}, &ClockOffset{},
+		&Notice{},
 	}
 }
 
@@ -97,6 +100,7 @@ func (p *Process) transcodeFields(c *codec) {
 
 func (f *Fault) transcodeFields(c *codec) {
 	transcodeDelta(c, &f.Index)
+	transcodeDelta(c, &f.Target)
 	c.transcodeTime(&f.At)
 	c.transcodeFlag(&f.IsEnd)
 }
@@ -126,4 +130,13 @@ func (o *ClockOffset) transcodeFields(c *codec) {
 	c.transcodeTime(&o.At)
 	c.transcodeDuration(&o.Offset, 0)
 	c.transcodeDuration(&o.Uncertainty, 0)
+}
+
+func (n *Notice) transcodeFields(c *codec) {
+	transcodeDelta(c, &n.Operator)
+	transcodeDelta(c, &n.Upstream)
+	c.transcodeTime(&n.ReceivedAt)
+	transcodeDelta(c, &n.Boundary)
+	c.transcodeRoot(&n.Root)
+	c.transcodeFlag(&n.IsEvent)
 }

@@ -1,7 +1,8 @@
-// Package history is the file format for the observations of a simulation run.
+// Package history holds the observations of a simulation run, in memory or in files.
 //
-// Every time in a record is a true time since genesis, stored in microseconds. Operators, subscribers, upstreams and
-// faults are indices into the run's plan. Only the Event records of one subscriber need to be appended in order.
+// Every time in a record is a true time since genesis; a file stores it in microseconds. Operators, subscribers,
+// upstreams and faults are indices into the run's plan. Only the Event records of one subscriber need to be appended
+// in order.
 package history
 
 import (
@@ -135,11 +136,21 @@ type Process struct {
 	ExitCode int
 }
 
-// Fault is the time at which the runner had applied, or had reverted, a fault of the plan on its targets in this shard.
+// Fault is the time at which a driver in real time had applied, or had reverted, a fault of the plan on one target.
 type Fault struct {
-	Index int
-	At    time.Duration
-	IsEnd bool
+	Index, Target int
+	At            time.Duration
+	IsEnd         bool
+}
+
+// Notice states that a process received a head event or a duty response which names Root as R(Boundary), the root of
+// the last block before that epoch. Only a driver that carries the upstreams' messages can record it.
+type Notice struct {
+	Operator, Upstream int
+	ReceivedAt         time.Duration
+	Boundary           duty.Epoch
+	Root               duty.Root
+	IsEvent            bool
 }
 
 // Resources is a sample of one operator's resource use. A value that was not measured is zero.

@@ -16,7 +16,7 @@ import (
 // A file is one zstd stream of blocks. A block is its payload's length and CRC-32, then the payload. The first payload
 // is formatSignature and the manifest's JSON; each later one is a batch of records. An empty payload ends the file.
 const (
-	formatSignature = "dutysim history 1\n"
+	formatSignature = "dutysim history 2\n"
 	fileExtension   = ".history"
 	blockHeaderSize = 8
 	maxPayloadSize  = 1 << 30
