@@ -22,3 +22,14 @@ func (i Instant) Add(duration time.Duration) Instant {
 
 // Sub returns the duration from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
+
+// Counter is a time on the host's unadjusted counter: CLOCK_MONOTONIC_RAW plus suspends, in nanoseconds since boot.
+// No time daemon steps or slews it, and all processes of one boot share it. It can stop while a virtual machine is
+// paused. It is negative in virtual time.
+type Counter int64
+
+// Sub returns the duration from earlier to c.
+func (c Counter) Sub(earlier Counter) time.Duration { return time.Duration(c - earlier) }
+
+// Add returns the value that is duration later.
+func (c Counter) Add(duration time.Duration) Counter { return c + Counter(duration) }

@@ -14,6 +14,8 @@ type Sample struct {
 	Monotonic time.Duration
 	// StepTotal is the sum of the wall clock's steps, without the suspends that the boot clock records.
 	StepTotal time.Duration
+	// Counter is the host's unadjusted counter.
+	Counter Counter
 }
 
 // GetForwardStep returns how much further the wall clock has advanced since earlier than the monotonic clock: a
@@ -37,7 +39,7 @@ func (s Sample) GetKnownSuspend(earlier Sample) time.Duration {
 
 // removeKnownSteps returns the sample as it would be without the known steps since earlier.
 func (s Sample) removeKnownSteps(earlier Sample) Sample {
-	return Sample{s.Wall.Add(earlier.StepTotal - s.StepTotal), s.Monotonic, earlier.StepTotal}
+	return Sample{s.Wall.Add(earlier.StepTotal - s.StepTotal), s.Monotonic, earlier.StepTotal, s.Counter}
 }
 
 // Reading is a sample, an estimate of true time and an interval that contains true time.

@@ -10,11 +10,11 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-const allKeys = `{"clock_offset_ms":-499.5,"clock_rate_ppm":20,"early_wakeup_ms":2,"early_wakeup_probability":0.5,
+const allKeys = `{"clock_offset_ms":-499.5,"clock_rate_ppm":20,"clock_slew_ppm":-83333,"early_wakeup_ms":2,"early_wakeup_probability":0.5,
 	"sync_latency_ms":0.25,"sync_stalled":true,"disk_full":true}`
 
 func TestParseSettingsReadsEveryKey(t *testing.T) {
-	expected := Settings{-499500 * time.Microsecond, 20, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, false}
+	expected := Settings{-499500 * time.Microsecond, 20, -83333, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, false}
 	if actual, err := parseSettings([]byte(allKeys)); err != nil || actual != expected {
 		t.Fatalf("parseSettings = %+v, %v; expected %+v", actual, err, expected)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Injector holds the current content of a fault file. It is safe for concurrent use.
@@ -20,6 +21,13 @@ type Injector struct {
 type generation struct {
 	settings Settings
 	changed  chan struct{}
+	loadedAt time.Time
+	// earlierSlew is what the earlier generations slewed until loadedAt.
+	earlierSlew time.Duration
+}
+
+func (g *generation) getSlew(now time.Time) time.Duration {
+	return g.earlierSlew + time.Duration(float64(now.Sub(g.loadedAt))*g.settings.ClockSlewPPM/1e6)
 }
 
 // Load reads the fault file at path. It returns nil if path is empty.
@@ -49,10 +57,21 @@ func (i *Injector) Reload() error {
 	if err != nil {
 		return fmt.Errorf("fault file %s: %w", i.path, err)
 	}
-	if previous := i.current.Swap(&generation{settings, make(chan struct{})}); previous != nil {
-		close(previous.changed)
+	next := &generation{settings: settings, changed: make(chan struct{}), loadedAt: time.Now()}
+	if previous := i.current.Load(); previous != nil {
+		next.earlierSlew = previous.getSlew(next.loadedAt)
+		defer close(previous.changed)
 	}
+	i.current.Store(next)
 	return nil
+}
+
+// GetSlew returns the sum of what each value of clock_slew_ppm has added to the clocks until now.
+func (i *Injector) GetSlew(now time.Time) time.Duration {
+	if i == nil {
+		return 0
+	}
+	return i.current.Load().getSlew(now)
 }
 
 // GetSettings returns the current settings. It does not block or allocate.

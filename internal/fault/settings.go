@@ -22,6 +22,8 @@ type Settings struct {
 	ClockOffset time.Duration
 	// ClockRatePPM, times the time since process start, is added to the wall clock (clock_rate_ppm).
 	ClockRatePPM float64
+	// ClockSlewPPM is how much faster the wall and monotonic clocks run than the unadjusted counter (clock_slew_ppm).
+	ClockSlewPPM float64
 	// EarlyWakeup is how early a timer expires (early_wakeup_ms).
 	EarlyWakeup time.Duration
 	// EarlyWakeupProbability is the fraction of timers that expire early (early_wakeup_probability).
@@ -47,6 +49,9 @@ func parseSettings(content []byte) (Settings, error) {
 			return Settings{}, fmt.Errorf("key %.40q: %w", key, err)
 		}
 	}
+	if sum := settings.ClockRatePPM + settings.ClockSlewPPM; sum < -maxRatePPM {
+		return Settings{}, fmt.Errorf("clock_rate_ppm + clock_slew_ppm is %.0f, which would run the monotonic clock backwards", sum)
+	}
 	return settings, nil
 }
 
@@ -56,6 +61,8 @@ func (s *Settings) setValue(key string, value json.RawMessage) (err error) {
 		s.ClockOffset, err = parseMilliseconds(value, -maxMilliseconds)
 	case "clock_rate_ppm":
 		s.ClockRatePPM, err = parseNumber(value, -maxRatePPM, maxRatePPM)
+	case "clock_slew_ppm":
+		s.ClockSlewPPM, err = parseNumber(value, -maxRatePPM, maxRatePPM)
 	case "early_wakeup_ms":
 		s.EarlyWakeup, err = parseMilliseconds(value, 0)
 	case "early_wakeup_probability":

@@ -16,22 +16,32 @@ type Clock struct {
 	injector *fault.Injector
 	start    time.Time
 	steps    *stepCounter
+	counter  counterReader
+	// initialSlew is the injected slew at start.
+	initialSlew time.Duration
 }
 
 // New returns a clock whose monotonic time counts from now. injector may be nil.
 func New(injector *fault.Injector) *Clock {
-	return &Clock{injector: injector, start: readHostClocks(time.Now()), steps: newStepCounter(readSuspendTotal)}
+	start := readHostClocks(time.Now())
+	return &Clock{
+		injector: injector, start: start, initialSlew: injector.GetSlew(start), steps: newStepCounter(readSuspendTotal),
+		counter: counterReader{readLead: readCounterLead},
+	}
 }
 
-// Now returns a sample. An injected rate error affects both clocks, an injected offset only the wall clock.
+// Now returns a sample. An injected rate error affects all clocks, a slew all but the counter, and an offset only the
+// wall clock.
 func (c *Clock) Now() clock.Sample {
 	now := readHostClocks(c.start)
 	settings := c.injector.GetSettings()
 	elapsed := now.Sub(c.start)
 	rateError := time.Duration(float64(elapsed) * settings.ClockRatePPM / 1e6)
+	slew := c.injector.GetSlew(now)
 	return clock.Sample{
-		Wall:      now.Round(0).Add(settings.ClockOffset + rateError),
-		Monotonic: time.Nanosecond + elapsed + rateError,
+		Wall:      now.Round(0).Add(settings.ClockOffset + rateError + slew),
+		Monotonic: time.Nanosecond + elapsed + rateError + slew - c.initialSlew,
+		Counter:   c.counter.getCounter(now).Add(rateError),
 		StepTotal: c.steps.getStepTotal(now.Round(0).Sub(c.start)-elapsed) + settings.ClockOffset,
 	}
 }

@@ -6,4 +6,5 @@ import "golang.org/x/sys/unix"
 const (
 	bootClockID      = unix.CLOCK_MONOTONIC_RAW
 	monotonicClockID = unix.CLOCK_UPTIME_RAW
+	rawClockID       = monotonicClockID
 )

@@ -52,6 +52,32 @@ func TestRateAffectsBothClocksAndOffsetOnlyTheWallClock(t *testing.T) {
 	})
 }
 
+func TestSlewAccumulatesOnAllClocksButTheCounter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hostClock, reload := newFaultyClock(t, `{"clock_slew_ppm": 80000}`)
+		first := hostClock.Now()
+		time.Sleep(10 * time.Second)
+		reload(`{"clock_slew_ppm": -10000}`)
+		time.Sleep(10 * time.Second)
+		second := hostClock.Now()
+		const expected = 20700 * time.Millisecond
+		counterError := second.Counter.Sub(first.Counter) - 20*time.Second
+		if second.Wall.Sub(first.Wall) != expected || second.Monotonic-first.Monotonic != expected || counterError.Abs() > 100*time.Millisecond {
+			t.Fatalf("samples %+v and %+v, expected %s between them and 20s on the counter", first, second, expected)
+		}
+	})
+}
+
+func TestClocksOfOneBootShareTheCounter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first := host.New(nil).Now()
+		time.Sleep(time.Hour)
+		if elapsed := host.New(nil).Now().Counter.Sub(first.Counter); (elapsed - time.Hour).Abs() > 100*time.Millisecond {
+			t.Fatalf("the counter advanced by %s, expected 1h", elapsed)
+		}
+	})
+}
+
 func TestNowDoesNotAllocateOrKeepAMonotonicReading(t *testing.T) {
 	hostClock := host.New(nil)
 	if allocationCount := testing.AllocsPerRun(100, func() { hostClock.Now() }); allocationCount != 0 {

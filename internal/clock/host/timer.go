@@ -48,7 +48,7 @@ func (c *Clock) NewTimer() (*Timer, error) {
 func (t *Timer) Reset(delay time.Duration) {
 	settings := t.injector.GetSettings()
 	if delay > 0 {
-		delay = time.Duration(min(math.Ceil(float64(delay)/(1+settings.ClockRatePPM/1e6)), float64(maxDelay)))
+		delay = time.Duration(min(math.Ceil(float64(delay)/(1+(settings.ClockRatePPM+settings.ClockSlewPPM)/1e6)), float64(maxDelay)))
 	}
 	// A delay within EarlyWakeup is left as it is: rearming after an early wake-up must not become a busy loop.
 	if delay > settings.EarlyWakeup && rand.Float64() < settings.EarlyWakeupProbability {

@@ -15,10 +15,18 @@ import (
 const maxErrorIncrement = 500 * time.Microsecond
 
 func newKernelSource() (Source, error) {
-	return Source{name: kernelName, pollInterval: minPollInterval, measure: measureKernel}, nil
+	return Source{name: kernelName, run: pollKernel}, nil
 }
 
-func measureKernel(_ context.Context, hostClock *host.Clock) (clock.Measurement, error) {
+func pollKernel(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement)) {
+	for isRunning := true; isRunning; isRunning = sleep(ctx, burstInterval) {
+		measurement, err := measureKernel(hostClock)
+		measurement.Err = err
+		deliver(measurement)
+	}
+}
+
+func measureKernel(hostClock *host.Clock) (clock.Measurement, error) {
 	var timex unix.Timex // Modes is 0, so the call changes nothing.
 	sample := hostClock.Now()
 	state, err := unix.Adjtimex(&timex)

@@ -9,7 +9,6 @@ import (
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
-	"bifrost.internal/dutyd/test/require"
 )
 
 func TestConvertTimex(t *testing.T) {
@@ -33,10 +32,8 @@ func TestConvertTimex(t *testing.T) {
 }
 
 func TestKernelSourceBoundsTheHostClockOrReportsItUnsynchronized(t *testing.T) {
-	source, err := parseSource(kernelName)
-	require.NoError(t, err)
-	measurement := source.pollOnce(t.Context(), host.New(nil))
-	if measurement.Err != nil && strings.Contains(measurement.Err.Error(), "unsynchronized") {
+	measurement, err := measureKernel(host.New(nil))
+	if err != nil && strings.Contains(err.Error(), "unsynchronized") {
 		return
 	}
 	if wall := measurement.Sample.Wall; !measurement.Earliest.Before(wall) || !measurement.Latest.After(wall) {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/beevik/ntp"
@@ -14,9 +17,7 @@ import (
 )
 
 const (
-	// ntpPollInterval is the default minimum of ntpd and chrony.
-	ntpPollInterval = 64 * time.Second
-	ntpTimeout      = 2 * time.Second
+	ntpTimeout = 2 * time.Second
 	// maxPrecision bounds the resolution that a server may report for its clock.
 	maxPrecision = time.Second
 )
@@ -27,14 +28,58 @@ var (
 	errAccessDenied = errors.New("the server denies access and is not polled again")
 )
 
-func newNTPSource(address string) Source {
+// errNoServer means that the poll sent no request.
+var errNoServer = errors.New("no server to poll")
+
+// ntpClient polls one name. It keeps to one of the name's addresses until that fails.
+type ntpClient struct {
+	hostname string
+	port     uint16
+	// address is the server that answered the last poll, or invalid.
+	address netip.Addr
+	// failed is the server of the last failed poll. Another is preferred.
+	failed netip.Addr
+	// denied holds the servers that have sent DENY or RSTR.
+	denied []netip.Addr
+}
+
+func newNTPSource(hostname string, port uint16) Source {
 	return Source{
-		name:         "ntp://" + address,
-		pollInterval: ntpPollInterval,
-		measure: func(ctx context.Context, hostClock *host.Clock) (clock.Measurement, error) {
-			return measureNTP(ctx, hostClock, address)
+		name: "ntp://" + net.JoinHostPort(hostname, strconv.Itoa(int(port))),
+		run: func(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement)) {
+			runPolls(ctx, hostClock, (&ntpClient{hostname: hostname, port: port}).measure, deliver)
 		},
 	}
+}
+
+func (c *ntpClient) measure(ctx context.Context, hostClock *host.Clock) (measurement clock.Measurement, err error) {
+	if !c.address.IsValid() {
+		if c.address, err = c.selectAddress(ctx); err != nil {
+			return clock.Measurement{}, fmt.Errorf("%w: %w", errNoServer, err)
+		}
+	}
+	if measurement, err = measureNTP(ctx, hostClock, netip.AddrPortFrom(c.address, c.port).String()); err != nil {
+		c.failed, c.address = c.address, netip.Addr{}
+	}
+	if errors.Is(err, errAccessDenied) {
+		c.denied = append(c.denied, c.failed)
+	}
+	return measurement, err
+}
+
+// selectAddress resolves the name, and returns the first address after the failed one that has not denied access.
+func (c *ntpClient) selectAddress(ctx context.Context) (netip.Addr, error) {
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", c.hostname)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	first := 1 + slices.IndexFunc(addresses, func(address netip.Addr) bool { return address.Unmap() == c.failed })
+	for _, address := range slices.Concat(addresses[first:], addresses[:first]) {
+		if !slices.Contains(c.denied, address.Unmap()) {
+			return address.Unmap(), nil
+		}
+	}
+	return netip.Addr{}, fmt.Errorf("each address of %s has denied access by the kiss code DENY or RSTR", c.hostname)
 }
 
 // measureNTP performs one exchange. Its bounds hold for any split of the round trip between the two directions.
@@ -50,8 +95,8 @@ func measureNTP(ctx context.Context, hostClock *host.Clock, address string) (clo
 	response, err := ntp.QueryWithOptions(address, ntp.QueryOptions{
 		Timeout: ntpTimeout,
 		Dialer:  func(_, _ string) (net.Conn, error) { return connection, nil },
-		// The client's timestamps follow the monotonic clock, so a step during the exchange does not affect them.
-		GetSystemTime: func() time.Time { return sample.Wall.Add(hostClock.Now().Monotonic - sample.Monotonic) },
+		// The client's timestamps follow the counter, so a step or a slew during the exchange does not affect them.
+		GetSystemTime: func() time.Time { return sample.Wall.Add(hostClock.Now().Counter.Sub(sample.Counter)) },
 	})
 	if err == nil {
 		err = validateResponse(response)
@@ -62,12 +107,16 @@ func measureNTP(ctx context.Context, hostClock *host.Clock, address string) (clo
 	timestamps := response.Timestamps
 	sentAfter, receivedAfter := timestamps.ClientXmit.Sub(sample.Wall), timestamps.ClientRecv.Sub(sample.Wall)
 	serverError := response.RootDelay/2 + response.RootDispersion + response.Precision
-	return clock.Measurement{
+	measurement := clock.Measurement{
 		Sample:   sample,
 		Earliest: timestamps.ServerXmit.Add(-receivedAfter - serverError),
 		Latest:   timestamps.ServerRecv.Add(-sentAfter + serverError),
 		Duration: receivedAfter,
-	}, nil
+	}
+	if width := measurement.Latest.Sub(measurement.Earliest); width < 0 {
+		return clock.Measurement{}, fmt.Errorf("the timestamps imply a negative round trip of %s", width)
+	}
+	return measurement, nil
 }
 
 func validateResponse(response *ntp.Response) error {

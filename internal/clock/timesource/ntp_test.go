@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -13,17 +14,16 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func startServer(t *testing.T, behavior ntpserver.Behavior) (*ntpserver.Server, Source) {
+func startServer(t *testing.T, behavior ntpserver.Behavior) (*ntpserver.Server, *ntpClient) {
 	server, err := ntpserver.Start(ntpserver.Config{Behavior: behavior})
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
-	source, err := parseSource(server.GetURL())
-	require.NoError(t, err)
-	return server, source
+	address := netip.MustParseAddrPort(strings.TrimPrefix(server.GetURL(), "ntp://"))
+	return server, &ntpClient{hostname: address.Addr().String(), port: address.Port()}
 }
 
 func TestNTPBoundsContainTheServerTimeWithDelaysAndDispersion(t *testing.T) {
-	server, source := startServer(t, ntpserver.Behavior{})
+	server, client := startServer(t, ntpserver.Behavior{})
 	for _, behavior := range []ntpserver.Behavior{
 		{},
 		{Error: -24 * time.Hour},
@@ -33,9 +33,9 @@ func TestNTPBoundsContainTheServerTimeWithDelaysAndDispersion(t *testing.T) {
 		{RootDispersion: 100 * time.Millisecond},
 	} {
 		server.SetBehavior(behavior)
-		measurement := source.pollOnce(t.Context(), host.New(nil))
-		if measurement.Err != nil {
-			t.Fatalf("behavior %+v: %v", behavior, measurement.Err)
+		measurement, err := client.measure(t.Context(), host.New(nil))
+		if err != nil {
+			t.Fatalf("behavior %+v: %v", behavior, err)
 		}
 		serverTime := measurement.Sample.Wall.Add(behavior.Error)
 		lowerMargin := serverTime.Sub(measurement.Earliest) - behavior.RootDispersion
@@ -54,15 +54,15 @@ func TestNTPRefusesUnusableResponses(t *testing.T) {
 		"not synchronized":                 {Unsynchronized: true},
 		"invalid dispersion":               {RootDispersion: time.Minute},
 	} {
-		_, source := startServer(t, behavior)
-		if err := source.pollOnce(t.Context(), host.New(nil)).Err; err == nil || !strings.Contains(err.Error(), expected) {
+		_, client := startServer(t, behavior)
+		if _, err := client.measure(t.Context(), host.New(nil)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("behavior %+v: error %v, expected %q", behavior, err, expected)
 		}
 	}
 }
 
 func TestCancellationInterruptsAnUnansweredRequest(t *testing.T) {
-	server, source := startServer(t, ntpserver.Behavior{LossProbability: 1})
+	server, client := startServer(t, ntpserver.Behavior{LossProbability: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
 		for server.GetRequestCount() == 0 && ctx.Err() == nil {
@@ -70,7 +70,31 @@ func TestCancellationInterruptsAnUnansweredRequest(t *testing.T) {
 		}
 		cancel()
 	}()
-	if err := source.pollOnce(ctx, host.New(nil)).Err; !errors.Is(err, net.ErrClosed) {
+	if _, err := client.measure(ctx, host.New(nil)); !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("error %v, expected %v", err, net.ErrClosed)
+	}
+}
+
+func TestServerThatDeniesAccessGetsNoFurtherRequest(t *testing.T) {
+	server, client := startServer(t, ntpserver.Behavior{KissCode: "DENY"})
+	for _, expected := range []error{errAccessDenied, errNoServer, errNoServer} {
+		if _, err := client.measure(t.Context(), host.New(nil)); !errors.Is(err, expected) || server.GetRequestCount() != 1 {
+			t.Fatalf("error %v after %d requests, expected %v after 1", err, server.GetRequestCount(), expected)
+		}
+	}
+}
+
+func TestNameIsResolvedAgainOnlyAfterAFailure(t *testing.T) {
+	server, client := startServer(t, ntpserver.Behavior{})
+	_, err := client.measure(t.Context(), host.New(nil))
+	require.NoError(t, err)
+	client.hostname = "" // A lookup of it fails without a DNS query.
+	_, err = client.measure(t.Context(), host.New(nil))
+	require.NoError(t, err)
+	server.SetBehavior(ntpserver.Behavior{KissCode: "RATE"})
+	for _, expected := range []error{errRateExceeded, errNoServer} {
+		if _, err := client.measure(t.Context(), host.New(nil)); !errors.Is(err, expected) {
+			t.Fatalf("error %v, expected %v", err, expected)
+		}
 	}
 }

@@ -3,7 +3,6 @@ package timesource
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -13,10 +12,14 @@ import (
 )
 
 const (
-	// minPollInterval is the shortest time between two polls of one source.
-	minPollInterval = 4 * time.Second
-	// maxPollInterval limits the backoff after RATE kiss codes.
-	maxPollInterval = 2048 * time.Second
+	// A source's first burstLength polls are burstInterval apart, so that the clock's rate is known soon.
+	burstLength   = 3
+	burstInterval = 4 * time.Second
+	// minPollInterval applies after the burst. RFC 4330, section 10, requires 15 s.
+	minPollInterval = 16 * time.Second
+	// steadyPollInterval is the default minimum of ntpd and chrony.
+	steadyPollInterval = 64 * time.Second
+	maxPollInterval    = 1024 * time.Second
 )
 
 // Run polls each source until ctx is cancelled, and returns after its goroutines have exited.
@@ -25,7 +28,7 @@ func Run(ctx context.Context, sources []Source, hostClock *host.Clock, deliver f
 	var goroutines sync.WaitGroup
 	for index, source := range sources {
 		goroutines.Go(func() {
-			source.runPolls(ctx, hostClock, func(measurement clock.Measurement) {
+			source.run(ctx, hostClock, func(measurement clock.Measurement) {
 				measurement.Source = index
 				deliver(measurement)
 			})
@@ -35,62 +38,63 @@ func Run(ctx context.Context, sources []Source, hostClock *host.Clock, deliver f
 	goroutines.Wait()
 }
 
-func (s Source) runPolls(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement)) {
-	timer, err := hostClock.NewTimer()
-	if err != nil {
-		deliver(clock.Measurement{Err: err})
-		return
+// pollSchedule computes the intervals between the polls of one source.
+type pollSchedule struct {
+	// pollCount counts the polls of the burst. A failure ends the burst.
+	pollCount int
+	// backoff is a lower bound on the interval. It doubles with each failed request and halves with each answered one.
+	backoff time.Duration
+}
+
+// getNextInterval records the result of a poll. historyDuration is the time since the start or the last step.
+func (s *pollSchedule) getNextInterval(pollError error, historyDuration time.Duration) time.Duration {
+	s.pollCount++
+	switch {
+	case pollError == nil:
+		s.backoff /= 2
+	case errors.Is(pollError, errAccessDenied), errors.Is(pollError, errNoServer):
+		// No server is loaded by the next poll: it goes to another address, or to none.
+	case errors.Is(pollError, errRateExceeded):
+		s.backoff, s.pollCount = min(2*max(s.backoff, steadyPollInterval), maxPollInterval), burstLength
+	default:
+		s.backoff, s.pollCount = min(max(2*s.backoff, minPollInterval), maxPollInterval), burstLength
 	}
-	defer timer.Close()
-	historyStart, minInterval := hostClock.Now(), minPollInterval
-	for ctx.Err() == nil {
+	if s.pollCount < burstLength {
+		return burstInterval
+	}
+	return max(min(clock.ComputePollInterval(historyDuration), steadyPollInterval), minPollInterval, s.backoff)
+}
+
+func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.Context, *host.Clock) (clock.Measurement, error), deliver func(clock.Measurement)) {
+	var schedule pollSchedule
+	for historyStart := hostClock.Now().Counter; ; {
 		pollStart := hostClock.Now()
-		measurement := s.pollOnce(ctx, hostClock)
+		measurement, err := measure(ctx, hostClock)
 		if ctx.Err() != nil {
 			return
 		}
+		measurement.Err = err
 		deliver(measurement)
-		switch {
-		case errors.Is(measurement.Err, errAccessDenied):
-			return
-		case errors.Is(measurement.Err, errRateExceeded):
-			minInterval = min(2*max(minInterval, s.pollInterval), maxPollInterval)
-		}
-		interval := max(min(clock.ComputePollInterval(pollStart.Monotonic-historyStart.Monotonic), s.pollInterval), minInterval)
-		if waitForNextPoll(ctx, hostClock, timer, pollStart, minInterval, interval+rand.N(interval/16)) {
-			historyStart = hostClock.Now()
+		interval := schedule.getNextInterval(err, pollStart.Counter.Sub(historyStart))
+		minInterval := max(min(interval, minPollInterval), schedule.backoff)
+		// A step outdates the measurements, so it ends the wait as soon as minInterval allows.
+		for remaining, delay := interval+rand.N(interval/16), minInterval; remaining > 0; delay = min(remaining, minPollInterval) {
+			if remaining -= delay; !sleep(ctx, delay) {
+				return
+			}
+			if now := hostClock.Now(); now.MayFollowSuspend(pollStart) {
+				historyStart, remaining = now.Counter, 0
+			}
 		}
 	}
 }
 
-func (s Source) pollOnce(ctx context.Context, hostClock *host.Clock) clock.Measurement {
-	measurement, err := s.measure(ctx, hostClock)
-	if width := measurement.Latest.Sub(measurement.Earliest); err == nil && width < 0 {
-		err = fmt.Errorf("the timestamps imply a negative round trip of %s", width)
-	}
-	measurement.Err = err
-	return measurement
-}
-
-// waitForNextPoll waits for interval, or only for minInterval if the wall clock has stepped forward since pollStart:
-// the step may be a suspend, which only a new measurement can exclude.
-func waitForNextPoll(ctx context.Context, hostClock *host.Clock, timer *host.Timer, pollStart clock.Sample, minInterval, interval time.Duration) (stepped bool) {
-	previous, waitStart := pollStart, hostClock.Now().Monotonic
-	for {
-		now := hostClock.Now()
-		if now.MayFollowSuspend(previous) {
-			stepped, interval = true, minInterval
-		}
-		previous = now
-		remaining := waitStart + interval - now.Monotonic
-		if remaining <= 0 {
-			return stepped
-		}
-		timer.Reset(remaining)
-		select {
-		case <-ctx.Done():
-			return stepped
-		case <-timer.GetWakeupChannel():
-		}
+// sleep reports whether delay passed before ctx was cancelled.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
 	}
 }

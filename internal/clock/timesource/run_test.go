@@ -14,17 +14,22 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/test/require"
 )
 
-// recordPollIntervals runs a source whose polls all return pollError and returns the times between its polls.
-func recordPollIntervals(t *testing.T, injector *fault.Injector, duration time.Duration, pollError error) (intervals []time.Duration) {
-	source := Source{pollInterval: ntpPollInterval, measure: func(context.Context, *host.Clock) (clock.Measurement, error) {
+// recordPollIntervals runs a source whose first polls return pollErrors and whose later ones succeed.
+func recordPollIntervals(t *testing.T, injector *fault.Injector, duration time.Duration, pollErrors ...error) (intervals []time.Duration) {
+	var pollError error
+	measure := func(context.Context, *host.Clock) (clock.Measurement, error) {
+		if pollError = nil; len(intervals) < len(pollErrors) {
+			pollError = pollErrors[len(intervals)]
+		}
 		return clock.Measurement{}, pollError
-	}}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), duration)
 	defer cancel()
 	start, previous := time.Now(), time.Now()
-	Run(ctx, []Source{source}, host.New(injector), func(measurement clock.Measurement) {
+	runPolls(ctx, host.New(injector), measure, func(measurement clock.Measurement) {
 		if !errors.Is(measurement.Err, pollError) {
 			t.Errorf("delivered error %v, expected %v", measurement.Err, pollError)
 		}
@@ -36,55 +41,53 @@ func recordPollIntervals(t *testing.T, injector *fault.Injector, duration time.D
 	return intervals[1:]
 }
 
-func TestPollIntervalGrowsFromTheMinimum(t *testing.T) {
-	for _, pollError := range []error{nil, os.ErrDeadlineExceeded} {
+func TestPollIntervals(t *testing.T) {
+	timeout := os.ErrDeadlineExceeded
+	for name, test := range map[string]struct {
+		pollErrors      []error
+		expectedSeconds []time.Duration
+	}{
+		"a burst, then no interval under 16 s": {nil, []time.Duration{4, 4, 16, 16}},
+		"dropped requests back off":            {slices.Repeat([]error{timeout}, 8), []time.Duration{16, 32, 64, 128, 256, 512, 1024, 1024, 512}},
+		"a dropped request ends the burst":     {[]error{nil, timeout}, []time.Duration{4, 16, 16}},
+		"the backoff after RATE decays":        {slices.Repeat([]error{errRateExceeded}, 3), []time.Duration{128, 256, 512, 256, 128, 64, 64}},
+		"DENY does not delay the next server":  {[]error{errAccessDenied, errNoServer, errNoServer}, []time.Duration{4, 4, 16, 16}},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			intervals := recordPollIntervals(t, nil, time.Hour, pollError)
-			if slices.Min(intervals) < minPollInterval || intervals[0] > 5*time.Second ||
-				slices.Min(intervals[3:]) < 16*time.Second || slices.Min(intervals[18:]) < ntpPollInterval {
-				t.Fatalf("poll intervals %v", intervals)
+			intervals := recordPollIntervals(t, nil, 3*time.Hour, test.pollErrors...)
+			for index, seconds := range append(test.expectedSeconds, 0) {
+				actual, expected := intervals[index], seconds*time.Second
+				if seconds == 0 {
+					actual, expected = intervals[len(intervals)-1], steadyPollInterval
+				}
+				if actual < expected || actual > expected+expected/16 {
+					t.Fatalf("%s: poll intervals %v, expected %d s and at last %s, plus jitter", name, intervals, test.expectedSeconds, steadyPollInterval)
+				}
 			}
 		})
 	}
 }
 
-func TestKissOfDeathSlowsOrStopsPolls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if intervals := recordPollIntervals(t, nil, 24*time.Hour, errAccessDenied); len(intervals) != 0 {
-			t.Errorf("poll intervals %v after DENY, expected none", intervals)
-		}
-		var multiples []time.Duration
-		for _, interval := range recordPollIntervals(t, nil, 2100*time.Second, errRateExceeded) {
-			multiples = append(multiples, interval/ntpPollInterval)
-		}
-		if expected := []time.Duration{2, 4, 8, 16}; !slices.Equal(multiples, expected) {
-			t.Errorf("multiples of the poll interval after RATE: %d, expected %d", multiples, expected)
-		}
-	})
-}
-
-func TestForwardStepsTriggerPollsAtTheMinimumInterval(t *testing.T) {
+func TestStepsTriggerPollsAtTheMinimumInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "faults.json")
 		writeOffset := func(milliseconds int) error {
 			return os.WriteFile(path, fmt.Appendf(nil, `{"clock_offset_ms": %d}`, milliseconds), 0o600)
 		}
-		writeError := writeOffset(0)
+		require.NoError(t, writeOffset(0))
 		injector, err := fault.Load(path)
-		if err != nil {
-			t.Fatal(errors.Join(writeError, err))
-		}
+		require.NoError(t, err)
 		go func() {
 			time.Sleep(time.Hour)
-			for index := range 19 {
+			for index := range 99 {
 				if err := errors.Join(writeOffset(10*(index+1)), injector.Reload()); err != nil {
 					t.Error(err)
 				}
 				time.Sleep(time.Second)
 			}
 		}()
-		intervals := recordPollIntervals(t, injector, time.Hour+20*time.Second, nil)
-		if last := intervals[len(intervals)-4:]; slices.Min(intervals) != minPollInterval || slices.Max(last) != minPollInterval {
+		intervals := recordPollIntervals(t, injector, time.Hour+100*time.Second)
+		if last := intervals[len(intervals)-4:]; slices.Min(intervals[burstLength-1:]) != minPollInterval || slices.Max(last) != minPollInterval {
 			t.Fatalf("last poll intervals %v, expected %s", last, minPollInterval)
 		}
 	})

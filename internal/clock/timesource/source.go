@@ -6,13 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/clock/host"
@@ -28,9 +26,8 @@ const (
 // Source is one configured time source.
 type Source struct {
 	name string
-	// pollInterval is the time between polls once the source has converged.
-	pollInterval time.Duration
-	measure      func(context.Context, *host.Clock) (clock.Measurement, error)
+	// run polls the source until ctx is cancelled.
+	run func(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement))
 }
 
 // GetName returns the canonical form of the source: "kernel" or "ntp://HOST:PORT".
@@ -71,7 +68,7 @@ func parseSource(value string) (Source, error) {
 	if err != nil {
 		return Source{}, err
 	}
-	return newNTPSource(net.JoinHostPort(hostname, strconv.FormatUint(port, 10))), nil
+	return newNTPSource(hostname, uint16(port)), nil
 }
 
 func normalizeHostname(hostname string) (string, error) {
