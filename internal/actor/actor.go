@@ -13,6 +13,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/record"
@@ -87,9 +88,9 @@ func (a *Actor) Start(ctx context.Context, driver Driver) (err error) {
 	a.loadLookupCache()
 	config := a.config.Machine
 	config.Registry, config.ClockHistory = a.GetSnapshot().Registry, a.loadClockHistory()
-	config.StoreChain, config.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
+	config.StoreChain, config.Firing.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
 	a.machine = core.New(config)
-	return a.stepMachine(core.ReplaceValidators{Registry: config.Registry, Added: addedFence})
+	return a.stepMachine(core.ReplaceValidators{Registry: config.Registry, Change: firing.ListChange{Added: addedFence}})
 }
 
 // Step applies an input of the machine, a Reload or the result of a task. An error is fatal: the caller calls Stop.

@@ -3,6 +3,7 @@ package actor
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -63,7 +64,7 @@ func (a *Actor) buildListChange() {
 
 // recordListChange requests the fence before it records the list, so that the list is not recorded without it.
 func (a *Actor) recordListChange(change *listChange) error {
-	err := a.stepMachine(core.ReplaceValidators{Registry: change.base, Added: change.added})
+	err := a.stepMachine(core.ReplaceValidators{Registry: change.base, Change: firing.ListChange{Added: change.added}})
 	a.runTask(ListQueue, func() continuation {
 		err := a.listRecord.setList(a.store, change.digest)
 		return a.continueReload(change.base, err, func() error {

@@ -1,6 +1,9 @@
 package actor
 
-import "bifrost.internal/dutyd/internal/core"
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
+)
 
 // Snapshot is the immutable state that answers queries.
 type Snapshot struct {
@@ -22,4 +25,14 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	if previous != nil {
 		close(previous.Superseded)
 	}
+}
+
+// QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
+func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	return a.GetSnapshot().QueryDuty(a.ReadClock().Elapsed, dutyType, slot, validator)
+}
+
+// QueryDuties is QueryDuty for the validators of one cluster, or for all if clusterID is empty.
+func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	return a.GetSnapshot().QueryDuties(a.ReadClock().Elapsed, dutyType, slot, clusterID)
 }

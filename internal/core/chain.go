@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -43,7 +44,7 @@ func (m *Machine) selectChain() {
 	if isBound || 2*bestCount > len(m.upstreams) || answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
 		m.spec = m.applyOffsetOverrides(best)
 		m.adoptParameters()
-		if err := m.checkWindows(m.spec); err != nil {
+		if err := dutytable.CheckWindows(m.spec, m.config.MaxDrift); err != nil {
 			// The upstreams that have yet to answer can outvote an offset.
 			if m.spec = nil; answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
 				m.effects.Fatal = err
@@ -72,22 +73,4 @@ func (m *Machine) applyOffsetOverrides(reported *duty.ChainSpec) *duty.ChainSpec
 		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
 	}
 	return &spec
-}
-
-// checkWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork.
-func (m *Machine) checkWindows(spec *duty.ChainSpec) error {
-	for _, epoch := range [...]duty.Epoch{0, duty.FarFutureEpoch - 1} {
-		for dutyType := range duty.TypeCount {
-			if dutyTable[dutyType].isRequired && !m.hasWindow(spec, dutyType, epoch) {
-				return fmt.Errorf("%s duties have no window: offset %s and max-drift %s leave no time that is certainly inside a slot of %s",
-					dutyType, spec.Offset(dutyType, epoch), m.config.MaxDrift, spec.SlotDuration)
-			}
-		}
-	}
-	return nil
-}
-
-// hasWindow reports whether a duty is due before its deadline without the help of time sources.
-func (m *Machine) hasWindow(spec *duty.ChainSpec, dutyType duty.Type, epoch duty.Epoch) bool {
-	return max(spec.Offset(dutyType, epoch), m.config.MaxDrift) < spec.SlotDuration-m.config.MaxDrift
 }

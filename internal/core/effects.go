@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 // Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, exchange.Response, exchange.Event,
@@ -23,8 +23,7 @@ type Cancel struct{}
 type ReplaceValidators struct {
 	// Registry must derive from the registry of the latest snapshot.
 	Registry *dutyset.Registry
-	// Added names the new validators. It is nil if there is none.
-	Added *record.Fence
+	Change   firing.ListChange
 }
 
 // ResponseStarted says that the body of a successful response is arriving, so that a hedge would be wasted.
@@ -36,12 +35,7 @@ type Effects struct {
 	Reading clock.Reading
 	// Snapshot replaces the snapshot that answers queries, unless it is nil.
 	Snapshot *Snapshot
-	// Publish is appended to the event log.
-	Publish []record.Record
-	// Store is executed, and its result is an input. At most one operation is in flight.
-	Store *record.Operation
-	// Prepare holds rows that are due soon. Encoding them ahead of time is optional.
-	Prepare []*record.Rows
+	firing.Effects
 	// Requests are sent, and their responses are inputs.
 	Requests []exchange.Request
 	// CancelRequests holds the IDs of requests whose responses will be ignored.
@@ -54,9 +48,4 @@ type Effects struct {
 	WakeAfter time.Duration
 	// Fatal is set if the configuration cannot work on the upstreams' chain. The caller then cancels.
 	Fatal error
-}
-
-func (e *Effects) reset() {
-	clear(e.Publish)
-	*e = Effects{Publish: e.Publish[:0], WakeAfter: maxSleep}
 }

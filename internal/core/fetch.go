@@ -18,7 +18,7 @@ func (m *Machine) fetchDuties() {
 	}
 	epoch := m.getEpoch()
 	for _, t := range m.tracks {
-		b := m.findBoundary(t.boundary)
+		b := m.findBoundary(t.Boundary)
 		switch {
 		case t.isUsable() && t.isComplete:
 			m.resetJob(&t.fetchJob)
@@ -26,7 +26,7 @@ func (m *Machine) fetchDuties() {
 		case t.heldSet != nil && m.isReleaseExpected(t.heldSet):
 		case t.set != nil && !t.isUsable() && (b.root.IsZero() || b.root != b.identifiedRoot):
 			// The response overtook the probes that will tell whether it is canonical, or its root may return.
-		case t.isRootless && m.spec.AltairForkEpoch > 0 && !m.waitFor(m.getUpstreamEpochDelay(m.spec.AltairForkEpoch)):
+		case t.IsRootless && m.spec.AltairForkEpoch > 0 && !m.waitFor(m.getUpstreamEpochDelay(m.spec.AltairForkEpoch)):
 			// Before the fork, some servers return an empty committee.
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
@@ -37,11 +37,11 @@ func (m *Machine) fetchDuties() {
 }
 
 // isDueSoon reports whether the track's epoch has started or starts within four slots.
-func (m *Machine) isDueSoon(t *track) bool { return m.spec.FirstSlot(t.epoch) <= m.cursor.slot+4 }
+func (m *Machine) isDueSoon(t *track) bool { return m.spec.FirstSlot(t.epoch) <= m.getSlot()+4 }
 
 // isPrefetchOverdue reports whether the half of the epoch in which prefetches are sent is over.
 func (m *Machine) isPrefetchOverdue() bool {
-	return uint64(m.cursor.slot)%m.spec.SlotsPerEpoch >= m.spec.SlotsPerEpoch/2
+	return uint64(m.getSlot())%m.spec.SlotsPerEpoch >= m.spec.SlotsPerEpoch/2
 }
 
 // isPrefetchAllowed holds back a fetch for the next epoch until this process's prefetch time, and while the same
@@ -50,7 +50,7 @@ func (m *Machine) isPrefetchAllowed(t *track) bool {
 	current := m.findTrack(t.endpoint, t.epoch-1)
 	isCurrentFetching := current != nil && (!current.isUsable() || (len(current.fetchJob.inFlight) > 0 && current.fetchJob.failureCount == 0))
 	// A sync committee is awaited, because it can be reused.
-	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t) || (!t.isRootless && m.isAdmitted(&current.fetchJob)))
+	return m.isPrefetchTime() && (!isCurrentFetching || m.isDueSoon(t) || (!t.IsRootless && m.isAdmitted(&current.fetchJob)))
 }
 
 func (m *Machine) isAdmitted(j *job) bool {
@@ -87,11 +87,11 @@ func (m *Machine) listSources(b *boundary) []*upstreamNode {
 func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response exchange.Response) {
 	leaseEnd := m.renewLeaseByResponse(node, sent)
 	t, set := m.findTrack(sent.Endpoint, sent.Epoch), response.Set
-	if t.isRootless {
+	if t.IsRootless {
 		m.holdRootlessSet(t, node, sent, set)
 		return
 	}
-	b := m.findBoundary(t.boundary)
+	b := m.findBoundary(t.Boundary)
 	m.confirmHeldSets(node, sent, b, set.DependentRoot)
 	root, r := b.root, &b.reports[node.index]
 	if r.root.IsZero() && !node.needsSpec && sent.sentAt >= r.settleAfter && m.isBoundaryRootNamed(node, t, response) {
@@ -100,9 +100,9 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response excha
 	}
 	r.isServed = r.isServed || (set.DependentRoot == r.root && sent.ID > r.knownOrder)
 	received := *t
-	received.set, received.keyRoot, received.setID = set, set.DependentRoot, sent.ID
+	received.set, received.keyRoot = set, set.DependentRoot
 	received.v1Source, received.coveredRegistry = nil, nil
-	if response.ProposerV1 && t.boundary < t.epoch && received.keyRoot != root {
+	if response.ProposerV1 && t.Boundary < t.epoch && received.keyRoot != root {
 		received.v1Source = node
 		m.keyV1Set(&received)
 	}
@@ -124,7 +124,7 @@ func (m *Machine) applyDutySet(node *upstreamNode, sent *request, response excha
 
 // isBoundaryRootNamed reports whether the response's dependent root is certainly the root of the track's boundary.
 func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response exchange.Response) bool {
-	if t.boundary == t.epoch {
+	if t.Boundary == t.epoch {
 		return m.spec.EpochOf(node.head.slot) >= max(t.epoch, 1)
 	}
 	return !response.ProposerV1
@@ -133,7 +133,7 @@ func (m *Machine) isBoundaryRootNamed(node *upstreamNode, t *track, response exc
 // mayPredictOtherBranch reports whether a set that names the root of an empty epoch can have been predicted from the
 // blocks that a recent reorg has removed from that epoch.
 func (m *Machine) mayPredictOtherBranch(node *upstreamNode, t *track, sent *request, set *dutyset.Set) bool {
-	r := &m.findBoundary(t.boundary).reports[node.index]
+	r := &m.findBoundary(t.Boundary).reports[node.index]
 	isBranchSettled := r.root == set.DependentRoot && sent.ID > r.knownOrder && sent.sentAt > node.stream.branchSwitchEnd+m.spec.SlotDuration
 	hasEnteredEpoch := m.spec.EpochOf(node.stream.announcedSlot) >= t.epoch && sent.ID > node.head.eventOrder
 	return m.isPrediction(t, set) && m.isPremature(sent) && !isBranchSettled && !hasEnteredEpoch
@@ -142,6 +142,6 @@ func (m *Machine) mayPredictOtherBranch(node *upstreamNode, t *track, sent *requ
 // isPrediction reports whether a set without lookahead names the previous boundary, as it does if the upstream
 // answers before the epoch starts. A reorg that empties the previous epoch would make that root match.
 func (m *Machine) isPrediction(t *track, set *dutyset.Set) bool {
-	previous := m.findBoundary(t.boundary - 1)
-	return t.boundary == t.epoch && previous != nil && set.DependentRoot == previous.root
+	previous := m.findBoundary(t.Boundary - 1)
+	return t.Boundary == t.epoch && previous != nil && set.DependentRoot == previous.root
 }

@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -37,6 +38,7 @@ type fixture struct {
 	clockHistory   clock.History
 
 	closedStreamCount int
+	incarnation       uint64
 	firedRoots        []duty.Root
 	missed            []record.Record
 }
@@ -100,6 +102,7 @@ func (f *fixture) sendInput(input Input) {
 		}
 		f.wakeAt, f.closedStreamCount = f.sample.Monotonic+effects.WakeAfter, f.closedStreamCount+len(effects.CloseStreams)
 		for _, published := range effects.Publish {
+			f.incarnation = published.Header.ID.Incarnation
 			switch published.Header.Status {
 			case duty.Fired:
 				f.firedRoots = append(f.firedRoots, published.Header.DependentRoot)
@@ -163,7 +166,7 @@ func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 	case exchange.LookUpValidators:
 		response.Registry = dutysettest.ApplyLookup(request.Registry, []dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
 	case exchange.FetchDuties:
-		response.Set = f.buildSet(request, node.getRoot(getDependency(&f.spec, request.Endpoint, request.Epoch).boundary))
+		response.Set = f.buildSet(request, node.getRoot(dutytable.GetDependency(&f.spec, request.Endpoint, request.Epoch).Boundary))
 	}
 	return response
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -44,7 +45,7 @@ func (m *Machine) applyHead(node *upstreamNode, event exchange.Event) {
 	m.now = m.clock.Read(m.now.Sample)
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
-	previousEpoch := getPreviousEpoch(m.spec.EpochOf(event.Slot))
+	previousEpoch := dutytable.GetPreviousEpoch(m.spec.EpochOf(event.Slot))
 	previousRoot := node.lastHead.getRoot(m.spec, previousEpoch)
 	if b := m.findBoundary(previousEpoch); b != nil && (previousRoot.IsZero() || previousRoot == event.PreviousRoot) {
 		previousRoot = b.reports[node.index].root // A probe can be newer than the last event.

@@ -59,7 +59,7 @@ func (m *Machine) identifyRoot(b *boundary) {
 			continue
 		}
 		isAnnounced := r.eventOrder != 0 || (r.adoptedOrder != 0 && !r.isAheadOfStream)
-		isInitial := r.adoptedOrder == 0 && b.epoch <= m.cursor.startEpoch
+		isInitial := r.adoptedOrder == 0 && b.epoch <= m.startEpoch
 		if node.chainOrder > r.knownOrder || ((isAnnounced || isInitial) && node.isStreamIdentified(r.knownOrder)) {
 			b.identifiedRoot = b.root
 		} else {

@@ -170,8 +170,8 @@ func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T
 		return lookupCount > 10 // This ends a loop of lookups.
 	}
 	f.startMachine()
-	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.cursor.isStarted {
-		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.cursor.isStarted)
+	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.hasCursor() {
+		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.hasCursor())
 	}
 }
 

@@ -12,16 +12,16 @@ func TestIncarnationIncreasesAcrossALostDiskAndABackwardStep(t *testing.T) {
 		config := f.machine.config
 		config.Registry = f.machine.validators.registry
 		startProcess := func(historyLoss string) uint64 {
-			config.HistoryLoss = historyLoss
-			f.machine = New(config)
+			config.Firing.HistoryLoss = historyLoss
+			f.machine, f.incarnation = New(config), 0
 			f.sendInput(Wakeup{})
-			for startedAt := f.sample.Monotonic; !f.machine.cursor.isOpen; {
+			for startedAt := f.sample.Monotonic; f.incarnation == 0; {
 				if delay := f.sample.Monotonic - startedAt; delay >= 2*config.MaxDrift || historyLoss == "" {
 					t.Fatalf("history loss %q: no slot is open %s after the start", historyLoss, delay)
 				}
 				f.advanceTo(testSlot, f.sample.Wall.Sub(f.spec.SlotStart(testSlot))+time.Millisecond)
 			}
-			return f.machine.cursor.incarnation
+			return f.incarnation
 		}
 		first := startProcess(firstHistoryLoss)
 		f.sample.Wall = f.sample.Wall.Add(-maxStep)

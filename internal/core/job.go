@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
@@ -184,7 +185,7 @@ func (m *Machine) isPremature(sent *request) bool {
 	if sent.Kind != exchange.FetchDuties && sent.Kind != exchange.ProbeRoot {
 		return false
 	}
-	boundary := getDependency(m.spec, getRoute(&sent.Request).endpoint, sent.Epoch).boundary
+	boundary := dutytable.GetDependency(m.spec, getRoute(&sent.Request).endpoint, sent.Epoch).Boundary
 	return boundary > 0 && m.getUpstreamEpochDelay(boundary) > sent.sentAt-m.now.Monotonic
 }
 

@@ -3,18 +3,17 @@
 //
 // R(e), the root of the last block before epoch e, is called the root of boundary e. Upstreams report boundary
 // roots (reports.go) by events (head_events.go) and probes (probes.go), votes choose the canonical ones (votes.go),
-// tracks hold the duty sets that depend on them (tracks.go), and the slot cursor (slots.go) turns those into batches
-// (batch.go) that fire (firing.go).
+// and tracks hold the duty sets that depend on them (tracks.go), which package firing turns into events.
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
@@ -25,8 +24,6 @@ const (
 	maxSleep = time.Second
 	// pauseThreshold is the wake-up delay from which the process counts as having been paused.
 	pauseThreshold = 500 * time.Millisecond
-	// bufferedEventDelay is how long the cursor waits after a pause for the events that are in the sockets' buffers.
-	bufferedEventDelay = 20 * time.Millisecond
 )
 
 // Config holds the state that a process starts with.
@@ -39,8 +36,8 @@ type Config struct {
 	Registry        *dutyset.Registry
 	// StoreChain is the chain that the store is bound to, if any.
 	StoreChain record.ChainID
-	// HistoryLoss is empty if the store's history is complete, and otherwise describes why it is not.
-	HistoryLoss string
+	// Firing holds the stored state that firing starts with. New adds the settings above.
+	Firing firing.Config
 	// ClockHistory describes the clock before this process started.
 	ClockHistory clock.History
 	// Seed determines all jitter.
@@ -56,8 +53,6 @@ type Machine struct {
 	effects Effects
 	// order is a logical clock. It numbers requests and stream events in the order in which the machine saw them.
 	order uint64
-	// startedAt is the time of the first step, on the monotonic clock.
-	startedAt time.Duration
 	// wakeAt is the requested time of the next step, on the Elapsed clock.
 	wakeAt    time.Duration
 	isStopped bool
@@ -75,12 +70,9 @@ type Machine struct {
 	prefetchPhase float64
 	validators    validatorState
 
-	cursor  slotCursor
-	batches batchCache
-	ledger  ledger
-	fences  fenceState
-	write   *pendingWrite
-	storage storageState
+	firer *firing.Firer
+	// startEpoch is the epoch in which the slot cursor started.
+	startEpoch duty.Epoch
 
 	snapshot *Snapshot
 }
@@ -99,6 +91,8 @@ func New(config Config) *Machine {
 		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames), CheckPhase: m.random.Float64(),
 		History: config.ClockHistory,
 	})
+	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
+	m.firer = firing.New(config.Firing, firingSchedule{m})
 	m.prefetchPhase = 0.03 + 0.42*m.random.Float64()
 	for index := range config.UpstreamNames {
 		m.upstreams = append(m.upstreams, &upstreamNode{index: index, needsSpec: true, probePhase: m.random.Float64()})
@@ -108,28 +102,23 @@ func New(config Config) *Machine {
 
 // Step applies input at the time of sample and does whatever is due. The effects are valid until the next step.
 func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
-	m.effects.reset()
+	m.effects = Effects{WakeAfter: maxSleep}
 	if m.isStopped {
 		return &m.effects
 	}
 	m.now = m.clock.Read(sample)
-	switch {
-	case m.wakeAt == 0:
-		m.startedAt = m.now.Monotonic
-		if m.config.HistoryLoss != "" {
-			m.requestFence(record.Fence{})
-		}
-	case m.now.Elapsed > m.wakeAt+pauseThreshold:
+	m.firer.BeginStep(m.now)
+	if m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold {
 		m.requireNewProbes()
 		m.startElection() // Buffered events arrive one upstream at a time, before any response.
-		m.cursor.resumeAt = cmp.Or(m.cursor.resumeAt, m.now.Monotonic+bufferedEventDelay)
+		m.firer.NotePause()
 	}
 	m.applyInput(input)
 	if !m.isStopped {
 		m.reconcileState()
 	}
 	m.updateSnapshot()
-	m.effects.Reading = m.now
+	m.effects.Reading, m.effects.Effects = m.now, m.firer.GetEffects()
 	m.wakeAt = m.now.Elapsed + m.effects.WakeAfter
 	return &m.effects
 }
@@ -138,7 +127,7 @@ func (m *Machine) applyInput(input Input) {
 	switch input := input.(type) {
 	case Wakeup:
 	case record.Result:
-		m.completeStoreOperation(input)
+		m.firer.CompleteOperation(input)
 	case exchange.Event:
 		m.applyStreamEvent(input)
 	case exchange.Response:
@@ -152,8 +141,7 @@ func (m *Machine) applyInput(input Input) {
 		m.replaceValidators(input)
 	case Cancel:
 		m.isStopped = true
-		m.abandonWrite(duty.ReasonCancelled)
-		m.submitFinalOutcomes()
+		m.firer.Cancel()
 	default:
 		panic(fmt.Sprintf("core: input has unsupported type %T", input))
 	}
@@ -168,8 +156,7 @@ func (m *Machine) reconcileState() {
 	}
 	m.applyEarlyEvents()
 	m.startCursor()
-	m.activateFences()
-	if m.cursor.isStarted {
+	if m.hasCursor() {
 		m.updateEpochRange()
 		m.tallyVotes()
 		m.updateTracks()
@@ -178,7 +165,6 @@ func (m *Machine) reconcileState() {
 			m.fetchDuties()
 			m.checkHeldSets()
 		}
-		m.submitStoreOperation()
 	}
 	m.connectUpstreams()
 	m.lookUpValidators()
@@ -206,9 +192,4 @@ func (m *Machine) addJitter(duration time.Duration) time.Duration {
 }
 
 // CheckInvariants returns an error if the last step has left the machine in an invalid state.
-func (m *Machine) CheckInvariants() error {
-	if m.write != nil && !m.cursor.isOpen {
-		return fmt.Errorf("slot %d has a pending write but is not open", m.cursor.slot)
-	}
-	return nil
-}
+func (m *Machine) CheckInvariants() error { return m.firer.CheckInvariants() }

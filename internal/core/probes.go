@@ -53,7 +53,7 @@ func (m *Machine) isProbeAllowed(node *upstreamNode, b *boundary) bool {
 	delay := m.getUpstreamEpochDelay(b.epoch)
 	return m.spec.EpochOf(node.head.slot) >= b.epoch ||
 		slices.ContainsFunc(m.tracks, func(t *track) bool {
-			return t.epoch == b.epoch && (t.boundary == b.epoch || (t.v1Source != nil && !t.isUsable()))
+			return t.epoch == b.epoch && (t.Boundary == b.epoch || (t.v1Source != nil && !t.isUsable()))
 		}) ||
 		(m.waitFor(delay) && (m.isPrefetchTime() || m.waitFor(delay+time.Duration(node.probePhase*float64(m.spec.SlotDuration)))))
 }

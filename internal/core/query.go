@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -63,14 +64,14 @@ func (s *Snapshot) findEntry(elapsed time.Duration, dutyType duty.Type, slot dut
 	if !s.isStarted {
 		return snapshotEntry{reason: duty.ReasonStarting}
 	}
-	endpoint := dutyTable[dutyType].endpoint
-	epoch, firstEpoch := getSetEpoch(s.Spec, endpoint, slot), getPreviousEpoch(s.epoch)
-	switch d := getDependency(s.Spec, endpoint, epoch); {
+	endpoint := dutytable.GetEndpoint(dutyType)
+	epoch, firstEpoch := dutytable.GetSetEpoch(s.Spec, endpoint, slot), dutytable.GetPreviousEpoch(s.epoch)
+	switch d := dutytable.GetDependency(s.Spec, endpoint, epoch); {
 	case epoch < firstEpoch:
 		return snapshotEntry{reason: duty.ReasonPruned}
-	case d.boundary > s.epoch:
+	case d.Boundary > s.epoch:
 		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
-	case !d.exists, s.isLookupCurrent && len(s.Registry.GetIndices()) == 0:
+	case !d.Exists, s.isLookupCurrent && len(s.Registry.GetIndices()) == 0:
 		return snapshotEntry{}
 	}
 	switch entry := s.entries[epoch-firstEpoch][endpoint]; {

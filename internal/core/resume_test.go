@@ -101,7 +101,7 @@ func TestBackoffEndsWithTheDistrustOfTwoReorgs(t *testing.T) {
 	f.isHeld = nil
 	f.advanceTo(testSlot, 4050*time.Millisecond)
 	proposers := f.machine.findDutyTrack(duty.Proposer, testSlot)
-	if !proposers.isUsable() || proposers.keyRoot != (duty.Root{9, 1}) || f.machine.awaitsVote(duty.Proposer) {
+	if !proposers.isUsable() || proposers.keyRoot != (duty.Root{9, 1}) || (firingSchedule{f.machine}).GetDuties(duty.Proposer, f.machine.getSlot()).PendingSince != 0 {
 		t.Error("the new branch's duties cannot fire 50 ms after branchSwitchDelay")
 	}
 	f.advanceTo(testSlot+1, 6050*time.Millisecond) // One lease after the events.

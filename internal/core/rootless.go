@@ -49,7 +49,7 @@ func (m *Machine) checkHeldSets() {
 		case node.recheckSpecOrder >= held.minCheckOrder:
 		case !m.isOverloaded(node) || m.getAnnouncedRoot(node, b).IsZero() || m.waitUntil(held.receivedAt+stallDelay):
 			m.recheckSpec(node, held.minCheckOrder)
-		case slices.ContainsFunc(m.tracks, func(t *track) bool { return !t.isRootless && slices.ContainsFunc(t.fetchJob.inFlight, isCheck) }):
+		case slices.ContainsFunc(m.tracks, func(t *track) bool { return !t.IsRootless && slices.ContainsFunc(t.fetchJob.inFlight, isCheck) }):
 		case m.canServe(node):
 			m.sendProbe(node, b, true)
 		}
@@ -101,7 +101,7 @@ func (m *Machine) releaseHeldSet(t *track) {
 		// During a pause or a disconnection, the source can have switched to another chain and back.
 		t.heldSet = nil
 	case held.isConfirmedByRoot, held.source.specOrder >= held.minCheckOrder:
-		t.heldSet, t.set, t.setID, t.coveredRegistry = nil, held.set, held.setID, nil
+		t.heldSet, t.set, t.coveredRegistry = nil, held.set, nil
 	}
 }
 
@@ -112,6 +112,6 @@ func (m *Machine) reuseSyncSet(t *track) {
 		return
 	}
 	if previous := m.findTrack(t.endpoint, t.epoch-1); previous.isUsable() && previous.set.Epoch == previous.epoch {
-		t.set, t.setID = previous.set, m.advanceOrder()
+		t.set = previous.set
 	}
 }

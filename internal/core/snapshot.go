@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
@@ -48,14 +49,14 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
-	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.validators.registry, isStarted: m.cursor.isStarted}}
-	next.HasUnsavedFence = len(m.fences.requested)+len(m.fences.unsaved) > 0
-	if m.cursor.isStarted {
+	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.validators.registry, isStarted: m.hasCursor()}}
+	next.HasUnsavedFence = m.firer.HasUnsavedFence()
+	if m.hasCursor() {
 		next.epoch, next.isLookupCurrent = m.boundaries[len(m.boundaries)-1].epoch, m.isLookupCurrent()
 	}
 	for _, t := range m.tracks {
-		offset := t.epoch - getPreviousEpoch(next.epoch)
-		entry, leaseEnd := &next.entries[offset][t.endpoint], m.findBoundary(t.boundary).leaseEnd
+		offset := t.epoch - dutytable.GetPreviousEpoch(next.epoch)
+		entry, leaseEnd := &next.entries[offset][t.endpoint], m.findBoundary(t.Boundary).leaseEnd
 		switch {
 		case t.isUsable() && leaseEnd > m.now.Elapsed && !m.isStopped:
 			entry.set, entry.isComplete = t.set, t.isComplete

@@ -2,30 +2,28 @@ package core
 
 import (
 	"fmt"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 )
-
-// stalledOperationThreshold is the duration from which a store operation is reported as stalled.
-const stalledOperationThreshold = time.Second
 
 // GetStatus describes the machine as of its last step. The caller adds what the machine does not know: the
 // subscribers, the store's size and the validator counts.
 func (m *Machine) GetStatus() duty.NodeStatus {
-	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus(), Store: m.getStoreStatus()}
+	storeStatus, storeReasons := m.firer.GetStatus()
+	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus(), Store: storeStatus}
 	for _, node := range m.upstreams {
 		status.Upstreams = append(status.Upstreams, m.getUpstreamStatus(node))
 	}
-	if m.cursor.isStarted {
+	if m.hasCursor() {
 		status.Epochs = m.listEpochStatuses()
 		for dutyType := range duty.TypeCount {
-			if m.findDutyTrack(dutyType, m.cursor.slot) != nil && !m.hasWindow(m.spec, dutyType, m.getEpoch()) {
+			if m.findDutyTrack(dutyType, m.getSlot()) != nil && !dutytable.HasWindow(m.spec, dutyType, m.getEpoch(), m.config.MaxDrift) {
 				status.DisabledTypes = append(status.DisabledTypes, dutyType)
 			}
 		}
 	}
-	status.NotReadyReasons = m.listNotReadyReasons(&status)
+	status.NotReadyReasons = append(m.listNotReadyReasons(), storeReasons...)
 	status.Ready = len(status.NotReadyReasons) == 0
 	return status
 }
@@ -55,26 +53,11 @@ func (m *Machine) getUpstreamStatus(node *upstreamNode) duty.UpstreamStatus {
 	return status
 }
 
-func (m *Machine) getStoreStatus() duty.StoreStatus {
-	var status duty.StoreStatus
-	if s := &m.storage; s.lastError != nil {
-		status.Error = s.lastError.Error()
-	} else if s.inFlight != nil && m.now.Monotonic-s.submittedAt >= stalledOperationThreshold {
-		status.Error = fmt.Sprintf("a write or sync has been stalled for more than %s", stalledOperationThreshold)
-	}
-	for index := range m.fences.active {
-		if end := m.getFenceEnd(&m.fences.active[index]); end.After(status.FencedUntil) && end.After(m.now.Estimate) {
-			status.FencedUntil = end
-		}
-	}
-	return status
-}
-
 func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	statuses := make([]duty.EpochStatus, 0, 2*duty.TypeCount)
 	for _, t := range m.tracks {
 		for dutyType := range duty.TypeCount {
-			if dutyTable[dutyType].endpoint != t.endpoint || t.epoch < m.snapshot.epoch {
+			if dutytable.GetEndpoint(dutyType) != t.endpoint || t.epoch < m.snapshot.epoch {
 				continue
 			}
 			entry := m.snapshot.findEntry(m.now.Elapsed, dutyType, m.spec.FirstSlot(t.epoch))
@@ -92,7 +75,7 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	return statuses
 }
 
-func (m *Machine) listNotReadyReasons(status *duty.NodeStatus) []string {
+func (m *Machine) listNotReadyReasons() []string {
 	if m.spec == nil {
 		return []string{"starting: no beacon node has provided the chain's genesis and spec"}
 	}
@@ -105,24 +88,12 @@ func (m *Machine) listNotReadyReasons(status *duty.NodeStatus) []string {
 		reasons = append(reasons, "validators: the lookup has not finished")
 	case len(registry.GetIndices()) > 0:
 		for _, t := range m.tracks {
-			if t.epoch == m.getEpoch() && (!m.isResolved(t) || m.findBoundary(t.boundary).verifiedRoot.IsZero()) {
+			if t.epoch == m.getEpoch() && (!m.isResolved(t) || m.findBoundary(t.Boundary).verifiedRoot.IsZero()) {
 				reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", t.endpoint, t.epoch))
 			}
 		}
 	case registry.GetValidatorCount() > 0:
 		reasons = append(reasons, fmt.Sprintf("validators: the chain knows none of the %d listed validators; list validator public keys, not key shares", registry.GetValidatorCount()))
-	}
-	if status.Store.Error != "" {
-		reasons = append(reasons, "store_error: "+status.Store.Error)
-	} else if m.cursor.isStarted && !m.storage.isWritable {
-		reasons = append(reasons, "starting: the store's first sync has not finished")
-	}
-	if until := status.Store.FencedUntil; !until.IsZero() {
-		cause := "validators were added, or an earlier process lost its history"
-		if m.config.HistoryLoss != "" && m.fences.active[0].IsGlobal() {
-			cause = m.config.HistoryLoss
-		}
-		reasons = append(reasons, fmt.Sprintf("history_unknown: %s; all firing resumes at %s", cause, until.UTC().Format(time.RFC3339Nano)))
 	}
 	return reasons
 }

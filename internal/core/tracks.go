@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
@@ -12,14 +13,12 @@ import (
 type track struct {
 	endpoint dutyset.Endpoint
 	epoch    duty.Epoch
-	dependency
+	dutytable.Dependency
 
 	// set is usable while keyRoot is the root in use. An orphaned set stays until it is replaced, since its root can
 	// become canonical again.
 	set     *dutyset.Set
 	keyRoot duty.Root
-	// setID tells the sets of all tracks apart.
-	setID uint64
 	// v1Source is the upstream whose v1 proposer response has yet to be keyed by the v2 dependent root.
 	v1Source *upstreamNode
 	// heldSet is a response that waits to replace set. It can be nil.
@@ -28,7 +27,7 @@ type track struct {
 	coveredRegistry *dutyset.Registry
 	isComplete      bool
 
-	// usableSince is on the monotonic clock. It is zero while there is no usable set.
+	// usableSince is on the Elapsed clock. It is zero while there is no usable set.
 	usableSince   time.Duration
 	hasBeenUsable bool
 	// fetchRoot is the root in use when fetchJob was last considered.
@@ -48,8 +47,8 @@ func (m *Machine) findTrack(endpoint dutyset.Endpoint, epoch duty.Epoch) *track 
 }
 
 func (m *Machine) findDutyTrack(dutyType duty.Type, slot duty.Slot) *track {
-	endpoint := dutyTable[dutyType].endpoint
-	return m.findTrack(endpoint, getSetEpoch(m.spec, endpoint, slot))
+	endpoint := dutytable.GetEndpoint(dutyType)
+	return m.findTrack(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 }
 
 // updateEpochRange moves the boundaries and tracks to the cursor's epoch.
@@ -58,12 +57,12 @@ func (m *Machine) updateEpochRange() {
 	if m.findBoundary(epoch) != nil {
 		return
 	}
-	firstEpoch := getPreviousEpoch(epoch)
+	firstEpoch := dutytable.GetPreviousEpoch(epoch)
 	m.tracks = slices.DeleteFunc(m.tracks, func(t *track) bool {
 		if t.epoch < epoch {
 			m.resetJob(&t.fetchJob)
 		}
-		return t.epoch < firstEpoch || (t.boundary < firstEpoch && !m.rekeyTrack(t))
+		return t.epoch < firstEpoch || (t.Boundary < firstEpoch && !m.rekeyTrack(t))
 	})
 	for len(m.boundaries) > 0 && m.boundaries[0].epoch < firstEpoch {
 		for index := range m.upstreams {
@@ -88,7 +87,7 @@ func (m *Machine) updateEpochRange() {
 // addTracks adds the missing tracks of epoch and of the next one, and replaces those of another fork schedule.
 func (m *Machine) addTracks(epoch duty.Epoch) {
 	m.tracks = slices.DeleteFunc(m.tracks, func(t *track) bool {
-		isObsolete := t.epoch >= epoch && t.dependency != getDependency(m.spec, t.endpoint, t.epoch)
+		isObsolete := t.epoch >= epoch && t.Dependency != dutytable.GetDependency(m.spec, t.endpoint, t.epoch)
 		if isObsolete {
 			m.resetJob(&t.fetchJob)
 		}
@@ -96,8 +95,8 @@ func (m *Machine) addTracks(epoch duty.Epoch) {
 	})
 	for _, trackEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
-			if d := getDependency(m.spec, endpoint, trackEpoch); d.exists && d.boundary <= epoch && m.findTrack(endpoint, trackEpoch) == nil {
-				m.tracks = append(m.tracks, &track{endpoint: endpoint, epoch: trackEpoch, dependency: d})
+			if d := dutytable.GetDependency(m.spec, endpoint, trackEpoch); d.Exists && d.Boundary <= epoch && m.findTrack(endpoint, trackEpoch) == nil {
+				m.tracks = append(m.tracks, &track{endpoint: endpoint, epoch: trackEpoch, Dependency: d})
 			}
 		}
 	}
@@ -107,13 +106,13 @@ func (m *Machine) addTracks(epoch duty.Epoch) {
 // descends from it, so the set is canonical for as long as that block is. It reports whether both were verified
 // on one branch.
 func (m *Machine) rekeyTrack(t *track) bool {
-	own, next := m.findBoundary(t.boundary), m.findBoundary(t.boundary+1)
+	own, next := m.findBoundary(t.Boundary), m.findBoundary(t.Boundary+1)
 	if !t.isUsable() || !m.isVerified(own) || !m.isVerified(next) {
 		return false
 	}
 	for index := range m.upstreams {
 		if earlier, later := &own.reports[index], &next.reports[index]; earlier.root == own.root && later.root == next.root && areOnOneBranch(earlier, later) {
-			t.boundary, t.keyRoot = next.epoch, next.root
+			t.Boundary, t.keyRoot = next.epoch, next.root
 			return true
 		}
 	}
@@ -123,8 +122,8 @@ func (m *Machine) rekeyTrack(t *track) bool {
 // updateTracks applies the roots in use and the validator list to each track.
 func (m *Machine) updateTracks() {
 	for _, t := range m.tracks {
-		b := m.findBoundary(t.boundary)
-		if b.root != t.fetchRoot && !t.fetchRoot.IsZero() && !t.isRootless {
+		b := m.findBoundary(t.Boundary)
+		if b.root != t.fetchRoot && !t.fetchRoot.IsZero() && !t.IsRootless {
 			m.resetJob(&t.fetchJob)
 		}
 		t.fetchRoot = b.root
@@ -133,7 +132,7 @@ func (m *Machine) updateTracks() {
 		if t.v1Source != nil {
 			m.keyV1Set(t)
 		}
-		if t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot)) {
+		if t.set == nil || (!t.IsRootless && !b.canFire(t.keyRoot)) {
 			if t.isUsable() {
 				m.startRefetchBurst()
 			}
@@ -141,7 +140,7 @@ func (m *Machine) updateTracks() {
 			continue
 		}
 		if t.usableSince == 0 {
-			t.usableSince, t.hasBeenUsable, t.v1Source = m.now.Monotonic, true, nil
+			t.usableSince, t.hasBeenUsable, t.v1Source = m.now.Elapsed, true, nil
 		}
 		if registry := m.validators.registry; t.coveredRegistry != registry {
 			t.coveredRegistry, t.isComplete = registry, t.set.CoversRegistry(registry)
@@ -154,7 +153,7 @@ func (m *Machine) updateTracks() {
 func (m *Machine) keyV1Set(t *track) {
 	var root duty.Root
 	if head := &t.v1Source.lastHead; head.Block == t.keyRoot || head.getRoot(m.spec, t.epoch) == t.keyRoot {
-		root = head.getRoot(m.spec, t.boundary)
+		root = head.getRoot(m.spec, t.Boundary)
 	}
 	if root.IsZero() {
 		root = m.findProbedAncestor(t.v1Source, t.epoch, t.keyRoot)

@@ -36,7 +36,7 @@ func (m *Machine) lookUpValidators() {
 		return
 	}
 	isUrgent := !m.isLookupCurrent() || len(v.recheck) > 0
-	if isUrgent || (v.registry.NeedsRefresh() && m.cursor.isStarted && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
+	if isUrgent || (v.registry.NeedsRefresh() && m.hasCursor() && v.lookupEpoch != m.getEpoch() && m.isPrefetchTime()) {
 		sources := slices.DeleteFunc(m.listSources(nil), func(node *upstreamNode) bool {
 			return (node == v.source && v.awaitsSourceHealth) || m.wouldOutdateLookup(node) ||
 				(node.healthSentAt != 0 && m.isHeadBehind(node.head.slot, m.getLookupEpoch()))
@@ -107,7 +107,7 @@ func (m *Machine) installLookup(node *upstreamNode, registry *dutyset.Registry) 
 
 // getLookupEpoch returns the epoch of a lookup that is answered now, also before the cursor has started.
 func (m *Machine) getLookupEpoch() duty.Epoch {
-	if m.cursor.isStarted {
+	if m.hasCursor() {
 		return m.getEpoch()
 	}
 	return m.spec.EpochOf(m.spec.SlotAt(m.now.Latest))
@@ -122,7 +122,5 @@ func (m *Machine) recheckValidators(omitted []duty.ValidatorIndex) {
 func (m *Machine) replaceValidators(input ReplaceValidators) {
 	m.resetJob(&m.validators.lookupJob)
 	m.validators.registry, m.validators.heldLookup = input.Registry, nil
-	if input.Added != nil {
-		m.requestFence(*input.Added)
-	}
+	m.firer.ChangeList(input.Change)
 }

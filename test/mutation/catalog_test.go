@@ -27,8 +27,8 @@ func listMutants() []mutant {
 	ignoreStreamCancellation := replacement{
 		"scheduler/upstreams.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
-	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
-	ignoreEarliestBound := replacement{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}
+	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.IsRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
+	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
 	return []mutant{
 		{
 			name:         "no wait for the earliest bound",
@@ -37,7 +37,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "early wake-up counts as the due time",
-			replacements: []replacement{{"internal/core/machine.go", "return delay <= 0", "return delay <= 3*time.Millisecond"}},
+			replacements: []replacement{{"internal/core/firing/slots.go", "f.getStartDelay(f.cursor.slot) <= 0", "f.getStartDelay(f.cursor.slot) <= 3*time.Millisecond"}},
 			test:         "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
 		},
 		{
@@ -74,32 +74,32 @@ func listMutants() []mutant {
 
 		{
 			name:         "attestations are keyed by slot",
-			replacements: []replacement{{"internal/core/duty_table.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
+			replacements: []replacement{{"internal/core/dutytable/dutytable.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
 			scenario:     "reorg", rule: "P2 fired_twice",
 		},
 		{
 			name:         "restart ignores the stored records",
-			replacements: []replacement{{"internal/core/recovery.go", "if r.Rows != nil {", "if false {"}},
+			replacements: []replacement{{"internal/core/firing/recovery.go", "if r.Rows != nil {", "if false {"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
 			name:         "wiped store is not fenced",
-			replacements: []replacement{{"internal/core/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
+			replacements: []replacement{{"internal/core/firing/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
 			name:         "record is published before its sync",
-			replacements: []replacement{{"internal/core/firing.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
+			replacements: []replacement{{"internal/core/firing/write.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
 			name:         "deadline ignores the clock error",
-			replacements: []replacement{{"internal/core/slots.go", "(m.cursor.slot + 1).Sub(m.now.Latest)", "(m.cursor.slot + 1).Sub(m.now.Estimate)"}},
+			replacements: []replacement{{"internal/core/firing/slots.go", "(f.cursor.slot + 1).Sub(f.now.Latest)", "(f.cursor.slot + 1).Sub(f.now.Estimate)"}},
 			scenario:     "timing", rule: "P2 fired_after_deadline",
 		},
 		{
 			name:         "orphaned set keeps firing",
-			replacements: []replacement{keepOrphanedSet, {"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "false"}},
+			replacements: []replacement{keepOrphanedSet, {"internal/core/firing/write.go", "header.DependentRoot) != RootInUse", "header.DependentRoot) == RootUnknown"}},
 			scenario:     "reorg", rule: "P2 orphaned_definition",
 		},
 
@@ -118,7 +118,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "response for an orphaned root is installed",
-			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot, sent.ID", "= set, root, sent.ID"}},
+			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot", "= set, root"}},
 			test:         "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
@@ -165,15 +165,15 @@ func listMutants() []mutant {
 		{
 			name: "unverified set does not fire",
 			replacements: []replacement{{
-				"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "(!b.canFire(header.DependentRoot) || !m.isVerified(b))",
+				"internal/core/firing/write.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},
 		{
 			name: "intact store is fenced after a restart",
-			replacements: []replacement{{"internal/core/recovery.go", "m.storage.isHistoryLoaded = true", `m.storage.isHistoryLoaded = true
+			replacements: []replacement{{"internal/core/firing/recovery.go", "f.storage.isHistoryLoaded = true", `f.storage.isHistoryLoaded = true
 				if len(result.History.Records) > 0 {
-					m.requestFence(record.Fence{})
+					f.requestFence(record.Fence{})
 				}`}},
 			scenario: "restart", rule: "P5 not_fired",
 		},

@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/record"
@@ -78,7 +79,7 @@ func (o *operator) startProcess() {
 	p.machine = core.New(core.Config{
 		UpstreamNames: make([]string, len(o.upstreams)), TimeSourceNames: make([]string, len(o.scenario.TimeSources)),
 		MaxDrift: MaxDrift, Retention: retentionSlots * o.getSlotDuration(), Registry: registry,
-		StoreChain: p.writer.store.GetChain(), HistoryLoss: p.writer.store.GetHistoryLoss(), Seed: o.random.Uint64(),
+		StoreChain: p.writer.store.GetChain(), Firing: firing.Config{HistoryLoss: p.writer.store.GetHistoryLoss()}, Seed: o.random.Uint64(),
 		ClockHistory: o.loadClockHistory(),
 	})
 	o.process = p
@@ -191,7 +192,7 @@ func (p *process) reloadValidators() {
 	}
 	input := core.ReplaceValidators{Registry: registry}
 	if added := registry.ListChanges(p.snapshot.Registry).Added; len(added) > 0 {
-		input.Added = new(record.NewFence(added))
+		input.Change.Added = new(record.NewFence(added))
 	}
 	for _, index := range (p.validators &^ p.managed).listIndices() {
 		p.addedAt[index] = p.now

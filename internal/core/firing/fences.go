@@ -1,4 +1,4 @@
-package core
+package firing
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -33,49 +34,46 @@ func (r *requestedFence) computeLatest(now clock.Reading) time.Time {
 	return latest.Add(-min(now.GetKnownSuspend(r.requestedAt.Sample), max(latest.Sub(r.requestedAt.Latest), 0)))
 }
 
-func (m *Machine) requestFence(fence record.Fence) {
-	m.fences.requested = append(m.fences.requested, requestedFence{fence, m.now})
+func (f *Firer) requestFence(fence record.Fence) {
+	f.fences.requested = append(f.fences.requested, requestedFence{fence, f.now})
 }
 
-func (m *Machine) activateFences() {
-	if !m.cursor.isStarted || !m.now.Confirmed {
-		return
+func (f *Firer) activateFences() {
+	for _, requested := range f.fences.requested {
+		latest := requested.computeLatest(f.now)
+		requested.fence.DueBefore, requested.fence.LastEpoch = latest.Add(f.config.MaxDrift), f.spec.EpochOf(f.spec.SlotAt(latest))
+		f.fences.addFence(requested.fence)
 	}
-	for _, requested := range m.fences.requested {
-		latest := requested.computeLatest(m.now)
-		requested.fence.DueBefore, requested.fence.LastEpoch = latest.Add(m.config.MaxDrift), m.spec.EpochOf(m.spec.SlotAt(latest))
-		m.fences.addFence(requested.fence)
-	}
-	m.fences.requested = nil
-	m.fences.active = slices.DeleteFunc(m.fences.active, func(fence record.Fence) bool {
-		return !m.getFenceEnd(&fence).After(m.spec.SlotStart(m.cursor.slot))
+	f.fences.requested = nil
+	f.fences.active = slices.DeleteFunc(f.fences.active, func(fence record.Fence) bool {
+		return !f.getFenceEnd(&fence).After(f.spec.SlotStart(f.cursor.slot))
 	})
 }
 
-func (f *fenceState) addFence(fence record.Fence) {
-	f.active, f.unsaved = append(f.active, fence), append(f.unsaved, fence)
-	f.version++
+func (s *fenceState) addFence(fence record.Fence) {
+	s.active, s.unsaved = append(s.active, fence), append(s.unsaved, fence)
+	s.version++
 }
 
 // getFenceEnd returns the instant from which the fence bars nothing.
-func (m *Machine) getFenceEnd(fence *record.Fence) time.Time {
-	if epochEnd := m.spec.SlotStart(m.spec.FirstSlot(fence.LastEpoch + 1)); fence.DueBefore.After(m.spec.GenesisTime) && epochEnd.After(fence.DueBefore) {
+func (f *Firer) getFenceEnd(fence *record.Fence) time.Time {
+	if epochEnd := f.spec.SlotStart(f.spec.FirstSlot(fence.LastEpoch + 1)); fence.DueBefore.After(f.spec.GenesisTime) && epochEnd.After(fence.DueBefore) {
 		return epochEnd
 	}
 	return fence.DueBefore
 }
 
 // markFenced excludes the rows that a fence bars.
-func (m *Machine) markFenced(dutyType duty.Type, slot duty.Slot, rows *record.Rows, exclusions *exclusionList) {
-	dueTime := m.getIdealTime(dutyType, slot)
-	if dutyTable[dutyType].isFencedFromSlotStart {
-		dueTime = m.spec.SlotStart(slot)
+func (f *Firer) markFenced(dutyType duty.Type, slot duty.Slot, rows *record.Rows, exclusions *exclusionList) {
+	dueTime := f.getIdealTime(dutyType, slot)
+	if dutytable.IsFencedFromSlotStart(dutyType) {
+		dueTime = f.spec.SlotStart(slot)
 	}
-	for index := range m.fences.active {
-		fence := &m.fences.active[index]
+	for index := range f.fences.active {
+		fence := &f.fences.active[index]
 		end := fence.DueBefore
-		if dutyTable[dutyType].isUniquePerEpoch {
-			end = m.getFenceEnd(fence)
+		if dutytable.IsUniquePerEpoch(dutyType) {
+			end = f.getFenceEnd(fence)
 		}
 		if !dueTime.Before(end) {
 			continue

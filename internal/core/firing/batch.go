@@ -1,9 +1,10 @@
-package core
+package firing
 
 import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -14,7 +15,7 @@ type exclusion uint8
 const (
 	notExcluded exclusion = iota
 	excludedByFence
-	excludedAsSpent
+	excludedAsReserved
 	// excludedAsReported produces no event, because the slot already has one for the duty.
 	excludedAsReported
 )
@@ -39,23 +40,23 @@ func (l *exclusionList) selectRows(rows *record.Rows, value exclusion) *record.R
 // rowsKey identifies one slot's duties.
 type rowsKey struct {
 	slot     duty.Slot
-	setID    uint64
+	set      *dutyset.Set
 	registry *dutyset.Registry
 }
 
 // batchKey holds everything that a batch was computed from. A batch with another key is computed again.
 type batchKey struct {
 	rowsKey
-	ledgerVersion, fenceVersion int
+	identityVersion, fenceVersion int
 }
 
 // batch holds the duties of one type and slot that have no event yet. Each part can be nil.
 type batch struct {
-	key                     batchKey
-	fireable, fenced, spent *record.Rows
+	key                        batchKey
+	fireable, fenced, reserved *record.Rows
 }
 
-func (b *batch) isEmpty() bool { return b.fireable == nil && b.fenced == nil && b.spent == nil }
+func (b *batch) isEmpty() bool { return b.fireable == nil && b.fenced == nil && b.reserved == nil }
 
 // batchCache holds the batches of the cursor's slot and of the next one, indexed by the slot's parity.
 type batchCache [2]slotBatches
@@ -70,60 +71,63 @@ type slotBatches struct {
 }
 
 // getBatch returns the current batch of a type and slot, or nil if its duties are not known.
-func (m *Machine) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
-	t := m.findDutyTrack(dutyType, slot)
-	if !t.isUsable() {
+func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
+	set := f.schedule.GetDuties(dutyType, slot).Set
+	if set == nil {
 		return nil
 	}
-	registry, cache := m.validators.registry, &m.batches[slot%2]
-	key := batchKey{rowsKey{slot, t.setID, registry}, m.ledger.versions[dutyType], m.fences.version}
+	registry, cache := f.schedule.GetRegistry(), &f.batches[slot%2]
+	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.fences.version}
 	b := &cache.byType[dutyType]
 	if b.key == key {
 		return b
 	}
-	shared := &cache.byEndpoint[t.endpoint]
+	shared := &cache.byEndpoint[dutytable.GetEndpoint(dutyType)]
 	if shared.key != key.rowsKey {
-		shared.key, shared.rows = key.rowsKey, t.set.GetView(registry, slot).BuildRows(registry)
+		shared.key, shared.rows = key.rowsKey, set.GetView(registry, slot).BuildRows(registry)
 	}
 	*b = batch{key: key, fireable: shared.rows}
 	if rows := shared.rows; rows != nil {
 		exclusions := exclusionList{rowCount: len(rows.Validators)}
-		m.ledger.markRecorded(m.spec, dutyType, key.rowsKey, rows.Validators, &exclusions)
-		m.markFenced(dutyType, slot, rows, &exclusions)
+		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, rows.Validators, &exclusions)
+		f.markFenced(dutyType, slot, rows, &exclusions)
 		if exclusions.values != nil {
-			b.fireable, b.fenced, b.spent = exclusions.selectRows(rows, notExcluded), exclusions.selectRows(rows, excludedByFence), exclusions.selectRows(rows, excludedAsSpent)
+			b.fireable, b.fenced, b.reserved = exclusions.selectRows(rows, notExcluded), exclusions.selectRows(rows, excludedByFence), exclusions.selectRows(rows, excludedAsReserved)
 		}
 	}
 	if b.fireable != nil {
-		m.effects.Prepare = append(m.effects.Prepare, b.fireable)
+		f.effects.Prepare = append(f.effects.Prepare, b.fireable)
 	}
 	return b
 }
 
 // prepareBatches computes a slot's batches in one step shortly before it starts, and again if their key changes.
-func (m *Machine) prepareBatches() {
-	lead := min(m.spec.SlotDuration/7, time.Second)
-	for _, slot := range [...]duty.Slot{m.cursor.slot, m.cursor.slot + 1} {
+func (f *Firer) prepareBatches() {
+	for _, slot := range [...]duty.Slot{f.cursor.slot, f.cursor.slot + 1} {
 		for dutyType := range duty.TypeCount {
-			if m.hasDuties(dutyType, slot) && m.waitFor(m.getStartDelay(slot)-lead) {
-				m.getBatch(dutyType, slot)
+			if f.getPrepareDelay(slot) <= 0 && f.hasDuties(dutyType, slot) {
+				f.getBatch(dutyType, slot)
 			}
 		}
 	}
 }
 
+func (f *Firer) getPrepareDelay(slot duty.Slot) time.Duration {
+	return f.getStartDelay(slot) - min(f.spec.SlotDuration/7, time.Second)
+}
+
 // hasDuties reports whether the type is enabled and its usable set has a duty in slot.
-func (m *Machine) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
-	t := m.findDutyTrack(dutyType, slot)
-	return t.isUsable() && t.set.HasDuties(slot) && m.hasWindow(m.spec, dutyType, m.spec.EpochOf(slot))
+func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
+	set := f.schedule.GetDuties(dutyType, slot).Set
+	return set != nil && set.HasDuties(slot) && dutytable.HasWindow(f.spec, dutyType, f.spec.EpochOf(slot), f.config.MaxDrift)
 }
 
 // getIdealTime returns the true time at which a duty is due.
-func (m *Machine) getIdealTime(dutyType duty.Type, slot duty.Slot) time.Time {
-	return m.spec.SlotStart(slot).Add(m.spec.Offset(dutyType, m.spec.EpochOf(slot)))
+func (f *Firer) getIdealTime(dutyType duty.Type, slot duty.Slot) time.Time {
+	return f.spec.SlotStart(slot).Add(f.spec.Offset(dutyType, f.spec.EpochOf(slot)))
 }
 
 // getDueDelay returns the time until the estimate has reached the ideal time and the slot has certainly started.
-func (m *Machine) getDueDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(m.getIdealTime(dutyType, slot).Sub(m.now.Estimate), m.getStartDelay(slot))
+func (f *Firer) getDueDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	return max(f.getIdealTime(dutyType, slot).Sub(f.now.Estimate), f.getStartDelay(slot))
 }
