@@ -8,10 +8,11 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func BenchmarkRegistry(b *testing.B) {
-	for _, validatorCount := range []int{40_000, 1_000_000} {
+	for _, validatorCount := range []int{40_000, 400_000, 1_000_000} {
 		validators, rows := make([]duty.Validator, validatorCount), make([]dutyset.LookupRow, validatorCount)
 		for position, index := range rand.New(rand.NewPCG(1, 1)).Perm(validatorCount) {
 			rows[position] = newActiveRow(duty.ValidatorIndex(index))
@@ -34,9 +35,18 @@ func BenchmarkRegistry(b *testing.B) {
 		})
 		b.Run("reload"+suffix, func(b *testing.B) {
 			for b.Loop() {
-				if _, err := confirmed.ReplaceValidators(validators[1:]); err != nil {
-					b.Fatal(err)
+				reduced, err := confirmed.ReplaceValidators(validators[1:])
+				if err != nil || len(reduced.ListChanges(confirmed).Removed) != 1 {
+					b.Fatalf("ReplaceValidators did not remove one validator: %v", err)
 				}
+			}
+		})
+		b.Run("lookup-one"+suffix, func(b *testing.B) {
+			added := newActiveRow(duty.ValidatorIndex(validatorCount))
+			extended, err := confirmed.ReplaceValidators(append(validators, duty.Validator{Index: added.Index}))
+			require.NoError(b, err)
+			for b.Loop() {
+				dutysettest.ApplyLookup(extended, []dutyset.LookupRow{added})
 			}
 		})
 	}

@@ -73,7 +73,8 @@ func (r *Registry) ApplyCache(ctx context.Context, input io.Reader, chain record
 	if err != nil {
 		return nil, err
 	}
-	next.lookupPending = len(next.unconfirmed) > 0
+	next.notFound = nil
+	next.computeSummary()
 	return next, nil
 }
 

@@ -15,14 +15,10 @@ import (
 
 // The methods in this file modify a registry, and run only before it is published.
 
-// copyColumns replaces the shared members with a copy that has capacity for extraCount more validators.
-func (r *Registry) copyColumns(extraCount int) {
-	r.lifetimes = copyColumn(r.lifetimes, extraCount)
-	r.members = &members{indices: copyColumn(r.indices, extraCount), publicKeys: copyColumn(r.publicKeys, extraCount), clusters: copyColumn(r.clusters, extraCount)}
-}
-
-func copyColumn[T any](column []T, extraCount int) []T {
-	return append(make([]T, 0, len(column)+extraCount), column...)
+// allocateColumns sets the confirmed validators to none, with capacity for count.
+func (r *Registry) allocateColumns(count int) {
+	r.lifetimes = make([]lifetime, 0, count)
+	r.members = &members{indices: make([]duty.ValidatorIndex, 0, count), publicKeys: make([]duty.PublicKey, 0, count), clusters: make([]record.ClusterKey, 0, count)}
 }
 
 func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey) {
@@ -44,11 +40,10 @@ func (r *Registry) keepMembers(previous *Registry, isKept []bool, clusters []rec
 			keptCount++
 		}
 	}
-	r.members = &members{}
-	r.copyColumns(keptCount)
-	for position, lifetime := range previous.lifetimes {
+	r.allocateColumns(keptCount)
+	for position := range isKept {
 		if isKept[position] {
-			r.appendRow(LookupRow{previous.indices[position], previous.publicKeys[position], lifetime.activationEpoch, lifetime.exitEpoch}, clusters[position])
+			r.appendRow(previous.getRow(position), clusters[position])
 		}
 	}
 	r.positionsByKey = make([]uint32, 0, keptCount)
@@ -59,11 +54,62 @@ func (r *Registry) keepMembers(previous *Registry, isKept []bool, clusters []rec
 	}
 }
 
-func (r *Registry) countUnscheduled() {
+// mergeMembers adds the confirmed validators of added, whose columns are sorted and have none of r's indices.
+// Beyond one copy of the columns, its cost follows the number of added validators.
+func (r *Registry) mergeMembers(added *Registry) error {
+	if len(r.indices) == 0 {
+		r.members, r.lifetimes = added.members, added.lifetimes
+		return nil
+	}
+	sources := [...]*Registry{{members: r.members, lifetimes: r.lifetimes}, added}
+	// newPositions[n][p] is the merged position of position p of sources[n].
+	newPositions := [...][]uint32{make([]uint32, 0, len(r.indices)), make([]uint32, 0, len(added.indices))}
+	count := len(r.indices) + len(added.indices)
+	for r.allocateColumns(count); len(r.indices) < count; {
+		first, second, next := len(newPositions[0]), len(newPositions[1]), 0
+		if first == len(sources[0].indices) || second < len(added.indices) && added.indices[second] < sources[0].indices[first] {
+			next = 1
+		}
+		source, position := sources[next], len(newPositions[next])
+		newPositions[next] = append(newPositions[next], uint32(len(r.indices)))
+		r.appendRow(source.getRow(position), source.clusters[position])
+	}
+	r.positionsByKey = make([]uint32, 0, count)
+	kept, keptRank := sources[0].members, 0
+	appendKept := func(endRank int) {
+		for ; keptRank < endRank; keptRank++ {
+			r.positionsByKey = append(r.positionsByKey, newPositions[0][kept.positionsByKey[keptRank]])
+		}
+	}
+	for _, position := range added.positionsByKey {
+		rank, found := kept.findKeyRank(added.publicKeys[position])
+		if found {
+			return r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position])
+		}
+		appendKept(rank)
+		r.positionsByKey = append(r.positionsByKey, newPositions[1][position])
+	}
+	appendKept(len(kept.positionsByKey))
+	return nil
+}
+
+func (r *Registry) getRow(position int) LookupRow {
+	return LookupRow{r.indices[position], r.publicKeys[position], r.lifetimes[position].activationEpoch, r.lifetimes[position].exitEpoch}
+}
+
+// computeSummary sets the fields that follow from lifetimes, unconfirmed and notFound.
+func (r *Registry) computeSummary() {
+	r.unscheduledCount, r.lookupPending, r.unconfirmedClusters = 0, false, map[record.ClusterKey]bool{}
 	for _, lifetime := range r.lifetimes {
 		if lifetime.activationEpoch == duty.FarFutureEpoch {
 			r.unscheduledCount++
 		}
+	}
+	for position := range r.unconfirmed {
+		entry := &r.unconfirmed[position]
+		_, wasLookedUp := findEntry(r.notFound, entry.validatorName)
+		r.unconfirmedClusters[entry.cluster] = r.unconfirmedClusters[entry.cluster] || !wasLookedUp
+		r.lookupPending = r.lookupPending || !wasLookedUp
 	}
 }
 
@@ -97,11 +143,14 @@ func (m *members) sortUnique(ctx context.Context, order []sortEntry, comparePosi
 	err := sortEntries(ctx, order, comparePositions)
 	for rank := 1; rank < len(order) && err == nil; rank++ {
 		if a, b := order[rank-1], order[rank]; a.prefix == b.prefix && comparePositions(a.position, b.position) == 0 {
-			err = fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s",
-				m.indices[a.position], m.publicKeys[a.position], m.indices[b.position], m.publicKeys[b.position])
+			err = m.newConflictError(a.position, b.position)
 		}
 	}
 	return err
+}
+
+func (m *members) newConflictError(a, b uint32) error {
+	return fmt.Errorf("validator %d with public key %s conflicts with validator %d with public key %s", m.indices[a], m.publicKeys[a], m.indices[b], m.publicKeys[b])
 }
 
 func (r *Registry) swapRows(a, b uint32) {

@@ -26,8 +26,8 @@ type LookupRow struct {
 // LookupBuilder validates the rows of one lookup as they are decoded, and builds the next registry from them.
 type LookupBuilder struct {
 	previous *Registry
-	// next has the confirmed validators of previous, followed by the newly confirmed ones in response order.
-	next *Registry
+	// next has the confirmed validators of previous, and added the newly confirmed ones in response order.
+	next, added *Registry
 	// isConfirmed is parallel to previous.unconfirmed.
 	isConfirmed    []bool
 	confirmedCount int
@@ -107,10 +107,11 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 		return fmt.Errorf("validator %d %w", row.Index, errNotRequested)
 	}
 	if isNew {
-		if b.next.members == b.previous.members {
-			b.next.copyColumns(len(b.previous.unconfirmed))
+		if b.added == nil {
+			b.added = &Registry{}
+			b.added.allocateColumns(len(b.previous.unconfirmed))
 		}
-		b.next.appendRow(row, cluster)
+		b.added.appendRow(row, cluster)
 	}
 	return nil
 }
@@ -128,11 +129,15 @@ func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 			next.unconfirmed = append(next.unconfirmed, b.previous.unconfirmed[position])
 		}
 	}
-	next.countUnscheduled()
-	if next.members != b.previous.members {
-		if err := next.sortColumns(ctx); err != nil {
+	if b.added != nil {
+		if err := b.added.sortColumns(ctx); err != nil {
+			return nil, err
+		}
+		if err := next.mergeMembers(b.added); err != nil {
 			return nil, err
 		}
 	}
+	next.notFound = next.unconfirmed
+	next.computeSummary()
 	return next, nil
 }

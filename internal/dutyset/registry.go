@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -21,13 +22,20 @@ type Registry struct {
 	lifetimes []lifetime
 	// unconfirmed holds the validators that no lookup has found, sorted by compareNames.
 	unconfirmed []listEntry
-	// lookupPending is true if some unconfirmed validator has not been looked up yet.
-	lookupPending bool
-	// unscheduledCount counts the confirmed validators that have no activation epoch yet.
-	unscheduledCount int
-	clusterNames     map[record.ClusterKey]string
+	// notFound is unconfirmed as the last lookup left it. The other unconfirmed validators have not been looked up.
+	notFound     []listEntry
+	clusterNames map[record.ClusterKey]string
 	// conflicts holds the validators that a lookup found listed by public key and by index in different clusters.
 	conflicts map[duty.ValidatorIndex]clusterConflict
+
+	// computeSummary derives the remaining fields.
+
+	// lookupPending is true if some unconfirmed validator has not been looked up yet.
+	lookupPending bool
+	// unconfirmedClusters has the clusters of the unconfirmed validators, and lookupPending for each.
+	unconfirmedClusters map[record.ClusterKey]bool
+	// unscheduledCount counts the confirmed validators that have no activation epoch yet.
+	unscheduledCount int
 }
 
 // clusterConflict holds the clusters of a validator's entry by public key and of its entry by index, in this order.
@@ -91,6 +99,18 @@ func (r *Registry) GetValidatorCount() int { return len(r.indices) + len(r.uncon
 // IsLookupPending reports whether a validator has never been looked up.
 func (r *Registry) IsLookupPending() bool { return r.lookupPending }
 
+// IsValidatorLookupPending reports whether the validator, named as in the list, has never been looked up.
+func (r *Registry) IsValidatorLookupPending(validator duty.Validator) bool {
+	_, wasLookedUp := findEntry(r.notFound, newValidatorName(validator))
+	return !wasLookedUp && r.IsUnconfirmed(validator)
+}
+
+// GetClusterLookupState reports whether a cluster has an unconfirmed validator, and one that was never looked up.
+func (r *Registry) GetClusterLookupState(cluster record.ClusterKey) (hasUnconfirmed, isLookupPending bool) {
+	isLookupPending, hasUnconfirmed = r.unconfirmedClusters[cluster]
+	return hasUnconfirmed, isLookupPending
+}
+
 // NeedsRefresh reports whether a validator is unknown to the chain or has no activation epoch yet.
 func (r *Registry) NeedsRefresh() bool { return len(r.unconfirmed) > 0 || r.unscheduledCount > 0 }
 
@@ -151,13 +171,47 @@ func (m *members) findPosition(name validatorName) (int, bool) {
 	if name.publicKey.IsZero() {
 		return slices.BinarySearch(m.indices, name.index)
 	}
-	rank, found := slices.BinarySearchFunc(m.positionsByKey, name.publicKey, func(position uint32, key duty.PublicKey) int {
-		return bytes.Compare(m.publicKeys[position][:], key[:])
-	})
+	rank, found := m.findKeyRank(name.publicKey)
 	if !found {
 		return 0, false
 	}
 	return int(m.positionsByKey[rank]), true
+}
+
+// findKeyRank searches positionsByKey.
+func (m *members) findKeyRank(publicKey duty.PublicKey) (int, bool) {
+	return slices.BinarySearchFunc(m.positionsByKey, publicKey, func(position uint32, key duty.PublicKey) int {
+		return bytes.Compare(m.publicKeys[position][:], key[:])
+	})
+}
+
+// seekIndex returns the first position from start whose index is at least index. It is an exponential search, so a
+// pass over increasing indices reads the column about once however many it seeks.
+func (m *members) seekIndex(start int, index duty.ValidatorIndex) int {
+	end := start
+	for step := 1; end < len(m.indices) && m.indices[end] < index; step *= 2 {
+		start, end = end+1, end+step
+	}
+	offset, _ := slices.BinarySearch(m.indices[start:min(end, len(m.indices))], index)
+	return start + offset
+}
+
+// findPositionsNotIn iterates over the positions of the validators that other lacks, in increasing order.
+func (m *members) findPositionsNotIn(other *members) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if m == other {
+			return
+		}
+		remaining := other.indices
+		for position, index := range m.indices {
+			for len(remaining) > 0 && remaining[0] < index {
+				remaining = remaining[1:]
+			}
+			if (len(remaining) == 0 || remaining[0] != index) && !yield(position) {
+				return
+			}
+		}
+	}
 }
 
 func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {

@@ -22,15 +22,17 @@ func NewRegistry(validators []duty.Validator) (*Registry, error) {
 	return (&Registry{members: &members{}}).ReplaceValidators(validators)
 }
 
-// ReplaceValidators returns a registry of validators that keeps what r has confirmed about them.
+// ReplaceValidators returns a registry of validators that keeps what r has confirmed about them, or r itself if
+// the list is unchanged.
 // A repeated validator counts once, and different clusters for it are an error, unless r already has that conflict.
 func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, error) {
 	if len(validators) > MaxValidatorCount {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(validators), MaxValidatorCount)
 	}
-	next := &Registry{clusterNames: map[record.ClusterKey]string{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
+	next := &Registry{notFound: r.notFound, clusterNames: make(map[record.ClusterKey]string, len(r.clusterNames)), conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	isKept, keptClusters := make([]bool, len(r.indices)), make([]record.ClusterKey, len(r.indices))
+	positions := newPositionTable(r.members)
 	var entry listEntry
 	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
@@ -42,10 +44,9 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 			entry.cluster = record.NewClusterKey(validator.Cluster)
 			next.clusterNames[entry.cluster] = validator.Cluster
 		}
-		switch position, isConfirmed := r.findPosition(entry.validatorName); {
+		switch position, isConfirmed := positions.findPosition(&entry.validatorName); {
 		case !isConfirmed:
 			next.unconfirmed = append(next.unconfirmed, entry)
-			next.lookupPending = next.lookupPending || r.lookupPending || !r.IsUnconfirmed(validator)
 		case isKept[position] && keptClusters[position] != entry.cluster:
 			if !next.keepConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
 				return nil, next.describeConflict(entry, keptClusters[position])
@@ -59,7 +60,10 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 		return nil, err
 	}
 	next.keepMembers(r, isKept, keptClusters)
-	next.countUnscheduled()
+	if next.members == r.members && slices.Equal(next.unconfirmed, r.unconfirmed) && maps.Equal(next.conflicts, r.conflicts) && maps.Equal(next.clusterNames, r.clusterNames) {
+		return r, nil
+	}
+	next.computeSummary()
 	return next, nil
 }
 
@@ -122,6 +126,9 @@ func (r *Registry) GetLookupIDs(recheck []duty.ValidatorIndex) iter.Seq[duty.Val
 				return
 			}
 		}
+		if r.unscheduledCount == 0 && len(recheck) == 0 {
+			return
+		}
 		for position, lifetime := range r.lifetimes {
 			_, isRechecked := slices.BinarySearch(recheck, r.indices[position])
 			if (isRechecked || lifetime.activationEpoch == duty.FarFutureEpoch) && !yield(r.describeMember(position)) {
@@ -139,10 +146,8 @@ func (r *Registry) ListChanges(previous *Registry) duty.ValidatorChanges {
 // listDifference returns the validators that r manages and other does not.
 func (r *Registry) listDifference(other *Registry) []duty.Validator {
 	var difference []duty.Validator
-	for position, index := range r.indices {
-		if _, found := slices.BinarySearch(other.indices, index); !found {
-			difference = append(difference, r.describeMember(position))
-		}
+	for position := range r.findPositionsNotIn(other.members) {
+		difference = append(difference, r.describeMember(position))
 	}
 	for _, entry := range r.unconfirmed {
 		if _, found := findEntry(other.unconfirmed, entry.validatorName); !found {

@@ -41,6 +41,9 @@ type Set struct {
 	slots       []View
 	syncIndices map[uint32][]duty.SyncCommitteeIndex
 	dutyCount   int
+
+	// bindings is derived from the other fields. Its zero value is valid, and it must not be copied.
+	bindings bindingCache
 }
 
 // row is one duty in 12 bytes. The public key and the index are in members, and the slot is in the view.
@@ -54,45 +57,25 @@ type View struct {
 	set  *Set
 	slot duty.Slot
 	rows []row
+	// clusters is parallel to rows. It is nil in the views of Set.slots, whose clusters are those of set.members.
+	clusters []record.ClusterKey
 }
 
 // ReplaceDependentRoot returns a set with the same duties and another dependent root.
 func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
-	replaced := *s
-	replaced.DependentRoot = root
-	return &replaced
+	return &Set{
+		Epoch: s.Epoch, DependentRoot: root, endpoint: s.endpoint, firstSlot: s.firstSlot, members: s.members,
+		omitted: s.omitted, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
+	}
 }
 
 // GetDutyCount returns the number of duties in the set.
 func (s *Set) GetDutyCount() int { return s.dutyCount }
 
-// CoversValidator reports whether the set determines the duties of a validator of registry.
+// CoversValidator reports whether the set determines the duties of a confirmed validator of registry.
 func (s *Set) CoversValidator(registry *Registry, index duty.ValidatorIndex) bool {
-	if _, isOmitted := slices.BinarySearch(s.omitted, index); isOmitted {
-		return !registry.IsActive(index, s.Epoch)
-	}
-	if s.members == registry.members {
-		return true
-	}
-	_, found := slices.BinarySearch(s.members.indices, index)
-	return found
-}
-
-// CoversRegistry reports whether the set determines the duties of all confirmed validators of registry.
-func (s *Set) CoversRegistry(registry *Registry) bool {
-	if len(s.ListOmitted(registry)) > 0 {
-		return false
-	}
-	if s.members == registry.members {
-		return true
-	}
-	required := registry.indices
-	for _, index := range s.members.indices {
-		if len(required) > 0 && required[0] == index {
-			required = required[1:]
-		}
-	}
-	return len(required) == 0
+	_, isUncovered := slices.BinarySearch(s.ListUncovered(registry), index)
+	return !isUncovered
 }
 
 // ListOmitted returns the validators that registry holds active, but that the upstream assigned no attestation.
@@ -116,24 +99,13 @@ func (s *Set) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definiti
 	return view.At(rowIndex), true
 }
 
-// GetView returns the duties in slot of the validators that registry manages. It does not allocate unless the
-// validator list has changed since the set was fetched.
-func (s *Set) GetView(registry *Registry, slot duty.Slot) *View {
-	view := s.getSlot(slot)
-	if s.members == registry.members {
-		return view
-	}
-	return view.Filter(func(rowIndex int) bool {
-		_, found := slices.BinarySearch(registry.indices, view.GetIndex(rowIndex))
-		return found
-	})
-}
+func (s *Set) getSlot(slot duty.Slot) *View { return &s.slots[s.getSlotOffset(slot)] }
 
-func (s *Set) getSlot(slot duty.Slot) *View {
+func (s *Set) getSlotOffset(slot duty.Slot) duty.Slot {
 	if s.endpoint == SyncEndpoint {
-		return &s.slots[0]
+		return 0
 	}
-	return &s.slots[slot-s.firstSlot]
+	return slot - s.firstSlot
 }
 
 // Len returns the number of duties.
@@ -161,25 +133,28 @@ func (v *View) GetIndex(rowIndex int) duty.ValidatorIndex {
 
 // GetCluster returns the cluster of the duty at rowIndex. registry must be the one passed to GetView.
 func (v *View) GetCluster(registry *Registry, rowIndex int) record.ClusterKey {
-	position := int(v.rows[rowIndex].position)
-	if v.set.members != registry.members {
-		position, _ = slices.BinarySearch(registry.indices, v.GetIndex(rowIndex))
+	if v.clusters != nil {
+		return v.clusters[rowIndex]
 	}
-	return registry.clusters[position]
+	return registry.clusters[v.rows[rowIndex].position]
 }
 
 // Filter returns the duties for which keep returns true.
 func (v *View) Filter(keep func(rowIndex int) bool) *View {
 	filtered := &View{set: v.set, slot: v.slot}
 	for rowIndex, r := range v.rows {
-		if keep(rowIndex) {
-			filtered.rows = append(filtered.rows, r)
+		if !keep(rowIndex) {
+			continue
+		}
+		if filtered.rows = append(filtered.rows, r); v.clusters != nil {
+			filtered.clusters = append(filtered.clusters, v.clusters[rowIndex])
 		}
 	}
 	return filtered
 }
 
 // BuildRows copies the duties into the form that events carry. It returns nil for an empty view.
+// It takes about 50 ns per row, and is safe to call outside the actor.
 func (v *View) BuildRows(registry *Registry) *record.Rows {
 	count := v.Len()
 	if count == 0 {

@@ -1,0 +1,125 @@
+package dutyset
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// binding is what follows from a set and a registry together. It is computed once per pair, so that a change of the
+// validator list does not change the cost of a query.
+type binding struct {
+	registry *Registry
+	// uncovered holds the confirmed validators whose duties the set does not determine, in increasing index.
+	uncovered         []duty.ValidatorIndex
+	uncoveredClusters map[record.ClusterKey]bool
+	// slots is parallel to Set.slots.
+	slots []boundSlot
+}
+
+// boundSlot is computed by the first query of its slot.
+type boundSlot struct {
+	viewOnce, indexOnce sync.Once
+	// view has only the rows of managed validators, and their current clusters.
+	view  *View
+	index *record.ClusterIndex
+}
+
+// bindingCache holds the bindings of the last two registries: the one in use, and the one that is being prepared.
+type bindingCache struct{ latest, previous atomic.Pointer[binding] }
+
+// Prepare compares the set with registry, in about 2 ns per validator. Otherwise the first call that takes registry
+// does so. Call it outside the actor, before the actor receives either value. It is safe for concurrent use.
+func (s *Set) Prepare(registry *Registry) { s.getBinding(registry) }
+
+func (s *Set) getBinding(registry *Registry) *binding {
+	latest := s.bindings.latest.Load()
+	for _, cached := range [...]*binding{latest, s.bindings.previous.Load()} {
+		if cached != nil && cached.registry == registry {
+			return cached
+		}
+	}
+	created := s.newBinding(registry)
+	s.bindings.previous.Store(latest)
+	s.bindings.latest.Store(created)
+	return created
+}
+
+func (s *Set) newBinding(registry *Registry) *binding {
+	b := &binding{registry: registry, uncovered: s.ListOmitted(registry), slots: make([]boundSlot, len(s.slots))}
+	for position := range registry.findPositionsNotIn(s.members) {
+		b.uncovered = append(b.uncovered, registry.indices[position])
+	}
+	if len(b.uncovered) > 0 {
+		slices.Sort(b.uncovered)
+		b.uncoveredClusters = map[record.ClusterKey]bool{}
+	}
+	position := 0
+	for _, index := range b.uncovered {
+		position = registry.seekIndex(position, index)
+		b.uncoveredClusters[registry.clusters[position]] = true
+	}
+	return b
+}
+
+// CoversRegistry reports whether the set determines the duties of all confirmed validators of registry.
+func (s *Set) CoversRegistry(registry *Registry) bool { return len(s.ListUncovered(registry)) == 0 }
+
+// CoversCluster reports whether the set determines the duties of a cluster's confirmed validators.
+func (s *Set) CoversCluster(registry *Registry, cluster record.ClusterKey) bool {
+	return !s.getBinding(registry).uncoveredClusters[cluster]
+}
+
+// ListUncovered returns the confirmed validators of registry for which CoversValidator is false, in increasing index:
+// those added since the request, and those of ListOmitted. The caller must not modify them.
+func (s *Set) ListUncovered(registry *Registry) []duty.ValidatorIndex {
+	return s.getBinding(registry).uncovered
+}
+
+// GetView returns the duties in slot of the validators that registry manages. Equal arguments yield one pointer while
+// registry is in use. Only the first call for a slot after a change of the list takes time per row.
+func (s *Set) GetView(registry *Registry, slot duty.Slot) *View {
+	if s.members == registry.members {
+		return s.getSlot(slot)
+	}
+	return s.getBoundSlot(registry, slot).view
+}
+
+// GetClusterView is GetView for one cluster. The first call for a slot indexes its rows, and later ones take time in
+// proportion to their result.
+func (s *Set) GetClusterView(registry *Registry, slot duty.Slot, cluster record.ClusterKey) *View {
+	bound := s.getBoundSlot(registry, slot)
+	bound.indexOnce.Do(func() { bound.index = record.NewClusterIndex(bound.view.clusters) })
+	selected := &View{set: bound.view.set, slot: bound.view.slot}
+	for rowIndex := range bound.index.FindRows(cluster) {
+		selected.rows, selected.clusters = append(selected.rows, bound.view.rows[rowIndex]), append(selected.clusters, cluster)
+	}
+	return selected
+}
+
+func (s *Set) getBoundSlot(registry *Registry, slot duty.Slot) *boundSlot {
+	offset := s.getSlotOffset(slot)
+	bound := &s.getBinding(registry).slots[offset]
+	bound.viewOnce.Do(func() { bound.view = s.slots[offset].bindRows(registry) })
+	return bound
+}
+
+// bindRows returns the rows of the validators that registry manages, with their clusters. It shares v.rows if all are.
+func (v *View) bindRows(registry *Registry) *View {
+	bound := &View{set: v.set, slot: v.slot, rows: v.rows, clusters: make([]record.ClusterKey, 0, len(v.rows))}
+	isShared, position := true, 0
+	for rowIndex, r := range v.rows {
+		index := v.GetIndex(rowIndex)
+		if position = registry.seekIndex(position, index); position < len(registry.indices) && registry.indices[position] == index {
+			if bound.clusters = append(bound.clusters, registry.clusters[position]); !isShared {
+				bound.rows = append(bound.rows, r)
+			}
+		} else if isShared {
+			isShared, bound.rows = false, append(make([]row, 0, len(v.rows)-1), v.rows[:rowIndex]...)
+		}
+	}
+	return bound
+}
