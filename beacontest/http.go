@@ -1,0 +1,147 @@
+package beacontest
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/upstream"
+)
+
+const (
+	// maxRequestBytes admits a lookup of 1,000,000 public keys.
+	maxRequestBytes    = 128 << 20
+	oversizedBodyBytes = 1 << 30
+)
+
+// ServeHTTP serves the Beacon API under /eth and, to loopback peers, the admin API under /admin.
+func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) { n.getMux().ServeHTTP(w, r) }
+
+// encodeFunc appends a response to the encoder. It returns an error only before it appends anything.
+type encodeFunc func(*encoder, nodeState) error
+
+// parseFunc reads a request, and returns its number of rows and the function that answers it.
+type parseFunc func(*http.Request) (rowCount int, encode encodeFunc, err error)
+
+func (n *Node) buildMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	addRoute := func(pattern string, endpoint Endpoint, parse parseFunc) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { writeError(w, n.serveRequest(w, r, endpoint, parse)) })
+	}
+	addStaticRoute := func(path string, endpoint Endpoint, getBody func(nodeState) object) {
+		addRoute("GET /eth/v1/"+path, endpoint, func(*http.Request) (int, encodeFunc, error) {
+			return 0, func(e *encoder, s nodeState) (err error) {
+				e.buffer, err = json.Marshal(getBody(s))
+				return err
+			}, nil
+		})
+	}
+	addStaticRoute("beacon/genesis", EndpointGenesis, buildGenesisBody)
+	addStaticRoute("config/spec", EndpointSpec, buildSpecBody)
+	addStaticRoute("node/syncing", EndpointSyncing, buildSyncStatusBody)
+	addStaticRoute("node/version", EndpointVersion, func(nodeState) object { return object{"data": object{"version": "dutysim"}} })
+	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeaderBody)
+	addStaticRoute("beacon/states/head/finality_checkpoints", EndpointFinality, buildCheckpointsBody)
+	addRoute("GET /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
+	addRoute("POST /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
+	for _, endpoint := range []Endpoint{EndpointAttester, EndpointSync, EndpointPTC} {
+		addRoute("POST /eth/v1/validator/duties/"+string(endpoint)+"/{epoch}", endpoint, n.newDutyParser(dutyRequest{endpoint: endpoint}))
+	}
+	addRoute("GET /eth/v1/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer}))
+	addRoute("GET /eth/v2/validator/duties/proposer/{epoch}", EndpointProposer, n.newDutyParser(dutyRequest{endpoint: EndpointProposer, isV2: true}))
+	mux.HandleFunc("GET /eth/v1/events", func(w http.ResponseWriter, r *http.Request) { writeError(w, n.serveEvents(w, r)) })
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		writeError(w, newStatusError(http.StatusNotFound, "no route for %s %.200q", r.Method, r.URL.Path))
+	})
+	n.addAdminRoutes(mux)
+	return mux
+}
+
+func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint Endpoint, parse parseFunc) error {
+	// net/http detects a closed connection only after the body is read, so parsing precedes every wait.
+	r.Body = http.MaxBytesReader(w, r.Body, maxRequestBytes)
+	rowCount, encode, err := parse(r)
+	if err != nil {
+		return newStatusError(http.StatusBadRequest, "%v", err)
+	}
+	state, err := n.NewClient().sendRequest(r.Context(), endpoint, rowCount)
+	w.Header()["Date"] = nil // Otherwise net/http sends the host's time.
+	if state.view != nil && !n.config.OmitsDate {
+		w.Header().Set("Date", state.getDate().Format(http.TimeFormat))
+	}
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	e := &encoder{writer: w}
+	if state.hasFault(FaultOversizedBody) {
+		padding := bytes.Repeat([]byte{' '}, chunkBytes)
+		for size := 0; size < oversizedBodyBytes && e.err == nil; size += len(padding) {
+			_, e.err = w.Write(padding)
+		}
+	}
+	if err := encode(e, state); err != nil {
+		return err
+	}
+	if state.hasFault(FaultTruncatedBody) {
+		e.buffer = e.buffer[:len(e.buffer)/2]
+	}
+	e.flushBuffer()
+	return e.err
+}
+
+func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) error {
+	var topics []upstream.Topic
+	for _, topic := range getQueryList(r, "topics") {
+		topics = append(topics, upstream.Topic(topic))
+	}
+	// A failed write means that the client has disconnected, which cancels the request's context.
+	controller, isOpen := http.NewResponseController(w), false
+	err := n.NewClient().FollowEvents(r.Context(), topics, func() {
+		isOpen = true
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.Header().Set("Cache-Control", "no-cache")
+		_ = controller.Flush()
+	}, func(event upstream.Event) {
+		data, _ := json.Marshal(buildEventBody(n.GetChain(), event)) // Every value is a string, a boolean or an object.
+		_, _ = w.Write([]byte("event: " + string(event.Topic) + "\ndata: " + string(data) + "\n\n"))
+		_ = controller.Flush()
+	})
+	if isOpen {
+		return nil
+	}
+	return err
+}
+
+// getQueryList returns the values of a query parameter that is repeated, comma-separated or both.
+func getQueryList(r *http.Request, name string) (values []string) {
+	for _, value := range r.URL.Query()[name] {
+		values = append(values, strings.Split(value, ",")...)
+	}
+	return values
+}
+
+// writeError sends a *upstream.StatusError. Any other error closes the connection without a response.
+func writeError(w http.ResponseWriter, err error) {
+	if err == nil {
+		return
+	}
+	status, ok := errors.AsType[*upstream.StatusError](err)
+	if !ok {
+		panic(http.ErrAbortHandler)
+	}
+	if status.RetryAfter > 0 {
+		w.Header().Set("Retry-After", strconv.Itoa(int(status.RetryAfter/time.Second)))
+	}
+	writeJSON(w, status.StatusCode, object{"code": status.StatusCode, "message": status.Message})
+}
+
+func writeJSON(w http.ResponseWriter, statusCode int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(statusCode)
+	_ = json.NewEncoder(w).Encode(value) // It fails only if the client has disconnected.
+}

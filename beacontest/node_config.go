@@ -1,0 +1,130 @@
+package beacontest
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// NodeConfig defines a node. The zero value is healthy, has an exact clock and answers at once.
+type NodeConfig struct {
+	// Seed selects the node's latencies and losses. Nodes of one chain should have different seeds.
+	Seed uint64 `json:"seed" yaml:"seed,omitempty"`
+
+	// HostClockOffset is true time minus the host's clock, for runs on several machines.
+	HostClockOffset time.Duration `json:"host_clock_offset_ns" yaml:"-"`
+	// At time t the node's clock has the error ClockOffset + ClockRatePPM × (t - ClockOrigin). It determines the Date
+	// header, the sync distance and the highest epoch that the node serves. Blocks and faults follow true time.
+	ClockOffset  time.Duration `json:"clock_offset_ns" yaml:"clock_offset,omitempty"`
+	ClockRatePPM float64       `json:"clock_rate_ppm" yaml:"clock_rate_ppm,omitempty"`
+	ClockOrigin  time.Duration `json:"clock_origin_ns" yaml:"clock_origin,omitempty"`
+	// ImportDelay is the time from a block's arrival, or a reorg, until it is the node's head.
+	ImportDelay time.Duration `json:"import_delay_ns" yaml:"import_delay,omitempty"`
+
+	// LatencyP50 and LatencyP99 define a log-normal response time. A zero LatencyP99 makes it constant.
+	// A nonzero MaxLatency caps it.
+	LatencyP50 time.Duration `json:"latency_p50_ns" yaml:"latency_p50,omitempty"`
+	LatencyP99 time.Duration `json:"latency_p99_ns" yaml:"latency_p99,omitempty"`
+	MaxLatency time.Duration `json:"max_latency_ns" yaml:"max_latency,omitempty"`
+	Capacity   Capacity      `json:"capacity" yaml:"capacity,omitempty"`
+
+	// ZeroSyncDistance reports a sync distance of 0 while the node is not syncing, as Teku and Lodestar do.
+	// Otherwise it is the current slot minus the head's slot, as in Lighthouse and Prysm.
+	ZeroSyncDistance bool `json:"zero_sync_distance" yaml:"zero_sync_distance,omitempty"`
+	// V1Only removes the v2 proposer endpoint and the head_v2 topic.
+	V1Only bool `json:"v1_only" yaml:"v1_only,omitempty"`
+	// OmitsDate removes the Date header.
+	OmitsDate bool `json:"omits_date" yaml:"omits_date,omitempty"`
+	// SendsHeadFirst sends a reorg's head event before its chain_reorg event.
+	SendsHeadFirst bool `json:"sends_head_first" yaml:"sends_head_first,omitempty"`
+	// MissingEndpoints are answered with status 404.
+	MissingEndpoints []Endpoint `json:"missing_endpoints,omitempty" yaml:"missing_endpoints,omitempty"`
+
+	Faults []Fault `json:"faults,omitempty" yaml:"faults,omitempty"`
+}
+
+// Capacity models one worker with a FIFO queue. A request occupies the worker for
+// 1/RequestsPerSecond + rows/RowsPerSecond seconds, plus its endpoint's Cost. A zero rate adds no time.
+type Capacity struct {
+	RequestsPerSecond float64           `json:"requests_per_second" yaml:"requests_per_second,omitempty"`
+	RowsPerSecond     float64           `json:"rows_per_second" yaml:"rows_per_second,omitempty"`
+	Costs             map[Endpoint]Cost `json:"costs,omitempty" yaml:"costs,omitempty"`
+	// QueueLength bounds the requests that wait for the worker. Zero means DefaultQueueLength.
+	QueueLength int `json:"queue_length" yaml:"queue_length,omitempty"`
+	// StatusCode is the response to a request that finds the queue full: 429 (also if zero) or 503.
+	StatusCode int `json:"status_code" yaml:"status_code,omitempty"`
+}
+
+// Cost is the worker's time for a request to one endpoint.
+type Cost struct {
+	PerRequest time.Duration `json:"per_request_ns" yaml:"per_request,omitempty"`
+	PerRow     time.Duration `json:"per_row_ns" yaml:"per_row,omitempty"`
+}
+
+// DefaultQueueLength is the default of Capacity.QueueLength.
+const DefaultQueueLength = 1024
+
+// Endpoint names a group of routes in faults, costs and request counts.
+type Endpoint string
+
+// The endpoints.
+const (
+	EndpointGenesis    Endpoint = "genesis"
+	EndpointSpec       Endpoint = "spec"
+	EndpointSyncing    Endpoint = "syncing"
+	EndpointVersion    Endpoint = "version"
+	EndpointHeader     Endpoint = "header"
+	EndpointFinality   Endpoint = "finality"
+	EndpointValidators Endpoint = "validators"
+	EndpointAttester   Endpoint = "attester"
+	EndpointProposer   Endpoint = "proposer"
+	EndpointSync       Endpoint = "sync"
+	EndpointPTC        Endpoint = "ptc"
+	EndpointEvents     Endpoint = "events"
+)
+
+var endpoints = [...]Endpoint{
+	EndpointGenesis, EndpointSpec, EndpointSyncing, EndpointVersion, EndpointHeader, EndpointFinality,
+	EndpointValidators, EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC, EndpointEvents,
+}
+
+// ListEndpoints returns every endpoint.
+func ListEndpoints() []Endpoint { return slices.Clone(endpoints[:]) }
+
+func validateEndpoints(names ...Endpoint) error {
+	for _, name := range names {
+		if !slices.Contains(endpoints[:], name) {
+			return fmt.Errorf("unknown endpoint %.40q, expected one of %v", name, endpoints)
+		}
+	}
+	return nil
+}
+
+// Validate returns the error that NewNode would return for the configuration.
+func (c *NodeConfig) Validate() error {
+	switch capacity := c.Capacity; {
+	case min(c.LatencyP50, c.MaxLatency, c.ImportDelay) < 0:
+		return fmt.Errorf("latency_p50 %s, max_latency %s or import_delay %s is negative", c.LatencyP50, c.MaxLatency, c.ImportDelay)
+	case c.LatencyP99 != 0 && (c.LatencyP50 == 0 || c.LatencyP99 < c.LatencyP50):
+		return fmt.Errorf("latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99)
+	case !(c.ClockRatePPM > -1e6 && c.ClockRatePPM < 1e6):
+		return fmt.Errorf("clock_rate_ppm %g is outside (-1e6, 1e6)", c.ClockRatePPM)
+	case !(capacity.RequestsPerSecond >= 0 && capacity.RowsPerSecond >= 0 && capacity.QueueLength >= 0),
+		slices.ContainsFunc(slices.Collect(maps.Values(capacity.Costs)), func(cost Cost) bool { return min(cost.PerRequest, cost.PerRow) < 0 }):
+		return fmt.Errorf("capacity %+v has a negative value", capacity)
+	case capacity.StatusCode != 0 && !isOverloadStatus(capacity.StatusCode):
+		return fmt.Errorf("capacity status_code %d is neither 429 nor 503", capacity.StatusCode)
+	}
+	for index := range c.Faults {
+		if err := c.Faults[index].Validate(); err != nil {
+			return fmt.Errorf("faults[%d]: %w", index, err)
+		}
+	}
+	return validateEndpoints(append(slices.Sorted(maps.Keys(c.Capacity.Costs)), c.MissingEndpoints...)...)
+}
+
+func isOverloadStatus(statusCode int) bool {
+	return statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable
+}
