@@ -33,6 +33,7 @@ linters:
             - bifrost.internal/dutyd/internal/sim/chain$
             - bifrost.internal/dutyd/internal/sim/checker$
             - bifrost.internal/dutyd/internal/sim/history$
+            - bifrost.internal/dutyd/beacontest$
             - bifrost.internal/dutyd/internal/sim/plan$
             - bifrost.internal/dutyd/internal/sim/report$
             - bifrost.internal/dutyd/internal/sim/scenario$

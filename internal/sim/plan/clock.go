@@ -49,7 +49,10 @@ func (p *Plan) expandClocks(random *rand.Rand) {
 		p.Operators[index].Clock = p.drawClock(random, config.OperatorErrors, index)
 	}
 	for index := range p.Upstreams {
-		p.Upstreams[index].Clock = p.drawClock(random, config.UpstreamErrors, index)
+		p.Upstreams[index].Clock = p.drawClock(random, nil, index)
+	}
+	for index, node := range p.Scenario.Upstreams.Nodes {
+		p.Upstreams[index].Clock = Clock{Error: node.ClockOffset, RatePPM: node.ClockRatePPM}
 	}
 }
 
@@ -68,9 +71,4 @@ func (p *Plan) drawClock(random *rand.Rand, fixedErrors []time.Duration, index i
 	maxChange := Clock{RatePPM: config.MaxRatePPM}.GetErrorAfter(runDuration)
 	change := drawDuration(random, max(-maxChange, -config.MaxError-initialError), min(maxChange, config.MaxError-initialError))
 	return Clock{Error: initialError, RatePPM: float64(change) / float64(runDuration) * 1e6}
-}
-
-// drawDuration returns a uniform duration in [lower, upper].
-func drawDuration(random *rand.Rand, lower, upper time.Duration) time.Duration {
-	return lower + time.Duration(random.Int64N(int64(upper-lower)+1))
 }

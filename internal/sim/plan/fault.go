@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -120,6 +121,9 @@ func (k FaultKind) GetTraits() Traits { return faultTable[k] }
 // GetTargetClass returns the kind of component that faults of this kind apply to.
 func (k FaultKind) GetTargetClass() TargetClass { return faultTable[k].Target }
 
+// isDrawable is false for the kinds that need another tool or an earlier reorg.
+func (k FaultKind) isDrawable() bool { return k != FaultPartition && k != FaultRevert }
+
 // Trigger postpones a fault to the next occurrence of an event.
 type Trigger string
 
@@ -132,8 +136,8 @@ const (
 
 // Parameters holds the values that depend on a fault's kind. The others are zero.
 type Parameters struct {
-	Mode          string                `yaml:"mode,omitempty"`
-	Endpoint      string                `yaml:"endpoint,omitempty"`
+	Mode          beacontest.FaultKind  `yaml:"mode,omitempty"`
+	Endpoint      beacontest.Endpoint   `yaml:"endpoint,omitempty"`
 	Step          time.Duration         `yaml:"step,omitempty"`
 	Latency       time.Duration         `yaml:"latency,omitempty"`
 	BackupAge     time.Duration         `yaml:"backup_age,omitempty"`
@@ -181,7 +185,7 @@ func (f Fault) String() string {
 	description := string(f.Kind)
 	for key, value := range f.listValues {
 		if key == "mode" {
-			description = f.Mode
+			description = string(f.Mode)
 		} else {
 			description += fmt.Sprintf(" %s=%v", key, value)
 		}

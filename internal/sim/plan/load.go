@@ -41,15 +41,20 @@ func Parse(document []byte, overrides ...string) (*Scenario, error) {
 	if err := scenario.mergeDocument(document); err != nil {
 		return nil, err
 	}
-	for _, override := range overrides {
-		if err := scenario.mergeOverride(override); err != nil {
-			return nil, fmt.Errorf("override %q: %w", override, err)
-		}
-	}
-	if err := scenario.validate(); err != nil {
+	if err := scenario.ApplyOverrides(overrides...); err != nil {
 		return nil, err
 	}
 	return scenario, nil
+}
+
+// ApplyOverrides applies overrides as Load does, and validates the result.
+func (s *Scenario) ApplyOverrides(overrides ...string) error {
+	for _, override := range overrides {
+		if err := s.mergeOverride(override); err != nil {
+			return fmt.Errorf("override %q: %w", override, err)
+		}
+	}
+	return s.validate()
 }
 
 // Marshal returns a YAML document with every value resolved, from which Parse restores the scenario.

@@ -29,7 +29,7 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{"faults: [{kind: kill, slot: 120, targets: [4]}]", "targets contains 4"},
 		{"faults: [{kind: kill, slot: 120, targets: [0], depth: 2}]", "depth does not apply"},
 		{"faults: [{kind: partition, slot: 120, targets: [0]}]", "external is required"},
-		{"faults: [{kind: upstream, slot: 120, targets: [0], mode: slow}]", `mode is "slow"`},
+		{"faults: [{kind: upstream, slot: 120, targets: [0], mode: late}]", `mode is "late"`},
 		{"random_faults: [{kinds: [kill], mean_interval: 1s}]", "min_duration is 0s"},
 	} {
 		if _, err := Parse([]byte(testCase.document)); err == nil || !strings.Contains(err.Error(), testCase.expected) {

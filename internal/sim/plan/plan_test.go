@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scenarios"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -110,7 +110,7 @@ func TestSoakCoversEveryKindAndModeWithoutOverlap(t *testing.T) {
 			}
 		}
 	}
-	for _, mode := range ListUpstreamModes() {
+	for _, mode := range beacontest.ListFaultKinds() {
 		if !slices.ContainsFunc(plan.Faults, func(fault Fault) bool { return fault.Mode == mode }) {
 			t.Errorf("no fault with mode %s", mode)
 		}
@@ -132,11 +132,11 @@ func TestSoakCoversEveryKindAndModeWithoutOverlap(t *testing.T) {
 func TestDemoReorgChangesTheCurrentDuties(t *testing.T) {
 	for seed := range uint64(10) {
 		config := expandBuiltIn(t, "demo", seed).NewChainConfig(time.Unix(1_000_000, 0))
-		groundTruth, err := chain.New(config)
+		groundTruth, err := beacontest.NewChain(config)
 		require.NoError(t, err)
-		reorgTime := config.Reorgs[0].Time
+		reorgTime := config.Reorgs[0].At
 		epoch := groundTruth.GetEpoch(groundTruth.GetSlot(reorgTime))
-		if groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime.Add(-1)) == groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime) {
+		if groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime-1) == groundTruth.GetCanonicalRoot(duty.Attester, epoch, reorgTime) {
 			t.Errorf("seed %d: the attester root of epoch %d is unchanged", seed, epoch)
 		}
 	}

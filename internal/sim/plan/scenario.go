@@ -6,6 +6,7 @@ package plan
 import (
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -55,15 +56,7 @@ type ChainConfig struct {
 	// GloasEpoch is nil if the Gloas fork is not scheduled.
 	GloasEpoch *uint64 `yaml:"gloas_epoch,omitempty"`
 	// Lifecycles lists the validators that are not active in every epoch.
-	Lifecycles []Lifecycle `yaml:"lifecycles,omitempty"`
-}
-
-// Lifecycle holds the epochs from which a validator is known, active and exited. ExitEpoch 0 means never.
-type Lifecycle struct {
-	Validator       duty.ValidatorIndex `yaml:"validator"`
-	DepositEpoch    uint64              `yaml:"deposit_epoch,omitempty"`
-	ActivationEpoch uint64              `yaml:"activation_epoch,omitempty"`
-	ExitEpoch       uint64              `yaml:"exit_epoch,omitempty"`
+	Lifecycles map[duty.ValidatorIndex]beacontest.Lifecycle `yaml:"lifecycles,omitempty"`
 }
 
 // Layout selects how cluster seats map to processes.
@@ -95,9 +88,8 @@ type TopologyConfig struct {
 type ClockConfig struct {
 	MaxError   time.Duration `yaml:"max_error"`
 	MaxRatePPM float64       `yaml:"max_rate_ppm"`
-	// OperatorErrors and UpstreamErrors set the first components' errors. If empty, they are -MaxError and +MaxError.
+	// OperatorErrors sets the errors of the first operators. If empty, they are -MaxError and +MaxError.
 	OperatorErrors         []time.Duration `yaml:"operator_errors,omitempty,flow"`
-	UpstreamErrors         []time.Duration `yaml:"upstream_errors,omitempty,flow"`
 	EarlyWakeup            time.Duration   `yaml:"early_wakeup"`
 	EarlyWakeupProbability float64         `yaml:"early_wakeup_probability"`
 }
@@ -116,12 +108,16 @@ type DaemonConfig struct {
 
 // UpstreamConfig describes the simulated beacon nodes.
 type UpstreamConfig struct {
-	Count       int           `yaml:"count"`
+	Count int `yaml:"count"`
+	// Operator i uses PerOperator upstreams, from upstream i on, or with SameOrder from the first on.
+	SameOrder   bool          `yaml:"same_order,omitempty"`
 	PerOperator int           `yaml:"per_operator"`
 	LatencyP50  time.Duration `yaml:"latency_p50"`
 	LatencyP99  time.Duration `yaml:"latency_p99"`
 	// Capacity is each upstream's limit in requests per second; 0 is unlimited.
 	Capacity float64 `yaml:"capacity"`
+	// Nodes configures the first upstreams individually. Their clocks are as given, and the values above are defaults.
+	Nodes []beacontest.NodeConfig `yaml:"nodes,omitempty"`
 }
 
 // TimeServer is a simulated NTP server. Every operator uses every time server.
@@ -227,6 +223,10 @@ func (s *Scenario) GetStartTime() time.Duration { return s.GetSlotStart(duty.Slo
 
 // GetEndTime returns the time since genesis at which the last checked slot ends.
 func (s *Scenario) GetEndTime() time.Duration { return s.GetSlotStart(s.GetLastSlot() + 1) }
+
+func (s *Scenario) getEpochDuration() time.Duration {
+	return s.GetSlotStart(duty.Slot(s.Chain.SlotsPerEpoch))
+}
 
 func (t TopologyConfig) getProcessCount() int {
 	if t.Layout == LayoutPerSeat {

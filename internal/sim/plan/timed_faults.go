@@ -34,9 +34,13 @@ func (p *Plan) expandFaults(random *rand.Rand) error {
 				p.addRandomFaults(random, config)
 			}
 		}
-		slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+		p.sortFaults()
 	}
-	return nil
+	return p.validateChain()
+}
+
+func (p *Plan) sortFaults() {
+	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 }
 
 func (p *Plan) addTimedFault(random *rand.Rand, config FaultConfig) bool {

@@ -60,6 +60,9 @@ func (p *Plan) drawSeats(random *rand.Rand, membership Zipf, clusterIndex int) [
 }
 
 func (c UpstreamConfig) selectUpstreams(operatorIndex int) []int {
+	if c.SameOrder {
+		operatorIndex = 0
+	}
 	upstreams := make([]int, c.PerOperator)
 	for preference := range upstreams {
 		upstreams[preference] = (operatorIndex + preference) % c.Count

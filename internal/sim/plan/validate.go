@@ -90,14 +90,11 @@ func (s *Scenario) validateClocks() error {
 		checkRange("clocks.early_wakeup", clocks.EarlyWakeup, 0, time.Second),
 		checkRange("clocks.early_wakeup_probability", clocks.EarlyWakeupProbability, 0, 1),
 		checkRange("the length of clocks.operator_errors", len(clocks.OperatorErrors), 0, s.Topology.getProcessCount()),
-		checkRange("the length of clocks.upstream_errors", len(clocks.UpstreamErrors), 0, s.Upstreams.Count),
+		checkRange("the length of upstreams.nodes", len(s.Upstreams.Nodes), 0, s.Upstreams.Count),
 		checkRange("the length of time_servers", len(s.TimeServers), 0, 16),
 	}
 	for index, clockError := range clocks.OperatorErrors {
 		errs = append(errs, checkRange(fmt.Sprintf("clocks.operator_errors[%d]", index), clockError, -clocks.MaxError, clocks.MaxError))
-	}
-	for index, clockError := range clocks.UpstreamErrors {
-		errs = append(errs, checkRange(fmt.Sprintf("clocks.upstream_errors[%d]", index), clockError, -clocks.MaxError, clocks.MaxError))
 	}
 	for index, server := range s.TimeServers {
 		key := fmt.Sprintf("time_servers[%d]", index)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -66,15 +67,18 @@ func (s *Scenario) validateParameters(key string, config FaultConfig) error {
 		checkRange(key+".step", config.Step, -maxDuration, maxDuration),
 		checkRange(key+".latency", config.Latency, 0, time.Hour),
 		checkRange(key+".backup_age", config.BackupAge, 0, max(0, s.GetSlotStart(duty.Slot(config.Slot))+config.Offset-s.GetLaunchTime())),
-		checkRange(key+".depth", config.Depth, 0, max(config.Slot, 1)-1),
 		checkRange(key+".probability", config.Probability, 0, 1),
 		checkIndices(key+".validators", config.Validators, s.Topology.ValidatorCount),
+	}
+	if config.Kind == FaultReorg {
+		errs = append(errs, checkRange(key+".depth", config.Depth, 0, max(config.Slot, 1)-1))
 	}
 	if config.Kind == FaultClockSlew {
 		errs = append(errs, checkRange(key+".duration", config.Duration, maxSlewDivisor*config.Step.Abs(), maxDuration))
 	}
 	if config.Mode != "" {
-		errs = append(errs, checkChoice(key+".mode", config.Mode, ListUpstreamModes()...))
+		nodeFault := (&Fault{Parameters: config.Parameters}).newNodeFault()
+		errs = append(errs, checkChoice(key+".mode", nodeFault.Kind, beacontest.ListFaultKinds()...))
 	}
 	return errors.Join(errs...)
 }
@@ -125,7 +129,7 @@ func (s *Scenario) validateRandomFaults(key string, config RandomFaultConfig) er
 	for _, kind := range config.Kinds {
 		errs = append(errs,
 			checkChoice(key+".kinds", kind, ListFaultKinds()...),
-			checkCondition(kind != FaultPartition && kind != FaultRevert, "%s.kinds contains %q, which needs a fixed time", key, kind),
+			checkCondition(kind.isDrawable(), "%s.kinds contains %q, which needs a fixed time", key, kind),
 			checkCondition(s.getTargetCount(kind.GetTargetClass()) > 0, "%s.kinds contains %q, but time_servers is empty", key, kind),
 			validateTrigger(key, config.Trigger, kind))
 	}
