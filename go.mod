@@ -7,7 +7,6 @@ require (
 	github.com/beevik/ntp v1.6.0
 	github.com/getkin/kin-openapi v0.153.0
 	github.com/go-faster/jx v1.2.0
-	github.com/go-json-experiment/json v1.27.2
 	github.com/klauspost/compress v1.21.1
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.22.0

@@ -23,10 +23,13 @@ const (
 
 const maxBeaconNodeCount = 16
 
-// Config configures a Scheduler. Only BeaconNodes is required; a zero field takes its default.
+// Config configures a Scheduler. Only BeaconNodes or Upstreams is required; a zero field takes its default.
 type Config struct {
 	// BeaconNodes holds the upstreams' base URLs, in order of preference.
 	BeaconNodes []string
+	// Upstreams holds the host's own clients. They precede BeaconNodes in the order of preference. Each has one vote, so
+	// no two may lead to the same node.
+	Upstreams []Upstream
 	// BeaconHeaders holds request headers, keyed by an element of BeaconNodes.
 	BeaconHeaders map[string]http.Header
 	// Validators is the initial list. Those that the previous process did not list are fenced, as in SetValidators.
@@ -76,10 +79,10 @@ func (c Config) applyDefaults() Config {
 
 func (c Config) validate() error {
 	switch {
-	case len(c.BeaconNodes) == 0:
+	case len(c.BeaconNodes)+len(c.Upstreams) == 0:
 		return errors.New("beacon-nodes is required")
-	case len(c.BeaconNodes) > maxBeaconNodeCount:
-		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d", len(c.BeaconNodes), maxBeaconNodeCount)
+	case len(c.BeaconNodes)+len(c.Upstreams) > maxBeaconNodeCount:
+		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d", len(c.BeaconNodes)+len(c.Upstreams), maxBeaconNodeCount)
 	case c.Retention < 0:
 		return fmt.Errorf("retention %s is negative", c.Retention)
 	case c.MaxDrift < 0:

@@ -17,6 +17,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/experiments/internal/dutyfixture"
+	"bifrost.internal/dutyd/internal/adapter"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
@@ -85,7 +86,7 @@ func loadColumns(decode responseDecoder) setLoader {
 }
 
 func loadProduction(t testing.TB, w workload) (dutyFinder, error) {
-	response := dutyfixture.NewClient(t, "http://node.test", &http.Client{Transport: w}).Execute(t.Context(), w.request, nil)
+	response := adapter.Execute(t.Context(), dutyfixture.NewClient(t, "http://node.test", &http.Client{Transport: w}), w.request, nil)
 	return response.Set, response.Err
 }
 

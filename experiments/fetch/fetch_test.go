@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/experiments/internal/dutyfixture"
-	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 )
 
@@ -84,7 +84,7 @@ func BenchmarkBatches(b *testing.B) {
 	defer server.Close()
 	for _, batchCount := range []int{1, 2, 4, 10} {
 		b.Run(fmt.Sprint(batchCount), func(b *testing.B) {
-			f := &fetcher{client: dutyfixture.NewClient(b, server.URL, beacon.NewHTTPClient()), batches: dutyfixture.NewRequests(b, validatorCount, batchCount)}
+			f := &fetcher{client: dutyfixture.NewClient(b, server.URL, beaconhttp.NewHTTPClient()), batches: dutyfixture.NewRequests(b, validatorCount, batchCount)}
 			for b.Loop() {
 				if err := f.fetchBatches(b.Context()); err != nil {
 					b.Fatal(err)

@@ -13,13 +13,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/adapter"
+	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // fetcher sends all batches of a fetch concurrently, and hedges each on its own.
 type fetcher struct {
-	client  *beacon.Client
+	client  *beaconhttp.Client
 	batches []exchange.Request
 	// hedgeDelays are the times of the additional attempts, measured from the first.
 	hedgeDelays  []time.Duration
@@ -46,7 +47,7 @@ func (f *fetcher) fetchBatch(ctx context.Context, request exchange.Request) erro
 			select {
 			case <-time.After(delay):
 				f.requestCount.Add(1)
-				responses <- f.client.Execute(ctx, request, nil)
+				responses <- adapter.Execute(ctx, f.client, request, nil)
 			case <-ctx.Done():
 				responses <- exchange.Response{Err: ctx.Err()}
 			}

@@ -22,7 +22,7 @@ func (m *Machine) selectChain() {
 	var bestCount, answerCount, failureCount int
 	for _, node := range m.upstreams {
 		if node.spec == nil {
-			failureCount += min(node.specJob.failureCount, 1)
+			failureCount += min(node.specJob.failureCount+node.genesisJob.failureCount, 1)
 			continue
 		}
 		answerCount++

@@ -31,7 +31,7 @@ func (m *Machine) fetchDuties() {
 		case t.epoch > epoch && !m.isPrefetchAllowed(t):
 		default:
 			isUrgent := t.hasBeenUsable || m.isDueSoon(t) || m.isPrefetchOverdue()
-			m.sendNextAttempt(&t.fetchJob, exchange.Request{Kind: exchange.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}, m.listSources(b), isUrgent)
+			m.sendNextAttempt(&t.fetchJob, exchange.Request{Kind: exchange.FetchDuties, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch, ProbesForkRoot: true}, m.listSources(b), isUrgent)
 		}
 	}
 }

@@ -151,14 +151,16 @@ func (f *fixture) announceHead(index int, node testNode) {
 
 func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 	response, node := exchange.Response{RequestID: request.ID}, f.nodes[request.Upstream]
-	if request.Kind != exchange.FetchSpec && f.sample.Wall.Before(f.spec.GenesisTime) {
+	if !isIdentityRequest(request) && f.sample.Wall.Before(f.spec.GenesisTime) {
 		return exchange.Response{RequestID: request.ID, Err: errors.New("before genesis"), StatusCode: statusServiceUnavailable}
 	}
 	switch request.Kind {
-	case exchange.FetchSpec:
-		if response.Spec = new(f.spec); node.editSpec != nil {
-			node.editSpec(response.Spec)
+	case exchange.FetchSpec, exchange.FetchGenesis:
+		spec := f.spec
+		if node.editSpec != nil {
+			node.editSpec(&spec)
 		}
+		response.Genesis, response.Parameters = exchange.Genesis{Time: spec.GenesisTime, ValidatorsRoot: spec.GenesisValidatorsRoot}, (*exchange.Parameters)(&spec)
 	case exchange.FetchHealth:
 		response.Health = exchange.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
 	case exchange.ProbeRoot:
@@ -174,7 +176,7 @@ func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 // buildSet lets validator 1 propose in every slot and attest in the first.
 func (f *fixture) buildSet(request exchange.Request, root duty.Root) *dutyset.Set {
 	builder, firstSlot := dutyset.NewBuilder(&f.spec, request.Registry, request.Endpoint, request.Epoch), f.spec.FirstSlot(request.Epoch)
-	for slot := firstSlot; slot == firstSlot || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
+	for slot := firstSlot; (slot == firstSlot && request.Endpoint != dutyset.SyncEndpoint) || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
 		if err := builder.AddDuty(&duty.Definition{PublicKey: duty.PublicKey{1}, ValidatorIndex: 1, Slot: slot, CommitteeLength: 1, CommitteesAtSlot: 1}); err != nil {
 			f.t.Fatal(err)
 		}
@@ -184,6 +186,10 @@ func (f *fixture) buildSet(request exchange.Request, root duty.Root) *dutyset.Se
 		f.t.Fatal(err)
 	}
 	return set
+}
+
+func isIdentityRequest(r exchange.Request) bool {
+	return r.Kind == exchange.FetchSpec || r.Kind == exchange.FetchGenesis
 }
 
 func selectFetches(endpoint dutyset.Endpoint, epoch duty.Epoch) func(exchange.Request) bool {

@@ -66,7 +66,7 @@ func (m *Machine) isRoutineHealthDue(node *upstreamNode) bool {
 // claimsHealth reports whether the node is reachable and not syncing, whichever fork it follows.
 func (m *Machine) claimsHealth(node *upstreamNode) bool {
 	timeout := 2*healthIntervalSlots*m.spec.SlotDuration + overloadDuration
-	return !node.isSyncing && (!node.needsSpec || node.specJob.failureCount == 0) && m.now.Monotonic < max(node.healthySince, node.healthReceivedAt)+timeout
+	return !node.isSyncing && (!node.needsSpec || !node.hasSpecFailed()) && m.now.Monotonic < max(node.healthySince, node.healthReceivedAt)+timeout
 }
 
 // isStallSuspected reports whether the node's head has not been seen to move for two whole slots, while another's has.

@@ -11,13 +11,54 @@ import (
 // otherChainInterval is the least time between requests for the identity of an upstream on another chain.
 const otherChainInterval = 600 * time.Millisecond
 
+// specParts holds the responses to the two requests for an identity. A rate limit can reject one of each pair, so a
+// success is kept while the other request is repeated.
+type specParts struct {
+	genesis    exchange.Genesis
+	parameters *exchange.Parameters
+	// firstSent is the older of the answered requests.
+	firstSent *request
+}
+
+func (n *upstreamNode) hasSpecFailed() bool {
+	return n.specJob.failureCount+n.genesisJob.failureCount > 0
+}
+
 // requestSpec asks the node for its identity: the genesis and spec of the chain that it serves.
 func (m *Machine) requestSpec(node *upstreamNode, isUrgent bool) {
-	m.sendNextAttempt(&node.specJob, exchange.Request{Kind: exchange.FetchSpec}, m.upstreams[node.index:node.index+1], isUrgent)
+	candidates := m.upstreams[node.index : node.index+1]
+	if node.specParts.parameters == nil {
+		m.sendNextAttempt(&node.specJob, exchange.Request{Kind: exchange.FetchSpec}, candidates, isUrgent)
+	}
+	if node.specParts.genesis.Time.IsZero() {
+		m.sendNextAttempt(&node.genesisJob, exchange.Request{Kind: exchange.FetchGenesis}, candidates, isUrgent)
+	}
+}
+
+func (m *Machine) applySpecPart(node *upstreamNode, sent *request, response *exchange.Response) {
+	m.cancelRequests(sent.job, 0, len(sent.job.inFlight))
+	parts := &node.specParts
+	if sent.Kind == exchange.FetchGenesis {
+		parts.genesis = response.Genesis
+	} else {
+		parts.parameters = response.Parameters
+	}
+	if parts.firstSent == nil || sent.ID < parts.firstSent.ID {
+		parts.firstSent = sent
+	}
+	if parts.parameters != nil && !parts.genesis.Time.IsZero() {
+		m.applySpec(node, parts.firstSent, exchange.CombineSpec(parts.genesis, parts.parameters))
+	}
+}
+
+func (m *Machine) resetSpecJobs(node *upstreamNode) {
+	m.resetJob(&node.specJob)
+	m.resetJob(&node.genesisJob)
+	node.specParts = specParts{}
 }
 
 func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainSpec) {
-	m.resetJob(&node.specJob)
+	m.resetSpecJobs(node)
 	if node.needsSpec || !isSameChain(node.spec, spec) || !isSameChain(spec, m.spec) {
 		node.healthSentAt, node.healthOrder, node.nextHealthAt = 0, 0, m.now.Monotonic+m.addJitter(otherChainInterval)
 		node.healthySince = m.now.Monotonic
@@ -39,7 +80,7 @@ func (m *Machine) applySpec(node *upstreamNode, sent *request, spec *duty.ChainS
 // recheckSpec has the node's identity requested after order, unless it has been, without suspending the node meanwhile.
 func (m *Machine) recheckSpec(node *upstreamNode, order uint64) {
 	if order > node.recheckSpecOrder && !node.needsSpec {
-		m.resetJob(&node.specJob)
+		m.resetSpecJobs(node)
 	}
 	node.recheckSpecOrder = max(node.recheckSpecOrder, order)
 }

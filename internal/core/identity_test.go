@@ -17,7 +17,7 @@ func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
 		f := newFixture(t, 1, 0)
 		f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
+		f.isHeld = isIdentityRequest
 		f.advanceTo(testSlot, 4*time.Second)
 		f.isHeld, f.firedRoots = nil, nil
 		f.advanceTo(testSlot+1, time.Second)
@@ -33,7 +33,7 @@ func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
 		f.advanceTo(testSlot, 5*time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
+		f.isHeld = isIdentityRequest
 		f.advanceTo(testSlot+2, time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 		f.isHeld = nil

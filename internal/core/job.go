@@ -89,6 +89,7 @@ func (m *Machine) sendNextAttempt(j *job, template exchange.Request, candidates 
 			m.cancelRequests(j, maxRequestsPerJob-1, len(j.inFlight))
 		}
 		template.ID, template.Upstream, template.Spec = m.advanceOrder(), node.index, m.spec
+		node.negotiation.PrepareRequest(&template, m.now.Monotonic)
 		sent := &request{Request: template, job: j, sentAt: m.now.Monotonic, sentElapsed: m.now.Elapsed}
 		m.requests[sent.ID] = sent
 		j.inFlight = append(j.inFlight, sent)
@@ -147,10 +148,11 @@ func (m *Machine) applyResponse(response exchange.Response) {
 		m.applyFailure(node, sent, response)
 		return
 	}
+	node.negotiation.ObserveResponse(&sent.Request, &response, m.now.Monotonic)
 	m.recordLatency(node, sent)
 	switch sent.Kind {
-	case exchange.FetchSpec:
-		m.applySpec(node, sent, response.Spec)
+	case exchange.FetchSpec, exchange.FetchGenesis:
+		m.applySpecPart(node, sent, &response)
 	case exchange.FetchHealth:
 		m.applyHealth(node, sent, response.Health)
 	case exchange.ProbeRoot:
@@ -166,6 +168,15 @@ func (m *Machine) applyFailure(node *upstreamNode, sent *request, response excha
 	if response.StatusCode != 0 && !isRejection(&response) && m.isPremature(sent) {
 		m.retryWithoutBackoff(sent.job)
 		return
+	}
+	switch node.negotiation.ObserveResponse(&sent.Request, &response, m.now.Monotonic) {
+	case exchange.Continue:
+		if m.retryWithoutBackoff(sent.job); isRejection(&response) {
+			m.applyRejection(node, sent, &response)
+		}
+		return
+	case exchange.RecheckValidators:
+		m.recheckValidators(m.validators.registry.GetIndices())
 	}
 	node.recordFailure(response.Err, response.StatusCode == 0)
 	if m.spec != nil && m.getUpstreamEpochDelay(0) > 0 {
@@ -194,7 +205,7 @@ func (m *Machine) getUpstreamEpochDelay(epoch duty.Epoch) time.Duration {
 	return m.getStartDelay(m.spec.FirstSlot(epoch)) + m.config.MaxDrift
 }
 
-// retryWithoutBackoff repeats a premature request without backoff.
+// retryWithoutBackoff repeats a premature or renegotiated request without backoff.
 func (m *Machine) retryWithoutBackoff(j *job) {
 	j.retryAt = m.now.Monotonic + m.addJitter(2*minBackoff)
 }

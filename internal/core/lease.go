@@ -50,7 +50,7 @@ func (m *Machine) renewLeaseByResponse(node *upstreamNode, sent *request) time.D
 // startElection starts every upstream's electionGrace.
 func (m *Machine) startElection() {
 	for _, node := range m.upstreams {
-		node.lease.awaitedUntil, node.specJob.retryAt = m.now.Elapsed+electionGrace, 0
+		node.lease.awaitedUntil, node.specJob.retryAt, node.genesisJob.retryAt = m.now.Elapsed+electionGrace, 0, 0
 	}
 }
 

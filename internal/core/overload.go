@@ -73,7 +73,7 @@ func (m *Machine) applyRejection(node *upstreamNode, sent *request, response *ex
 	}
 	r, delay := getRoute(&sent.Request), max(min(response.RetryAfter, maxRetryAfter), minOverloadBackoff)
 	load.throttledUntil[r] = max(load.throttledUntil[r], now+delay)
-	if sent.Kind != exchange.FetchSpec { // All other requests of a start depend on this one.
+	if sent.Kind != exchange.FetchSpec && sent.Kind != exchange.FetchGenesis { // All other requests of a start depend on these.
 		// The latency of a slow rejection is jitter enough.
 		load.throttledUntil[r] = max(load.throttledUntil[r], sent.sentAt+m.addJitter(delay))
 	}

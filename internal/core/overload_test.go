@@ -62,7 +62,7 @@ func TestOverloadedUpstreamConfirmsSyncSetWithItsFirstProbe(t *testing.T) {
 
 // startMachineWithHeldSyncFetch returns once a head event has arrived and only the sync committee is pending.
 func (f *fixture) startMachineWithHeldSyncFetch(isOverloaded bool) {
-	f.isHeld = func(r exchange.Request) bool { return isOverloaded && r.Kind == exchange.FetchSpec }
+	f.isHeld = func(r exchange.Request) bool { return isOverloaded && isIdentityRequest(r) }
 	if isOverloaded {
 		f.startMachine()
 		f.rejectPending(time.Second)
@@ -82,7 +82,7 @@ func TestStartDoesNotDependOnAnEventStream(t *testing.T) {
 
 func TestHeadEventBeforeTheIdentityOverrulesProbesOfTheOldBranch(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
+	f.isHeld = isIdentityRequest
 	f.startMachine()
 	f.announceHead(0, testNode{headSlot: testSlot, branch: 1})
 	f.nodes[0].branch, f.isHeld = 0, nil

@@ -69,7 +69,7 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 func TestSyncDutiesAreFetchedAgainIfTheirSourceDoesNotIdentifyItself(t *testing.T) {
 	for _, isRejected := range []bool{false, true} {
 		f := newFixture(t, 3, 0)
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec && r.Spec != nil && r.Upstream == 0 }
+		f.isHeld = func(r exchange.Request) bool { return isIdentityRequest(r) && r.Spec != nil && r.Upstream == 0 }
 		f.startMachineWithLateStreams()
 		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 		if syncTrack.isUsable() {

@@ -89,7 +89,7 @@ func (m *Machine) isReleaseExpected(held *heldSet) bool {
 	if len(m.upstreams) == 1 || (!hasAlternative && !m.waitUntil(held.receivedAt+stallDelay)) {
 		return true
 	}
-	return held.source.specJob.failureCount == 0 && !m.waitUntil(held.receivedAt+maxHoldDuration)
+	return !held.source.hasSpecFailed() && !m.waitUntil(held.receivedAt+maxHoldDuration)
 }
 
 // releaseHeldSet installs or discards the track's held set once its upstream's chain is known.

@@ -124,7 +124,7 @@ func (m *Machine) applyStreamClosed(node *upstreamNode, event exchange.Event) {
 	if isSameChain(node.spec, m.spec) && node.specOrder >= node.recheckSpecOrder {
 		node.chainOrder = m.advanceOrder() // One connection leads to one node.
 	}
-	node.needsSpec = true // The address may now lead to a different node.
+	node.needsSpec, node.specParts = true, specParts{} // The address may now lead to a different node.
 	m.recheckRoots(node)
 	if m.spec != nil && !node.lease.acceptsEvents {
 		m.forgetEvents(node)

@@ -14,7 +14,7 @@ func (m *Machine) awaitTieBreak(b *boundary) bool {
 	if !b.isTied {
 		for _, node := range m.upstreams {
 			if isAbsent(node) {
-				m.resetJob(&node.specJob)
+				m.resetSpecJobs(node)
 				node.nextHealthAt, node.healthJob.retryAt, b.reports[node.index].probeJob.retryAt = m.now.Monotonic, 0, 0
 				node.tieBreakDeadline = m.now.Monotonic + electionGrace
 			}

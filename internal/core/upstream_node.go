@@ -10,16 +10,19 @@ import (
 
 // upstreamNode is what the machine knows about one beacon node.
 type upstreamNode struct {
-	index     int
-	lastError error
-	load      loadState
+	index       int
+	lastError   error
+	load        loadState
+	negotiation exchange.Negotiation
 
 	spec *duty.ChainSpec
 	// needsSpec is true until the chain's identity has been read since the node was last disconnected.
 	needsSpec bool
 	// specOrder is the order of the last answered spec request. One after recheckSpecOrder is needed.
 	specOrder, recheckSpecOrder uint64
-	specJob                     job
+	specJob, genesisJob         job
+	// specParts holds the answered part of the identity while the other is awaited.
+	specParts specParts
 	// chainOrder is the order until which the node is known to have served this chain.
 	chainOrder uint64
 
@@ -55,7 +58,7 @@ type upstreamNode struct {
 func (n *upstreamNode) recordFailure(err error, isDisconnected bool) {
 	n.lastError, n.tieBreakDeadline = err, 0
 	if isDisconnected && n.stream.phase != streamOpen {
-		n.needsSpec, n.lease.awaitedUntil = true, 0
+		n.needsSpec, n.lease.awaitedUntil, n.specParts = true, 0, specParts{}
 	}
 }
 
@@ -73,8 +76,10 @@ func (m *Machine) connectUpstreams() {
 		switch {
 		case m.awaitFirstStream(node):
 		case node.needsSpec:
-			node.specJob.retryAt = min(node.specJob.retryAt, m.now.Monotonic+m.getRejoinInterval()*3/2)
-			m.requestSpec(node, node.specJob.failureCount == 0 || m.isOverloaded(node))
+			for _, j := range [...]*job{&node.specJob, &node.genesisJob} {
+				j.retryAt = min(j.retryAt, m.now.Monotonic+m.getRejoinInterval()*3/2)
+			}
+			m.requestSpec(node, !node.hasSpecFailed() || m.isOverloaded(node))
 		case isSameChain(node.spec, m.spec):
 			if node.specOrder < node.recheckSpecOrder {
 				m.requestSpec(node, true)

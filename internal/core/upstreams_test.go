@@ -99,7 +99,7 @@ func TestV1ProposersAreNotKeyedByARootFromBeforeAReorg(t *testing.T) {
 func TestSyncDutiesAreUsedOnlyAfterTheChainIsVerifiedAgain(t *testing.T) {
 	for chainRoot, expected := range map[duty.Root]bool{{1}: true, {2}: false} {
 		f := newFixture(t, 1, 0)
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec && r.Spec != nil } // All but the first.
+		f.isHeld = func(r exchange.Request) bool { return isIdentityRequest(r) && r.Spec != nil } // All but the first.
 		f.startMachineWithLateStreams()
 		syncTrack := f.machine.findTrack(dutyset.SyncEndpoint, testEpoch)
 		if syncTrack.isUsable() {
@@ -152,7 +152,7 @@ func TestFirstFiringWaitsForTheVote(t *testing.T) {
 		f := newFixture(t, 3, 0)
 		f.advanceTo(testSlot, 10*time.Second)
 		f.nodes[0].branch, f.firedRoots = 1, nil
-		f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 && r.Kind != exchange.FetchSpec }
+		f.isHeld = func(r exchange.Request) bool { return r.Upstream != 0 && !isIdentityRequest(r) }
 		f.startMachine()
 		f.advanceTo(testSlot, 10*time.Second+majorityDelay)
 		f.isHeld = nil

@@ -58,6 +58,9 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 			return fmt.Errorf("slot %d has more than one proposer", definition.Slot)
 		}
 		b.hasProposer[slotOffset] = true
+		if definition.Slot == 0 {
+			return nil // Some servers name a proposer for the slot that holds the genesis block.
+		}
 	}
 	position, found := b.findPosition(definition.ValidatorIndex)
 	if !found {
@@ -75,7 +78,7 @@ func (b *Builder) AddDuty(definition *duty.Definition) error {
 		}
 	case SyncEndpoint:
 		if len(definition.SyncCommitteeIndices) == 0 {
-			return nil
+			return fmt.Errorf("validator %d: validator_sync_committee_indices is empty", definition.ValidatorIndex)
 		}
 		set.syncIndices[added.position] = slices.Clone(definition.SyncCommitteeIndices)
 	}
@@ -151,5 +154,6 @@ func (b *Builder) checkAttesters() error {
 			set.omitted = append(set.omitted, index)
 		}
 	}
+	slices.Sort(set.omitted)
 	return nil
 }

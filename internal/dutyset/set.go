@@ -35,7 +35,8 @@ type Set struct {
 	firstSlot duty.Slot
 	// members are the validators that the request covered.
 	members *members
-	// omitted lists the validators that the registry held active, but that the response has no attestation for.
+	// omitted lists the validators that the registry held active, but that the response has no attestation for,
+	// and those that the request excluded.
 	omitted []duty.ValidatorIndex
 	// slots has one view per slot, or a single view for SyncEndpoint.
 	slots       []View

@@ -37,7 +37,6 @@ type Response struct {
 	// Progress holds the batches that preceded the failure. It is nil if there is none that the next attempt can use.
 	Progress *Progress
 
-	Spec       *duty.ChainSpec
 	Genesis    Genesis
 	Parameters *Parameters
 	Head       HeadHeader

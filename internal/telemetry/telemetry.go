@@ -16,7 +16,7 @@ import (
 )
 
 // Telemetry holds one scheduler's metrics and log state.
-// ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest is safe for concurrent use.
+// ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest and ObserveStreamEvent are safe for concurrent use.
 type Telemetry struct {
 	logger        *slog.Logger
 	metrics       *metrics
@@ -24,6 +24,7 @@ type Telemetry struct {
 	eventLog      eventLogger
 	statusLog     statusLogger
 	subscriberLog *subscriberLogger
+	upstreamLog   *upstreamLogger
 }
 
 // New registers the metrics with registerer, which may be nil. Each scrape calls getStatus once.
@@ -37,6 +38,7 @@ func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func()
 	return &Telemetry{
 		logger: logger, metrics: metrics, registerer: registerer,
 		eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger), subscriberLog: newSubscriberLogger(logger),
+		upstreamLog: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}, nil
 }
 
@@ -67,17 +69,23 @@ func (t *Telemetry) ObserveStatus(status duty.NodeStatus) {
 	}
 }
 
-// ObserveRequest counts a completed request to the upstream named upstreamName, and logs it at debug level.
+// ObserveRequest counts a completed request to the upstream named upstreamName, warns if it fails, and logs it at debug level.
 func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request, response exchange.Response, duration time.Duration) {
 	kind, result := request.Kind.String(), classifyResponse(&response)
 	t.metrics.requests.WithLabelValues(upstreamName, kind, result).Inc()
 	if response.Err == nil {
 		t.metrics.requestDuration.WithLabelValues(upstreamName, kind).Observe(duration.Seconds())
 	}
+	t.upstreamLog.observeRequest(upstreamName, &request, &response)
 	if t.logger.Enabled(context.Background(), slog.LevelDebug) {
 		t.logger.Debug("upstream request completed", "upstream", upstreamName, "kind", kind, "epoch", uint64(request.Epoch),
 			"result", result, "duration", duration, "error", response.Err)
 	}
+}
+
+// ObserveStreamEvent warns if the event stream of the upstream named upstreamName keeps closing without an event.
+func (t *Telemetry) ObserveStreamEvent(upstreamName string, event exchange.Event) {
+	t.upstreamLog.observeStreamEvent(upstreamName, &event)
 }
 
 // countDuties returns the number of duties in a duty event. An event whose validators are unknown counts as one.

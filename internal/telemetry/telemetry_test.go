@@ -196,7 +196,28 @@ func TestRequestResults(t *testing.T) {
 			f.assertSamples(`dutyd_upstream_requests_total{kind="duties",result="` + result + `",upstream="a"} 1`)
 		}
 		f.assertSamples(`dutyd_upstream_request_duration_seconds_sum{kind="duties",upstream="a"} 1`)
+		f.assertLogs(`level=WARN msg="upstream request failed" upstream=a kind=proposer error=`)
+	})
+}
+
+func TestOnlyRepeatedRejectionsAndClosedStreamsAreLogged(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		failure := errors.New("failure")
+		observeFailures := func(count int) {
+			for range count {
+				f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchHead}, exchange.Response{Err: failure, StatusCode: 404}, time.Second)
+				f.ObserveStreamEvent("a", exchange.Event{Kind: exchange.StreamOpened})
+				f.ObserveStreamEvent("a", exchange.Event{Kind: exchange.StreamClosed, Err: failure})
+			}
+		}
+		for range 5 {
+			f.ObserveRequest("a", exchange.Request{Kind: exchange.FetchHead}, exchange.Response{}, time.Second)
+			f.ObserveStreamEvent("a", exchange.Event{Kind: exchange.Head})
+			observeFailures(2)
+		}
 		f.assertLogs()
+		observeFailures(100)
+		f.assertLogs("upstream request failed", "upstream event stream delivers no events")
 	})
 }
 

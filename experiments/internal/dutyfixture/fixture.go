@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/beacon"
+	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -27,9 +27,9 @@ func NewNode(t testing.TB, validatorCount int, config beaconnode.Config) *beacon
 }
 
 // NewClient returns the production client.
-func NewClient(t testing.TB, url string, httpClient *http.Client) *beacon.Client {
+func NewClient(t testing.TB, url string, httpClient *http.Client) *beaconhttp.Client {
 	t.Helper()
-	client, err := beacon.NewClient(url, nil, httpClient)
+	client, err := beaconhttp.NewClient(url, nil, httpClient)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -103,7 +103,7 @@ func (d Duties) IsAssigned(slot duty.Slot, index duty.ValidatorIndex) bool {
 	switch d.domain {
 	case domainProposer:
 		proposer, ok := d.GetProposer(slot)
-		return ok && proposer == index
+		return ok && proposer == index && slot != 0 // Slot 0 holds the genesis block.
 	case domainSync:
 		_, ok := d.chain.GetSyncCommitteeIndex(d.chain.GetEpoch(slot+1), index)
 		return ok
@@ -120,7 +120,7 @@ func (d Duties) GetValidators(slot duty.Slot) iter.Seq[duty.ValidatorIndex] {
 		}
 		switch d.domain {
 		case domainProposer:
-			if proposer, ok := d.GetProposer(slot); ok {
+			if proposer, ok := d.GetProposer(slot); ok && slot != 0 {
 				yield(proposer)
 			}
 		case domainSync:

@@ -43,7 +43,7 @@ type fleet struct {
 	seats       []*seat
 	queues      []fleetQueue
 	// requestCounts holds the HTTP requests sent in each second, by kind.
-	requestCounts [][exchange.FetchDuties + 1]int
+	requestCounts [][exchange.RequestKindCount]int
 }
 
 // seat is one process of a fleet.
@@ -78,7 +78,7 @@ func newFleet(t *testing.T, scenario *Scenario, config fleetConfig) *fleet {
 	f := &fleet{simulation: s, fleetConfig: config, queues: make([]fleetQueue, config.upstreamCount)}
 	f.serviceTime = fleetRoundTime / time.Duration(config.seatsPerUpstream)
 	f.queueLength = beaconnode.DefaultQueueLength * config.seatsPerUpstream / fullSeatsPerUpstream
-	f.requestCounts = make([][exchange.FetchDuties + 1]int, scenario.getDuration()/time.Second)
+	f.requestCounts = make([][exchange.RequestKindCount]int, scenario.getDuration()/time.Second)
 	for index := range config.upstreamCount * config.seatsPerUpstream {
 		var validators []duty.Validator
 		for offset := range seatValidatorCount {

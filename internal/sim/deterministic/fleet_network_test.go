@@ -63,9 +63,6 @@ func (s *seat) drawConnectTime(upstreamIndex int) time.Duration {
 // sendRequest applies latency and capacity in the same order as beaconnode.
 func (s *seat) sendRequest(request *exchange.Request) {
 	serverIndex, remainingCount := s.getServerIndex(request.Upstream), 1
-	if request.Kind == exchange.FetchSpec {
-		remainingCount = 2 // Genesis and spec.
-	}
 	for range remainingCount {
 		s.requestCounts[s.elapsed/time.Second][request.Kind]++
 		profile := s.scenario.getLatencyProfile()

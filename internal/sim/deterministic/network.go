@@ -120,7 +120,7 @@ func (p *process) deliverResponse(request *exchange.Request, response exchange.R
 				p.exemptValidator(int(index))
 			}
 		}
-		p.network.isIdentified[request.Upstream] = p.network.isIdentified[request.Upstream] || response.Spec != nil
+		p.network.isIdentified[request.Upstream] = p.network.isIdentified[request.Upstream] || response.Parameters != nil
 		p.stepMachine(response)
 	})
 }

@@ -59,8 +59,8 @@ func formatResponse(response exchange.Response) string {
 	switch {
 	case response.Err != nil:
 		return fmt.Sprintf("status %d: %v", response.StatusCode, response.Err)
-	case response.Spec != nil:
-		return "chain " + formatRoot(response.Spec.GenesisValidatorsRoot)
+	case !response.Genesis.Time.IsZero():
+		return "chain " + formatRoot(response.Genesis.ValidatorsRoot)
 	case response.Registry != nil:
 		return fmt.Sprint("validators ", response.Registry.GetIndices())
 	case response.Set != nil:

@@ -52,6 +52,7 @@ func (u *upstreamServer) hadFault(since time.Time, kinds ...beaconnode.FaultKind
 func getEndpoint(request *exchange.Request) beaconnode.Endpoint {
 	return [...]beaconnode.Endpoint{
 		exchange.FetchSpec:        beaconnode.EndpointSpec,
+		exchange.FetchGenesis:     beaconnode.EndpointSpec,
 		exchange.FetchHealth:      beaconnode.EndpointSyncing,
 		exchange.ProbeRoot:        beaconnode.EndpointAttester,
 		exchange.LookUpValidators: beaconnode.EndpointValidators,
@@ -85,7 +86,9 @@ func (u *upstreamServer) answerRequest(request *exchange.Request, view *beaconno
 	currentSlot := max(u.chain.GetSlot(u.now.Add(u.config.ClockOffset)), view.Head.Slot)
 	switch request.Kind {
 	case exchange.FetchSpec:
-		return exchange.Response{Spec: buildSpec(view.Chain)}
+		return exchange.Response{Parameters: (*exchange.Parameters)(buildSpec(view.Chain))}
+	case exchange.FetchGenesis:
+		return exchange.Response{Genesis: exchange.Genesis{Time: view.Chain.GetConfig().GenesisTime, ValidatorsRoot: view.Chain.GetGenesisValidatorsRoot()}}
 	case exchange.FetchHealth:
 		health := exchange.Health{HeadSlot: view.Head.Slot, CurrentSlot: currentSlot, Syncing: view.HasFault(beaconnode.FaultSyncing)}
 		if !u.config.OmitsDate {

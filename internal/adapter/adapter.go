@@ -1,0 +1,76 @@
+// Package adapter executes the state machine's requests on an upstream.Client. It validates the responses of every
+// implementation and builds duty sets and registries from them. It has no goroutine, clock or state of its own, so
+// the seeded simulation runs it too.
+package adapter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/upstream"
+)
+
+// attempt is one execution of a request. Its methods set their result in response.
+type attempt struct {
+	client    upstream.Client
+	request   exchange.Request
+	onStarted func()
+	response  exchange.Response
+	// hasRows is true once the current batch has delivered a row. rowErr is the first error of its callback.
+	hasRows bool
+	rowErr  error
+}
+
+// Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, once per batch:
+// at its first row, or when it has succeeded without rows. The caller applies exchange.RequestTimeout through ctx.
+func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
+	a := &attempt{client: client, request: request, onStarted: onStarted, response: exchange.Response{RequestID: request.ID}}
+	err := [...]func(*attempt, context.Context) error{
+		exchange.FetchGenesis:     (*attempt).fetchGenesis,
+		exchange.FetchSpec:        (*attempt).fetchSpec,
+		exchange.FetchHead:        (*attempt).fetchHead,
+		exchange.FetchHealth:      (*attempt).fetchHealth,
+		exchange.FetchFinality:    (*attempt).fetchFinality,
+		exchange.ProbeRoot:        (*attempt).probeRoot,
+		exchange.LookUpValidators: (*attempt).lookUpValidators,
+		exchange.FetchDuties:      (*attempt).fetchDuties,
+	}[request.Kind](a, ctx)
+	if err == nil {
+		return a.response
+	}
+	failure := exchange.Response{RequestID: request.ID, Err: addContextCause(ctx, err), FailedIDCount: a.response.FailedIDCount, Progress: a.response.Progress}
+	failure.StatusCode, failure.RetryAfter = classifyError(err)
+	return failure
+}
+
+// addContextCause lets the error of a client that returns only ctx.Err() name the timeout.
+func addContextCause(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(err, cause) {
+		return fmt.Errorf("%w: %w", cause, err)
+	}
+	return err
+}
+
+// classifyError returns the values of exchange.Response's StatusCode and RetryAfter.
+func classifyError(err error) (statusCode int, retryAfter time.Duration) {
+	switch failure, hasStatus := errors.AsType[*upstream.StatusError](err); {
+	case hasStatus:
+		return failure.StatusCode, max(failure.RetryAfter, 0)
+	case errors.Is(err, upstream.ErrInvalidResponse):
+		return exchange.StatusInvalidResponse, 0
+	case errors.Is(err, upstream.ErrUnsupported), errors.Is(err, errors.ErrUnsupported):
+		return exchange.StatusNotImplemented, 0
+	}
+	return 0, 0
+}
+
+// markInvalid wraps the error of a validation, or returns nil.
+func markInvalid(err error) error {
+	if err == nil || errors.Is(err, upstream.ErrInvalidResponse) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", upstream.ErrInvalidResponse, err)
+}

@@ -1,0 +1,74 @@
+package adapter
+
+import (
+	"cmp"
+	"context"
+
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// Limits of one batch. Further batches are sent one after the other.
+const (
+	// maxLookupIDCount public keys take 4 MiB. A larger batch costs memory in each concurrent attempt.
+	maxLookupIDCount = 41_000
+	// maxDutyIndexCount seven-digit indices take 16 MB. Lodestar refuses bodies above 20 MiB.
+	maxDutyIndexCount = 1_600_000
+)
+
+func (a *attempt) getBatchSize(maxIDCount int) int {
+	return min(cmp.Or(a.request.MaxIDCount, maxIDCount), maxIDCount)
+}
+
+// sendBatch calls send, which requests idCount validators and passes each row's result to acceptRow.
+func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error) error {
+	a.hasRows = false
+	err := context.Cause(ctx)
+	if err == nil {
+		err = send()
+	}
+	if a.rowErr != nil {
+		// A client that goes on after the callback's error must not turn an invalid row into "no duty".
+		err = markInvalid(cmp.Or(err, a.rowErr))
+	}
+	if err != nil {
+		a.response.FailedIDCount = idCount
+		return err
+	}
+	a.markStarted()
+	return nil
+}
+
+// acceptRow records and returns the result of validating one row.
+func (a *attempt) acceptRow(err error) error {
+	if a.markStarted(); a.rowErr == nil {
+		a.rowErr = err
+	}
+	return a.rowErr
+}
+
+func (a *attempt) markStarted() {
+	if !a.hasRows && a.onStarted != nil {
+		a.onStarted()
+	}
+	a.hasRows = true
+}
+
+// saveProgress follows a failed batch. progress holds a builder with the rows of all batches so far. If the failed
+// batch has added rows, their dependent root is unknown, and only the progress from before this attempt remains.
+func (a *attempt) saveProgress(progress exchange.Progress) {
+	switch {
+	case a.rowErr != nil:
+	case a.hasRows || progress.IDCount == a.getProgress().IDCount:
+		a.response.Progress = a.request.Progress
+	default:
+		a.response.Progress = &progress
+	}
+}
+
+// getProgress returns the progress that the attempt starts with.
+func (a *attempt) getProgress() exchange.Progress {
+	if a.request.Progress == nil {
+		return exchange.Progress{}
+	}
+	return *a.request.Progress
+}

@@ -1,0 +1,64 @@
+package beaconhttp
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/go-faster/jx"
+
+	"bifrost.internal/dutyd/upstream"
+)
+
+// GetGenesis implements upstream.Client.
+func (c *Client) GetGenesis(ctx context.Context) (genesis upstream.Genesis, err error) {
+	var seconds uint64
+	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/genesis"},
+		newObjectMember("data", newIntegerMember("genesis_time", &seconds), newTextMember("genesis_validators_root", &genesis.ValidatorsRoot)))
+	genesis.Time = time.Unix(int64(min(seconds, math.MaxInt64)), 0)
+	return genesis, err
+}
+
+// GetSpec implements upstream.Client. It returns the keys whose values are strings or numbers.
+func (c *Client) GetSpec(ctx context.Context) (map[string]string, error) {
+	values := map[string]string{}
+	readValue := func(d *jx.Decoder, key string) error {
+		if valueType := d.Next(); valueType != jx.String && valueType != jx.Number {
+			return d.Skip()
+		}
+		text, err := readScalar(d)
+		values[key] = string(text)
+		return err
+	}
+	err := c.fetchDocument(ctx, httpCall{path: "/eth/v1/config/spec"}, member{name: "data", read: func(d *jx.Decoder) error { return d.Obj(readValue) }})
+	return values, err
+}
+
+// GetHeadHeader implements upstream.Client.
+func (c *Client) GetHeadHeader(ctx context.Context) (header upstream.Header, err error) {
+	message := newObjectMember("message", newTextMember("slot", &header.Slot), newTextMember("parent_root", &header.ParentRoot))
+	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/headers/head", date: &header.Date},
+		newFlagMember("execution_optimistic", &header.IsOptimistic),
+		newObjectMember("data", newTextMember("root", &header.Root), newObjectMember("header", message)))
+	return header, err
+}
+
+// GetSyncStatus implements upstream.Client.
+func (c *Client) GetSyncStatus(ctx context.Context) (status upstream.SyncStatus, err error) {
+	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/node/syncing", date: &status.Date}, newObjectMember("data",
+		newTextMember("head_slot", &status.HeadSlot), newIntegerMember("sync_distance", &status.SyncDistance),
+		newFlagMember("is_syncing", &status.IsSyncing), newFlagMember("is_optimistic", &status.IsOptimistic), newFlagMember("el_offline", &status.IsExecutionOffline)))
+	return status, err
+}
+
+// GetFinalityCheckpoints implements upstream.Client.
+func (c *Client) GetFinalityCheckpoints(ctx context.Context) (checkpoints upstream.FinalityCheckpoints, err error) {
+	newCheckpointMember := func(name string, target *upstream.Checkpoint) member {
+		return newObjectMember(name, newTextMember("epoch", &target.Epoch), newTextMember("root", &target.Root))
+	}
+	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/states/head/finality_checkpoints"},
+		newFlagMember("execution_optimistic", &checkpoints.IsOptimistic),
+		newObjectMember("data", newCheckpointMember("previous_justified", &checkpoints.PreviousJustified),
+			newCheckpointMember("current_justified", &checkpoints.CurrentJustified), newCheckpointMember("finalized", &checkpoints.Finalized)))
+	return checkpoints, err
+}

@@ -1,0 +1,54 @@
+package beaconhttp_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+var headerMembers = fmt.Sprintf(`"root":"%s","canonical":true,"header":{"message":{"slot":"71","proposer_index":"63","parent_root":"%s"},"signature":"0x00"}`, duty.Root{1}, duty.Root{2})
+
+func TestHeadComesFromTheHeaderOrFromTheSyncStatus(t *testing.T) {
+	date := time.Unix(1606824023, 0).UTC()
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Date", date.Format(http.TimeFormat))
+		fmt.Fprint(w, map[string]string{
+			"/eth/v1/beacon/headers/head": `{"data":{` + headerMembers + `},"execution_optimistic":true}`,
+			"/eth/v1/node/syncing":        `{"data":{"head_slot":71,"sync_distance":0,"is_syncing":false,"is_optimistic":true,"el_offline":null}}`,
+		}[r.URL.Path])
+	})
+	for isFallback, expected := range map[bool]exchange.HeadHeader{
+		false: {Slot: 71, Block: duty.Root{1}, Parent: duty.Root{2}, IsOptimistic: true, Date: date},
+		true:  {Slot: 71, IsOptimistic: true, Date: date},
+	} {
+		if head := executeRequest(t, client, exchange.Request{Kind: exchange.FetchHead, IsFallback: isFallback}).Head; head != expected {
+			t.Errorf("isFallback %t: head = %+v, expected %+v", isFallback, head, expected)
+		}
+	}
+}
+
+func TestOnlyTheGenesisHeaderCanLackAParent(t *testing.T) {
+	request := exchange.Request{Kind: exchange.FetchHead}
+	withoutParent := strings.Replace(headerMembers, duty.Root{2}.String(), duty.Root{}.String(), 1)
+	checkFailure(t, fetchDocument(t, request, withoutParent), 200, "root or parent_root is zero")
+	if response := fetchDocument(t, request, strings.Replace(withoutParent, `"71"`, `"0"`, 1)); response.Err != nil {
+		t.Errorf("header of slot 0: %v", response.Err)
+	}
+}
+
+func TestFinalityHasTheCurrentJustifiedEpoch(t *testing.T) {
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/eth/v1/beacon/states/head/finality_checkpoints" {
+			fmt.Fprintf(w, `{"execution_optimistic":true,"finalized":false,"data":{"previous_justified":{"epoch":"8","root":"%[1]s"},
+				"current_justified":{"epoch":9,"root":"%[1]s"},"finalized":{"epoch":"7","root":"%[1]s"}}}`, testRoot)
+		}
+	})
+	if finality, expected := executeRequest(t, client, exchange.Request{Kind: exchange.FetchFinality}).Finality, (exchange.Finality{JustifiedEpoch: 9, IsOptimistic: true}); finality != expected {
+		t.Errorf("finality = %+v, expected %+v", finality, expected)
+	}
+}

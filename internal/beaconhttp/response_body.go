@@ -1,0 +1,74 @@
+package beaconhttp
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-faster/jx"
+)
+
+// Limits of a response body.
+const (
+	// A body has at most baseResponseBytes + maxRowBytes for each requested row. Real rows have 250 to 500 bytes.
+	baseResponseBytes = 1 << 20
+	maxRowBytes       = 2 << 10
+	// maxUnparsedBytes bounds the input between two rows, and thereby what the decoder buffers for one value.
+	maxUnparsedBytes = 1 << 20
+
+	maxReadBufferBytes = 64 << 10
+)
+
+// responseBody decodes a body as it arrives, and enforces the size limits.
+type responseBody struct {
+	reader      io.Reader
+	maxRowCount int
+	// byteCount counts the bytes read. lastRowByteCount is its value at the last row.
+	byteCount, lastRowByteCount int64
+	// err is the first error of Read other than io.EOF. The decoder can report that as a syntax error.
+	err error
+}
+
+// Read supplies the decoder.
+func (b *responseBody) Read(buffer []byte) (count int, err error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	count, err = io.ReadAtLeast(b.reader, buffer, 1)
+	b.byteCount += int64(count)
+	switch maxByteCount := baseResponseBytes + int64(b.maxRowCount)*maxRowBytes; {
+	case b.byteCount > maxByteCount:
+		b.err = fmt.Errorf("response body exceeds the limit of %d bytes", maxByteCount)
+	case b.byteCount-b.lastRowByteCount > maxUnparsedBytes:
+		b.err = fmt.Errorf("response body exceeds the limit of %d bytes between two rows", maxUnparsedBytes)
+	case !errors.Is(err, io.EOF):
+		b.err = err
+	}
+	return count, cmp.Or(b.err, err)
+}
+
+// readDocument requires that the body is one JSON object.
+func (b *responseBody) readDocument(members []member) error {
+	d := jx.Decode(b, min((b.maxRowCount+1)*maxRowBytes, maxReadBufferBytes))
+	err := readObject(d, members)
+	if b.byteCount == 0 {
+		err = errors.New("response body is empty")
+	} else if err == nil && d.Skip() != io.EOF { //nolint:errorlint // A wrapped io.EOF ends the body inside a second value.
+		err = errors.New("response body continues after its JSON value")
+	}
+	return cmp.Or(b.err, err)
+}
+
+// newRowsMember returns the member "data", an array of objects. It calls addRow after reading each with rowMembers.
+func (b *responseBody) newRowsMember(rowMembers []member, addRow func() error) member {
+	return member{name: "data", read: func(d *jx.Decoder) error {
+		return readArray(d, func(d *jx.Decoder) error {
+			if err := readObject(d, rowMembers); err != nil {
+				return err
+			}
+			b.lastRowByteCount = b.byteCount
+			return addRow()
+		})
+	}}
+}

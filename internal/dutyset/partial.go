@@ -1,0 +1,63 @@
+package dutyset
+
+import (
+	"maps"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// The methods in this file support requests that name only some validators, or that resume after a failure.
+
+// SelectValidators returns a registry of those of indices that r has confirmed. It serves only to build a set, which
+// then covers only them.
+func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
+	isKept := make([]bool, len(r.indices))
+	for _, index := range indices {
+		if position, found := slices.BinarySearch(r.indices, index); found {
+			isKept[position] = true
+		}
+	}
+	selection := &Registry{}
+	selection.keepMembers(r, isKept, r.clusters)
+	return selection
+}
+
+// IsActiveBetween reports whether the validator is managed and active in any epoch from firstEpoch to lastEpoch.
+func (r *Registry) IsActiveBetween(index duty.ValidatorIndex, firstEpoch, lastEpoch duty.Epoch) bool {
+	position, found := slices.BinarySearch(r.indices, index)
+	return found && r.lifetimes[position].activationEpoch <= lastEpoch && firstEpoch < r.lifetimes[position].exitEpoch
+}
+
+// ExcludeValidators records that the request leaves out these inactive validators, whose indices are sorted. The set
+// covers one of them only until a lookup shows it active.
+func (b *Builder) ExcludeValidators(indices []duty.ValidatorIndex) {
+	b.set.omitted = slices.Clone(indices)
+}
+
+// Clone returns an independent builder with the same rows.
+func (b *Builder) Clone() *Builder {
+	clone, set := *b, b.set.ReplaceDependentRoot(b.set.DependentRoot)
+	clone.set, clone.hasProposer = set, slices.Clone(b.hasProposer)
+	set.omitted, set.slots, set.syncIndices = slices.Clone(set.omitted), slices.Clone(set.slots), maps.Clone(set.syncIndices)
+	for offset := range set.slots {
+		view := &set.slots[offset]
+		view.set, view.rows = set, slices.Clone(view.rows)
+	}
+	return &clone
+}
+
+// Clone returns an independent builder with the same rows.
+func (b *LookupBuilder) Clone() *LookupBuilder {
+	clone, next := *b, *b.next
+	clone.next, clone.isConfirmed = &next, slices.Clone(b.isConfirmed)
+	next.conflicts, next.lifetimes = maps.Clone(next.conflicts), slices.Clone(next.lifetimes)
+	if b.added != nil {
+		clone.added = &Registry{}
+		clone.added.allocateColumns(len(b.previous.unconfirmed))
+		for position, cluster := range b.added.clusters {
+			clone.added.appendRow(b.added.getRow(position), cluster)
+		}
+	}
+	return &clone
+}

@@ -1,0 +1,107 @@
+package exchange_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+var errFailed = errors.New("failed")
+
+// step is one attempt: what it is expected to carry, its failure, and the expected advice.
+type step struct {
+	isFallback                bool
+	maxIDCount, progressCount int
+
+	statusCode, failedIDCount, completedIDCount int
+	advice                                      exchange.Advice
+}
+
+func newDutyRequest(endpoint dutyset.Endpoint, epoch duty.Epoch) exchange.Request {
+	return exchange.Request{Kind: exchange.FetchDuties, Endpoint: endpoint, Epoch: epoch, Spec: &duty.ChainSpec{FuluForkEpoch: 5}}
+}
+
+func runSteps(t *testing.T, negotiation *exchange.Negotiation, request exchange.Request, now time.Duration, steps ...step) {
+	t.Helper()
+	for position, expected := range steps {
+		negotiation.PrepareRequest(&request, now)
+		actual := expected
+		actual.isFallback, actual.maxIDCount, actual.progressCount = request.IsFallback, request.MaxIDCount, 0
+		if request.Progress != nil {
+			actual.progressCount = request.Progress.IDCount
+		}
+		response := exchange.Response{Err: errFailed, StatusCode: expected.statusCode, FailedIDCount: expected.failedIDCount}
+		if expected.completedIDCount > 0 {
+			response.Progress = &exchange.Progress{IDCount: expected.completedIDCount}
+		}
+		if actual.advice = negotiation.ObserveResponse(&request, &response, now); actual != expected {
+			t.Fatalf("%s attempt %d = %+v, expected %+v", request.Kind, position, actual, expected)
+		}
+	}
+}
+
+func TestFallbackSurvivesARateLimitUntilItIsRefusedOrExpires(t *testing.T) {
+	for _, request := range []exchange.Request{{Kind: exchange.FetchHead}, {Kind: exchange.LookUpValidators}, newDutyRequest(dutyset.ProposerEndpoint, 6)} {
+		var negotiation exchange.Negotiation
+		runSteps(t, &negotiation, request, 0,
+			step{statusCode: 429}, step{statusCode: 404, advice: exchange.Continue}, step{isFallback: true, statusCode: 429},
+			step{isFallback: true, statusCode: 400}, step{statusCode: 400, advice: exchange.Continue})
+		runSteps(t, &negotiation, request, exchange.NegotiationLifetime-1, step{isFallback: true})
+		runSteps(t, &negotiation, request, exchange.NegotiationLifetime, step{})
+	}
+}
+
+func TestRequestWithoutAFallbackBacksOff(t *testing.T) {
+	for _, request := range []exchange.Request{{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5), newDutyRequest(dutyset.PTCEndpoint, 6)} {
+		runSteps(t, &exchange.Negotiation{}, request, 0, step{statusCode: 404}, step{statusCode: 404})
+	}
+}
+
+func TestBatchesAreHalvedUntilTheSizeCannotBeTheCause(t *testing.T) {
+	runSteps(t, &exchange.Negotiation{}, newDutyRequest(dutyset.AttesterEndpoint, 6), 0,
+		step{statusCode: 413, failedIDCount: 61, advice: exchange.Continue}, step{maxIDCount: 31, statusCode: 413, failedIDCount: 31, advice: exchange.Continue},
+		step{maxIDCount: 16, statusCode: 413, failedIDCount: 16}, step{})
+}
+
+func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
+	var negotiation exchange.Negotiation
+	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
+	runSteps(t, &negotiation, request, 0, step{statusCode: 429, completedIDCount: 10, advice: exchange.Continue}, step{progressCount: 10, statusCode: 429, completedIDCount: 10})
+	otherList, otherSubset := request, request
+	otherList.Registry, otherSubset.Indices = &dutyset.Registry{}, []duty.ValidatorIndex{1}
+	for _, other := range []exchange.Request{otherList, otherSubset, newDutyRequest(dutyset.AttesterEndpoint, 7), newDutyRequest(dutyset.SyncEndpoint, 6)} {
+		runSteps(t, &negotiation, other, 0, step{})
+	}
+	runSteps(t, &negotiation, request, 0, step{progressCount: 10, statusCode: exchange.StatusInvalidResponse}, step{})
+}
+
+func TestFailingDutyRequestExcludesValidatorsAndThenRechecksThemOncePerEpoch(t *testing.T) {
+	var negotiation exchange.Negotiation
+	recheck, failure := step{isFallback: true, statusCode: 500, advice: exchange.RecheckValidators}, step{isFallback: true, statusCode: 500}
+	runSteps(t, &negotiation, newDutyRequest(dutyset.AttesterEndpoint, 6), 0, step{statusCode: 500}, recheck, failure)
+	runSteps(t, &negotiation, newDutyRequest(dutyset.AttesterEndpoint, 7), 0, recheck, failure)
+}
+
+func TestHeadTopicChangesOnRejectionOrOnSilenceWithoutAHead(t *testing.T) {
+	var topics exchange.TopicNegotiation
+	observe := func(event exchange.Event) func() { return func() { topics.ObserveEvent(&event) } }
+	for position, test := range []struct {
+		apply      func()
+		isFallback bool
+	}{
+		{observe(exchange.Event{Kind: exchange.StreamClosed, StatusCode: 429}), false},
+		{observe(exchange.Event{Kind: exchange.StreamClosed, StatusCode: 400}), true},
+		{observe(exchange.Event{Kind: exchange.Head}), true},
+		{topics.ObserveSilence, true},
+		{topics.ObserveSilence, false},
+		{topics.ObserveSilence, true},
+	} {
+		if test.apply(); topics.GetSubscription(0).IsFallback != test.isFallback {
+			t.Fatalf("IsFallback after step %d is %t", position, !test.isFallback)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/internal/adapter"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+var errRequestTimeout = fmt.Errorf("timeout of %s: %w", exchange.RequestTimeout, context.DeadlineExceeded)
+
+// startRequestTimer returns a context that ends when the timer expires, after exchange.RequestTimeout unless it is reset
+// or stopped. release frees both.
+func startRequestTimer(parent context.Context) (ctx context.Context, timer *time.Timer, release func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer = time.AfterFunc(exchange.RequestTimeout, func() { cancel(errRequestTimeout) })
+	return ctx, timer, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// SendRequest runs the request in a goroutine of its own.
+func (d *driver) SendRequest(request exchange.Request) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.cancelRequest[request.ID] = cancel
+	d.workers.Go(func() { d.executeRequest(ctx, request) })
+}
+
+func (d *driver) executeRequest(ctx context.Context, request exchange.Request) {
+	timedCtx, timer, release := startRequestTimer(ctx)
+	defer release()
+	startedAt := time.Now()
+	response := adapter.Execute(timedCtx, d.upstreams.clients[request.Upstream], request, func() {
+		timer.Reset(exchange.RequestTimeout)
+		d.sendInput(core.ResponseStarted{RequestID: request.ID})
+	})
+	if ctx.Err() == nil {
+		duration := time.Since(startedAt)
+		d.sendInput(response)
+		d.telemetry.ObserveRequest(d.upstreams.names[request.Upstream], request, response, duration)
+	}
+}
+
+// CancelRequest cancels a request's context, or releases it after the response.
+func (d *driver) CancelRequest(requestID uint64) {
+	if cancel := d.cancelRequest[requestID]; cancel != nil {
+		cancel()
+		delete(d.cancelRequest, requestID)
+	}
+}
+
+// OpenStream follows the event stream in a goroutine of its own. The timeout applies only until the stream opens,
+// because some servers send no keep-alive comments.
+func (d *driver) OpenStream(subscription exchange.Subscription) {
+	ctx, cancel := context.WithCancel(d.ctx)
+	d.cancelStream[subscription.Upstream] = cancel
+	d.workers.Go(func() {
+		defer cancel()
+		timedCtx, timer, release := startRequestTimer(ctx)
+		defer release()
+		adapter.FollowEvents(timedCtx, d.upstreams.clients[subscription.Upstream], subscription, func(event exchange.Event) {
+			timer.Stop()
+			d.sendInput(event)
+			if d.ctx.Err() == nil {
+				d.telemetry.ObserveStreamEvent(d.upstreams.names[subscription.Upstream], event)
+			}
+		})
+	})
+}
+
+func (d *driver) CloseStream(index int) { d.cancelStream[index]() }
