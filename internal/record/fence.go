@@ -29,10 +29,10 @@ type Fence struct {
 type FenceClock struct {
 	// BootID identifies the host's boot.
 	BootID uint64
-	// BootTime is the time of that boot according to the clock.
-	BootTime time.Time
-	// Uptime is the host's uptime when the fence was requested.
-	Uptime time.Duration
+	// ClockID identifies the accepted clock within that boot.
+	ClockID int64
+	// Counter is the unadjusted counter when the fence was requested.
+	Counter time.Duration
 }
 
 // SetDigest is the SHA-256 of a stored duty set: its endpoint, epoch, root, covered validators and duties.
