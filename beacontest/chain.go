@@ -59,6 +59,12 @@ func (c *Chain) GetSpec() *duty.ChainSpec {
 	return spec
 }
 
+// GetTime converts a time since genesis to an instant.
+func (c *Chain) GetTime(at time.Duration) time.Time { return c.config.GenesisTime.Add(at) }
+
+// GetElapsed converts an instant to the time since genesis.
+func (c *Chain) GetElapsed(instant time.Time) time.Duration { return instant.Sub(c.config.GenesisTime) }
+
 // GetSlot returns the slot in progress at time at, or 0 before genesis.
 func (c *Chain) GetSlot(at time.Duration) duty.Slot {
 	return duty.Slot(max(at, 0) / c.config.SlotDuration)

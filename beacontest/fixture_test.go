@@ -25,19 +25,14 @@ const (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-type testConfig struct {
-	Chain beacontest.ChainConfig
-	beacontest.NodeConfig
-}
-
 // newConfig returns a chain of 1,000 validators whose slot 100 (epoch 3) starts in the current second.
-func newConfig() testConfig {
-	return testConfig{Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000)}
+func newConfig() beacontest.Config {
+	return beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 1000)}
 }
 
-func newNode(t testing.TB, config testConfig) *beacontest.Node {
+func newNode(t testing.TB, config beacontest.Config) *beacontest.Node {
 	t.Helper()
-	node, err := beacontest.NewNode(newChain(t, config.Chain), config.NodeConfig)
+	node, err := beacontest.New(config)
 	require.NoError(t, err)
 	return node
 }

@@ -29,6 +29,21 @@ type Node struct {
 	counter       requestCounter
 }
 
+// Config defines a node together with its chain.
+type Config struct {
+	Chain ChainConfig `json:"chain"`
+	NodeConfig
+}
+
+// New is NewChain followed by NewNode. Nodes with equal chain configurations agree without communication.
+func New(config Config) (*Node, error) {
+	chain, err := NewChain(config.Chain)
+	if err != nil {
+		return nil, err
+	}
+	return NewNode(chain, config.NodeConfig)
+}
+
 // NewNode validates config and returns a node of chain.
 func NewNode(chain *Chain, config NodeConfig) (*Node, error) {
 	if err := config.Validate(); err != nil {

@@ -29,7 +29,7 @@ func (s nodeState) getDate() time.Time {
 	if s.config.OmitsDate {
 		return time.Time{}
 	}
-	return s.chain.config.GenesisTime.Add(s.localTime).Truncate(time.Second).UTC()
+	return s.chain.GetTime(s.localTime).Truncate(time.Second).UTC()
 }
 
 func (s nodeState) getGenesis() upstream.Genesis {

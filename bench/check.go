@@ -7,17 +7,17 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 // notificationDelay is the time after a reorg in which the node may not have received its event.
 const notificationDelay = 250 * time.Millisecond
 
 // checkRoot requires root to have been canonical at some time between start and end.
-func checkRoot(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, start, end time.Time) error {
+func checkRoot(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, start, end time.Time) error {
 	epoch := c.GetEpoch(slot)
-	if expected := c.GetCanonicalRoot(dutyType, epoch, end); root != expected && root != c.GetCanonicalRoot(dutyType, epoch, start.Add(-notificationDelay)) {
+	if expected := c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(end)); root != expected && root != c.GetCanonicalRoot(dutyType, epoch, c.GetElapsed(start)-notificationDelay) {
 		return fmt.Errorf("%s duties of slot %d have dependent root %s, expected %s", dutyType, slot, root, expected)
 	}
 	return nil
@@ -30,7 +30,7 @@ func isSameDefinition(a, b duty.Definition) bool {
 }
 
 // checkDefinitions requires definitions to be exactly those of validators.
-func checkDefinitions(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, validators []duty.ValidatorIndex, definitions []duty.Definition) error {
+func checkDefinitions(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root, validators []duty.ValidatorIndex, definitions []duty.Definition) error {
 	if len(definitions) != len(validators) {
 		return fmt.Errorf("slot %d has %d %s definitions, expected %d", slot, len(definitions), dutyType, len(validators))
 	}
@@ -43,12 +43,12 @@ func checkDefinitions(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root d
 	return nil
 }
 
-func listAssigned(c *chain.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
+func listAssigned(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
 	return slices.Sorted(c.GetDuties(dutyType, c.GetEpoch(slot), root).GetValidators(slot))
 }
 
 // checkResult checks the answer to an attester query that was sent at sentAt. Callers count unresolved answers.
-func checkResult(c *chain.Chain, slot duty.Slot, index duty.ValidatorIndex, result *duty.Result, sentAt time.Time) error {
+func checkResult(c *beacontest.Chain, slot duty.Slot, index duty.ValidatorIndex, result *duty.Result, sentAt time.Time) error {
 	if result.Status == duty.Unresolved {
 		return nil
 	}
@@ -63,7 +63,7 @@ func checkResult(c *chain.Chain, slot duty.Slot, index duty.ValidatorIndex, resu
 }
 
 // checkSetResult is checkResult for all attesters of a slot.
-func checkSetResult(c *chain.Chain, slot duty.Slot, result *duty.SetResult, sentAt time.Time) error {
+func checkSetResult(c *beacontest.Chain, slot duty.Slot, result *duty.SetResult, sentAt time.Time) error {
 	if result.Status == duty.Unresolved {
 		return nil
 	}
@@ -77,7 +77,7 @@ func checkSetResult(c *chain.Chain, slot duty.Slot, result *duty.SetResult, sent
 // streamChecker requires one subscription to deliver each slot in order, and each of its duties exactly once.
 // No reorg may change the duties of an epoch in progress.
 type streamChecker struct {
-	chain             *chain.Chain
+	chain             *beacontest.Chain
 	nextSlot, endSlot duty.Slot
 	// isReplay accepts expired events, which have no definitions.
 	isReplay bool
@@ -86,14 +86,14 @@ type streamChecker struct {
 	pending      [duty.TypeCount][]duty.ValidatorIndex
 }
 
-func newStreamChecker(c *chain.Chain, options duty.SubscribeOptions) *streamChecker {
+func newStreamChecker(c *beacontest.Chain, options duty.SubscribeOptions) *streamChecker {
 	listExpected := func(dutyType duty.Type, slot duty.Slot, root duty.Root) []duty.ValidatorIndex {
 		return listAssigned(c, dutyType, slot, root)
 	}
 	return &streamChecker{chain: c, nextSlot: *options.FromSlot, endSlot: *options.ToSlot + 1, listExpected: listExpected}
 }
 
-func getFinalRoot(c *chain.Chain, dutyType duty.Type, slot duty.Slot) duty.Root {
+func getFinalRoot(c *beacontest.Chain, dutyType duty.Type, slot duty.Slot) duty.Root {
 	return c.GetCanonicalRoot(dutyType, c.GetEpoch(slot), c.GetSlotStart(slot))
 }
 

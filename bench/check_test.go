@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
-func listCorrectEvents(c *chain.Chain, slot duty.Slot) []duty.Event {
+func listCorrectEvents(c *beacontest.Chain, slot duty.Slot) []duty.Event {
 	events := []duty.Event{{Kind: duty.SlotEvent, Slot: slot}}
 	for dutyType := range duty.PayloadAttester {
 		root := getFinalRoot(c, dutyType, slot)
@@ -26,7 +26,7 @@ func listCorrectEvents(c *chain.Chain, slot duty.Slot) []duty.Event {
 }
 
 func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
-	c := requireValue(chain.New(chain.NewConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	c := requireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
 	for name, modifyEvents := range map[string]func([]duty.Event) []duty.Event{
 		"correct":          func(e []duty.Event) []duty.Event { return e },
 		"missing event":    func(e []duty.Event) []duty.Event { return slices.Delete(e, 2, 3) },
@@ -49,7 +49,7 @@ func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
 }
 
 func TestCheckResultRejectsWrongAndStaleAnswers(t *testing.T) {
-	c := requireValue(chain.New(chain.NewConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	c := requireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
 	event := listCorrectEvents(c, startSlot)[1+duty.Attester]
 	for index, result := range []duty.Result{
 		{Status: duty.Assigned, DependentRoot: event.DependentRoot, Definition: event.Definitions[0]},

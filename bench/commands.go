@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/store"
 )
 
@@ -33,7 +33,7 @@ func measureCommands(w *worker) {
 		var set duty.SetResult
 		exitOnError(json.Unmarshal(w.timeCommand("query_set", arguments...), &set))
 		var result duty.Result
-		exitOnError(json.Unmarshal(w.timeCommand("query_key", append(arguments, chain.GetPublicKey(index).String())...), &result))
+		exitOnError(json.Unmarshal(w.timeCommand("query_key", append(arguments, beacontest.GetPublicKey(index).String())...), &result))
 		if set.Status == duty.Unresolved || result.Status == duty.Unresolved {
 			exitOnError(fmt.Errorf("slot %d is unresolved without a reorg", slot))
 		}
@@ -62,7 +62,7 @@ func (w *worker) measureRecords() {
 		{"cluster", selected.Cluster, func(_ duty.Slot, index duty.ValidatorIndex) bool {
 			return validators[index].Cluster == selected.Cluster
 		}},
-		{"validator", chain.GetPublicKey(selected.Index).String(), func(_ duty.Slot, index duty.ValidatorIndex) bool { return index == selected.Index }},
+		{"validator", beacontest.GetPublicKey(selected.Index).String(), func(_ duty.Slot, index duty.ValidatorIndex) bool { return index == selected.Index }},
 	} {
 		output := w.timeCommand("records_"+filter.name, "records", "--data-dir", w.newConfig().DataDir, "--"+filter.name, filter.value)
 		exitOnError(w.checkRecords(slices.Collect(bytes.Lines(output)), attesters, filter.isSelected))
@@ -104,7 +104,7 @@ func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.Vali
 		}
 		header := duty.Event{
 			ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester, Status: duty.Fired, DependentRoot: root,
-			Slot: slot, Epoch: w.chain.GetEpoch(slot), SlotStart: w.chain.GetSlotStart(slot), SlotEnd: w.chain.GetSlotStart(slot + 1),
+			Slot: slot, Epoch: w.chain.GetEpoch(slot), SlotStart: w.chain.GetSpec().SlotStart(slot), SlotEnd: w.chain.GetSpec().SlotStart(slot + 1),
 		}
 		exitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}), s.Maintain(0)))
 		attesters = append(attesters, rows.Validators)

@@ -19,9 +19,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 type listFormat string
@@ -45,7 +45,7 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 	var list []byte
 	for _, validator := range w.listValidators() {
 		if format == publicKeyList {
-			validator.PublicKey = chain.GetPublicKey(validator.Index)
+			validator.PublicKey = beacontest.GetPublicKey(validator.Index)
 		}
 		list = fmt.Appendf(list, "%s,%s\n", validator, validator.Cluster)
 	}

@@ -15,8 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 const queryConnectionCount = 64
@@ -100,14 +100,14 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 // that the worker spends decoding events and collecting their garbage.
 type openLoopConfig struct {
 	Instance instance
-	Chain    chain.Config
+	Chain    beacontest.ChainConfig
 	Address  string
 	IsFloor  bool
 	EndTime  time.Time
 }
 
 func runOpenLoop(config openLoopConfig) {
-	w := &worker{instance: config.Instance, chain: requireValue(chain.New(config.Chain))}
+	w := &worker{instance: config.Instance, chain: requireValue(beacontest.NewChain(config.Chain))}
 	load := queryLoad{worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: loadedQueriesPerSecond / w.Divisor}
 	ctx, cancel := context.WithDeadline(context.Background(), config.EndTime)
 	defer cancel()

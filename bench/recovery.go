@@ -28,12 +28,13 @@ func measureReorgs(w *worker, latency latencyModel) {
 	d := w.startDaemon(latency)
 	end := time.Now().Add(w.getMeasuredDuration())
 	for _, reorg := range w.chain.GetConfig().Reorgs {
-		if reorg.Time.Before(end.Add(-w.getMeasuredDuration())) || reorg.Time.After(end) {
+		reorgTime := w.chain.GetTime(reorg.At)
+		if reorgTime.Before(end.Add(-w.getMeasuredDuration())) || reorgTime.After(end) {
 			continue
 		}
-		time.Sleep(time.Until(reorg.Time))
+		time.Sleep(time.Until(reorgTime))
 		waitUntil("a query has the new root", func() bool { return w.hasCanonicalAnswer(d) })
-		w.addDuration("fresh", time.Since(reorg.Time))
+		w.addDuration("fresh", time.Since(reorgTime))
 		if latency == noLatency {
 			time.Sleep(slotDuration / 4)
 			w.addDuration("floor_upstream", w.measureAttesterRequest())
@@ -51,8 +52,8 @@ func measureReorgs(w *worker, latency latencyModel) {
 // hasCanonicalAnswer queries one attester of the current slot.
 func (w *worker) hasCanonicalAnswer(d *daemon) bool {
 	now := time.Now()
-	slot := w.chain.GetSlot(now)
-	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), now)
+	slot := w.chain.GetSlot(w.chain.GetElapsed(now))
+	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), w.chain.GetElapsed(now))
 	index := listAssigned(w.chain, duty.Attester, slot, root)[0]
 	result := requireValue(d.newClient().QueryDuty(context.Background(), duty.Attester, slot, index))
 	exitOnError(checkResult(w.chain, slot, index, &result, now))

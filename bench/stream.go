@@ -80,7 +80,7 @@ func decodeEvent(data []byte) *duty.Event {
 func (w *worker) recordStream(d *daemon, options duty.SubscribeOptions) {
 	events := d.openEvents(options, w.getStreamBufferSize(), checkDelay)
 	// The stream ends at the last slot's deadline, so the interval starts at a deadline too.
-	time.Sleep(time.Until(w.chain.GetSlotStart(*options.FromSlot).Add(-w.getMaxDrift())))
+	time.Sleep(time.Until(w.chain.GetSpec().SlotStart(*options.FromSlot).Add(-w.getMaxDrift())))
 	initialCPUSeconds := d.readCPUSeconds()
 	w.recordLag(options, events)
 	w.addValues("cpu_per_epoch_s", (d.readCPUSeconds()-initialCPUSeconds)*slotsPerEpoch/float64(w.SlotCount))

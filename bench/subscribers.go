@@ -33,7 +33,7 @@ func measureLoadedStream(w *worker) {
 	options := w.selectMeasuredSlots()
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	node := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: w.chain.GetSlotStart(*options.ToSlot + 1)}
+	node := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: w.chain.GetSpec().SlotStart(*options.ToSlot + 1)}
 	floor := node
 	floor.Address, floor.IsFloor = startServer(floorRole, floorConfig{}), true
 	group.Go(func() { exitOnError(w.collectSamples("", queryRole, node)) })
@@ -55,7 +55,7 @@ func (w *worker) repeatReplays(ctx context.Context, d *daemon, firstSlot duty.Sl
 		}
 		return validators.([]duty.ValidatorIndex)
 	}
-	time.Sleep(time.Until(w.chain.GetSlotStart(firstSlot + 1)))
+	time.Sleep(time.Until(w.chain.GetSpec().SlotStart(firstSlot + 1)))
 	for ticks := time.Tick(replayInterval); ctx.Err() == nil; <-ticks {
 		start, slot := time.Now(), w.getCurrentSlot()
 		options := duty.SubscribeOptions{FromSlot: new(max(firstSlot, slot-replaySlotCount)), ToSlot: new(slot - 1)}

@@ -11,9 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 type latencyModel bool
@@ -29,7 +28,8 @@ const (
 )
 
 func (w *worker) startUpstream(latency latencyModel) {
-	config := beaconnode.Config{Chain: w.chain.GetConfig(), Seed: rand.Uint64()}
+	config := beacontest.Config{Chain: w.chain.GetConfig()}
+	config.Seed = rand.Uint64()
 	if latency == tailLatency {
 		config.LatencyP50, config.LatencyP99 = 150*time.Millisecond, 3*time.Second
 	}
@@ -42,23 +42,23 @@ func (w *worker) scheduleReorgs(epochOffset duty.Epoch) {
 	endSlot := startSlot + duty.Slot(w.SlotCount) + duty.Slot(waitTimeout/slotDuration)
 	for slot := duty.Slot(startSlot); slot < endSlot; slot += reorgIntervalSlots {
 		if slot%slotsPerEpoch < slotsPerEpoch-2 {
-			instant := w.chain.GetSlotStart(slot).Add(rand.N(slotDuration))
+			instant := w.chain.GetSlotStart(slot) + rand.N(slotDuration)
 			depth := w.chain.GetReorgDepth(duty.Attester, w.chain.GetEpoch(slot)+epochOffset, instant)
-			w.chain = requireValue(w.chain.AddReorg(chain.Reorg{Time: instant, Depth: depth}))
+			w.chain = requireValue(w.chain.AddReorg(beacontest.Reorg{At: instant, Depth: depth}))
 		}
 	}
 }
 
 // fetchCounter counts the requests for attester sets, and the distinct sets that they ask for.
 type fetchCounter struct {
-	*beaconnode.Node
+	*beacontest.Node
 	mutex        sync.Mutex
 	requestCount int
 	roots        map[duty.Root]bool
 }
 
 func newUpstreamHandler() http.Handler {
-	counter := &fetchCounter{Node: requireValue(beaconnode.New(readConfig[beaconnode.Config]())), roots: map[duty.Root]bool{}}
+	counter := &fetchCounter{Node: requireValue(beacontest.New(readConfig[beacontest.Config]())), roots: map[duty.Root]bool{}}
 	mux := http.NewServeMux()
 	mux.Handle("/", counter.Node)
 	mux.HandleFunc("POST /eth/v1/validator/duties/attester/{epoch}", counter.countRequest)
@@ -73,7 +73,7 @@ func (c *fetchCounter) countRequest(writer http.ResponseWriter, request *http.Re
 	if _, err := body.Peek(maxProbeBodySize); err == nil {
 		c.mutex.Lock()
 		c.requestCount++
-		c.roots[c.GetChain().GetCanonicalRoot(duty.Attester, epoch, time.Now())] = true
+		c.roots[c.GetChain().GetCanonicalRoot(duty.Attester, epoch, c.Now())] = true
 		c.mutex.Unlock()
 	}
 	forwarded := request.WithContext(request.Context())

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -46,17 +46,17 @@ type instance struct {
 type worker struct {
 	instance
 	sampleSet
-	chain           *chain.Chain
+	chain           *beacontest.Chain
 	upstreamAddress string
 }
 
 func runInstance(i instance) {
 	// Odd instances are half a slot ahead, so a floor meets the same interference from other instances as its node.
 	genesisTime := time.Now().Truncate(slotDuration).Add(-startSlot*slotDuration - time.Duration(i.Index%2)*time.Second)
-	config := chain.NewConfig(rand.Uint64(), genesisTime, uint64(i.ValidatorCount))
+	config := beacontest.NewChainConfig(rand.Uint64(), genesisTime, uint64(i.ValidatorCount))
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
-	w := &worker{instance: i, chain: requireValue(chain.New(config))}
+	w := &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
 	cases := slices.Concat(listSteadyCases(), listBurstCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
 	exitOnError(json.NewEncoder(os.Stdout).Encode(w.series))
@@ -67,7 +67,7 @@ func getClusterID(index int) string { return fmt.Sprint("cluster-", index) }
 // listValidators gives each cluster one validator, and distributes the others by Zipf's law.
 func (w *worker) listValidators() []duty.Validator {
 	validators, clusterCount := make([]duty.Validator, w.ValidatorCount), w.ValidatorCount/meanClusterSize
-	sizes, random := scenario.NewZipf(clusterCount, 1), rand.New(rand.NewPCG(w.chain.GetConfig().Seed, 0))
+	sizes, random := plan.NewZipf(clusterCount, 1), rand.New(rand.NewPCG(w.chain.GetConfig().Seed, 0))
 	for rank, index := range random.Perm(w.ValidatorCount) {
 		if rank >= clusterCount {
 			rank = sizes.DrawRank(random)
@@ -97,10 +97,10 @@ func (w *worker) getDueOffset(dutyType duty.Type) time.Duration {
 
 // getDueTime is computed from the chain, so that no lag depends on a time that the node reports.
 func (w *worker) getDueTime(dutyType duty.Type, slot duty.Slot) time.Time {
-	return w.chain.GetSlotStart(slot).Add(w.getDueOffset(dutyType))
+	return w.chain.GetSpec().SlotStart(slot).Add(w.getDueOffset(dutyType))
 }
 
-func (w *worker) getCurrentSlot() duty.Slot { return w.chain.GetSlot(time.Now()) }
+func (w *worker) getCurrentSlot() duty.Slot { return w.chain.GetSlot(w.chain.GetElapsed(time.Now())) }
 
 // selectMeasuredSlots returns a subscription to SlotCount slots, from the next one on.
 func (w *worker) selectMeasuredSlots() duty.SubscribeOptions {

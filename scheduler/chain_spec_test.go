@@ -3,19 +3,19 @@ package scheduler_test
 import (
 	"testing"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestFirstStartAdoptsAForkThatThePreferredUpstreamLacks(t *testing.T) {
 	const forkEpoch duty.Epoch = 20
-	runWithFixture(t, 2, func(c *beaconnode.Config) { c.Chain.GloasEpoch = forkEpoch }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 2, func(c *beacontest.Config) { c.Chain.GloasEpoch = forkEpoch }, func(t *testing.T, f *fixture) {
 		outdatedChain := f.getChain().GetConfig()
 		outdatedChain.GloasEpoch = duty.FarFutureEpoch
-		outdatedNode, err := beaconnode.New(beaconnode.Config{Chain: outdatedChain})
+		outdatedNode, err := beacontest.New(beacontest.Config{Chain: outdatedChain})
 		require.NoError(t, err)
-		f.config.HTTPClient.Transport.(beaconnode.Transport)["beacon0.test"] = outdatedNode
+		f.config.HTTPClient.Transport.(beacontest.Transport)["beacon0.test"] = outdatedNode
 		f.startScheduler()
 		// The first spec is checked, because a later spec request would correct it.
 		spec, isKnown := f.scheduler.GetChainSpec()

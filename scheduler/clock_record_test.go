@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/test/require"
 )
 
-func configureMainnetSlots(config *beaconnode.Config) {
+func configureMainnetSlots(config *beacontest.Config) {
 	config.Chain.SlotDuration = 12 * time.Second
 	config.Chain.GenesisTime = time.Now().Add(-time.Duration(startSlot) * config.Chain.SlotDuration)
 }

@@ -9,9 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -97,15 +96,15 @@ func ExampleScheduler_SetValidators() {
 // newExampleConfig configures the only validator of a simulated chain, which is at slot 96.
 func newExampleConfig() (config scheduler.Config, removeDirectories func()) {
 	const slotDuration = 2 * time.Second
-	chainConfig := chain.NewConfig(1, time.Now().Add(-96*slotDuration).Truncate(time.Second), 1)
+	chainConfig := beacontest.NewChainConfig(1, time.Now().Add(-96*slotDuration).Truncate(time.Second), 1)
 	chainConfig.SlotDuration = slotDuration
-	node, err := beaconnode.New(beaconnode.Config{Chain: chainConfig})
+	node, err := beacontest.New(beacontest.Config{Chain: chainConfig})
 	exitOnError(err)
 	directory, err := os.MkdirTemp("", "dutyd-example-")
 	exitOnError(err)
 	return scheduler.Config{
 		BeaconNodes: []string{"http://beacon"},
-		HTTPClient:  node.NewClient(),
+		HTTPClient:  node.NewHTTPClient(),
 		Validators:  []duty.Validator{{Index: 0, Cluster: "alpha"}},
 		DataDir:     filepath.Join(directory, "data"),
 		RuntimeDir:  filepath.Join(directory, "runtime"),

@@ -6,23 +6,23 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestEveryDutyFiresOnEachFork(t *testing.T) {
-	for name, configure := range map[string]func(*beaconnode.Config){
+	for name, configure := range map[string]func(*beacontest.Config){
 		"fulu":              nil,
-		"fulu with v1 only": func(c *beaconnode.Config) { c.V1Only = true },
-		"before fulu": func(c *beaconnode.Config) {
+		"fulu with v1 only": func(c *beacontest.Config) { c.V1Only = true },
+		"before fulu": func(c *beacontest.Config) {
 			c.Chain.FuluEpoch, c.ClockOffset = duty.FarFutureEpoch, -500*time.Millisecond
 		},
-		"across the fulu fork":  func(c *beaconnode.Config) { c.Chain.FuluEpoch = 11 },
-		"across the gloas fork": func(c *beaconnode.Config) { c.Chain.GloasEpoch = 11 },
-		"across a sync period":  func(c *beaconnode.Config) { c.Chain.EpochsPerSyncPeriod = 11 },
-		"rare and late blocks":  func(c *beaconnode.Config) { c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.7, 0.5 },
+		"across the fulu fork":  func(c *beacontest.Config) { c.Chain.FuluEpoch = 11 },
+		"across the gloas fork": func(c *beacontest.Config) { c.Chain.GloasEpoch = 11 },
+		"across a sync period":  func(c *beacontest.Config) { c.Chain.EpochsPerSyncPeriod = 11 },
+		"rare and late blocks":  func(c *beacontest.Config) { c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.7, 0.5 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 2, configure, func(_ *testing.T, f *fixture) {
@@ -90,7 +90,7 @@ func TestMovedAttestationDoesNotFireAgain(t *testing.T) {
 				t.Fatalf("outcomes %v, expected already_fired and fired", listOutcomes(events))
 			}
 			reported := slices.Sorted(slices.Values(slices.Concat(events[0].Validators, events[1].Validators)))
-			if expected := f.listAssigned(duty.Attester, boundarySlot+20, time.Now()); !slices.Equal(reported, expected) {
+			if expected := f.listAssigned(duty.Attester, boundarySlot+20, f.getElapsed()); !slices.Equal(reported, expected) {
 				t.Fatalf("reported validators %v, expected %v", reported, expected)
 			}
 		})
@@ -113,7 +113,7 @@ func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
 }
 
 func TestDutyOffsetsOverrideAndDisableTypes(t *testing.T) {
-	runWithFixture(t, 1, func(c *beaconnode.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
 		f.config.DutyOffsets = map[duty.Type]time.Duration{duty.PayloadAttester: 1200 * time.Millisecond, duty.SyncContribution: 1500 * time.Millisecond}
 		f.startScheduler()
 		f.sleepUntil(startSlot+3, 0)

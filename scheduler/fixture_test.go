@@ -14,9 +14,8 @@ import (
 
 	"go.uber.org/goleak"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -37,7 +36,7 @@ var defaultTypes = []duty.Type{duty.Proposer, duty.Attester, duty.Aggregator, du
 // fixture is one operator with simulated upstreams, in virtual time. The operator manages every validator.
 type fixture struct {
 	t      *testing.T
-	nodes  []*beaconnode.Node
+	nodes  []*beacontest.Node
 	config scheduler.Config
 
 	scheduler     *scheduler.Scheduler
@@ -54,22 +53,23 @@ type delivery struct {
 }
 
 // runWithFixture runs test in virtual time. configure can be nil.
-func runWithFixture(t *testing.T, upstreamCount int, configure func(*beaconnode.Config), test func(*testing.T, *fixture)) {
+func runWithFixture(t *testing.T, upstreamCount int, configure func(*beacontest.Config), test func(*testing.T, *fixture)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		nodeConfig := beaconnode.Config{Chain: chain.NewConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), 640), LatencyP50: 20 * time.Millisecond}
+		nodeConfig := beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(startSlot)*slotDuration), 640)}
+		nodeConfig.LatencyP50 = 20 * time.Millisecond
 		nodeConfig.Chain.SlotDuration, nodeConfig.Chain.SyncCommitteeSize, nodeConfig.Chain.PayloadCommitteeSize = slotDuration, 16, 4
 		if configure != nil {
 			configure(&nodeConfig)
 		}
-		transport := beaconnode.Transport{}
+		transport := beacontest.Transport{}
 		f := &fixture{t: t, config: scheduler.Config{
 			DataDir: t.TempDir(), RuntimeDir: t.TempDir(), FaultFile: filepath.Join(t.TempDir(), "faults.json"),
 			HTTPClient: &http.Client{Transport: transport}, Validators: listValidators(int(nodeConfig.Chain.ValidatorCount)),
 		}}
 		for index := range upstreamCount {
 			nodeConfig.Seed = uint64(index)
-			node, err := beaconnode.New(nodeConfig)
+			node, err := beacontest.New(nodeConfig)
 			require.NoError(t, err)
 			host := fmt.Sprintf("beacon%d.test", index)
 			transport[host], f.nodes, f.config.BeaconNodes = node, append(f.nodes, node), append(f.config.BeaconNodes, "http://"+host)
@@ -128,29 +128,30 @@ func (f *fixture) setFaults(content string) {
 	}
 }
 
-func (f *fixture) getChain() *chain.Chain { return f.nodes[len(f.nodes)-1].GetChain() }
+func (f *fixture) getChain() *beacontest.Chain { return f.nodes[len(f.nodes)-1].GetChain() }
+
+// getElapsed returns the true time since genesis.
+func (f *fixture) getElapsed() time.Duration { return f.nodes[0].Now() }
 
 // sleepUntil advances virtual time to offset into slot, and lets every goroutine finish its work.
 func (f *fixture) sleepUntil(slot duty.Slot, offset time.Duration) {
-	time.Sleep(time.Until(f.getChain().GetSlotStart(slot).Add(offset)))
+	time.Sleep(f.getChain().GetSlotStart(slot) + offset - f.getElapsed())
 	synctest.Wait()
 }
 
 // injectReorg changes the attester duties of the current epoch on all upstreams.
 func (f *fixture) injectReorg() {
-	truth, now := f.getChain(), time.Now()
-	reorg := chain.Reorg{Time: now, Depth: truth.GetReorgDepth(duty.Attester, truth.GetEpoch(truth.GetSlot(now)), now)}
+	truth, now := f.getChain(), f.getElapsed()
+	reorg := beacontest.Reorg{At: now, Depth: truth.GetReorgDepth(duty.Attester, truth.GetEpoch(truth.GetSlot(now)), now)}
 	for _, node := range f.nodes {
 		require.NoError(f.t, node.InjectReorg(reorg))
 	}
 	synctest.Wait()
 }
 
-func (f *fixture) countRequests(endpoint beaconnode.Endpoint) (requestCount uint64) {
+func (f *fixture) countRequests(endpoint beacontest.Endpoint) (requestCount uint64) {
 	for _, node := range f.nodes {
-		for _, count := range node.GetRequestCounts() {
-			requestCount += count.Requests[endpoint]
-		}
+		requestCount += node.CountRequests(endpoint)
 	}
 	return requestCount
 }
@@ -165,7 +166,7 @@ func (f *fixture) listDutyEvents(dutyType duty.Type, slot duty.Slot) []delivery 
 	return slices.DeleteFunc(f.listDeliveries(), func(d delivery) bool { return d.Kind != duty.DutyEvent || d.Type != dutyType || d.Slot != slot })
 }
 
-func (f *fixture) listAssigned(dutyType duty.Type, slot duty.Slot, instant time.Time) []duty.ValidatorIndex {
+func (f *fixture) listAssigned(dutyType duty.Type, slot duty.Slot, instant time.Duration) []duty.ValidatorIndex {
 	truth := f.getChain()
 	epoch := truth.GetEpoch(slot)
 	return slices.Sorted(truth.GetDuties(dutyType, epoch, truth.GetCanonicalRoot(dutyType, epoch, instant)).GetValidators(slot))
@@ -222,7 +223,7 @@ func (f *fixture) assertSafety() {
 		if event.Status != duty.Fired {
 			continue
 		}
-		if f.getChain().GetSlot(event.receivedAt) != event.Slot || event.Slot != lastSlot {
+		if f.getChain().GetSlot(f.getChain().GetElapsed(event.receivedAt)) != event.Slot || event.Slot != lastSlot {
 			f.t.Fatalf("%s of slot %d fired %s after the slot's start, following slot event %d", event.Type, event.Slot, event.receivedAt.Sub(event.SlotStart), lastSlot)
 		}
 		for _, validator := range event.Validators {
@@ -249,7 +250,7 @@ func (f *fixture) queryAttesters(slot duty.Slot) duty.Reason {
 	for definition := range result.Definitions.Values() {
 		answered = append(answered, definition.ValidatorIndex)
 	}
-	if expected := f.listAssigned(duty.Attester, slot, time.Now()); !slices.Equal(answered, expected) {
+	if expected := f.listAssigned(duty.Attester, slot, f.getElapsed()); !slices.Equal(answered, expected) {
 		f.t.Fatalf("attesters of slot %d: answered %v, expected %v", slot, answered, expected)
 	}
 	return ""
@@ -258,7 +259,7 @@ func (f *fixture) queryAttesters(slot duty.Slot) duty.Reason {
 func (f *fixture) assertQueryReason(slot duty.Slot, expected duty.Reason) {
 	f.t.Helper()
 	if reason := f.queryAttesters(slot); reason != expected {
-		f.t.Fatalf("attesters of slot %d in slot %d: reason %q, expected %q", slot, f.getChain().GetSlot(time.Now()), reason, expected)
+		f.t.Fatalf("attesters of slot %d in slot %d: reason %q, expected %q", slot, f.getChain().GetSlot(f.getElapsed()), reason, expected)
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -50,7 +50,7 @@ func TestRunRefusesTheStoreOfAnotherChain(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+1, 0)
 		f.stopScheduler()
-		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultOtherChain}))
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain}))
 		assertRunFails(t, f.config, "data-dir belongs to the chain")
 	})
 }
@@ -62,7 +62,7 @@ func TestCancellationStopsEverythingWithin100Milliseconds(t *testing.T) {
 		require.NoError(t, err)
 		defer blocked.Close()
 		f.sleepUntil(startSlot+1, 0)
-		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang}))
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultHang}))
 		f.sleepUntil(startSlot+4, 600*time.Millisecond)
 		f.setFaults(`{"sync_latency_ms": 400}`)
 		f.sleepUntil(startSlot+4, 700*time.Millisecond)

@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -24,7 +23,7 @@ func TestRestartLooksUpValidatorsOnlyWithoutAValidCache(t *testing.T) {
 			}
 			f.startScheduler()
 			f.sleepUntil(startSlot+2*duty.Slot(run+1), 0)
-			if count := f.countRequests(beaconnode.EndpointValidators); count != expectedCount {
+			if count := f.countRequests(beacontest.EndpointValidators); count != expectedCount {
 				t.Errorf("%d lookups after run %d, expected %d", count, run, expectedCount)
 			}
 			f.stopScheduler()
@@ -34,8 +33,8 @@ func TestRestartLooksUpValidatorsOnlyWithoutAValidCache(t *testing.T) {
 }
 
 func TestRestartFindsChangesSinceTheCacheWasWritten(t *testing.T) {
-	configure := func(c *beaconnode.Config) {
-		c.Chain.Lifecycles = map[duty.ValidatorIndex]chain.Lifecycle{
+	configure := func(c *beacontest.Config) {
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
 			200: {DepositEpoch: 11, ActivationEpoch: 16, ExitEpoch: duty.FarFutureEpoch},
 			201: {ExitEpoch: 17},
 		}
@@ -60,7 +59,7 @@ func TestRestartFindsChangesSinceTheCacheWasWritten(t *testing.T) {
 }
 
 func TestRecoveredRecordWaitsForValidatorsThatTheCacheLacks(t *testing.T) {
-	runWithFixture(t, 1, func(c *beaconnode.Config) { c.LatencyP50 = 0 }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.LatencyP50 = 0 }, func(t *testing.T, f *fixture) {
 		all := f.config.Validators
 		f.config.Validators = all[:100]
 		f.startScheduler()
@@ -74,7 +73,7 @@ func TestRecoveredRecordWaitsForValidatorsThatTheCacheLacks(t *testing.T) {
 		for _, path := range paths {
 			require.NoError(t, os.Remove(path))
 		}
-		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultHang, Endpoint: beaconnode.EndpointValidators, End: time.Now().Add(300 * time.Millisecond)}))
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Endpoint: beacontest.EndpointValidators, End: f.getElapsed() + 300*time.Millisecond}))
 		f.config.Validators, f.deliveries = all, nil
 		f.startScheduler()
 		f.sleepUntil(startSlot+6, 0)

@@ -5,9 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -23,10 +22,10 @@ func TestQueryResults(t *testing.T) {
 			f.assertQueryReason(slot, reason)
 		}
 
-		s, index := f.scheduler, f.listAssigned(duty.Attester, boundarySlot, time.Now())[0]
-		root := f.getChain().GetCanonicalRoot(duty.Attester, 11, time.Now())
+		s, index := f.scheduler, f.listAssigned(duty.Attester, boundarySlot, f.getElapsed())[0]
+		root := f.getChain().GetCanonicalRoot(duty.Attester, 11, f.getElapsed())
 		committee, _ := f.getChain().GetDuties(duty.Attester, 11, root).GetCommittee(index)
-		result := s.QueryDutyByPublicKey(duty.Aggregator, boundarySlot, chain.GetPublicKey(index))
+		result := s.QueryDutyByPublicKey(duty.Aggregator, boundarySlot, beacontest.GetPublicKey(index))
 		if d := result.Definition; result.Status != duty.Assigned || result.DependentRoot != root || d.ValidatorIndex != index || d.Slot != boundarySlot ||
 			d.CommitteeLength != committee.Length || d.ValidatorCommitteeIndex != committee.MemberIndex {
 			t.Errorf("assigned validator: %+v, expected committee %+v", result, committee)
@@ -51,7 +50,7 @@ func TestQueryResults(t *testing.T) {
 }
 
 func TestQueriesDoNotWaitForASlowFetch(t *testing.T) {
-	configure := func(c *beaconnode.Config) { c.Chain.ValidatorCount, c.LatencyP50 = 40_000, 3*time.Second }
+	configure := func(c *beacontest.Config) { c.Chain.ValidatorCount, c.LatencyP50 = 40_000, 3*time.Second }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot, 0)
@@ -72,11 +71,11 @@ func TestQueriesDoNotWaitForASlowFetch(t *testing.T) {
 }
 
 func TestReorgNeverYieldsAStaleAnswer(t *testing.T) {
-	for name, faults := range map[string][]beaconnode.Fault{
+	for name, faults := range map[string][]beacontest.Fault{
 		"healthy":                 nil,
-		"old branch answers":      {{Kind: beaconnode.FaultOldBranch, Delay: 3 * time.Second}},
-		"chain_reorg only":        {{Kind: beaconnode.FaultReorgWithoutHead}},
-		"chain_reorg, old branch": {{Kind: beaconnode.FaultReorgWithoutHead}, {Kind: beaconnode.FaultOldBranch, Delay: 3 * time.Second}},
+		"old branch answers":      {{Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second}},
+		"chain_reorg only":        {{Kind: beacontest.FaultReorgWithoutHead}},
+		"chain_reorg, old branch": {{Kind: beacontest.FaultReorgWithoutHead}, {Kind: beacontest.FaultOldBranch, Delay: 3 * time.Second}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
@@ -106,21 +105,21 @@ func TestReorgThatChangesNoRootCausesNoRefetch(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+4, time.Second)
-		requestCount := f.countRequests(beaconnode.EndpointProposer)
-		require.NoError(t, f.nodes[0].InjectReorg(chain.Reorg{Depth: 2}))
+		requestCount := f.countRequests(beacontest.EndpointProposer)
+		require.NoError(t, f.nodes[0].InjectReorg(beacontest.Reorg{Depth: 2}))
 		repeatFor(3*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
-		if added := f.countRequests(beaconnode.EndpointProposer) - requestCount; added != 0 {
+		if added := f.countRequests(beacontest.EndpointProposer) - requestCount; added != 0 {
 			t.Errorf("%d proposer requests followed the reorg, expected 0", added)
 		}
 	})
 }
 
 func TestUnannouncedReorgIsStaleForAtMostOneLease(t *testing.T) {
-	for _, kind := range []beaconnode.FaultKind{beaconnode.FaultHang, beaconnode.FaultStreamStalled} {
+	for _, kind := range []beacontest.FaultKind{beacontest.FaultHang, beacontest.FaultStreamStalled} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, time.Second)
-			require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind}))
+			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: kind}))
 			f.injectReorg()
 			time.Sleep(slotDuration + 3*time.Second)
 			repeatFor(4*slotDuration, func() { f.queryAttesters(startSlot) })

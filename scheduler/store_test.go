@@ -39,7 +39,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 				f.stopScheduler()
 				f.startScheduler()
 				f.sleepUntil(startSlot+6, 0)
-				if status := f.scheduler.GetStatus(); status.Ready || !status.Store.FencedUntil.Equal(f.getChain().GetSlotStart(boundarySlot)) {
+				if status := f.scheduler.GetStatus(); status.Ready || !status.Store.FencedUntil.Equal(f.getChain().GetSpec().SlotStart(boundarySlot)) {
 					t.Errorf("ready %t and fenced until %s, expected a fence until the next epoch", status.Ready, status.Store.FencedUntil)
 				}
 				f.sleepUntil(boundarySlot+2, 0)

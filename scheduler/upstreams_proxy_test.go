@@ -16,9 +16,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 // proxyFunc answers a request itself, or returns nil to forward it.
@@ -187,14 +186,14 @@ func TestSyncMembersWithoutPositionsAreFetchedFromAnotherUpstream(t *testing.T) 
 }
 
 func TestProposerOfTheGenesisSlotDoesNotFire(t *testing.T) {
-	configure := func(c *beaconnode.Config) { c.Chain.GenesisTime = time.Now().Add(10 * time.Second) }
+	configure := func(c *beacontest.Config) { c.Chain.GenesisTime = time.Now().Add(10 * time.Second) }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		firstRow := regexp.MustCompile(`"data":\[(\{[^}]*"slot":"0"[^}]*},)?`)
 		f.editResponses(func(path, body string) string {
 			if !strings.HasSuffix(path, "/proposer/0") {
 				return body
 			}
-			return firstRow.ReplaceAllString(body, fmt.Sprintf(`"data":[{"pubkey":"%s","validator_index":"7","slot":"0"},`, chain.GetPublicKey(7)))
+			return firstRow.ReplaceAllString(body, fmt.Sprintf(`"data":[{"pubkey":"%s","validator_index":"7","slot":"0"},`, beacontest.GetPublicKey(7)))
 		})
 		f.startScheduler()
 		f.sleepUntil(0, 1800*time.Millisecond)
@@ -214,13 +213,13 @@ func TestUpstreamThatFailsRequestsForAnExitedValidatorServesTheOthers(t *testing
 	for name, exitEpoch := range map[string]duty.Epoch{"exit before the start": 2, "exit after the lookup": 18} {
 		for _, statusCode := range []int{http.StatusInternalServerError, http.StatusBadRequest} {
 			t.Run(fmt.Sprint(name, " ", statusCode), func(t *testing.T) {
-				configure := func(c *beaconnode.Config) {
-					c.Chain.Lifecycles = map[duty.ValidatorIndex]chain.Lifecycle{0: {ExitEpoch: exitEpoch}}
+				configure := func(c *beacontest.Config) {
+					c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{0: {ExitEpoch: exitEpoch}}
 				}
 				runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
 					assertWarning := f.recordWarnings()
 					f.editResponses(func(_, body string) string {
-						if f.getChain().GetEpoch(f.getChain().GetSlot(time.Now()))+5 >= exitEpoch {
+						if f.getChain().GetEpoch(f.getChain().GetSlot(f.getElapsed()))+5 >= exitEpoch {
 							return body
 						}
 						return strings.ReplaceAll(body, fmt.Sprintf(`"exit_epoch":"%d"`, exitEpoch), fmt.Sprintf(`"exit_epoch":"%d"`, duty.FarFutureEpoch))

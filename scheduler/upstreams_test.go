@@ -2,27 +2,33 @@ package scheduler_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
-	for _, kind := range beaconnode.ListFaultKinds() {
+	// These faults begin with another root, which can be a reorg that the other upstreams have yet to see.
+	disputingKinds := []beacontest.FaultKind{beacontest.FaultOptimisticFork, beacontest.FaultRestarted, beacontest.FaultFutureHead, beacontest.FaultWrongDependentRoot}
+	for _, kind := range beacontest.ListFaultKinds() {
 		for _, faultSlot := range []duty.Slot{startSlot, startSlot + 3} {
 			t.Run(fmt.Sprintf("%s from slot %d", kind, faultSlot), func(t *testing.T) {
 				runWithFixture(t, 3, nil, func(t *testing.T, f *fixture) {
-					require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
+					require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: kind, Start: f.getChain().GetSlotStart(faultSlot)}))
 					f.startScheduler()
 					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
-					if kind == beaconnode.FaultMinorityFork && faultSlot > startSlot {
+					if kind == beacontest.FaultMinorityFork && faultSlot > startSlot {
 						// For 400 ms the fork looks like a reorg that the other upstreams have yet to see.
 						f.sleepUntil(faultSlot, 390*time.Millisecond)
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
 						f.sleepUntil(faultSlot, 450*time.Millisecond) // The others have answered a probe.
+					}
+					if slices.Contains(disputingKinds, kind) {
+						f.sleepUntil(faultSlot+2, 0)
 					}
 					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
 					f.sleepUntil(boundarySlot+34, 0)
@@ -34,10 +40,10 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 }
 
 func TestKnownDutiesFireThroughAnEpochWithoutUpstreams(t *testing.T) {
-	for _, kind := range []beaconnode.FaultKind{beaconnode.FaultCutOff, beaconnode.FaultHang} {
+	for _, kind := range []beacontest.FaultKind{beacontest.FaultCutOff, beacontest.FaultHang} {
 		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 			for _, node := range f.nodes {
-				require.NoError(t, node.AddFault(beaconnode.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
+				require.NoError(t, node.AddFault(beacontest.Fault{Kind: kind, Start: f.getChain().GetSlotStart(boundarySlot - 3), End: f.getChain().GetSlotStart(boundarySlot + 33)}))
 			}
 			f.startScheduler()
 			f.sleepUntil(boundarySlot, 0)
@@ -55,13 +61,13 @@ func TestKnownDutiesFireThroughAnEpochWithoutUpstreams(t *testing.T) {
 }
 
 func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
-	for endpoint, types := range map[beaconnode.Endpoint][2]duty.Type{
-		beaconnode.EndpointAttester: {duty.Attester, duty.Proposer},
-		beaconnode.EndpointProposer: {duty.Proposer, duty.Attester},
+	for endpoint, types := range map[beacontest.Endpoint][2]duty.Type{
+		beacontest.EndpointAttester: {duty.Attester, duty.Proposer},
+		beacontest.EndpointProposer: {duty.Proposer, duty.Attester},
 	} {
 		for _, statusCode := range []int{400, 429, 500, 503} {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
+				require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: endpoint, StatusCode: statusCode}))
 				f.startScheduler()
 				f.sleepUntil(startSlot+30, 0)
 				f.assertMissed(types[0], boundarySlot, duty.ReasonUnresolved, false)
@@ -78,7 +84,7 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
-		require.NoError(t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultFrozen}))
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultFrozen}))
 		time.Sleep(time.Millisecond)
 		f.injectReorg()
 		f.sleepUntil(startSlot+3, 0)
@@ -93,13 +99,13 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 }
 
 func TestLeaseDoesNotLapseWhileBlocksAreRare(t *testing.T) {
-	configure := func(c *beaconnode.Config) {
+	configure := func(c *beacontest.Config) {
 		c.Chain.EmptySlotProbability, c.Chain.LateBlockProbability = 0.8, 0.5
 		c.LatencyP50, c.LatencyP99 = 150*time.Millisecond, 3*time.Second
 	}
 	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+3, 0)
-		repeatFor(100*slotDuration, func() { f.assertQueryReason(f.getChain().GetSlot(time.Now()), "") })
+		repeatFor(100*slotDuration, func() { f.assertQueryReason(f.getChain().GetSlot(f.getElapsed()), "") })
 	})
 }

@@ -11,16 +11,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestValidatorsActivateAndExitWithoutARestart(t *testing.T) {
-	configure := func(c *beaconnode.Config) {
-		c.Chain.Lifecycles = map[duty.ValidatorIndex]chain.Lifecycle{
+	configure := func(c *beacontest.Config) {
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
 			0: {ActivationEpoch: 12, ExitEpoch: duty.FarFutureEpoch},
 			1: {DepositEpoch: 11, ActivationEpoch: 16, ExitEpoch: duty.FarFutureEpoch},
 			2: {ExitEpoch: 17},
@@ -28,7 +27,7 @@ func TestValidatorsActivateAndExitWithoutARestart(t *testing.T) {
 		}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
-		f.config.Validators[1] = duty.Validator{PublicKey: chain.GetPublicKey(1)}
+		f.config.Validators[1] = duty.Validator{PublicKey: beacontest.GetPublicKey(1)}
 		f.startScheduler()
 		f.sleepUntil(18*32, 0)
 		f.assertFired(startSlot, 18*32-1, duty.Proposer, duty.Attester)
@@ -58,7 +57,7 @@ func TestAddedValidatorsAreFencedAndRemovedOnesStop(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+1, 0)
 		for slot, endIndex := range map[duty.Slot]duty.ValidatorIndex{startSlot + 2: 400, boundarySlot - 1: 400, boundarySlot: 640} {
-			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, time.Now()), func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
+			expected := slices.DeleteFunc(f.listAssigned(duty.Attester, slot, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index < 100 || index >= endIndex })
 			events := f.listDutyEvents(duty.Attester, slot)
 			if fired := events[len(events)-1]; fired.Status != duty.Fired || !slices.Equal(fired.Validators, expected) {
 				t.Errorf("slot %d: %s %v, expected fired %v", slot, fired.Status, fired.Validators, expected)
@@ -101,7 +100,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 		"reload on a full disk": func(f *fixture) { f.setFaults(`{"disk_full": true}`); reload(f) },
 		"start without upstreams": func(f *fixture) {
 			f.stopScheduler()
-			require.NoError(f.t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff}))
+			require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff}))
 			f.startScheduler()
 			time.Sleep(time.Second)
 			reload(f)
@@ -111,7 +110,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 				all := f.config.Validators
 				for index := 200; index < 500; index++ {
-					all[index] = duty.Validator{PublicKey: chain.GetPublicKey(all[index].Index)}
+					all[index] = duty.Validator{PublicKey: beacontest.GetPublicKey(all[index].Index)}
 				}
 				f.config.Validators = all[:400]
 				f.startScheduler()
@@ -123,7 +122,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 				f.nodes[0].ClearFaults()
 				f.startScheduler()
 				f.sleepUntil(boundarySlot+1, 0)
-				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, time.Now()), func(index duty.ValidatorIndex) bool { return index >= 400 })
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index >= 400 })
 				events := f.listDutyEvents(duty.Attester, boundarySlot-1)
 				if len(events) != 2 || events[0].Reason != duty.ReasonHistoryUnknown || !slices.Equal(events[1].Validators, expected) {
 					t.Fatalf("outcomes %v, expected history_unknown and the firing of %v", listOutcomes(events), expected)
@@ -144,7 +143,7 @@ func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
 	}
 	restart := func(f *fixture) {
 		f.stopScheduler()
-		require.NoError(f.t, f.nodes[0].AddFault(beaconnode.Fault{Kind: beaconnode.FaultCutOff}))
+		require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultCutOff}))
 		f.startScheduler()
 		synctest.Wait()
 	}
@@ -183,7 +182,7 @@ func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
 						fired = append(fired, event.Validators...)
 					}
 				}
-				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, time.Now()), func(index duty.ValidatorIndex) bool { return index < test.firstExempt || index >= 600 })
+				expected := slices.DeleteFunc(f.listAssigned(duty.Attester, boundarySlot-1, f.getElapsed()), func(index duty.ValidatorIndex) bool { return index < test.firstExempt || index >= 600 })
 				if !slices.Equal(fired, expected) {
 					t.Errorf("fired %v, expected %v", fired, expected)
 				}
@@ -240,7 +239,7 @@ func TestClusterConflictIsLoggedOnce(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		var logs strings.Builder
 		f.config.Logger = slog.New(slog.NewTextHandler(&logs, nil))
-		f.config.Validators = append(f.config.Validators, duty.Validator{PublicKey: chain.GetPublicKey(1), Cluster: "other"}, duty.Validator{PublicKey: chain.GetPublicKey(2)})
+		f.config.Validators = append(f.config.Validators, duty.Validator{PublicKey: beacontest.GetPublicKey(1), Cluster: "other"}, duty.Validator{PublicKey: beacontest.GetPublicKey(2)})
 		f.startScheduler()
 		time.Sleep(slotDuration)
 		_, err := f.scheduler.SetValidators(f.config.Validators)

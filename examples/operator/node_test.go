@@ -13,18 +13,31 @@ import (
 
 	"go.uber.org/goleak"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/scheduler"
-	"bifrost.internal/dutyd/test/harness"
-	"bifrost.internal/dutyd/test/require"
 )
 
 // The checked slots span three epochs.
 const firstSlot, lastSlot duty.Slot = 102, 113
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newBeaconNode returns a node of a chain with 4 validators and 4 slots of 2 s per epoch, at slot 100.
+func newBeaconNode(t *testing.T) *beacontest.Node {
+	chain := beacontest.NewChainConfig(1, time.Now().Add(-200*time.Second), 4)
+	chain.SlotDuration, chain.SlotsPerEpoch = 2*time.Second, 4
+	node, err := beacontest.New(beacontest.Config{Chain: chain})
+	requireNoError(t, err)
+	return node
+}
 
 // peerNetwork delivers requests in memory. A request to an operator that is not in it times out.
 type peerNetwork map[string]*operatorNode
@@ -41,24 +54,24 @@ func (n peerNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // runCluster returns, per running operator, how often it reported each duty's quorum inside the duty's slot.
-func runCluster(t *testing.T, beacon *beaconnode.Node, runningCount int) []map[dutyID]int {
+func runCluster(t *testing.T, beacon *beacontest.Node, runningCount int) []map[dutyID]int {
 	addresses, network, quorums := []string{"a", "b", "c", "d"}, peerNetwork{}, make([]map[dutyID]int, runningCount)
 	for index := range runningCount {
 		config := scheduler.Config{
-			BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+			BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewHTTPClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
 			Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
 		}
-		require.NoError(t, scheduler.InitStore(config))
+		requireNoError(t, scheduler.InitStore(config))
 		quorums[index] = map[dutyID]int{}
 		node, err := newOperatorNode(config, index, addresses, func(id dutyID) {
-			if id.slot >= firstSlot && id.slot == beacon.GetChain().GetSlot(time.Now()) {
+			if id.slot >= firstSlot && id.slot == beacon.GetChain().GetSlot(beacon.Now()) {
 				quorums[index][id]++
 			}
 		})
-		require.NoError(t, err)
+		requireNoError(t, err)
 		node.peerClient, network[addresses[index]] = &http.Client{Transport: network}, node
 	}
-	ctx, cancel := context.WithDeadline(t.Context(), beacon.GetChain().GetSlotStart(lastSlot+1))
+	ctx, cancel := context.WithDeadline(t.Context(), beacon.GetChain().GetSpec().SlotStart(lastSlot+1))
 	defer cancel()
 	var nodes sync.WaitGroup
 	for _, node := range network {
@@ -72,12 +85,12 @@ func runCluster(t *testing.T, beacon *beaconnode.Node, runningCount int) []map[d
 	return quorums
 }
 
-func listAssignedDuties(truth *chain.Chain) map[dutyID]int {
+func listAssignedDuties(truth *beacontest.Chain) map[dutyID]int {
 	assigned := map[dutyID]int{}
 	for slot := firstSlot; slot <= lastSlot; slot++ {
 		for dutyType := range duty.TypeCount {
 			if epoch := truth.GetEpoch(slot); truth.IsEnabled(dutyType, epoch) {
-				root := truth.GetCanonicalRoot(dutyType, epoch, time.Now())
+				root := truth.GetCanonicalRoot(dutyType, epoch, truth.GetElapsed(time.Now()))
 				for validator := range truth.GetDuties(dutyType, epoch, root).GetValidators(slot) {
 					assigned[dutyID{dutyType, slot, root, validator}] = 1
 				}
@@ -91,7 +104,7 @@ func TestEachDutyHasAQuorumWithThreeOfFourOperators(t *testing.T) {
 	for _, runningCount := range []int{4, 3, 2} {
 		t.Run(fmt.Sprint(runningCount, " running"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				beacon := harness.NewBeaconNode(t)
+				beacon := newBeaconNode(t)
 				quorums := runCluster(t, beacon, runningCount)
 				expected := listAssignedDuties(beacon.GetChain())
 				if len(expected) == 0 {

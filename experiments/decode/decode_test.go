@@ -15,12 +15,12 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/experiments/internal/dutyfixture"
 	"bifrost.internal/dutyd/internal/adapter"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 )
 
 // workload is a request and the simulator's response to it. As an http.RoundTripper it replays that response.
@@ -37,7 +37,7 @@ func newWorkload(t testing.TB, validatorCount int) workload {
 	}
 	httpRequest, recorder := httptest.NewRequest(http.MethodPost, "/eth/v1/validator/duties/attester/0", bytes.NewReader(indices)), httptest.NewRecorder()
 	httpRequest.Header.Set("Content-Type", "application/json")
-	dutyfixture.NewNode(t, validatorCount, beaconnode.Config{}).ServeHTTP(recorder, httpRequest)
+	dutyfixture.NewNode(t, validatorCount, beacontest.NodeConfig{}).ServeHTTP(recorder, httpRequest)
 	return workload{request, recorder.Body.Bytes()}
 }
 

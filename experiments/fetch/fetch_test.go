@@ -12,9 +12,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/experiments/internal/dutyfixture"
 	"bifrost.internal/dutyd/internal/beaconhttp"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
 )
 
 const (
@@ -34,10 +34,10 @@ func measurePolicy(t *testing.T, requestsPerSecond float64, batchCount int, hedg
 			f.hedgeDelays = append(f.hedgeDelays, time.Duration(delay)*time.Millisecond)
 		}
 		latencies := make([]time.Duration, *fetchCount)
-		config := beaconnode.Config{LatencyP50: 150 * time.Millisecond, LatencyP99: 3 * time.Second, Capacity: beaconnode.Capacity{RequestsPerSecond: requestsPerSecond}}
+		config := beacontest.NodeConfig{LatencyP50: 150 * time.Millisecond, LatencyP99: 3 * time.Second, Capacity: beacontest.Capacity{RequestsPerSecond: requestsPerSecond}}
 		for round := range slices.Chunk(latencies, operatorCount) {
 			config.Seed++
-			f.client = dutyfixture.NewClient(t, "http://node.test", dutyfixture.NewNode(t, virtualValidatorCount, config).NewClient())
+			f.client = dutyfixture.NewClient(t, "http://node.test", dutyfixture.NewNode(t, virtualValidatorCount, config).NewHTTPClient())
 			measureRound(t, f, round)
 		}
 		slices.Sort(latencies)
@@ -80,7 +80,7 @@ func TestHedgeSchedules(t *testing.T) {
 // BenchmarkBatches fetches 40,000 duties over loopback with no added latency. The node runs in this process.
 func BenchmarkBatches(b *testing.B) {
 	const validatorCount = 40_000
-	server := httptest.NewServer(dutyfixture.NewNode(b, validatorCount, beaconnode.Config{}))
+	server := httptest.NewServer(dutyfixture.NewNode(b, validatorCount, beacontest.NodeConfig{}))
 	defer server.Close()
 	for _, batchCount := range []int{1, 2, 4, 10} {
 		b.Run(fmt.Sprint(batchCount), func(b *testing.B) {

@@ -13,8 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -25,10 +24,10 @@ const ValidatorList = "0,alpha\n1,alpha\n2,beta\n3,beta\n"
 const waitTimeout = time.Minute
 
 // NewBeaconNode returns an upstream of a chain with 4 validators and 4 slots of 2 s per epoch, at slot 100.
-func NewBeaconNode(t testing.TB) *beaconnode.Node {
-	config := chain.NewConfig(1, time.Now().Add(-200*time.Second).Truncate(time.Second), 4)
+func NewBeaconNode(t testing.TB) *beacontest.Node {
+	config := beacontest.NewChainConfig(1, time.Now().Add(-200*time.Second).Truncate(time.Second), 4)
 	config.SlotDuration, config.SlotsPerEpoch = 2*time.Second, 4
-	node, err := beaconnode.New(beaconnode.Config{Chain: config})
+	node, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(t, err)
 	return node
 }

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -86,8 +86,8 @@ func TestSeparateModuleReceivesDuties(t *testing.T) {
 	require.NoError(t, err)
 	truth := node.GetChain()
 	epoch := truth.GetEpoch(slot)
-	duties := truth.GetDuties(duty.Attester, epoch, truth.GetCanonicalRoot(duty.Attester, epoch, time.Now()))
-	if !duties.IsAssigned(slot, 2) || publicKey != chain.GetPublicKey(2).String() {
+	duties := truth.GetDuties(duty.Attester, epoch, truth.GetCanonicalRoot(duty.Attester, epoch, truth.GetElapsed(time.Now())))
+	if !duties.IsAssigned(slot, 2) || publicKey != beacontest.GetPublicKey(2).String() {
 		t.Errorf("host received %q, which is not an attestation of validator 2", output)
 	}
 }

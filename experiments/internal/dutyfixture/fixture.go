@@ -6,20 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 )
 
 // NewNode returns a node with config, on a chain of validatorCount validators whose genesis is now.
-func NewNode(t testing.TB, validatorCount int, config beaconnode.Config) *beaconnode.Node {
+func NewNode(t testing.TB, validatorCount int, config beacontest.NodeConfig) *beacontest.Node {
 	t.Helper()
-	config.Chain = chain.NewConfig(1, time.Now().Truncate(time.Second), uint64(validatorCount))
-	node, err := beaconnode.New(config)
+	chain := beacontest.NewChainConfig(1, time.Now().Truncate(time.Second), uint64(validatorCount))
+	node, err := beacontest.New(beacontest.Config{Chain: chain, NodeConfig: config})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +45,7 @@ func NewRequests(t testing.TB, validatorCount, batchCount int) []exchange.Reques
 		for number := batch * validatorCount / batchCount; number < (batch+1)*validatorCount/batchCount; number++ {
 			index := duty.ValidatorIndex(number)
 			validators = append(validators, duty.Validator{Index: index})
-			rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: chain.GetPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
+			rows = append(rows, dutyset.LookupRow{Index: index, PublicKey: beacontest.GetPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
 		}
 		registry, err := dutyset.NewRegistry(validators)
 		if err != nil {

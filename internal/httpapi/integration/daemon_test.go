@@ -8,9 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -39,9 +38,9 @@ func newDaemon(tb testing.TB) *daemon {
 		genesisTime: time.Now().Truncate(time.Second).Add(-320 * slotDuration),
 	}
 	harness.RunCommand(tb, "", "go", "build", "-o", d.binary, "bifrost.internal/dutyd/cmd/dutyd")
-	config := chain.NewConfig(1, d.genesisTime, validatorCount)
+	config := beacontest.NewChainConfig(1, d.genesisTime, validatorCount)
 	config.SlotDuration = slotDuration
-	node, err := beaconnode.New(beaconnode.Config{Chain: config})
+	node, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(tb, err)
 
 	var validators []byte
