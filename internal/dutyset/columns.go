@@ -17,38 +17,38 @@ import (
 
 // allocateColumns sets the confirmed validators to none, with capacity for count.
 func (r *Registry) allocateColumns(count int) {
-	r.lifetimes = make([]lifetime, 0, count)
+	r.lifetimes, r.listedNames = make([]lifetime, 0, count), make([]nameKinds, 0, count)
 	r.members = &members{indices: make([]duty.ValidatorIndex, 0, count), publicKeys: make([]duty.PublicKey, 0, count), clusters: make([]record.ClusterKey, 0, count)}
 }
 
-func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey) {
+func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey, names nameKinds) {
 	r.indices, r.publicKeys, r.clusters = append(r.indices, row.Index), append(r.publicKeys, row.PublicKey), append(r.clusters, cluster)
-	r.lifetimes = append(r.lifetimes, lifetime{row.ActivationEpoch, row.ExitEpoch})
+	r.lifetimes, r.listedNames = append(r.lifetimes, lifetime{row.ActivationEpoch, row.ExitEpoch}), append(r.listedNames, names)
 }
 
-// keepMembers sets the confirmed validators to those of previous with isKept, in clusters. Both slices are parallel
+// keepMembers sets the confirmed validators to those of previous that have names, in clusters. Both slices are parallel
 // to the columns of previous, whose members are shared if nothing changes.
-func (r *Registry) keepMembers(previous *Registry, isKept []bool, clusters []record.ClusterKey) {
-	if !slices.Contains(isKept, false) && slices.Equal(clusters, previous.clusters) {
-		r.members, r.lifetimes = previous.members, previous.lifetimes
+func (r *Registry) keepMembers(previous *Registry, names []nameKinds, clusters []record.ClusterKey) {
+	if !slices.Contains(names, 0) && slices.Equal(clusters, previous.clusters) {
+		r.members, r.lifetimes, r.listedNames = previous.members, previous.lifetimes, names
 		return
 	}
-	newPositions := make([]uint32, len(isKept))
+	newPositions := make([]uint32, len(names))
 	keptCount := 0
-	for position := range isKept {
-		if newPositions[position] = uint32(keptCount); isKept[position] {
+	for position := range names {
+		if newPositions[position] = uint32(keptCount); names[position] != 0 {
 			keptCount++
 		}
 	}
 	r.allocateColumns(keptCount)
-	for position := range isKept {
-		if isKept[position] {
-			r.appendRow(previous.getRow(position), clusters[position])
+	for position := range names {
+		if names[position] != 0 {
+			r.appendRow(previous.getRow(position), clusters[position], names[position])
 		}
 	}
 	r.positionsByKey = make([]uint32, 0, keptCount)
 	for _, position := range previous.positionsByKey {
-		if isKept[position] {
+		if names[position] != 0 {
 			r.positionsByKey = append(r.positionsByKey, newPositions[position])
 		}
 	}
@@ -58,10 +58,10 @@ func (r *Registry) keepMembers(previous *Registry, isKept []bool, clusters []rec
 // Beyond one copy of the columns, its cost follows the number of added validators.
 func (r *Registry) mergeMembers(added *Registry) error {
 	if len(r.indices) == 0 {
-		r.members, r.lifetimes = added.members, added.lifetimes
+		r.members, r.lifetimes, r.listedNames = added.members, added.lifetimes, added.listedNames
 		return nil
 	}
-	sources := [...]*Registry{{members: r.members, lifetimes: r.lifetimes}, added}
+	sources := [...]*Registry{{members: r.members, lifetimes: r.lifetimes, listedNames: r.listedNames}, added}
 	// newPositions[n][p] is the merged position of position p of sources[n].
 	newPositions := [...][]uint32{make([]uint32, 0, len(r.indices)), make([]uint32, 0, len(added.indices))}
 	count := len(r.indices) + len(added.indices)
@@ -72,7 +72,7 @@ func (r *Registry) mergeMembers(added *Registry) error {
 		}
 		source, position := sources[next], len(newPositions[next])
 		newPositions[next] = append(newPositions[next], uint32(len(r.indices)))
-		r.appendRow(source.getRow(position), source.clusters[position])
+		r.appendRow(source.getRow(position), source.clusters[position], source.listedNames[position])
 	}
 	r.positionsByKey = make([]uint32, 0, count)
 	kept, keptRank := sources[0].members, 0
@@ -158,4 +158,5 @@ func (r *Registry) swapRows(a, b uint32) {
 	r.publicKeys[a], r.publicKeys[b] = r.publicKeys[b], r.publicKeys[a]
 	r.clusters[a], r.clusters[b] = r.clusters[b], r.clusters[a]
 	r.lifetimes[a], r.lifetimes[b] = r.lifetimes[b], r.lifetimes[a]
+	r.listedNames[a], r.listedNames[b] = r.listedNames[b], r.listedNames[a]
 }

@@ -39,7 +39,7 @@ type LookupBuilder struct {
 
 // NewLookupBuilder starts the registry that results from looking up registry.GetLookupIDs.
 func NewLookupBuilder(registry *Registry) *LookupBuilder {
-	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), clusterNames: registry.clusterNames}
+	next := &Registry{members: registry.members, lifetimes: slices.Clone(registry.lifetimes), listedNames: registry.listedNames, clusterNames: registry.clusterNames}
 	next.conflicts = maps.Collect(maps.All(registry.conflicts))
 	count := len(registry.unconfirmed)
 	builder := &LookupBuilder{previous: registry, next: next, isConfirmed: make([]bool, count), bucketBits: bits.Len(uint(count / 2))}
@@ -89,16 +89,16 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 		return b.previous.checkPublicKey(position, row.PublicKey)
 	}
 	var cluster record.ClusterKey
-	isManaged, isNew := false, false
+	isManaged, newNames := false, nameKinds(0)
 	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
 		position, found := b.findUnconfirmed(name)
 		if isManaged = isManaged || found; found && !b.isConfirmed[position] {
 			listedCluster := b.previous.unconfirmed[position].cluster
 			// An error here would leave every other validator of the list without duties.
-			if isNew && listedCluster != cluster {
+			if newNames != 0 && listedCluster != cluster {
 				b.next.conflicts[row.Index] = clusterConflict{cluster, listedCluster}
 			}
-			b.isConfirmed[position], isNew = true, true
+			b.isConfirmed[position], newNames = true, newNames|name.getKind()
 			b.confirmedCount++
 			cluster = cmp.Or(cluster, listedCluster)
 		}
@@ -106,12 +106,12 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 	if !isManaged {
 		return fmt.Errorf("validator %d %w", row.Index, errNotRequested)
 	}
-	if isNew {
+	if newNames != 0 {
 		if b.added == nil {
 			b.added = &Registry{}
 			b.added.allocateColumns(len(b.previous.unconfirmed))
 		}
-		b.added.appendRow(row, cluster)
+		b.added.appendRow(row, cluster, newNames)
 	}
 	return nil
 }

@@ -12,14 +12,14 @@ import (
 // SelectValidators returns a registry of those of indices that r has confirmed. It serves only to build a set, which
 // then covers only them.
 func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
-	isKept := make([]bool, len(r.indices))
+	names := make([]nameKinds, len(r.indices))
 	for _, index := range indices {
 		if position, found := slices.BinarySearch(r.indices, index); found {
-			isKept[position] = true
+			names[position] = r.listedNames[position]
 		}
 	}
 	selection := &Registry{}
-	selection.keepMembers(r, isKept, r.clusters)
+	selection.keepMembers(r, names, r.clusters)
 	return selection
 }
 
@@ -56,7 +56,7 @@ func (b *LookupBuilder) Clone() *LookupBuilder {
 		clone.added = &Registry{}
 		clone.added.allocateColumns(len(b.previous.unconfirmed))
 		for position, cluster := range b.added.clusters {
-			clone.added.appendRow(b.added.getRow(position), cluster)
+			clone.added.appendRow(b.added.getRow(position), cluster, b.added.listedNames[position])
 		}
 	}
 	return &clone

@@ -18,8 +18,9 @@ import (
 // Registry is the immutable list of managed validators, with what lookups have confirmed about them.
 type Registry struct {
 	*members
-	// lifetimes is parallel to the columns of members.
-	lifetimes []lifetime
+	// lifetimes and listedNames are parallel to the columns of members.
+	lifetimes   []lifetime
+	listedNames []nameKinds
 	// unconfirmed holds the validators that no lookup has found, sorted by compareNames.
 	unconfirmed []listEntry
 	// notFound is unconfirmed as the last lookup left it. The other unconfirmed validators have not been looked up.
@@ -49,6 +50,21 @@ type members struct {
 	clusters   []record.ClusterKey
 	// positionsByKey holds the positions in increasing public key.
 	positionsByKey []uint32
+}
+
+// nameKinds says by which of its names the list has a confirmed validator.
+type nameKinds uint8
+
+const (
+	listedByKey nameKinds = 1 << iota
+	listedByIndex
+)
+
+func (n *validatorName) getKind() nameKinds {
+	if n.publicKey.IsZero() {
+		return listedByIndex
+	}
+	return listedByKey
 }
 
 type lifetime struct{ activationEpoch, exitEpoch duty.Epoch }

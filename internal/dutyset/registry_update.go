@@ -31,7 +31,7 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	}
 	next := &Registry{notFound: r.notFound, clusterNames: make(map[record.ClusterKey]string, len(r.clusterNames)), conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
-	isKept, keptClusters := make([]bool, len(r.indices)), make([]record.ClusterKey, len(r.indices))
+	keptNames, keptClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
 	positions := newPositionTable(r.members)
 	var entry listEntry
 	for listIndex, validator := range validators {
@@ -47,24 +47,50 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 		switch position, isConfirmed := positions.findPosition(&entry.validatorName); {
 		case !isConfirmed:
 			next.unconfirmed = append(next.unconfirmed, entry)
-		case isKept[position] && keptClusters[position] != entry.cluster:
+		case keptNames[position] != 0 && keptClusters[position] != entry.cluster:
 			if !next.keepConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
 				return nil, next.describeConflict(entry, keptClusters[position])
 			}
-			keptClusters[position] = r.clusters[position]
+			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), r.clusters[position]
 		default:
-			isKept[position], keptClusters[position] = true, entry.cluster
+			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), entry.cluster
 		}
 	}
 	if err := next.sortUnconfirmed(); err != nil {
 		return nil, err
 	}
-	next.keepMembers(r, isKept, keptClusters)
-	if next.members == r.members && slices.Equal(next.unconfirmed, r.unconfirmed) && maps.Equal(next.conflicts, r.conflicts) && maps.Equal(next.clusterNames, r.clusterNames) {
+	next.keepMembers(r, keptNames, keptClusters)
+	if next.hasSameList(r) {
 		return r, nil
 	}
 	next.computeSummary()
 	return next, nil
+}
+
+func (r *Registry) hasSameList(other *Registry) bool {
+	hasSameMembers := r.members == other.members && slices.Equal(r.listedNames, other.listedNames) && maps.Equal(r.conflicts, other.conflicts)
+	return hasSameMembers && slices.Equal(r.unconfirmed, other.unconfirmed) && maps.Equal(r.clusterNames, other.clusterNames)
+}
+
+// ForgetLookups returns the registry that NewRegistry would for the same list. Its indices and public keys can belong
+// to other validators on another chain. It takes about as long as NewRegistry.
+func (r *Registry) ForgetLookups() *Registry {
+	next := &Registry{members: &members{}, clusterNames: r.clusterNames, unconfirmed: slices.Grow(slices.Clone(r.unconfirmed), len(r.indices))}
+	for position, index := range r.indices {
+		clusters, hasConflict := r.conflicts[index]
+		if !hasConflict {
+			clusters = clusterConflict{r.clusters[position], r.clusters[position]}
+		}
+		if r.listedNames[position]&listedByKey != 0 {
+			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{publicKey: r.publicKeys[position]}, clusters[0]})
+		}
+		if r.listedNames[position]&listedByIndex != 0 {
+			next.unconfirmed = append(next.unconfirmed, listEntry{validatorName{index: index}, clusters[1]})
+		}
+	}
+	_ = next.sortUnconfirmed() // No name occurs twice.
+	next.computeSummary()
+	return next
 }
 
 // keepConflict reports whether previous has a conflict between two different clusters of a validator, and copies it.
