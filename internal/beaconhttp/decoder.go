@@ -17,6 +17,8 @@ type member struct {
 	// isOptional lets the member be absent or null.
 	isOptional bool
 	read       func(*jx.Decoder) error
+	// parse is set for a scalar. read passes the value to it.
+	parse func(text []byte) error
 }
 
 // readObject reads members in the order of the input. Each must occur once. Other members are skipped.
@@ -76,7 +78,7 @@ func newObjectMember(name string, members ...member) member {
 }
 
 func newScalarMember(name string, parse func(text []byte) error) member {
-	return member{name: name, read: func(d *jx.Decoder) error {
+	return member{name: name, parse: parse, read: func(d *jx.Decoder) error {
 		text, err := readScalar(d)
 		if err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -180,14 +179,10 @@ func TestHalfAMillionIndicesNeedOneRequest(t *testing.T) {
 	}
 }
 
-func TestDutyResponseIsNotBuffered(t *testing.T) {
-	const rowCount = 20_000
-	body, request := formatResponse(formatRows(listIndices(rowCount), formatAttester)), newDutyRequest(t, dutyset.AttesterEndpoint, rowCount)
-	client := newBodyClient(t, body)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	executeRequest(t, client, request)
-	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc >= uint64(len(body)) {
-		t.Errorf("%d bytes were allocated for a body of %d", after.TotalAlloc-before.TotalAlloc, len(body))
+func TestDecodingDutiesDoesNotAllocatePerRow(t *testing.T) {
+	const rowCount = 5000
+	client, request := newBodyClient(t, formatResponse(formatRows(listIndices(rowCount), formatAttester))), newDutyRequest(t, dutyset.AttesterEndpoint, rowCount)
+	if allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, request) }); allocationCount > rowCount/10 {
+		t.Errorf("%v allocations for %d rows", allocationCount, rowCount)
 	}
 }

@@ -1,10 +1,12 @@
 package beaconhttp
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/go-faster/jx"
 )
@@ -24,6 +26,8 @@ const (
 type responseBody struct {
 	reader      io.Reader
 	maxRowCount int
+	// rowReader is between Read and the decoder if the rows can be compact. Otherwise its source is nil.
+	rowReader rowAlignedReader
 	// byteCount counts the bytes read. lastRowByteCount is its value at the last row.
 	byteCount, lastRowByteCount int64
 	// err is the first error of Read other than io.EOF. The decoder can report that as a syntax error.
@@ -48,9 +52,18 @@ func (b *responseBody) Read(buffer []byte) (count int, err error) {
 	return count, cmp.Or(b.err, err)
 }
 
+func (b *responseBody) getBufferSize() int {
+	return min((b.maxRowCount+1)*maxRowBytes, maxReadBufferBytes)
+}
+
 // readDocument requires that the body is one JSON object.
 func (b *responseBody) readDocument(members []member) error {
-	d := jx.Decode(b, min((b.maxRowCount+1)*maxRowBytes, maxReadBufferBytes))
+	var d *jx.Decoder
+	if b.rowReader.source != nil {
+		d = jx.Decode(b.rowReader, maxRowBytes)
+	} else {
+		d = jx.Decode(b, b.getBufferSize())
+	}
 	err := readObject(d, members)
 	if b.byteCount == 0 {
 		err = errors.New("response body is empty")
@@ -62,13 +75,22 @@ func (b *responseBody) readDocument(members []member) error {
 
 // newRowsMember returns the member "data", an array of objects. It calls addRow after reading each with rowMembers.
 func (b *responseBody) newRowsMember(rowMembers []member, addRow func() error) member {
-	return member{name: "data", read: func(d *jx.Decoder) error {
-		return readArray(d, func(d *jx.Decoder) error {
-			if err := readObject(d, rowMembers); err != nil {
-				return err
-			}
-			b.lastRowByteCount = b.byteCount
-			return addRow()
-		})
-	}}
+	completeRow := func() error {
+		b.lastRowByteCount = b.byteCount
+		return addRow()
+	}
+	var layout compactRow
+	if !slices.ContainsFunc(rowMembers, func(m member) bool { return m.parse == nil }) {
+		b.rowReader.source, rowMembers = bufio.NewReaderSize(b, b.getBufferSize()), layout.recordLayout(rowMembers)
+	}
+	readRows := func(d *jx.Decoder) error {
+		if err := readObject(d, rowMembers); err != nil {
+			return err
+		}
+		if err := completeRow(); err != nil || layout == nil {
+			return err
+		}
+		return b.rowReader.readCompactRows(layout, completeRow)
+	}
+	return member{name: "data", read: func(d *jx.Decoder) error { return readArray(d, readRows) }}
 }

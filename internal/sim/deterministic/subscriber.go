@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (s *subscriber) readEvents() {
 			s.lastID = event.ID
 		}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, duty.ErrStoreRead) { // The next poll repeats a failed read.
 		s.reportViolation("P1 subscription ended", "%v", err)
 	}
 }
