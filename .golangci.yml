@@ -1,7 +1,7 @@
 version: "2"
 run:
   tests: true
-  build-tags: [chrony, deploy, install, lint, lodestar]
+  build-tags: [chrony, deploy, install, lint, lodestar, nginx]
   allow-parallel-runners: true
 issues:
   max-issues-per-linter: 0

@@ -1,5 +1,5 @@
 .PHONY: build dist demo lint test test-race test-experiments test-mutation simulate
-.PHONY: test-chrony test-eventsource test-lodestar test-deploy test-install bench bench-smoke
+.PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-install bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -48,6 +48,14 @@ bin/chrony/usr/sbin/chronyd:
 	cd bin/chrony && apt-get download chrony && dpkg -x chrony_*.deb .
 test-chrony: build $(CHRONYD)
 	go test -tags chrony -count 1 -v ./test/chrony -chronyd "$(abspath $(CHRONYD))" -dutyd "$(CURDIR)/bin/dutyd"
+
+# The default unpacks Debian's package without installing it, so that no web server starts on this host.
+NGINX ?= bin/nginx/usr/sbin/nginx
+bin/nginx/usr/sbin/nginx:
+	mkdir -p bin/nginx
+	cd bin/nginx && apt-get download nginx && dpkg -x nginx_*.deb .
+test-nginx: build $(NGINX)
+	go test -tags nginx -count 1 -v ./test/nginx -nginx "$(abspath $(NGINX))" -dutyd "$(CURDIR)/bin/dutyd"
 
 test-eventsource:
 	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0

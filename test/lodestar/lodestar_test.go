@@ -77,6 +77,7 @@ func TestFiredDutiesEqualListedDuties(t *testing.T) {
 		received, err = receiveDutyEvents(ctx, daemonURL, firstSlot)
 		return err
 	})
+	subscriber.Go(func() error { return checkHeadEvents(ctx, daemonURL, node, firstSlot) })
 	expected := listExpectedDuties(ctx, t, node, indices, firstSlot)
 	require.NoError(t, subscriber.Wait())
 	compareDuties(t, "event stream", received, expected)
