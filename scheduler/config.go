@@ -61,7 +61,7 @@ type Config struct {
 
 	// Logger receives the logs. The default discards them.
 	Logger *slog.Logger
-	// Registerer receives the metrics, from New until Run returns. The default registers none.
+	// Registerer receives the metrics, while Run is running. The default registers none.
 	Registerer prometheus.Registerer
 	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open.
 	HTTPClient *http.Client

@@ -51,7 +51,7 @@ func TestRunRefusesTheStoreOfAnotherChain(t *testing.T) {
 		f.sleepUntil(startSlot+1, 0)
 		f.stopScheduler()
 		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain}))
-		assertRunFails(t, f.config, "data-dir belongs to the chain")
+		assertRunFails(t, f.config, "data-dir belongs to another chain")
 	})
 }
 

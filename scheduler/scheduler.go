@@ -52,7 +52,8 @@ func InitStore(config Config) error {
 	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir}, hostClock{host.New(nil)})
 }
 
-// New validates config and returns a scheduler. It starts no goroutine and does not open the store.
+// New validates config and returns a scheduler. It starts no goroutine, does not open the store and registers no
+// metric, so a scheduler that is never run needs no cleanup.
 func New(config Config) (*Scheduler, error) {
 	config = config.applyDefaults()
 	if err := config.validate(); err != nil {
@@ -75,9 +76,7 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.log, s.config.Validators = s.actor.GetLog(), nil
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
-	if s.telemetry, err = telemetry.New(config.Logger, config.Registerer, s.GetStatus); err != nil {
-		return nil, err
-	}
+	s.telemetry = telemetry.New(config.Logger, s.GetStatus)
 	return s, nil
 }
 
@@ -94,9 +93,13 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if hadStarted {
 		return errors.New("scheduler has already been run; create another with New")
 	}
-	defer s.telemetry.Close()
 	defer close(s.stopped)
 	defer s.log.Close()
+	unregister, err := s.telemetry.Register(s.config.Registerer)
+	if err != nil {
+		return err
+	}
+	defer unregister()
 	s.log.StopOn(ctx.Done())
 	return runDriver(ctx, s)
 }

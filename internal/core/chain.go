@@ -33,8 +33,8 @@ func (m *Machine) selectChain() {
 	if best == nil {
 		if answerCount == len(m.upstreams) {
 			stored, reported := m.config.StoreChain, record.NewChainID(m.upstreams[0].spec)
-			m.effects.Fatal = fmt.Errorf("data-dir belongs to the chain with genesis validators root %s and genesis time %d, but the beacon nodes report %s and %d",
-				stored.GenesisValidatorsRoot, stored.GenesisUnixSeconds, reported.GenesisValidatorsRoot, reported.GenesisUnixSeconds)
+			m.effects.Fatal = fmt.Errorf("data-dir %w: it has genesis validators root %s and genesis time %d, but the beacon nodes report %s and %d",
+				duty.ErrWrongChain, stored.GenesisValidatorsRoot, stored.GenesisUnixSeconds, reported.GenesisValidatorsRoot, reported.GenesisUnixSeconds)
 		}
 		return
 	}

@@ -17,12 +17,13 @@ import (
 
 func TestMetricReference(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{})
-	observer, err := telemetry.New(slog.New(slog.DiscardHandler), registry, func() duty.NodeStatus {
+	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{
 			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{}},
 			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
 		}
 	})
+	_, err := observer.Register(registry)
 	require.NoError(t, err)
 	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
 	families, err := registry.Gather()

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
@@ -63,7 +64,7 @@ type markerFile struct {
 // checkAbsent returns an error if the file exists, even torn.
 func (f *markerFile) checkAbsent() error {
 	if _, err := f.readContent(markerSize); err == nil {
-		return fmt.Errorf("already has the rollback marker %s, so this is not a first start: run without init", f.path)
+		return fmt.Errorf("%w, or had one: it already has the rollback marker %s, so this is not a first start: run without init", duty.ErrStoreExists, f.path)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

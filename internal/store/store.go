@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -172,7 +173,7 @@ func (s *Store) lockEmptyDirectory() error {
 	}
 	entries, err := s.catalog.fileSystem.ListDirectory(s.catalog.directory)
 	if slices.ContainsFunc(entries, func(entry vfs.FileInfo) bool { _, isStoreFile := parseFileName(entry.Name); return isStoreFile }) {
-		err = errors.New("already has a store")
+		err = duty.ErrStoreExists
 	}
 	if err != nil {
 		return errors.Join(err, s.unlockDirectory())

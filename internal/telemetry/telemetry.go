@@ -20,33 +20,30 @@ import (
 type Telemetry struct {
 	logger        *slog.Logger
 	metrics       *metrics
-	registerer    prometheus.Registerer
 	eventLog      eventLogger
 	statusLog     statusLogger
 	subscriberLog *subscriberLogger
 	upstreamLog   *upstreamLogger
 }
 
-// New registers the metrics with registerer, which may be nil. Each scrape calls getStatus once.
-func New(logger *slog.Logger, registerer prometheus.Registerer, getStatus func() duty.NodeStatus) (*Telemetry, error) {
-	metrics := newMetrics(getStatus)
-	if registerer != nil {
-		if err := registerer.Register(metrics); err != nil {
-			return nil, fmt.Errorf("register metrics: %w", err)
-		}
-	}
+// New returns metrics that are not registered. Each scrape calls getStatus once.
+func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
 	return &Telemetry{
-		logger: logger, metrics: metrics, registerer: registerer,
+		logger: logger, metrics: newMetrics(getStatus),
 		eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger), subscriberLog: newSubscriberLogger(logger),
 		upstreamLog: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
-	}, nil
+	}
 }
 
-// Close unregisters the metrics, so that another scheduler can use the registerer.
-func (t *Telemetry) Close() {
-	if t.registerer != nil {
-		t.registerer.Unregister(t.metrics)
+// Register registers the metrics with registerer, which may be nil. After unregister, another scheduler can use it.
+func (t *Telemetry) Register(registerer prometheus.Registerer) (unregister func(), err error) {
+	if registerer == nil {
+		return func() {}, nil
 	}
+	if err := registerer.Register(t.metrics); err != nil {
+		return nil, fmt.Errorf("register metrics: %w", err)
+	}
+	return func() { registerer.Unregister(t.metrics) }, nil
 }
 
 // ObserveEvent counts and logs a published slot or duty event.

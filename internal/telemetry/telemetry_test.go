@@ -32,8 +32,8 @@ type fixture struct {
 func runWithFixture(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, registry: prometheus.NewPedanticRegistry(), status: duty.NodeStatus{Ready: true}}
-		var err error
-		if f.Telemetry, err = New(slog.New(slog.NewTextHandler(&f.logs, nil)), f.registry, func() duty.NodeStatus { return f.status }); err != nil {
+		f.Telemetry = New(slog.New(slog.NewTextHandler(&f.logs, nil)), func() duty.NodeStatus { return f.status })
+		if _, err := f.Register(f.registry); err != nil {
 			t.Fatal(err)
 		}
 		test(f)

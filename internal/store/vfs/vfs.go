@@ -5,10 +5,12 @@ package vfs
 import (
 	"errors"
 	"io"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 // ErrLocked means that another process, or another store in this process, holds the directory lock.
-var ErrLocked = errors.New("locked by another dutyd process")
+var ErrLocked = duty.ErrStoreLocked
 
 // ErrDeleted means that a synced file no longer has a directory entry.
 var ErrDeleted = errors.New("file has been deleted")
