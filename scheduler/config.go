@@ -34,6 +34,8 @@ type Config struct {
 	BeaconHeaders map[string]http.Header
 	// Validators is the initial list. Those that the previous process did not list are fenced, as in SetValidators.
 	Validators []duty.Validator
+	// LoadValidators replaces Validators for a list that is slow to parse. Run and ReloadValidators call it.
+	LoadValidators ValidatorLoader
 
 	// DataDir holds the durable records. One process locks it.
 	DataDir string

@@ -38,6 +38,8 @@ type Scheduler struct {
 	// status is stored by the goroutine that steps the actor.
 	status atomic.Pointer[duty.NodeStatus]
 
+	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.
+	loadMutex sync.Mutex
 	// mutex serializes SetValidators with itself and with the start of Run.
 	mutex      sync.Mutex
 	hasStarted bool
@@ -61,6 +63,11 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s := &Scheduler{config: config, inputs: make(chan core.Input), stopped: make(chan struct{})}
 	var err error
+	if config.LoadValidators != nil {
+		if s.config.Validators, _, err = config.LoadValidators([32]byte{}); err != nil {
+			return nil, err
+		}
+	}
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
 		return nil, err
 	}

@@ -1,19 +1,45 @@
 package scheduler
 
 import (
+	"errors"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
 )
 
+// ValidatorLoader returns the validator list and a digest that identifies its source, such as a file's SHA-256. The
+// store keeps the list with that digest. If the digest equals storedDigest and is not zero, the stored list is used,
+// so the loader need not parse the source and can return no validators.
+type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
+
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
-// stays in use. An added validator may come from another node, so it fires no
-// attestation of the epoch in progress and no duty that is already due. A removal waits for one unsynced write to
-// Config.RuntimeDir, so that the validator is fenced if it returns across a restart.
+// stays in use. An added validator may come from another node, so it fires no attestation of the epoch in progress
+// and no duty that is already due. A removed one fires nothing after the return. A removal waits for one unsynced
+// write to Config.RuntimeDir, so that the validator is fenced if it returns across a restart.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.replaceValidators(slices.Clone(validators), [32]byte{}) // A task can still read the list after ErrStopped.
+}
+
+// ReloadValidators is SetValidators with the result of Config.LoadValidators.
+func (s *Scheduler) ReloadValidators() (duty.ValidatorChanges, error) {
+	if s.config.LoadValidators == nil {
+		return duty.ValidatorChanges{}, errors.New("LoadValidators is not set")
+	}
+	s.loadMutex.Lock()
+	defer s.loadMutex.Unlock()
+	validators, digest, err := s.config.LoadValidators([32]byte{})
+	if err != nil {
+		return duty.ValidatorChanges{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.replaceValidators(validators, digest)
+}
+
+func (s *Scheduler) replaceValidators(validators []duty.Validator, _ [32]byte) (duty.ValidatorChanges, error) {
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(validators)
 	}
@@ -22,8 +48,7 @@ func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorCh
 		err     error
 	}
 	results := make(chan result, 1)
-	// A task can still read the list after ErrStopped has been returned.
-	reload := actor.Reload{Validators: slices.Clone(validators), Done: func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }}
+	reload := actor.Reload{Validators: validators, Done: func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }}
 	select {
 	case s.inputs <- reload:
 	case <-s.stopped:

@@ -14,7 +14,6 @@ import (
 
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
-	"bifrost.internal/dutyd/internal/validatorfile"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -44,7 +43,7 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	d := &daemon{options: options, logger: newLogger(logs, &options), registry: newMetricsRegistry(options.Version, logs)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
-	d.reloader = &reloader{path: options.ValidatorsPath, scheduler: d.scheduler, logger: d.logger}
+	d.reloader = &reloader{scheduler: d.scheduler, logger: d.logger}
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err
 	}
@@ -100,10 +99,7 @@ func (d *daemon) createScheduler() (err error) {
 	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
-	if config.Validators, err = validatorfile.Load(d.options.ValidatorsPath, d.logger); err != nil {
-		return fmt.Errorf("--validators: %w", err)
-	}
-	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
+	config.LoadValidators = validatorLoader{d.options.ValidatorsPath, d.options.Version, d.logger}.loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {
