@@ -1,6 +1,6 @@
-// Package checker judges a recorded run against the five promises. Its inputs are what clients observed, the stored
-// records, the scenario and the chain's ground truth; it shares no logic with the scheduler.
-// docs/checker.md lists the rules and the exemptions.
+// Package checker judges a recorded run against the five promises, and counts its avoidable loss. Its inputs are what
+// clients observed, the stored records, the plan and the simulated nodes' ground truth. It shares no logic with the
+// scheduler and reads none of its state. docs/checker.md lists the rules.
 package checker
 
 import (
@@ -10,8 +10,8 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // defaultBatchBytes bounds the duty events in memory at once, unless one epoch alone exceeds it.
@@ -20,138 +20,178 @@ const defaultBatchBytes = 128 << 20
 // checker holds the state of one check. All times are true times since genesis.
 type checker struct {
 	*model
-	report *report.Report
-	files  []*historyFile
+	report  *report.Report
+	sources []*sourceState
 	// tolerance is the largest error of a recorded time.
-	tolerance time.Duration
+	tolerance     time.Duration
+	batchBytes    int
+	observeFiring func(Firing)
 
 	streams    []streamState
 	operators  []operatorHistory
 	epochBytes map[duty.Epoch]int
+	// losses holds the avoidable losses, which are violations only above the plan's budget.
+	losses report.Findings
 
-	lateness    histogram
-	queries     queryStatistics
-	lags        [duty.TypeCount]lagStatistics
-	trends      trendBins
-	requests    map[time.Duration]int64
-	faultMisses map[faultTarget]faultMisses
+	lateness histogram
+	queries  queryStatistics
+	lags     [duty.TypeCount]lagStatistics
+	trends   trendBins
+	requests map[time.Duration]int64
 }
 
-// historyFile is one file and the stalls of the runner that wrote it.
-type historyFile struct {
-	history.File
+// sourceState is one source of records and the stalls of the runner that wrote it.
+type sourceState struct {
+	history.Source
 	stalls intervalSet
 }
 
 // operatorHistory is what the checker keeps about one operator for the whole run.
 type operatorHistory struct {
 	subscribers []int
+	faults      []appliedFault
 	processes   []processRecord
 	storeReads  []history.StoreRead
+	notices     []history.Notice
 	// cancellations are the periods in which a cancelled process must not fire.
 	cancellations intervalSet
-	usage         resourceUsage
-	firingRow     *report.FiringRow
-	// firingTimes is kept for the targets of faults only.
+	// earlySlots are the periods of the slots that a wrong clock made the process pass before their start.
+	earlySlots intervalSet
+	usage      resourceUsage
+	firingRow  *report.FiringRow
+	// firingTimes and misses are kept only if the plan has a fault.
 	firingTimes []time.Duration
+	misses      []miss
 }
 
-// Check judges the history files in directories as one run. A violation is part of the report, not an error.
-func Check(directories ...string) (*report.Report, error) {
-	return checkInBatches(directories, defaultBatchBytes)
+// Firing is one operator's share of one duty.
+type Firing struct {
+	Operator            int
+	Type                duty.Type
+	Slot                duty.Slot
+	Validator           duty.ValidatorIndex
+	IsRequired, IsFired bool
+	// Exemption is the class of a firing that is not required.
+	Exemption string
 }
 
-func checkInBatches(directories []string, batchBytes int) (*report.Report, error) {
-	files, err := history.FindFiles(directories...)
+// Option changes what Check reports.
+type Option func(*checker)
+
+// WithFiringObserver makes Check call observe for each operator of each canonical duty.
+func WithFiringObserver(observe func(Firing)) Option {
+	return func(c *checker) { c.observeFiring = observe }
+}
+
+// Check judges the history of a run of p. A violation is part of the report, not an error.
+func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.Report, error) {
+	c, err := newChecker(p, observed)
 	if err != nil {
 		return nil, err
 	}
-	c, err := newChecker(files)
-	if err != nil {
-		return nil, err
+	for _, option := range options {
+		option(c)
 	}
-	if err := c.scanFiles(); err != nil {
+	if err := c.scanSources(); err != nil {
 		return nil, err
 	}
 	c.checkProcesses()
-	if err := c.readFiles(c.checkClientRecord); err != nil {
+	c.listFleetResolves()
+	if err := c.readSources(c.checkClientRecord); err != nil {
 		return nil, err
 	}
 	c.checkStreamEnds()
-	if err := c.checkEpochs(batchBytes); err != nil {
+	if err := c.checkEpochs(); err != nil {
 		return nil, err
 	}
+	c.summarizeLosses()
 	c.summarizeLags()
 	c.summarizeQueries()
 	c.summarizeResources()
 	c.summarizeRequests()
 	c.summarizeFaults()
-	c.checkCoverage()
-	c.sortViolations()
 	return c.report, nil
 }
 
-func newChecker(files []history.File) (*checker, error) {
-	if err := validateManifests(files); err != nil {
+// CheckFiles checks the history files in directories against the scenario that they contain. It also rejects a run
+// in which a promise was never exercised.
+func CheckFiles(directories ...string) (*report.Report, error) {
+	observed, manifest, err := history.Load(directories...)
+	if err != nil {
 		return nil, err
 	}
-	runModel, err := newModel(files[0].Manifest)
+	scenario, err := plan.Parse([]byte(manifest.Scenario), fmt.Sprint("seed=", manifest.Seed))
 	if err != nil {
-		return nil, fmt.Errorf("manifest of %s: %w", files[0].Path, err)
+		return nil, fmt.Errorf("scenario of the history: %w", err)
 	}
-	plan := runModel.plan
-	c := &checker{
-		model: runModel, report: newReport(plan),
-		streams: make([]streamState, len(plan.Subscribers)), operators: make([]operatorHistory, len(plan.Operators)),
-		epochBytes: map[duty.Epoch]int{}, requests: map[time.Duration]int64{}, faultMisses: map[faultTarget]faultMisses{},
+	p, err := plan.Expand(scenario)
+	if err != nil {
+		return nil, fmt.Errorf("scenario of the history: %w", err)
 	}
-	for _, file := range files {
-		c.files = append(c.files, &historyFile{File: file})
+	r, err := Check(p, observed)
+	if err != nil {
+		return nil, err
 	}
-	for index, subscriber := range plan.Subscribers {
-		operator := &c.operators[subscriber.Operator]
-		operator.subscribers = append(operator.subscribers, index)
+	reject := func(isVacuous bool, message string) {
+		if isVacuous {
+			addViolation(&r.Findings, newViolation(ruleVacuous, "", scenario.GetLastSlot(), message))
+		}
 	}
-	c.assignFiringRows()
-	c.listFleetResolves()
-	return c, nil
+	reject(r.DutyCount == r.DutiesWithoutQuorumIncludingExempt, fmt.Sprintf("none of %d duties reached a quorum", r.DutyCount))
+	reject(r.RequiredFiringCount == 0, "no firing was required")
+	reject(scenario.Queries.Rate > 0 && r.QueryAnswers[string(duty.Assigned)]+r.QueryAnswers[string(duty.NotAssigned)] == 0, "no query was answered assigned or not_assigned")
+	reject(r.ExitTimeMS.Count == 0, "no process was cancelled")
+	return r, nil
 }
 
-func validateManifests(files []history.File) error {
-	first := files[0]
-	for index, file := range files {
-		manifest := file.Manifest
-		if manifest.Scenario != first.Manifest.Scenario || manifest.Seed != first.Manifest.Seed || !manifest.GenesisTime.Equal(first.Manifest.GenesisTime) {
-			return fmt.Errorf("%s and %s belong to different runs: the scenario, seed or genesis time differs", first.Path, file.Path)
-		}
-		for _, earlier := range files[:index] {
-			if earlier.Manifest.Shard == manifest.Shard && earlier.Manifest.StartedAt == manifest.StartedAt {
-				return fmt.Errorf("%s and %s are copies of one history of shard %q", earlier.Path, file.Path, manifest.Shard)
+func newChecker(p *plan.Plan, observed *history.History) (*checker, error) {
+	runModel, err := newModel(p, observed)
+	if err != nil {
+		return nil, err
+	}
+	c := &checker{
+		model: runModel, report: newReport(p), batchBytes: defaultBatchBytes,
+		streams: make([]streamState, len(p.Subscribers)), operators: make([]operatorHistory, len(p.Operators)),
+		epochBytes: map[duty.Epoch]int{}, requests: map[time.Duration]int64{},
+	}
+	for _, source := range observed.Sources {
+		c.sources = append(c.sources, &sourceState{Source: source})
+	}
+	for index, subscriber := range p.Subscribers {
+		operator := &c.operators[subscriber.Operator]
+		operator.subscribers = append(operator.subscribers, index)
+		c.streams[index] = streamState{firstSlot: duty.Slot(p.Scenario.FirstSlot), lastSlot: p.Scenario.GetLastSlot()}
+	}
+	for index := range p.Faults {
+		if fault := &p.Faults[index]; fault.Kind.GetTargetClass() == plan.TargetOperator {
+			for _, target := range fault.Targets {
+				c.operators[target].faults = append(c.operators[target].faults, appliedFault{fault, index, fault.Start + c.delays.signal, fault.End + c.delays.signal})
 			}
 		}
 	}
-	return nil
+	c.assignFiringRows()
+	return c, nil
 }
 
-func newReport(plan *scenario.Plan) *report.Report {
-	config := plan.Scenario
+func newReport(p *plan.Plan) *report.Report {
+	config := p.Scenario
 	return &report.Report{
-		Scenario: config.Name, Description: config.Description, Seed: plan.Seed,
+		Scenario: config.Name, Description: config.Description, Seed: config.Seed,
 		FirstSlot: config.FirstSlot, SlotCount: config.SlotCount, SlotsPerEpoch: config.Chain.SlotsPerEpoch,
-		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration),
-		OperatorCount:  len(plan.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(plan.Clusters),
-		ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}, Faults: []report.Fault{},
-		ExemptDuties: map[string]int{}, ExemptFirings: map[string]int{},
+		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration), AvoidableLossBudget: config.AvoidableLossBudget,
+		OperatorCount: len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
+		Findings: report.Findings{ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}}, Faults: []report.Fault{},
+		AvoidableLoss: map[string]int{}, AvoidableLosses: []report.Violation{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
 		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
 	}
 }
 
-// readFiles calls visit with every readable record.
-func (c *checker) readFiles(visit func(*historyFile, history.Record)) error {
-	for _, file := range c.files {
-		err := file.ReadRecords(func(record history.Record) error {
-			visit(file, record)
+// readSources calls visit with every readable record.
+func (c *checker) readSources(visit func(*sourceState, history.Record)) error {
+	for _, source := range c.sources {
+		err := source.ReadRecords(func(record history.Record) error {
+			visit(source, record)
 			return nil
 		})
 		if err != nil && !errors.Is(err, history.ErrTruncated) {
@@ -161,25 +201,11 @@ func (c *checker) readFiles(visit func(*historyFile, history.Record)) error {
 	return nil
 }
 
-func (c *checker) checkClientRecord(file *historyFile, record history.Record) {
+func (c *checker) checkClientRecord(source *sourceState, record history.Record) {
 	switch record := record.(type) {
 	case *history.Event:
-		c.checkStreamEvent(file, record)
+		c.checkStreamEvent(source, record)
 	case *history.Query:
-		c.checkQuery(file, record)
-	}
-}
-
-// checkCoverage rejects a run in which a promise was never exercised.
-func (c *checker) checkCoverage() {
-	r, slot := c.report, c.scenario.GetLastSlot()
-	if r.DutyCount == r.DutiesWithoutQuorumIncludingExempt {
-		c.addViolation(ruleVacuous, noOperator, slot, "none of %d duties reached a quorum", r.DutyCount)
-	}
-	if c.scenario.Queries.Rate > 0 && c.queries.resolvedCount == 0 {
-		c.addViolation(ruleVacuous, noOperator, slot, "queries.rate is %g, but no query was answered assigned or not_assigned", c.scenario.Queries.Rate)
-	}
-	if r.ExitTimeMS.Count == 0 {
-		c.addViolation(ruleVacuous, noOperator, slot, "no process was cancelled")
+		c.checkQuery(source, record)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -32,7 +33,7 @@ func TestReportFigures(t *testing.T) {
 	}
 	r.records = append(r.records, &history.UpstreamRequests{At: r.getTime(130, 0), RequestCount: 96},
 		&history.ClockOffset{Offset: -7 * time.Millisecond, Uncertainty: 2 * time.Millisecond})
-	r.addCurrentQuery(124, -7500).Status = duty.Unresolved
+	r.addCurrentQuery(124, -37500).Status = duty.Unresolved
 	result := r.checkRecords()
 	requireRules(t, result)
 	for name, pair := range map[string][2]float64{
@@ -77,11 +78,7 @@ func TestHistogramQuantilesOfSignedSamples(t *testing.T) {
 func TestBatchSizeDoesNotChangeTheReport(t *testing.T) {
 	r := generateRun(t, "faults=["+deepReorg+"]")
 	r.removeFirings(duty.Attester, 129, 1, 2)
-	directories := []string{r.writeFiles(r.records)}
-	expected, err := checkInBatches(directories, defaultBatchBytes)
-	require.NoError(t, err)
-	actual, err := checkInBatches(directories, 1)
-	require.NoError(t, err)
+	expected, actual := r.checkInMemory(), r.checkInMemory(func(c *checker) { c.batchBytes = 1 })
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("one epoch per batch gives%s\nexpected%s", actual.FormatSummary(), expected.FormatSummary())
 	}
@@ -95,7 +92,7 @@ func TestRestartedRunnerNeedsAnExternalFault(t *testing.T) {
 		files, err := history.FindFiles(directory)
 		require.NoError(t, err)
 		require.NoError(t, os.Truncate(files[0].Path, getFileSize(t, files[0])-12))
-		result, err := Check(directory)
+		result, err := CheckFiles(directory)
 		require.NoError(t, err)
 		return result
 	}
@@ -121,9 +118,20 @@ func TestInvalidInputIsAnError(t *testing.T) {
 		"operator index -1":          {r.writeFiles([]history.Record{&history.Process{Operator: -1}})},
 		"duty type index 6":          {r.writeFiles([]history.Record{&history.Query{Type: duty.TypeCount}})},
 	} {
-		if _, err := Check(directories...); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := CheckFiles(directories...); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
+	}
+}
+
+func TestEveryFaultKindHasARuleAndAnUnknownOneIsAnError(t *testing.T) {
+	if expected := plan.ListFaultKinds(); !slices.Equal(slices.Sorted(slices.Values(judgedFaultKinds)), expected) {
+		t.Errorf("judgedFaultKinds is %v, expected %v", judgedFaultKinds, expected)
+	}
+	r := newSyntheticRun(t, baseScenario)
+	r.plan.Faults = []plan.Fault{{Kind: "flood"}}
+	if _, err := Check(r.plan, &history.History{}); err == nil || !strings.Contains(err.Error(), `"flood"`) {
+		t.Errorf("error is %v, expected it to name the fault kind", err)
 	}
 }
 
@@ -142,7 +150,7 @@ func BenchmarkCheck(b *testing.B) {
 				require.NoError(b, writer.Close())
 			}
 			for b.Loop() {
-				result, err := Check(directory)
+				result, err := CheckFiles(directory)
 				require.NoError(b, err)
 				requireRules(b, result)
 			}

@@ -1,14 +1,15 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// sourceAllowance is the uncertainty of a time source's interval beyond its configured error and round trip.
-const sourceAllowance = 20 * time.Millisecond
+// sourceUncertainty is the uncertainty of a time source's interval beyond its configured error and round trip.
+const sourceUncertainty = 20 * time.Millisecond
 
 // timeSourceModel says which clock intervals the operators can have. With faults of time servers they can have both.
 type timeSourceModel struct {
@@ -17,119 +18,194 @@ type timeSourceModel struct {
 	uncertainty              time.Duration
 }
 
-func newTimeSourceModel(plan *scenario.Plan) (sources timeSourceModel) {
+func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 	correctCount, hasFault := 0, false
-	for index, server := range plan.Scenario.TimeServers {
-		hasFault = hasFault || server.LossProbability > 0 || len(plan.ListFaults(scenario.TargetTimeServer, index)) > 0
-		if server.Error.Abs() <= sourceAllowance {
+	for index, server := range p.Scenario.TimeServers {
+		hasFault = hasFault || server.LossProbability > 0 || len(p.ListFaults(plan.TargetTimeServer, index)) > 0
+		if server.Error.Abs() <= sourceUncertainty {
 			correctCount++
-			sources.uncertainty = max(sources.uncertainty, sourceAllowance+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
+			sources.uncertainty = max(sources.uncertainty, sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
 		}
 	}
-	sources.canBeAligned = 2*correctCount > len(plan.Scenario.TimeServers)
+	sources.canBeAligned = 2*correctCount > len(p.Scenario.TimeServers)
 	sources.canBePlain = !sources.canBeAligned || hasFault
 	return sources
 }
 
-// getDriftError returns an operator's clock error without steps.
-func (m *model) getDriftError(operator int, instant time.Duration) time.Duration {
-	return m.plan.Operators[operator].Clock.GetErrorAfter(instant - m.scenario.GetLaunchTime())
+// clockSegment is a period in which a wall clock's error is linear.
+type clockSegment struct {
+	interval
+	startError, endError time.Duration
 }
 
-func (m *model) isWithinDrift(clockError time.Duration) bool {
-	return clockError.Abs() <= m.scenario.Daemon.MaxDrift
+// findTime returns the true time at which the segment's clock, extrapolated, shows wallTime.
+func (s clockSegment) findTime(wallTime time.Duration) time.Duration {
+	rate := float64(s.endError-s.startError) / float64(s.getLength())
+	elapsed := wallTime - s.startError - s.start
+	return s.start + elapsed - time.Duration(float64(elapsed)*rate/(1+rate))
 }
 
-// getClockError returns an operator's clock error, without the steps that take it beyond max-drift.
-func (m *model) getClockError(operator int, instant time.Duration) time.Duration {
-	clockError := m.getDriftError(operator, instant)
-	for _, step := range m.timelines[operator].clockSteps {
-		if step.IsActive(instant) && m.isWithinDrift(clockError+step.Step) {
-			clockError += step.Step
+// findPeriodWithin returns the part of the segment in which the error is at most limit in either direction.
+func (s clockSegment) findPeriodWithin(limit time.Duration) interval {
+	if max(s.startError.Abs(), s.endError.Abs()) <= limit {
+		return s.interval
+	} else if min(s.startError, s.endError) > limit || max(s.startError, s.endError) < -limit {
+		return interval{}
+	}
+	findCrossing := func(clockError time.Duration) time.Duration {
+		fraction := float64(clockError-s.startError) / float64(s.endError-s.startError)
+		return s.start + time.Duration(min(max(fraction, 0), 1)*float64(s.getLength()))
+	}
+	return interval{min(findCrossing(-limit), findCrossing(limit)), max(findCrossing(-limit), findCrossing(limit))}
+}
+
+// clockTimeline describes an operator's wall clock.
+type clockTimeline struct {
+	segments []clockSegment
+	// beyondDrift is when its error exceeds max-drift. wrong also lasts, after a step of over twice max-drift, until a
+	// current head has accepted the clock.
+	beyondDrift, wrong intervalSet
+	// unaccepted runs from a boot until a current head has accepted the clock.
+	unaccepted intervalSet
+	// stepping is when a step may have been applied.
+	stepping intervalSet
+}
+
+func (m *model) buildClockTimeline(t *timeline) {
+	c, maxDrift := &t.clock, m.scenario.Daemon.MaxDrift
+	edges := []time.Duration{min(m.scenario.GetLaunchTime(), m.truth.period.start), m.truth.period.end}
+	boots := []time.Duration{-infinity}
+	for _, fault := range t.faults {
+		switch {
+		case fault.Kind == plan.FaultClockStep && fault.External:
+			c.beyondDrift = append(c.beyondDrift, interval{fault.Start, fault.End})
+		case fault.Kind == plan.FaultClockStep:
+			c.stepping = mergeIntervals(c.stepping, []interval{{fault.Start, fault.startedBy + 1}, {fault.End, fault.endedBy + 1}})
+		case fault.Kind.GetTraits().LosesMarker || fault.Kind == plan.FaultStandby:
+			boots = append(boots, fault.Start)
+		}
+		if fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew {
+			edges = append(edges, min(max(fault.Start, edges[0]), edges[1]), min(max(fault.End, edges[0]), edges[1]))
 		}
 	}
-	return clockError
-}
-
-// listClockErrors returns the errors that an operator's clock can have had in slot.
-func (m *model) listClockErrors(operator int, slot duty.Slot) []time.Duration {
-	period := m.getSlotInterval(slot)
-	clockErrors := []time.Duration{m.getDriftError(operator, (period.start+period.end)/2)}
-	for _, step := range m.timelines[operator].clockSteps {
-		if period.overlaps(interval{step.Start, step.End + processAllowance}) {
-			clockErrors = append(clockErrors, clockErrors[0]+step.Step)
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
+	var largeSteps []time.Duration
+	for index, end := range edges[1:] {
+		segment := clockSegment{interval{edges[index], end}, m.plan.GetClockError(t.operator, edges[index]), m.plan.GetClockError(t.operator, end-1)}
+		if index > 0 && (segment.startError-c.segments[index-1].endError).Abs() > 2*maxDrift {
+			largeSteps = append(largeSteps, segment.start)
+		}
+		c.segments = append(c.segments, segment)
+		// The margin covers the rounding of the rate.
+		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(intervalSet{segment.findPeriodWithin(maxDrift + time.Millisecond)}))
+	}
+	evidence = evidence.subtract(mergeIntervals(c.beyondDrift, c.stepping))
+	c.wrong = c.beyondDrift
+	for _, period := range c.beyondDrift {
+		largeSteps = append(largeSteps, period.end)
+	}
+	for _, step := range largeSteps {
+		c.wrong = mergeIntervals(c.wrong, []interval{{step, m.findSettledAt(t, evidence, step)}})
+	}
+	for _, boot := range boots {
+		start := t.runs[min(t.findRun(boot-1)+1, len(t.runs)):]
+		if len(start) > 0 {
+			c.unaccepted = mergeIntervals(c.unaccepted, []interval{{start[0].start, m.findSettledAt(t, evidence, start[0].start)}})
 		}
 	}
-	return clockErrors
 }
 
-// convertNodeTime returns bounds on the true time at which an operator's wall clock showed nodeTime, which was read
-// for a duty of slot. Around a clock step it prefers the errors that put the reading inside the slot.
-func (m *model) convertNodeTime(operator int, slot duty.Slot, nodeTime time.Duration) interval {
-	bounds, clockErrors := interval{infinity, -infinity}, m.listClockErrors(operator, slot)
-	for _, clockError := range clockErrors {
-		if instant := nodeTime - clockError; m.getSlotInterval(slot).overlaps(interval{instant, instant}) {
+// selectSegments returns the segments that overlap period.
+func (c *clockTimeline) selectSegments(period interval) []clockSegment {
+	segments := c.segments
+	for len(segments) > 1 && segments[0].end < period.start {
+		segments = segments[1:]
+	}
+	for len(segments) > 1 && segments[len(segments)-1].start > period.end {
+		segments = segments[:len(segments)-1]
+	}
+	return segments
+}
+
+// convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of slot.
+// Around a step it prefers the results that are inside the slot.
+func (m *model) convertWallTime(t *timeline, slot duty.Slot, wallTime time.Duration) interval {
+	period, bounds := m.getSlotInterval(slot), interval{infinity, -infinity}
+	segments := t.clock.selectSegments(interval{min(period.start, t.clock.stepping.findStart(period.start)), period.end})
+	for _, segment := range segments {
+		instant := segment.findTime(wallTime)
+		isInSegment := segment.overlaps(interval{instant, instant}) || t.clock.stepping.contains(instant)
+		if isInSegment && period.overlaps(interval{instant, instant}) {
 			bounds = interval{min(bounds.start, instant), max(bounds.end, instant)}
 		}
 	}
-	if bounds.start == infinity {
-		return interval{nodeTime - clockErrors[0], nodeTime - clockErrors[0]}
+	if bounds.start != infinity {
+		return bounds
 	}
-	return bounds
+	index := max(slices.IndexFunc(t.clock.segments, func(s clockSegment) bool { return s.findTime(wallTime) < s.end }), 0)
+	instant := t.clock.segments[index].findTime(wallTime)
+	return interval{instant, instant}
 }
 
-func (m *model) getIdealTime(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return m.scenario.GetSlotStart(slot) + m.truth.GetOffset(dutyType, m.truth.GetEpoch(slot))
-}
-
-// getPlainWindow returns the period from due time to deadline for a clock without time sources.
-func (m *model) getPlainWindow(dutyType duty.Type, slot duty.Slot, clockError time.Duration) interval {
+// getWallWindow returns a duty's due time and deadline on a wall clock without time sources.
+func (m *model) getWallWindow(dutyType duty.Type, slot duty.Slot) interval {
 	period, maxDrift := m.getSlotInterval(slot), m.scenario.Daemon.MaxDrift
-	return interval{max(m.getIdealTime(dutyType, slot), period.start+maxDrift) - clockError, period.end - maxDrift - clockError}
+	return interval{max(m.truth.GetDueTime(dutyType, slot), period.start+maxDrift), period.end - maxDrift}
 }
 
-// listWindows returns the firing windows that an operator can have. The first starts at the time at which a
-// zero-latency scheduler fires.
-func (m *model) listWindows(operator int, dutyType duty.Type, slot duty.Slot) (windows []interval) {
-	idealTime := m.getIdealTime(dutyType, slot)
-	if m.timeSources.canBeAligned {
-		windows = append(windows, interval{idealTime, m.getSlotInterval(slot).end - m.timeSources.uncertainty})
-	}
-	if m.timeSources.canBePlain {
-		windows = append(windows, m.getSteppedWindow(operator, dutyType, slot))
-	}
-	return windows
-}
-
-// getSteppedWindow returns the plain window after the clock steps that precede it. True time is within max-drift of the
-// clock both before and after such a step, so the later of the two deadlines applies.
-func (m *model) getSteppedWindow(operator int, dutyType duty.Type, slot duty.Slot) interval {
-	slotStart := m.scenario.GetSlotStart(slot)
-	getWindow := func(stepTime time.Duration) interval {
-		stepSum := m.getClockError(operator, stepTime) - m.getDriftError(operator, stepTime)
-		return m.getPlainWindow(dutyType, slot, m.getDriftError(operator, m.getIdealTime(dutyType, slot))+stepSum)
-	}
-	window := getWindow(slotStart)
-	for _, step := range m.timelines[operator].clockSteps {
-		for _, instant := range []time.Duration{step.Start, step.End} {
-			if slotStart < instant && instant <= window.start {
-				stepped := getWindow(instant)
-				window = interval{max(stepped.start, instant), max(stepped.end, window.end)}
-			}
+// getPlainWindow returns the true times at which the wall clock is inside a duty's window, until it first passes the deadline.
+func (m *model) getPlainWindow(t *timeline, dutyType duty.Type, slot duty.Slot) (window intervalSet) {
+	wall, period := m.getWallWindow(dutyType, slot), m.getSlotInterval(slot)
+	for _, segment := range t.clock.selectSegments(period) {
+		if max(segment.startError, segment.endError) > m.scenario.Daemon.MaxDrift && t.clock.beyondDrift.covers(segment.interval) {
+			continue
 		}
+		deadline := segment.findTime(wall.end)
+		window.extend(interval{max(segment.findTime(wall.start), segment.start, period.start), min(deadline, segment.end, period.end)})
+		if deadline <= segment.end {
+			break
+		}
+	}
+	if m.delays.signal > 0 {
+		return window.subtract(t.clock.stepping)
 	}
 	return window
 }
 
-// getDueBounds returns the earliest and the latest time at which a duty can be due on an operator's clock.
-func (m *model) getDueBounds(operator int, dutyType duty.Type, slot duty.Slot) interval {
-	bounds := interval{infinity, -infinity}
-	if idealTime := m.getIdealTime(dutyType, slot); m.timeSources.canBeAligned {
-		bounds = interval{idealTime - m.timeSources.uncertainty, idealTime + m.timeSources.uncertainty}
+// listWindows returns the windows that an operator can have. The first is that of a zero-latency scheduler.
+func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) []intervalSet {
+	plain, period, sources := m.getPlainWindow(t, dutyType, slot), m.getSlotInterval(slot), m.timeSources
+	if !sources.canBeAligned || m.getWallWindow(dutyType, slot).getLength() <= 0 {
+		return []intervalSet{plain}
 	}
-	// Until its time sources answer, every process uses the plain interval.
-	for _, clockError := range m.listClockErrors(operator, slot) {
-		dueTime := m.getPlainWindow(dutyType, slot, clockError).start
+	aligned := interval{m.truth.GetDueTime(dutyType, slot), period.end - sources.uncertainty}
+	// Time sources move the deadline only in slots that are too short for the last duty without them.
+	lastOffset := m.truth.GetOffset(duty.Aggregator, m.truth.GetEpoch(slot))
+	if len(plain) > 0 && lastOffset+2*m.scenario.Daemon.MaxDrift+minActionTime <= period.getLength() {
+		aligned.end = min(aligned.end, plain.getBounds().end)
+	}
+	// Until its time sources have answered, every process uses the plain interval.
+	if sources.canBePlain || !t.active.covers(interval{period.start - m.lease, period.end}) || t.clock.stepping.overlaps(interval{period.start - m.lease, period.end}) {
+		return []intervalSet{{aligned}, plain}
+	}
+	return []intervalSet{{aligned}}
+}
+
+// getDueBounds returns the earliest and the latest time at which a duty can be due on an operator's clock.
+func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) interval {
+	bounds, period := interval{infinity, -infinity}, m.getSlotInterval(slot)
+	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
+		// A wrong majority of time sources can move the estimate to either end of the wall clock's interval.
+		uncertainty := m.timeSources.uncertainty
+		if m.timeSources.canBePlain {
+			uncertainty += 2 * m.scenario.Daemon.MaxDrift
+		}
+		bounds = interval{idealTime - uncertainty, idealTime + uncertainty}
+	}
+	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {
+		dueTime := segment.findTime(m.getWallWindow(dutyType, slot).start)
 		bounds = interval{min(bounds.start, dueTime), max(bounds.end, dueTime)}
 	}
 	return bounds

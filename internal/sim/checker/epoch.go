@@ -9,17 +9,19 @@ import (
 	"bifrost.internal/dutyd/internal/sim/history"
 )
 
-// storeSource is the source of an observation that a store listing made.
-const storeSource = -1
+// fromStore is the subscriber of an observation that a store listing made.
+const fromStore = -1
 
 // observation is a duty event as one subscriber received it, or as one listing of the store showed it.
 type observation struct {
 	history.Outcome
 	operator int
-	// source is a subscriber or storeSource, and at the time of the receipt or of the listing.
-	source int
-	at     time.Duration
-	file   *historyFile
+	// at is the time of the subscriber's receipt or of the listing.
+	subscriber int
+	at         time.Duration
+	source     *sourceState
+	// isOverruled marks a record that was written under another root while its set was settled.
+	isOverruled bool
 }
 
 // groupObservations returns the groups of equal keys. Each group keeps the order of observations.
@@ -36,15 +38,15 @@ func estimateSize(outcome *history.Outcome) int {
 	return observationBytes + validatorBytes*len(outcome.Validators)
 }
 
-// checkEpochs judges the duty events. No duty's identity spans two epochs, so it rereads the files for one batch of
+// checkEpochs judges the duty events. No duty's identity spans two epochs, so it rereads the sources for one batch of
 // epochs at a time, and its memory does not grow with the length of the run.
-func (c *checker) checkEpochs(batchBytes int) error {
+func (c *checker) checkEpochs() error {
 	for epoch := c.getEpochAt(c.scenario.GetStartTime()); epoch <= c.truth.GetEpoch(c.scenario.GetLastSlot()); epoch++ {
 		c.epochBytes[epoch]++
 	}
 	for epochs := slices.Sorted(maps.Keys(c.epochBytes)); len(epochs) > 0; {
 		count, size := 1, c.epochBytes[epochs[0]]
-		for ; count < len(epochs) && size+c.epochBytes[epochs[count]] <= batchBytes; count++ {
+		for ; count < len(epochs) && size+c.epochBytes[epochs[count]] <= c.batchBytes; count++ {
 			size += c.epochBytes[epochs[count]]
 		}
 		observations, err := c.loadObservations(epochs[0], epochs[count-1])
@@ -70,19 +72,22 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 			observations[key] = append(observations[key], new(loaded))
 		}
 	}
-	return observations, c.readFiles(func(file *historyFile, record history.Record) {
+	return observations, c.readSources(func(source *sourceState, record history.Record) {
 		switch record := record.(type) {
 		case *history.Event:
 			if record.Kind != duty.SlotEvent {
-				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, file})
+				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, source, false})
 			}
 		case *history.Stored:
-			add(observation{record.Outcome, record.Operator, storeSource, record.ReadAt, file})
+			add(observation{record.Outcome, record.Operator, fromStore, record.ReadAt, source, false})
 		}
 	})
 }
 
 func (c *checker) checkDutySet(key setKey, observations []*observation) {
+	if !c.truth.IsEnabled(key.dutyType, key.epoch) && len(observations) == 0 {
+		return
+	}
 	observations = removeRepeatedReads(observations)
 	bySlot := groupObservations(observations, func(event *observation) duty.Slot { return event.Slot })
 	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
@@ -102,14 +107,14 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 // in the streams of a runner and of its restarted successor.
 func removeRepeatedReads(observations []*observation) []*observation {
 	type readKey struct {
-		operator, source int
-		slot             duty.Slot
+		operator, subscriber int
+		slot                 duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
-		key := readKey{event.operator, event.source, event.Slot}
+		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
-			isOtherRead := earlier.file != event.file || event.source == storeSource && earlier.at != event.at
+			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
 			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {
 				continue
 			}

@@ -2,9 +2,11 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // isFired reports whether the node states that the event's duties fired.
@@ -17,23 +19,38 @@ func (o *observation) isDurable() bool { return o.isFired() || o.Status == duty.
 // operators repeat each definition.
 type digestCache map[duty.Root]map[duty.ValidatorIndex]history.Digest
 
+// mayBeOtherChain reports whether the event's process can have followed another chain than the plan's.
+func (c *checker) mayBeOtherChain(event *observation) bool {
+	return c.timelines[event.operator].otherChain.overlaps(c.getSlotInterval(event.Slot))
+}
+
+// getFiringTime returns bounds on the true time of a firing.
+func (c *checker) getFiringTime(event *observation) interval {
+	firedAt := c.convertWallTime(c.timelines[event.operator], event.Slot, event.NodeFiredAt)
+	return interval{min(firedAt.start, event.at), min(firedAt.end, event.at)}
+}
+
 // checkFiring judges the content and the time of one duty event.
 func (c *checker) checkFiring(event *observation, digests digestCache) {
-	operator := event.operator
-	if event.isDurable() || event.Voided {
-		c.checkDefinitions(event, digests)
-	}
-	if !event.isFired() {
+	if !event.isDurable() && !event.Voided || c.mayBeOtherChain(event) {
 		return
 	}
-	firedAt := c.convertNodeTime(operator, event.Slot, event.NodeFiredAt)
-	if event.source != storeSource {
-		firedAt = interval{min(firedAt.start, event.at), min(firedAt.end, event.at)}
+	c.checkDefinitions(event, digests)
+	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
+	// The promises assume a wall clock within max-drift.
+	if use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
+		return
 	}
-	c.checkFiringTime(event, firedAt)
-	use := rootUse{operator, c.truth.getSetKey(event.Type, event.Slot), event.DependentRoot, firedAt, event.file}
-	if problem := c.describeStaleRoot(use, c.getFiringDeadline); problem != "" {
-		c.addViolation(ruleOrphanedDefinition, operator, event.Slot, "%s: %s", c.describeEvent(event), problem)
+	if event.isFired() {
+		use.period = c.getFiringTime(event)
+		c.checkFiringTime(event, use.period)
+		c.checkListing(event, use.period)
+	}
+	// The loss is counted with the quorums, once for the store and all subscribers.
+	if event.isOverruled = c.isOverruled(use); event.isFired() && !event.isOverruled {
+		if problem := c.describeOrphanedFiring(use); problem != "" {
+			c.addViolation(ruleOrphanedDefinition, event.operator, event.Slot, "%s: fired at %s, but %s", c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
+		}
 	}
 }
 
@@ -42,19 +59,45 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 	add := func(violated rule, limit string) {
 		c.addViolation(violated, operator, event.Slot, "%s: fired at %s, %s", c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start), limit)
 	}
-	switch dueTime := c.getDueBounds(operator, event.Type, event.Slot).start; {
+	switch dueTime := c.getDueBounds(c.timelines[operator], event.Type, event.Slot).start; {
 	case firedAt.end < slot.start-c.tolerance:
 		add(ruleFiredBeforeSlot, "before the slot's start")
 	case firedAt.end < dueTime-c.tolerance:
 		add(ruleFiredEarly, "due at "+c.formatOffset(event.Slot, dueTime))
 	case firedAt.start >= slot.end+c.tolerance:
 		add(ruleFiredAfterDeadline, "after the slot's end")
-	case event.Status == duty.Fired && event.source != storeSource && c.isDeliveredAfter(event.file, &c.plan.Subscribers[event.source], interval{firedAt.start, slot.end}, event.at):
+	case event.Status == duty.Fired && event.subscriber != fromStore && c.isDeliveredAfter(event.source, &c.plan.Subscribers[event.subscriber], interval{firedAt.start, slot.end}, event.at):
 		add(ruleFiredAfterDeadline, "but delivered as fired after the slot's end")
 	}
-	if c.operators[operator].cancellations.overlaps(interval{firedAt.start, firedAt.start}) {
+	if c.operators[operator].cancellations.covers(firedAt) {
 		add(ruleFiredAfterCancel, "after SIGTERM")
 	}
+}
+
+// checkListing rejects the firing of a duty that another operator node may have served, because its validator was not
+// listed: at the duty's ideal time or, for an attestation, at any time of its epoch before that.
+func (c *checker) checkListing(event *observation, firedAt interval) {
+	t, idealTime := c.timelines[event.operator], c.truth.GetDueTime(event.Type, event.Slot)
+	for _, fault := range t.faults {
+		if fault.Kind != plan.FaultRemoveValidators || !slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return slices.Contains(event.Validators, v) }) {
+			continue
+		}
+		removed, epochStart := c.getRemovedPeriod(t, fault), c.getEpochStart(c.truth.GetEpoch(event.Slot))
+		isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
+		if isForeign || event.Type == duty.Attester && removed.start <= epochStart && epochStart < removed.end {
+			c.addViolation(ruleUnlistedValidator, event.operator, event.Slot, "%s: validators %v were not listed from %s until %s",
+				c.describeEvent(event), fault.Validators, c.formatTime(removed.start), c.formatTime(removed.end))
+		}
+	}
+}
+
+// getRemovedPeriod returns when the validators of fault are certainly not listed.
+func (m *model) getRemovedPeriod(t *timeline, fault appliedFault) interval {
+	reload, _ := t.responsive.findFirstFit(fault.startedBy, m.delays.start+minActionTime)
+	if !t.running.contains(fault.Start) {
+		return interval{fault.startedBy + m.delays.start, fault.End}
+	}
+	return interval{reload.start + m.delays.start + minActionTime, fault.End}
 }
 
 // checkDefinitions compares an event with the duties that follow from the dependent root that it names.
@@ -72,23 +115,24 @@ func (c *checker) checkDefinitions(event *observation, cache digestCache) {
 				digests[validator] = digest
 			}
 		}
-		if !isAssigned || c.findSeat(operator, validator) < 0 || event.source != storeSource && !c.isSubscribed(event.source, validator) {
+		if !isAssigned || c.findSeat(operator, validator) < 0 || event.subscriber != fromStore && !c.isSubscribed(event.subscriber, validator) {
 			c.addViolation(ruleWrongDefinition, operator, event.Slot, "%s: validator %d has no such duty, or belongs to another operator or cluster",
 				c.describeEvent(event), validator)
 			return
 		}
 		expected += digest
 	}
-	needsDefinitions := event.Status == duty.Fired && event.source != storeSource && c.scenario.Subscribers.Definitions
+	needsDefinitions := event.Status == duty.Fired && event.subscriber != fromStore && c.scenario.Subscribers.Definitions
 	if (needsDefinitions || event.Digest != 0) && event.Digest != expected {
 		c.addViolation(ruleWrongDefinition, operator, event.Slot, "%s: the definitions have digest %08x, expected %08x", c.describeEvent(event), event.Digest, expected)
 	}
 }
 
 func (c *checker) describeEvent(event *observation) string {
-	description := fmt.Sprintf("%s event %q of slot %d with %d validators", event.Type, formatStatus(event.Status, event.Reason), event.Slot, len(event.Validators))
-	if event.source == storeSource {
+	description := fmt.Sprintf("%s event %q of slot %d with %d validators and root %.10s",
+		event.Type, formatStatus(event.Status, event.Reason), event.Slot, len(event.Validators), event.DependentRoot)
+	if event.subscriber == fromStore {
 		return "stored " + description
 	}
-	return fmt.Sprintf("%s, received by %s at %s", description, c.plan.Subscribers[event.source].Name, c.formatOffset(event.Slot, event.at))
+	return fmt.Sprintf("%s, received by %s at %s", description, c.plan.Subscribers[event.subscriber].Name, c.formatOffset(event.Slot, event.at))
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -21,6 +21,7 @@ const baseScenario = `
 name: synthetic
 first_slot: 124
 slot_count: 8
+warmup: 40s
 topology: {validator_count: 640, cluster_count: 24, operator_count: 4}
 clocks: {operator_errors: [-500ms, 500ms, 0s, 100ms]}
 `
@@ -34,9 +35,9 @@ const (
 // syntheticRun generates the history of correct operators that no fault affects. It does not use the checker's model.
 type syntheticRun struct {
 	tb       testing.TB
-	plan     *scenario.Plan
-	config   *scenario.Scenario
-	chain    *chain.Chain
+	plan     *plan.Plan
+	config   *plan.Scenario
+	chain    *beacontest.Chain
 	manifest history.Manifest
 	random   *rand.Rand
 	// maxJitter bounds the random part of every delay.
@@ -48,17 +49,17 @@ type syntheticRun struct {
 
 func newSyntheticRun(tb testing.TB, document string, overrides ...string) *syntheticRun {
 	tb.Helper()
-	config, err := scenario.Parse([]byte(document), overrides...)
+	config, err := plan.Parse([]byte(document), overrides...)
 	require.NoError(tb, err)
-	plan, err := scenario.Expand(config, 1)
+	p, err := plan.Expand(config)
 	require.NoError(tb, err)
 	resolved, err := config.Marshal()
 	require.NoError(tb, err)
-	manifest := history.Manifest{Scenario: string(resolved), Seed: plan.Seed, GenesisTime: time.Unix(1e9, 0)}
-	blockTree, err := chain.New(plan.NewChainConfig(manifest.GenesisTime))
+	manifest := history.Manifest{Scenario: string(resolved), Seed: config.Seed, GenesisTime: time.Unix(1e9, 0)}
+	blockTree, err := beacontest.NewChain(p.NewChainConfig(manifest.GenesisTime))
 	require.NoError(tb, err)
 	return &syntheticRun{
-		tb: tb, plan: plan, config: config, chain: blockTree, manifest: manifest, random: rand.New(rand.NewPCG(1, 2)),
+		tb: tb, plan: p, config: config, chain: blockTree, manifest: manifest, random: rand.New(rand.NewPCG(1, 2)),
 		attestedEpochs: make([]duty.Epoch, config.Topology.ValidatorCount),
 	}
 }
@@ -73,18 +74,39 @@ func generateRun(tb testing.TB, overrides ...string) *syntheticRun {
 type emitFunc func(operator int, record history.Record)
 
 func (r *syntheticRun) generateRecords(emit emitFunc) {
-	for index, fault := range r.plan.Faults {
-		emit(0, &history.Fault{Index: index, At: fault.Start})
-	}
 	for slot := duty.Slot(r.config.FirstSlot); slot <= r.config.GetLastSlot(); slot++ {
 		r.generateEvents(slot, emit)
 		r.generateQueries(slot, emit)
 	}
+	r.generateProcesses(emit)
+}
+
+// generateProcesses applies each fault of an operator at its planned time. Stopping faults must not overlap.
+func (r *syntheticRun) generateProcesses(emit emitFunc) {
 	end := r.config.GetEndTime()
 	for operator := range r.plan.Operators {
-		emit(operator, &history.Process{Operator: operator, At: r.config.GetLaunchTime(), Action: history.ProcessStarted})
-		emit(operator, &history.Process{Operator: operator, At: end, Action: history.ProcessTerminated})
-		emit(operator, &history.Process{Operator: operator, At: end + 5*time.Millisecond, Action: history.ProcessExited})
+		addProcess := func(at time.Duration, action history.ProcessAction) {
+			emit(operator, &history.Process{Operator: operator, At: at, Action: action})
+		}
+		addProcess(r.config.GetLaunchTime(), history.ProcessStarted)
+		isRunning := true
+		for index, fault := range r.plan.Faults {
+			if fault.Kind.GetTargetClass() != plan.TargetOperator || !fault.HasTarget(operator) {
+				continue
+			}
+			emit(operator, &history.Fault{Index: index, Target: operator, At: fault.Start})
+			if fault.Kind.GetTraits().StopsProcess {
+				addProcess(fault.Start, history.ProcessKilled)
+				addProcess(fault.Start, history.ProcessExited)
+				if isRunning = fault.End < end; isRunning {
+					addProcess(fault.End, history.ProcessStarted)
+				}
+			}
+		}
+		if isRunning {
+			addProcess(end, history.ProcessTerminated)
+			addProcess(end+5*time.Millisecond, history.ProcessExited)
+		}
 		emit(operator, &history.StoreRead{Operator: operator, ReadAt: end})
 	}
 }
@@ -98,7 +120,7 @@ func (r *syntheticRun) getTime(slot duty.Slot, milliseconds time.Duration) time.
 }
 
 func (r *syntheticRun) getRoot(dutyType duty.Type, slot duty.Slot, at time.Duration) duty.Root {
-	return r.chain.GetCanonicalRoot(dutyType, r.chain.GetEpoch(slot), r.manifest.GenesisTime.Add(at))
+	return r.chain.GetCanonicalRoot(dutyType, r.chain.GetEpoch(slot), at)
 }
 
 func (r *syntheticRun) newEvent(operator int, offset time.Duration, outcome history.Outcome) *history.Event {
@@ -164,7 +186,7 @@ func (r *syntheticRun) computeDigest(dutyType duty.Type, slot duty.Slot, root du
 func (r *syntheticRun) generateQueries(slot duty.Slot, emit emitFunc) {
 	for at := r.getTime(slot, 0); at < r.getTime(slot+1, 0); at += time.Duration(float64(time.Second) / r.config.Queries.Rate) {
 		validator := duty.ValidatorIndex(r.random.IntN(r.config.Topology.ValidatorCount))
-		operator := r.plan.Clusters[r.plan.GetClusterIndex(validator)].Operators[r.random.IntN(scenario.SeatCount)]
+		operator := r.plan.Clusters[r.plan.GetClusterIndex(validator)].Operators[r.random.IntN(plan.SeatCount)]
 		emit(operator, r.newQuery(operator, duty.Type(r.random.IntN(int(duty.PayloadAttester))), validator, at, at))
 	}
 }
@@ -269,7 +291,18 @@ func (r *syntheticRun) writeFiles(recordLists ...[]history.Record) string {
 }
 
 func (r *syntheticRun) checkRecords() *report.Report {
-	result, err := Check(r.writeFiles(r.records))
+	result, err := CheckFiles(r.writeFiles(r.records))
+	require.NoError(r.tb, err)
+	return result
+}
+
+// checkInMemory checks the records as those of a run in virtual time.
+func (r *syntheticRun) checkInMemory(options ...Option) *report.Report {
+	var memory history.Memory
+	for _, record := range r.records {
+		memory.Append(record)
+	}
+	result, err := Check(r.plan, &history.History{GenesisTime: r.manifest.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&memory}}, options...)
 	require.NoError(r.tb, err)
 	return result
 }

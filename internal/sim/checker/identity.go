@@ -18,7 +18,7 @@ func getIdentity(event *observation, validator duty.ValidatorIndex) identity {
 	return identity(event.Slot)<<32 ^ identity(validator)
 }
 
-// identityIndex maps each identity to the event in which one source has it.
+// identityIndex maps each identity to the event in which the store or one subscriber has it.
 type identityIndex map[identity]*observation
 
 // findMissing returns the first validator of event that passes filter and that the index lacks.
@@ -34,18 +34,18 @@ func (i identityIndex) findMissing(event *observation, filter func(duty.Validato
 // checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
-	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() })
-	bySource := groupObservations(observations, func(event *observation) int { return event.source })
-	stored := c.indexIdentities(operator, bySource[storeSource])
+	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() || c.mayBeOtherChain(event) })
+	bySubscriber := groupObservations(observations, func(event *observation) int { return event.subscriber })
+	stored := c.indexIdentities(operator, bySubscriber[fromStore])
 	for _, subscriber := range c.operators[operator].subscribers {
-		delivered := c.indexIdentities(operator, bySource[subscriber])
+		delivered := c.indexIdentities(operator, bySubscriber[subscriber])
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
-		for _, event := range bySource[subscriber] {
+		for _, event := range bySubscriber[subscriber] {
 			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing {
 				c.checkMissingRecord(operator, event, validator)
 			}
 		}
-		for _, event := range bySource[storeSource] {
+		for _, event := range bySubscriber[fromStore] {
 			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && c.mustBeDelivered(subscriber, event) {
 				c.addViolation(ruleNotDelivered, operator, event.Slot, "%s: %s never received validator %d",
 					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
@@ -78,7 +78,10 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 func (c *checker) checkMissingRecord(operator int, event *observation, validator duty.ValidatorIndex) {
 	slot := c.getSlotInterval(event.Slot)
 	switch {
-	case c.timelines[operator].unlistedLosses.overlaps(interval{slot.start, infinity}):
+	case slices.ContainsFunc(c.operators[operator].faults, func(fault appliedFault) bool {
+		// No listing can precede the loss of a disk that another tool causes.
+		return fault.External && fault.Kind.GetTraits().LosesData && fault.End >= slot.start
+	}):
 	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
 		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
 	}):
@@ -91,5 +94,5 @@ func (c *checker) checkMissingRecord(operator int, event *observation, validator
 // mustBeDelivered reports whether a subscriber's stream passed a stored event while the operator still had it.
 func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
 	stream := &c.streams[subscriber]
-	return event.Slot >= duty.Slot(c.scenario.FirstSlot) && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot)
+	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot)
 }

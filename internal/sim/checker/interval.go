@@ -9,38 +9,93 @@ import (
 )
 
 // infinity is later than every time of a run, and leaves room for additions.
-const infinity time.Duration = math.MaxInt64 / 2
+const infinity time.Duration = math.MaxInt64 / 4
 
-// interval is the period [start, end].
+// interval is the period [start, end).
 type interval struct{ start, end time.Duration }
 
+// overlaps includes both ends, so that it also works for an instant.
 func (i interval) overlaps(other interval) bool { return i.start <= other.end && other.start <= i.end }
 
 func (i interval) getLength() time.Duration { return i.end - i.start }
 
-// intervalSet is a sorted list of disjoint intervals.
+// intervalSet is a sorted list of disjoint intervals. Its methods do not modify it, and can return a part of it.
 type intervalSet []interval
 
-// mergeIntervals returns the union of intervals, whose storage it reuses.
-func mergeIntervals(intervals []interval) intervalSet {
+// mergeIntervals returns the union of lists.
+func mergeIntervals(lists ...[]interval) (merged intervalSet) {
+	intervals := slices.Concat(lists...)
 	slices.SortFunc(intervals, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
-	merged := intervals[:0]
 	for _, next := range intervals {
-		if last := len(merged) - 1; last >= 0 && next.start <= merged[last].end {
-			merged[last].end = max(merged[last].end, next.end)
-		} else {
-			merged = append(merged, next)
-		}
+		merged.extend(next)
 	}
 	return merged
 }
 
+// extend adds an interval that starts no earlier than any member. It ignores an empty one.
+func (s *intervalSet) extend(next interval) {
+	if last := len(*s) - 1; last >= 0 && next.start <= (*s)[last].end {
+		(*s)[last].end = max((*s)[last].end, next.end)
+	} else if next.getLength() > 0 {
+		*s = append(*s, next)
+	}
+}
+
+// selectAfter returns the members that end after instant.
+func (s intervalSet) selectAfter(instant time.Duration) intervalSet {
+	return s[sort.Search(len(s), func(index int) bool { return s[index].end > instant }):]
+}
+
 func (s intervalSet) selectOverlapping(period interval) intervalSet {
-	s = s[sort.Search(len(s), func(index int) bool { return s[index].end >= period.start }):]
+	s = s.selectAfter(period.start - 1)
 	return s[:sort.Search(len(s), func(index int) bool { return s[index].start > period.end })]
 }
 
 func (s intervalSet) overlaps(period interval) bool { return len(s.selectOverlapping(period)) > 0 }
+
+// findStart returns the start of the member that contains instant, or infinity.
+func (s intervalSet) findStart(instant time.Duration) time.Duration {
+	if s = s.selectAfter(instant); len(s) > 0 && s[0].start <= instant {
+		return s[0].start
+	}
+	return infinity
+}
+
+func (s intervalSet) contains(instant time.Duration) bool { return s.findStart(instant) != infinity }
+
+func (s intervalSet) covers(period interval) bool {
+	s = s.selectAfter(max(period.start, period.end-1))
+	return len(s) > 0 && s[0].start <= period.start
+}
+
+// findLastEnd returns the last time up to instant that the set reaches, or -infinity.
+func (s intervalSet) findLastEnd(instant time.Duration) time.Duration {
+	if s = s.selectOverlapping(interval{-infinity, instant}); len(s) > 0 {
+		return min(s[len(s)-1].end, instant)
+	}
+	return -infinity
+}
+
+// findNextEdge returns the first start or end of a member after instant, or infinity.
+func (s intervalSet) findNextEdge(instant time.Duration) time.Duration {
+	switch s = s.selectAfter(instant); {
+	case len(s) == 0:
+		return infinity
+	case s[0].start > instant:
+		return s[0].start
+	}
+	return s[0].end
+}
+
+// findFirstFit returns the first part of a member that starts at or after earliest and is at least length long.
+func (s intervalSet) findFirstFit(earliest, length time.Duration) (interval, bool) {
+	for _, member := range s.selectAfter(earliest) {
+		if member.start = max(member.start, earliest); member.getLength() >= length {
+			return member, true
+		}
+	}
+	return interval{infinity, infinity}, false
+}
 
 // measureOverlap returns how much of period the set covers.
 func (s intervalSet) measureOverlap(period interval) (total time.Duration) {
@@ -50,13 +105,30 @@ func (s intervalSet) measureOverlap(period interval) (total time.Duration) {
 	return total
 }
 
-// findGapEnd returns the first time after start that ends a period of the given length outside the set.
-func (s intervalSet) findGapEnd(start, length time.Duration) time.Duration {
-	for _, member := range s.selectOverlapping(interval{start, infinity}) {
-		if member.start >= start+length {
-			break
-		}
-		start = member.end
+func (s intervalSet) getBounds() interval { return interval{s[0].start, s[len(s)-1].end} }
+
+func (s intervalSet) intersect(other intervalSet) (result intervalSet) {
+	if len(s) == 0 || other.covers(s.getBounds()) {
+		return s
 	}
-	return start + length
+	for _, member := range s {
+		for _, part := range other.selectOverlapping(member) {
+			result.extend(interval{max(member.start, part.start), min(member.end, part.end)})
+		}
+	}
+	return result
+}
+
+func (s intervalSet) subtract(other intervalSet) (result intervalSet) {
+	if len(s) == 0 || !other.overlaps(s.getBounds()) {
+		return s
+	}
+	for _, member := range s {
+		for _, part := range other.selectOverlapping(member) {
+			result.extend(interval{member.start, part.start})
+			member.start = part.end
+		}
+		result.extend(member)
+	}
+	return result
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // maxFiringRowCount is the number of rows from which the firing plot groups operators.
@@ -39,17 +39,17 @@ func (t *quorumTimes) computeExcessLag() time.Duration {
 }
 
 // addLags records the lags of a duty that has a quorum. The zero-latency scheduler lacks the same exempt operators.
-func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[scenario.SeatCount]seatResult) {
+func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[plan.SeatCount]seatResult) {
 	var live, undisturbed quorumTimes
 	for index := range seats {
-		if seat := &seats[index]; seat.exemptCause == "" {
+		if seat := &seats[index]; seat.exemption == "" || seat.receivedAt != 0 {
 			if live.addSeat(seat); !seat.isDisturbed {
 				undisturbed.addSeat(seat)
 			}
 		}
 	}
 	statistics, excessLag := &c.lags[dutyType], live.computeExcessLag()
-	quorumLag := live.receipts[quorumSize-1] - c.getIdealTime(dutyType, slot)
+	quorumLag := live.receipts[quorumSize-1] - c.truth.GetDueTime(dutyType, slot)
 	statistics.excess.addDuration(excessLag)
 	statistics.quorum.addDuration(quorumLag)
 	statistics.absoluteQuorum.addDuration(quorumLag.Abs())
@@ -81,7 +81,7 @@ func (c *checker) summarizeLags() {
 // assignFiringRows distributes the operators over the rows of the firing plot, from the fastest clock to the slowest.
 func (c *checker) assignFiringRows() {
 	operators := c.plan.Operators
-	order := sortOperators(operators, func(a, b *scenario.Operator) int { return cmp.Compare(b.Clock.Error, a.Clock.Error) })
+	order := sortOperators(operators, func(a, b *plan.Operator) int { return cmp.Compare(b.Clock.Error, a.Clock.Error) })
 	c.report.FiringRows = make([]report.FiringRow, min(len(order), maxFiringRowCount))
 	for rank, index := range order {
 		row := &c.report.FiringRows[rank*len(c.report.FiringRows)/len(order)]
@@ -94,7 +94,7 @@ func (c *checker) assignFiringRows() {
 }
 
 // sortOperators returns the indices of operators in the order of compare.
-func sortOperators(operators []scenario.Operator, compare func(a, b *scenario.Operator) int) []int {
+func sortOperators(operators []plan.Operator, compare func(a, b *plan.Operator) int) []int {
 	order := make([]int, len(operators))
 	for index := range order {
 		order[index] = index
@@ -108,7 +108,7 @@ func (c *checker) addFiringTime(index int, event *observation) {
 	operator := &c.operators[index]
 	bin := (event.at - c.scenario.GetSlotStart(event.Slot)) * report.FiringBinCount / c.scenario.Chain.SlotDuration
 	operator.firingRow.Bins[event.Type][min(max(bin, 0), report.FiringBinCount-1)]++
-	if c.timelines[index].hasFault {
+	if len(c.plan.Faults) > 0 {
 		operator.firingTimes = append(operator.firingTimes, event.at)
 	}
 }

@@ -1,86 +1,77 @@
 package checker
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// The fixed allowances: how long a correct node may take for one step.
+// The constants of the promises and of a required firing. docs/checker.md states where each applies.
 const (
-	// firingAllowance covers the write, the sync and the delivery of a batch.
-	firingAllowance = 100 * time.Millisecond
-	// eventAllowance covers the transport and the processing of an upstream's event.
-	eventAllowance = 100 * time.Millisecond
-	// processAllowance covers starting a process and opening its store, or decoding a duty set.
-	processAllowance = 500 * time.Millisecond
-	// signalAllowance covers the delivery of a signal to its handler.
-	signalAllowance = 20 * time.Millisecond
-	// leaseMargin is the part of a confirmation's lease that exceeds one slot.
-	leaseMargin = 3 * time.Second
-
-	// fetchRequestCount is the number of requests for the attester, proposer and payload sets of two epochs.
-	fetchRequestCount = 6
-	// queueMargin is the factor by which a fleet may exceed the time that upstream capacity allows.
-	queueMargin = 1.5
+	// minActionTime is the part of its window for which a process must be able to act.
+	minActionTime = 100 * time.Millisecond
+	// maxFiringDelay is the delay above which a required firing counts as lost.
+	maxFiringDelay = 1100 * time.Millisecond
+	// probeTimeout is the time in which a healthy upstream answers a probe, and a lease's excess over one slot.
+	probeTimeout = 3 * time.Second
+	// lagLimit is the number of slots by which an upstream must be behind another to lose its vote.
+	lagLimit = 8
+	// stallDelay is the time after which an upstream that has not imported a block loses a tie.
+	stallDelay = time.Second
+	// eventLatency bounds the transport and the processing of an upstream's event.
+	eventLatency = 100 * time.Millisecond
+	// maxCursorLead is the number of epochs by which a wrong clock may move the slot cursor ahead of true time.
+	maxCursorLead = 2
 )
 
-// model derives from the scenario what a correct operator must do, and when it is exempt.
+// hostDelays are the delays of an operating system, which virtual time lacks.
+type hostDelays struct {
+	// start runs from the creation of a process until it has read its files.
+	start time.Duration
+	// signal runs from sending a signal until its handler has run.
+	signal time.Duration
+	// delivery runs from computing an event's status until a subscriber that reads at full speed has the event.
+	delivery time.Duration
+}
+
+// model derives from the plan and the ground truth what a correct operator must do.
 type model struct {
-	plan     *scenario.Plan
-	scenario *scenario.Scenario
+	plan     *plan.Plan
+	scenario *plan.Scenario
 	truth    *groundTruth
+	delays   hostDelays
 	// clusterIndices maps each validator to its cluster.
 	clusterIndices []int32
 
-	// fetchAllowance is the time in which an operator with healthy upstreams must obtain a duty set.
-	fetchAllowance time.Duration
-	lease          time.Duration
-	timeSources    timeSourceModel
-	// reorgs holds one fetchAllowance from each reorg on.
-	reorgs intervalSet
-	// timelines is set by buildTimelines.
-	timelines []timeline
+	lease time.Duration
+	// A set settles in shortSettleTime while no upstream has a fault, and otherwise in longSettleTime.
+	shortSettleTime, longSettleTime time.Duration
+	timeSources                     timeSourceModel
+	// timelines is indexed by operator.
+	timelines []*timeline
 }
 
-func newModel(manifest history.Manifest) (*model, error) {
-	config, err := scenario.Parse([]byte(manifest.Scenario))
-	if err != nil {
-		return nil, err
+func newModel(p *plan.Plan, observed *history.History) (*model, error) {
+	m := &model{plan: p, scenario: p.Scenario, lease: p.Scenario.Chain.SlotDuration + probeTimeout, timeSources: newTimeSourceModel(p)}
+	m.shortSettleTime, m.longSettleTime = 3*p.RequestBound, m.lease+probeTimeout+4*p.RequestBound
+	if !observed.IsVirtualTime {
+		m.delays = hostDelays{start: 500 * time.Millisecond, signal: 20 * time.Millisecond, delivery: 50 * time.Millisecond}
 	}
-	plan, err := scenario.Expand(config, manifest.Seed)
-	if err != nil {
-		return nil, err
+	for _, fault := range p.Faults {
+		if !slices.Contains(judgedFaultKinds, fault.Kind) {
+			return nil, fmt.Errorf("the checker has no rule for fault kind %q", fault.Kind)
+		}
 	}
-	m := &model{plan: plan, scenario: config, lease: config.Chain.SlotDuration + leaseMargin, timeSources: newTimeSourceModel(plan)}
-	m.truth, err = newGroundTruth(plan.NewChainConfig(manifest.GenesisTime), interval{config.GetLaunchTime(), config.GetEndTime() + m.lease})
-	if err != nil {
-		return nil, err
-	}
-	m.fetchAllowance = config.Upstreams.LatencyP99 + processAllowance + m.getQueueTime(queueMargin*fetchRequestCount)
-	for index, cluster := range plan.Clusters {
+	for index, cluster := range p.Clusters {
 		m.clusterIndices = append(m.clusterIndices, slices.Repeat([]int32{int32(index)}, cluster.ValidatorCount)...)
 	}
-	for _, reorg := range plan.ListFaults(scenario.TargetChain, 0) {
-		m.reorgs = append(m.reorgs, interval{reorg.Start, reorg.Start + m.fetchAllowance})
-	}
-	m.reorgs = mergeIntervals(m.reorgs)
-	return m, nil
-}
-
-// getQueueTime returns the time that the upstreams' capacity needs for requestCount requests of every operator.
-func (m *model) getQueueTime(requestCount float64) time.Duration {
-	upstreams := m.scenario.Upstreams
-	return time.Duration(computeRatio(requestCount*float64(len(m.plan.Operators)), upstreams.Capacity*float64(upstreams.Count)) * float64(time.Second))
-}
-
-// getStartAllowance covers the process start, the requests for the spec, the health and the validators at median
-// latency, and then one fetch.
-func (m *model) getStartAllowance() time.Duration {
-	return processAllowance + 3*m.scenario.Upstreams.LatencyP50 + m.getQueueTime(queueMargin*fetchRequestCount) + m.fetchAllowance
+	var err error
+	m.truth, err = newGroundTruth(p, observed, interval{max(m.scenario.GetLaunchTime()-m.longSettleTime, 0), m.scenario.GetEndTime() + m.longSettleTime})
+	return m, err
 }
 
 func (m *model) getSlotInterval(slot duty.Slot) interval {
@@ -108,12 +99,26 @@ func (m *model) findSeat(operator int, validator duty.ValidatorIndex) int {
 	return slices.Index(m.getCluster(validator).Operators[:], operator)
 }
 
-func (m *model) getCluster(validator duty.ValidatorIndex) *scenario.Cluster {
+func (m *model) getCluster(validator duty.ValidatorIndex) *plan.Cluster {
 	return &m.plan.Clusters[m.clusterIndices[validator]]
 }
 
 // isSubscribed reports whether the subscriber's cluster filter selects the validator.
 func (m *model) isSubscribed(subscriber int, validator duty.ValidatorIndex) bool {
 	cluster := m.plan.Subscribers[subscriber].Cluster
-	return cluster == scenario.AllClusters || uint64(validator-m.plan.Clusters[cluster].FirstValidator) < uint64(m.plan.Clusters[cluster].ValidatorCount)
+	return cluster == plan.AllClusters || uint64(validator-m.plan.Clusters[cluster].FirstValidator) < uint64(m.plan.Clusters[cluster].ValidatorCount)
+}
+
+// formatOffset formats a time relative to the start of slot.
+func (m *model) formatOffset(slot duty.Slot, instant time.Duration) string {
+	return fmt.Sprintf("%+.3f ms", float64((instant-m.scenario.GetSlotStart(slot)).Microseconds())/1e3)
+}
+
+// formatTime formats a time as its slot and its offset into that slot.
+func (m *model) formatTime(instant time.Duration) string {
+	if instant.Abs() >= infinity/2 {
+		return "never"
+	}
+	slot := m.scenario.GetSlotAt(max(instant, 0))
+	return fmt.Sprintf("slot %d %s", slot, m.formatOffset(slot, instant))
 }

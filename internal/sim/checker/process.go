@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +12,20 @@ const maxExitTime = 100 * time.Millisecond
 
 type processRecord struct {
 	history.Process
-	file *historyFile
+	source *sourceState
+}
+
+// listRuns returns the period of each process. One whose end a stopped runner could not record ends at the next start.
+func (o *operatorHistory) listRuns() (runs []interval) {
+	for _, record := range o.processes {
+		if last := len(runs) - 1; last >= 0 {
+			runs[last].end = min(runs[last].end, record.At)
+		}
+		if record.Action == history.ProcessStarted {
+			runs = append(runs, interval{record.At, infinity})
+		}
+	}
+	return runs
 }
 
 // checkProcesses judges every exit against P4 and finds the periods in which a cancelled process must not fire.
@@ -21,7 +33,6 @@ func (c *checker) checkProcesses() {
 	var exitTimes histogram
 	for index := range c.operators {
 		operator := &c.operators[index]
-		slices.SortStableFunc(operator.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
 		isSignalled := false
 		for position, record := range operator.processes {
 			switch record.Action {
@@ -30,7 +41,11 @@ func (c *checker) checkProcesses() {
 					c.checkCancellation(record, operator.processes[position+1:], &exitTimes)
 				}
 			case history.ProcessExited:
-				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !c.timelines[index].external.overlaps(interval{record.At, record.At}) {
+				// A start may fail on a disk that cannot be read or written.
+				t := c.timelines[index]
+				start := t.getRunStart(record.At)
+				isFailedStart := record.At <= start+c.delays.start+maxFiringDelay && t.diskBlocked.overlaps(interval{start, record.At})
+				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !isFailedStart && !t.external.contains(record.At) {
 					c.addViolation(ruleCrash, index, slot, "the process exited with code %d at %s without a signal", record.ExitCode, c.formatOffset(slot, record.At))
 				}
 			}
@@ -42,7 +57,7 @@ func (c *checker) checkProcesses() {
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord, exitTimes *histogram) {
 	operator, slot := signal.Operator, c.scenario.GetSlotAt(signal.At)
-	if c.timelines[operator].pauses.overlaps(interval{signal.At, signal.At + maxExitTime}) {
+	if c.timelines[operator].paused.overlaps(interval{signal.At, signal.At + maxExitTime}) {
 		return
 	}
 	position := slices.IndexFunc(later, func(record processRecord) bool { return record.Action == history.ProcessExited })
@@ -53,14 +68,14 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord,
 	exit := later[position]
 	period := interval{signal.At, exit.At}
 	exitTimes.addDuration(period.getLength())
-	stall := signal.file.stalls.measureOverlap(period)
+	stall := signal.source.stalls.measureOverlap(period)
 	if period.getLength()-stall > maxExitTime {
 		c.addViolation(ruleExitSlow, operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
 	}
 	if exit.ExitCode != 0 {
 		c.addViolation(ruleExitCode, operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
 	}
-	if period.start += signalAllowance + stall + c.tolerance; period.getLength() > 0 {
+	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {
 		c.operators[operator].cancellations = append(c.operators[operator].cancellations, period)
 	}
 }

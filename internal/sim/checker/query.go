@@ -1,10 +1,13 @@
 package checker
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // maxQueryLatency is P3's limit.
@@ -12,14 +15,13 @@ const maxQueryLatency = 50 * time.Millisecond
 
 type queryStatistics struct {
 	latency, openLoopLatency histogram
-	resolvedCount            int
 }
 
 // checkQuery judges one query against P3.
-func (c *checker) checkQuery(file *historyFile, query *history.Query) {
-	t, period := &c.timelines[query.Operator], interval{query.SentAt, query.ReceivedAt}
-	if query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime() && !t.unreachable.overlaps(period) && !t.external.overlaps(period) {
-		c.checkAvailability(file, query)
+func (c *checker) checkQuery(source *sourceState, query *history.Query) {
+	t, period := c.getTimeline(query.Operator, query.Validator), interval{query.SentAt, query.ReceivedAt}
+	if query.SentAt >= c.scenario.GetStartTime() && query.SentAt < c.scenario.GetEndTime() && t.responsive.covers(c.widenPeriod(period)) && !t.external.overlaps(period) {
+		c.checkAvailability(source, query)
 	}
 	if query.Error != "" {
 		c.report.QueryAnswers["error"]++
@@ -27,70 +29,87 @@ func (c *checker) checkQuery(file *historyFile, query *history.Query) {
 	}
 	c.report.QueryAnswers[formatStatus(query.Status, query.Reason)]++
 	c.addResolveSample(query)
-	if query.Status == duty.Assigned || query.Status == duty.NotAssigned {
-		c.checkAnswer(file, query)
-	} else if query.Status != duty.Unresolved {
+	use := rootUse{t, c.truth.getSetKey(query.Type, query.Slot), query.Slot, query.DependentRoot, period, source}
+	c.checkResolution(use, query)
+	if query.Status != duty.Assigned && query.Status != duty.NotAssigned && query.Status != duty.Unresolved {
 		c.addQueryViolation(ruleWrongAnswer, query, "the status is none of the three results")
+	} else if query.Status != duty.Unresolved && !t.otherChain.overlaps(period) {
+		c.checkAnswer(use, query)
 	}
 }
 
 // checkAvailability judges a query that the operator was able to answer.
-func (c *checker) checkAvailability(file *historyFile, query *history.Query) {
+func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 	period := interval{query.SentAt, query.ReceivedAt}
 	c.queries.latency.addDuration(period.getLength())
 	c.queries.openLoopLatency.addDuration(query.ReceivedAt - query.ScheduledAt)
 	if query.Error != "" {
 		c.addQueryViolation(ruleQueryFailed, query, "%.200s", query.Error)
-	} else if stall := file.stalls.measureOverlap(period); period.getLength()-stall > maxQueryLatency {
+	} else if stall := source.stalls.measureOverlap(period); period.getLength()-stall > maxQueryLatency {
 		c.addQueryViolation(ruleQuerySlow, query, "the answer took %s, of which the runner was stalled for %s", period.getLength(), stall)
 	}
-	if query.Status == duty.Unresolved && !c.mayBeUnresolved(query) {
-		c.addQueryViolation(ruleUnresolvedCause, query, "no start, reorg or fault explains it")
+}
+
+// checkResolution counts the queries for a settled set of a slot that has not ended. To leave one unresolved is a
+// violation only without any cause: a fault, a recent reorg or start, or a lease that no block has renewed.
+func (c *checker) checkResolution(use rootUse, query *history.Query) {
+	period := c.widenPeriod(use.period)
+	if c.getSlotInterval(query.Slot).end <= period.end+2*c.scenario.Daemon.MaxDrift || c.findSeat(query.Operator, query.Validator) < 0 ||
+		!c.truth.IsEnabled(query.Type, use.key.epoch) || !use.active.covers(period) || !c.isSettled(use.timeline, query.Type, query.Slot, period) {
+		return
+	}
+	summary := &c.report.UnresolvedWhileSettled
+	if summary.QueryCount++; query.Status != duty.Unresolved {
+		return
+	}
+	summary.UnresolvedCount++
+	recent := interval{period.start - c.longSettleTime, period.end}
+	head, _ := c.truth.getHead(period.start - eventLatency)
+	hasCause := use.upstreamFaults.overlaps(recent) || !use.active.covers(recent) || c.truth.GetSlotStart(head.head.Slot)+c.lease <= period.end ||
+		slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+			return (fault.Kind.GetTargetClass() == plan.TargetChain || fault.Kind == plan.FaultRemoveValidators) && recent.overlaps(interval{fault.Start, fault.End})
+		}) || use.clock.stepping.overlaps(recent)
+	if !hasCause {
+		c.addQueryViolation(ruleUnresolvedCause, query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
 	}
 }
 
-// mayBeUnresolved reports whether the scenario gives a cause for an unresolved answer.
-func (c *checker) mayBeUnresolved(query *history.Query) bool {
-	key, period := c.truth.getSetKey(query.Type, query.Slot), interval{query.SentAt - c.tolerance, query.ReceivedAt + c.tolerance}
-	isPast := c.getSlotInterval(query.Slot).end <= period.end+c.scenario.Daemon.MaxDrift
-	t := &c.timelines[query.Operator]
-	if isPast || !c.truth.IsEnabled(key.dutyType, key.epoch) || c.reorgs.overlaps(period) || t.unconfirmed.overlaps(period) || t.contested.overlaps(period) {
-		return true
-	}
-	return c.getFetchOutage(query.Operator, key, c.truth.getRootPeriod(key, period.end), period.end).overlaps(period)
-}
-
-func (c *checker) checkAnswer(file *historyFile, query *history.Query) {
-	key := c.truth.getSetKey(query.Type, query.Slot)
-	if c.findSeat(query.Operator, query.Validator) < 0 || !c.truth.IsEnabled(key.dutyType, key.epoch) {
+func (c *checker) checkAnswer(use rootUse, query *history.Query) {
+	if c.findSeat(query.Operator, query.Validator) < 0 || !c.truth.IsEnabled(query.Type, use.key.epoch) {
 		if query.Status == duty.Assigned {
 			c.addQueryViolation(ruleWrongAnswer, query, "the operator does not manage the validator, or the fork has no such duty")
 		}
 		return
 	}
-	c.queries.resolvedCount++
-	use := rootUse{query.Operator, key, query.DependentRoot, interval{query.SentAt, query.ReceivedAt}, file}
-	if problem := c.describeStaleRoot(use, c.getAnswerDeadline); problem != "" {
-		c.addQueryViolation(ruleStaleAnswer, query, "%s", problem)
-	} else if status, digest := c.computeAnswer(key, query); query.Status != status || query.Digest != digest {
-		c.addQueryViolation(ruleWrongAnswer, query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, digest)
-	}
-}
-
-// computeAnswer returns the correct answer under the dependent root that the operator named.
-func (c *checker) computeAnswer(key setKey, query *history.Query) (duty.Status, history.Digest) {
 	first, count := query.Validator, 1
 	if cluster := c.getCluster(query.Validator); query.IsClusterQuery {
 		first, count = cluster.FirstValidator, cluster.ValidatorCount
 	}
-	duties := c.truth.GetDuties(key.dutyType, key.epoch, query.DependentRoot)
+	// An answer without a root claims to hold on the canonical chain.
+	root := cmp.Or(query.DependentRoot, c.truth.getRootPeriod(use.key, query.SentAt).root)
+	duties := c.truth.GetDuties(query.Type, use.key.epoch, root)
 	status, sum := duty.NotAssigned, history.Digest(0)
 	for offset := range duty.ValidatorIndex(count) {
-		if digest, isAssigned := computeDigest(duties, query.Slot, first+offset); isAssigned {
+		if t := c.getTimeline(query.Operator, first+offset); t.unlisted.overlaps(interval{query.SentAt - c.longSettleTime, query.ReceivedAt}) {
+			if !c.isRemoved(t, first+offset, use.period) {
+				return
+			}
+		} else if digest, isAssigned := computeDigest(duties, query.Slot, first+offset); isAssigned {
 			status, sum = duty.Assigned, sum+digest
 		}
 	}
-	return status, sum
+	if problem := c.describeStaleAnswer(use); problem != "" {
+		c.addQueryViolation(ruleStaleAnswer, query, "%s", problem)
+	} else if query.Status != status || query.Digest != sum {
+		c.addQueryViolation(ruleWrongAnswer, query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
+	}
+}
+
+// isRemoved reports whether a validator is certainly not listed throughout period.
+func (m *model) isRemoved(t *timeline, validator duty.ValidatorIndex, period interval) bool {
+	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return slices.Contains(fault.Validators, validator) && intervalSet{m.getRemovedPeriod(t, fault)}.covers(period)
+	})
 }
 
 func (c *checker) addQueryViolation(violated rule, query *history.Query, format string, arguments ...any) {
@@ -100,6 +119,8 @@ func (c *checker) addQueryViolation(violated rule, query *history.Query, format 
 }
 
 func (c *checker) summarizeQueries() {
+	summary := &c.report.UnresolvedWhileSettled
+	summary.SecondsPerOperator = computeRatio(float64(summary.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()), float64(summary.QueryCount))
 	c.report.QueryLatencyMS = c.queries.latency.getDistribution()
 	c.report.OpenLoopQueryLatencyMS = c.queries.openLoopLatency.getDistribution()
 }

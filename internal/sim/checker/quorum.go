@@ -3,25 +3,27 @@ package checker
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 const quorumSize = 3
 
-// seatTimes holds, for each seat of a cluster, when its primary subscriber received a duty, or zero if it did not.
-type seatTimes [scenario.SeatCount]time.Duration
+// seatTimes holds a time for each seat of a cluster.
+type seatTimes [plan.SeatCount]time.Duration
+
+// seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
+type seatEvents [plan.SeatCount]*observation
 
 // attestation is the state of one validator's attestation in an epoch, which a reorg can assign to several slots.
 type attestation struct {
-	// hasRecord is true for the seats that wrote a record in an earlier slot.
-	hasRecord [scenario.SeatCount]bool
+	// hasRecord is true for the seats that have a record in an earlier slot, other than one under an overruled root.
+	hasRecord [plan.SeatCount]bool
 	isCounted bool
 	hasQuorum bool
 }
@@ -30,155 +32,263 @@ type attestation struct {
 type quorumCheck struct {
 	*checker
 	key setKey
-	// receipts holds the slot being checked.
-	receipts map[duty.ValidatorIndex]seatTimes
 	// attestations is indexed by validator. It is nil for the other duty types.
 	attestations []attestation
+
+	// The other fields hold the slot being checked, and the last three one of its roots.
+	slot         duty.Slot
+	observations []*observation
+	events       map[duty.ValidatorIndex]seatEvents
+	root         rootPeriod
+	tallies      map[*timeline]*tally
+	tallyOrder   []*tally
 }
 
-// slotCheck judges the duties of one type and slot against P5.
-type slotCheck struct {
-	*quorumCheck
-	slot          duty.Slot
-	observations  []*observation
-	obligations   map[int]*obligation
-	missedCounts  map[int]int
-	noQuorumCount int
+// tally counts the outcomes of one requirement.
+type tally struct {
+	requirement
+	*timeline
+	missCount, lostCount, lateCount int
+	firedAt                         time.Duration
+	// mayHaveOtherLock is computed at the first miss.
+	mayHaveOtherLock *bool
+}
+
+// seatResult is what one operator did with one duty.
+type seatResult struct {
+	dueTime     time.Duration
+	isDisturbed bool
+	// receivedAt is when the primary subscriber received the firing inside its slot, or zero.
+	receivedAt time.Duration
+	// exemption is set if the firing was not required.
+	exemption missClass
 }
 
 func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) {
-	q := &quorumCheck{checker: c, key: key, receipts: map[duty.ValidatorIndex]seatTimes{}}
+	q := &quorumCheck{checker: c, key: key, events: map[duty.ValidatorIndex]seatEvents{}, tallies: map[*timeline]*tally{}}
 	if key.dutyType == duty.Attester {
 		q.attestations = make([]attestation, len(c.clusterIndices))
 	}
 	first, end := c.getCheckedSlots(key.epoch)
-	for slot := c.truth.GetFirstSlot(key.epoch); slot < end; slot++ {
-		if slot >= first {
-			q.collectReceipts(slot, bySlot[slot])
-			q.checkSlot(slot, bySlot[slot])
+	for q.slot = c.truth.GetFirstSlot(key.epoch); q.slot < end; q.slot++ {
+		q.observations = bySlot[q.slot]
+		if q.collectEvents(); q.slot >= first {
+			q.checkSlot()
 		}
-		if q.attestations != nil {
-			q.markRecords(bySlot[slot])
+		for validator, events := range q.events {
+			for seat, event := range events {
+				if q.attestations != nil && event != nil && !event.isOverruled {
+					q.attestations[validator].hasRecord[seat] = true
+				}
+			}
 		}
 	}
-	if q.attestations != nil {
+	if q.attestations != nil && first < end {
 		q.countSkippedAttestations(first, end)
 	}
 }
 
-// collectReceipts finds the firings that primary subscribers, which have their operators' indices, received inside slot.
-func (q *quorumCheck) collectReceipts(slot duty.Slot, observations []*observation) {
-	clear(q.receipts)
-	period := q.getSlotInterval(slot)
-	for _, event := range observations {
-		if event.source != event.operator || event.Status != duty.Fired || event.at < period.start-q.tolerance || event.at >= period.end+q.tolerance {
+// isReceipt reports whether a primary subscriber, which has its operator's index, received a firing inside its slot.
+func (q *quorumCheck) isReceipt(event *observation) bool {
+	period := q.getSlotInterval(q.slot)
+	return event.subscriber == event.operator && event.Status == duty.Fired && event.at >= period.start-q.tolerance && event.at < period.end+q.tolerance
+}
+
+// collectEvents indexes the slot's records. It prefers a receipt, and then a firing.
+func (q *quorumCheck) collectEvents() {
+	clear(q.events)
+	for _, event := range q.observations {
+		if !event.isDurable() && !event.Voided || event.subscriber != event.operator && event.subscriber != fromStore {
 			continue
 		}
-		q.addFiringTime(event.operator, event)
+		isReceipt := q.isReceipt(event)
+		if isReceipt {
+			q.addFiringTime(event.operator, event)
+		}
 		for _, validator := range event.Validators {
-			if seat, times := q.findSeat(event.operator, validator), q.receipts[validator]; seat >= 0 && times[seat] == 0 {
-				times[seat] = event.at
-				q.receipts[validator] = times
+			seat, events := q.findSeat(event.operator, validator), q.events[validator]
+			if seat >= 0 && (events[seat] == nil || isReceipt || event.isFired() && !events[seat].isFired()) {
+				events[seat] = event
+				q.events[validator] = events
 			}
 		}
 	}
 }
 
-func (q *quorumCheck) markRecords(observations []*observation) {
-	for _, event := range observations {
-		for _, validator := range event.Validators {
-			if seat := q.findSeat(event.operator, validator); seat >= 0 && (event.isDurable() || event.Voided) {
-				q.attestations[validator].hasRecord[seat] = true
+// checkSlot judges the duties that are canonical at their ideal time, and those that become required later in the slot.
+func (q *quorumCheck) checkSlot() {
+	q.countWrongFirings()
+	idealTime, noQuorumCount := q.truth.GetDueTime(q.key.dutyType, q.slot), q.report.DutiesWithoutQuorum
+	for index, root := range q.truth.listRootPeriods(q.key, interval{idealTime, q.getSlotInterval(q.slot).end - minActionTime}) {
+		clear(q.tallies)
+		q.root, q.tallyOrder = root, q.tallyOrder[:0]
+		for validator := range q.truth.GetDuties(q.key.dutyType, q.key.epoch, root.root).GetValidators(q.slot) {
+			var seats [plan.SeatCount]seatResult
+			for seat := range seats {
+				seats[seat] = q.checkSeat(validator, seat, index == 0)
 			}
+			if index == 0 {
+				q.countDuty(validator, &seats)
+			}
+		}
+		q.reportTallies()
+	}
+	if noQuorumCount = q.report.DutiesWithoutQuorum - noQuorumCount; noQuorumCount > 0 {
+		addViolation(&q.losses, q.formatViolation(ruleNoQuorum, noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize))
+	}
+}
+
+// countWrongFirings counts each firing under a root that was not canonical, once for the store and the subscribers.
+func (q *quorumCheck) countWrongFirings() {
+	for _, event := range q.observations {
+		if !event.isFired() || q.truth.isCanonicalDuring(q.key, event.DependentRoot, q.getSlotInterval(q.slot)) && !event.isOverruled {
+			continue
+		}
+		count := 0
+		for _, validator := range event.Validators {
+			if seat := q.findSeat(event.operator, validator); seat >= 0 && q.events[validator][seat] == event {
+				count++
+			}
+		}
+		if !event.isOverruled {
+			q.report.UnsettledWrongFiringCount += count
+		} else if firedAt := q.getFiringTime(event).start; count > 0 {
+			q.addLoss(ruleWrongRoot, q.timelines[event.operator], q.key.dutyType, q.slot, count, firedAt,
+				fmt.Sprintf("fired at %s under root %.10s", q.formatOffset(q.slot, firedAt), event.DependentRoot))
 		}
 	}
 }
 
-// checkSlot judges the duties that are canonical at their ideal time in slot.
-func (q *quorumCheck) checkSlot(slot duty.Slot, observations []*observation) {
-	s := &slotCheck{quorumCheck: q, slot: slot, observations: observations, obligations: map[int]*obligation{}, missedCounts: map[int]int{}}
-	root := q.truth.getRootPeriod(q.key, q.getIdealTime(q.key.dutyType, slot)).root
-	for validator := range q.truth.GetDuties(q.key.dutyType, q.key.epoch, root).GetValidators(slot) {
-		s.checkDuty(validator)
+func (q *quorumCheck) getTally(t *timeline) *tally {
+	if q.tallies[t] == nil {
+		q.tallies[t] = &tally{requirement: q.getRequirement(t, q.key.dutyType, q.slot, q.root), timeline: t}
+		q.tallyOrder = append(q.tallyOrder, q.tallies[t])
 	}
-	for _, operator := range slices.Sorted(maps.Keys(s.missedCounts)) {
-		q.addViolation(ruleNotFired, operator, slot, "%d %s duties, due at %s, did not fire inside the slot; %s",
-			s.missedCounts[operator], q.key.dutyType, q.formatOffset(slot, s.obligations[operator].dueTime), s.describeEvidence(operator))
-	}
-	if s.noQuorumCount > 0 {
-		q.addViolation(ruleNoQuorum, noOperator, slot, "%d %s duties were fired by fewer than %d operators", s.noQuorumCount, q.key.dutyType, quorumSize)
-	}
+	return q.tallies[t]
 }
 
-func (s *slotCheck) checkDuty(validator duty.ValidatorIndex) {
-	var seats [scenario.SeatCount]seatResult
-	firedCount, exemptCount, exemptCause := 0, 0, cause("")
-	for seat, receivedAt := range s.receipts[validator] {
-		seats[seat] = s.checkSeat(validator, seat, receivedAt)
-		if receivedAt != 0 {
+// checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal time.
+func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal bool) seatResult {
+	counts, event := q.getTally(q.getTimeline(q.getCluster(validator).Operators[seat], validator)), q.events[validator][seat]
+	result := seatResult{dueTime: counts.dueTime, isDisturbed: counts.isDisturbed, exemption: counts.exemption}
+	if event != nil && event.DependentRoot == q.root.root && q.isReceipt(event) {
+		result.receivedAt = event.at
+	} else if result.exemption == "" {
+		result.exemption = q.findExcuse(counts, validator, seat)
+	}
+	isRequired, isFired := result.exemption == "", result.receivedAt != 0
+	if !isIdeal && !isRequired {
+		return result
+	}
+	if q.observeFiring != nil {
+		q.observeFiring(Firing{counts.operator, q.key.dutyType, q.slot, validator, isRequired, isFired, string(result.exemption)})
+	}
+	if isRequired {
+		q.report.RequiredFiringCount++
+	}
+	switch {
+	case isFired:
+		q.report.FiringCount++
+		if isRequired && event.at > counts.lateAt && q.getFiringTime(event).start > counts.lateAt+q.tolerance {
+			counts.lateCount, counts.firedAt = counts.lateCount+1, q.getFiringTime(event).start
+		}
+		return result
+	case isRequired:
+		counts.lostCount++
+	}
+	q.report.MissedFirings[string(cmp.Or(result.exemption, classAvoidable))]++
+	if !slices.Contains([]missClass{classMovedAttestation, classMovedAfterLock, classNoWindow}, result.exemption) {
+		counts.missCount++
+	}
+	return result
+}
+
+// findExcuse returns why P2 or a dead connection explains a miss although its requirement holds, or "".
+func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, seat int) missClass {
+	event, period := q.events[validator][seat], q.getSlotInterval(q.slot)
+	switch {
+	case q.attestations != nil && q.attestations[validator].hasRecord[seat]:
+		return classMovedAttestation
+	case q.operators[counts.operator].earlySlots.contains(period.start):
+		return classClock
+	case event != nil && event.isOverruled:
+		return ""
+	case event != nil && event.DependentRoot != q.root.root:
+		return classRecorded
+	case event != nil && event.isFired() && !counts.responsive.covers(interval{period.start - maxFiringDelay, period.end}):
+		return classUndelivered
+	case event != nil && !event.isFired() && counts.mayHaveRecord:
+		return classRecorded
+	case q.attestations != nil && counts.mayHaveOtherLock == nil:
+		counts.mayHaveOtherLock = new(q.mayHaveOtherLock(counts.timeline, q.key, q.root.root, counts.requiredAt))
+	}
+	if q.attestations != nil && *counts.mayHaveOtherLock {
+		return classMovedAfterLock
+	}
+	return ""
+}
+
+func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.SeatCount]seatResult) {
+	firedCount, exemptCount, exemption := 0, 0, missClass("")
+	for _, seat := range seats {
+		if seat.receivedAt != 0 {
 			firedCount++
-		} else if seats[seat].exemptCause != "" {
-			// The duty takes the cause of the exemption that makes its quorum impossible.
-			if exemptCount++; scenario.SeatCount-exemptCount == quorumSize-1 {
-				exemptCause = seats[seat].exemptCause
+		} else if seat.exemption != "" {
+			// The duty takes the class of the miss that makes its quorum impossible.
+			if exemptCount++; plan.SeatCount-exemptCount == quorumSize-1 {
+				exemption = seat.exemption
 			}
 		}
 	}
-	if s.attestations != nil {
-		state := &s.attestations[validator]
+	if q.attestations != nil {
+		state := &q.attestations[validator]
 		if state.hasQuorum {
 			return
 		}
 		state.isCounted, state.hasQuorum = true, firedCount >= quorumSize
 	}
-	s.report.DutyCount++
-	switch summary := s.getSlotSummary(s.slot); {
+	q.report.DutyCount++
+	switch summary := q.getSlotSummary(q.slot); {
 	case firedCount >= quorumSize:
 		summary.QuorumCount++
-		s.addLags(s.key.dutyType, s.slot, &seats)
+		q.addLags(q.key.dutyType, q.slot, seats)
 		return
-	case exemptCause != "":
+	case exemption != "":
 		summary.ExemptCount++
-		s.report.ExemptDuties[string(exemptCause)]++
+		q.report.ExemptDuties[string(exemption)]++
 	default:
 		summary.NoQuorumCount++
-		s.report.DutiesWithoutQuorum++
-		s.noQuorumCount++
+		q.report.DutiesWithoutQuorum++
 	}
-	s.report.DutiesWithoutQuorumIncludingExempt++
+	q.report.DutiesWithoutQuorumIncludingExempt++
+	runningCount := 0
+	for _, operator := range q.getCluster(validator).Operators {
+		if q.timelines[operator].responsive.covers(q.getSlotInterval(q.slot)) {
+			runningCount++
+		}
+	}
+	if runningCount >= quorumSize && exemption != classNoWindow {
+		q.report.DutiesWithoutQuorumWithThreeProcesses++
+	}
 }
 
-// seatResult is what one operator did with one duty.
-type seatResult struct {
-	*obligation
-	receivedAt time.Duration
-	// exemptCause is set if the operator did not fire and did not have to.
-	exemptCause cause
-}
-
-func (s *slotCheck) checkSeat(validator duty.ValidatorIndex, seat int, receivedAt time.Duration) seatResult {
-	operator := s.getCluster(validator).Operators[seat]
-	result := seatResult{obligation: s.obligations[operator], receivedAt: receivedAt}
-	if result.obligation == nil {
-		result.obligation = new(s.getObligation(operator, s.key.dutyType, s.slot))
-		s.obligations[operator] = result.obligation
+func (q *quorumCheck) reportTallies() {
+	slices.SortStableFunc(q.tallyOrder, func(a, b *tally) int { return cmp.Compare(a.operator, b.operator) })
+	for _, counts := range q.tallyOrder {
+		if operator := &q.operators[counts.operator]; counts.missCount > 0 && len(q.plan.Faults) > 0 {
+			operator.misses = append(operator.misses, miss{counts.dueTime, counts.missCount})
+		}
+		addLoss := func(violated rule, count int, outcome string) {
+			q.addLoss(violated, counts.timeline, q.key.dutyType, q.slot, count, counts.requiredAt,
+				fmt.Sprintf("were due at %s and required from %s, but %s", q.formatOffset(q.slot, counts.dueTime), q.formatOffset(q.slot, counts.requiredAt), outcome))
+		}
+		if counts.lostCount > 0 {
+			addLoss(ruleNotFired, counts.lostCount, "did not fire ("+q.describeEvidence(counts.operator)+")")
+		}
+		if counts.lateCount > 0 {
+			addLoss(ruleFiredLate, counts.lateCount, "fired at "+q.formatOffset(q.slot, counts.firedAt))
+		}
 	}
-	switch {
-	case receivedAt != 0:
-		s.report.FiringCount++
-		return result
-	case s.attestations != nil && s.attestations[validator].hasRecord[seat]:
-		result.exemptCause = causeMovedAttestation
-	case result.exemption.cause != "":
-		result.exemptCause = result.exemption.cause
-		s.addFaultMiss(operator, result.obligation)
-	default:
-		s.report.MissedFiringCount++
-		s.missedCounts[operator]++
-		return result
-	}
-	s.report.ExemptFirings[string(result.exemptCause)]++
-	return result
 }
 
 func (c *checker) getSlotSummary(slot duty.Slot) *report.SlotSummary {
@@ -187,7 +297,7 @@ func (c *checker) getSlotSummary(slot duty.Slot) *report.SlotSummary {
 
 // countSkippedAttestations counts the attestations that a reorg moved from a future slot to a past one.
 func (q *quorumCheck) countSkippedAttestations(first, end duty.Slot) {
-	root := q.truth.getRootPeriod(q.key, q.getIdealTime(duty.Attester, end-1)).root
+	root := q.truth.getRootPeriod(q.key, q.truth.GetDueTime(duty.Attester, end-1)).root
 	for slot := first; slot < end; slot++ {
 		for validator := range q.truth.GetDuties(duty.Attester, q.key.epoch, root).GetValidators(slot) {
 			if state := &q.attestations[validator]; !state.isCounted && !slices.Contains(state.hasRecord[:], true) {
@@ -198,16 +308,16 @@ func (q *quorumCheck) countSkippedAttestations(first, end duty.Slot) {
 }
 
 // describeEvidence lists what the operator's primary subscriber received instead of the missing firings.
-func (s *slotCheck) describeEvidence(operator int) string {
+func (q *quorumCheck) describeEvidence(operator int) string {
 	var descriptions []string
-	for _, event := range s.observations {
-		if event.source == operator {
-			descriptions = append(descriptions, s.describeEvent(event))
+	for _, event := range q.observations {
+		if event.subscriber == operator {
+			descriptions = append(descriptions, q.describeEvent(event))
 		}
 	}
 	evidence := cmp.Or(strings.Join(descriptions, "; "), "no event reports them")
-	if file := s.streams[operator].file; file != nil {
-		evidence += fmt.Sprintf("; the runner was stalled for %s of the slot", file.stalls.measureOverlap(s.getSlotInterval(s.slot)))
+	if source := q.streams[operator].source; source != nil && len(source.stalls) > 0 {
+		evidence += fmt.Sprintf("; the runner was stalled for %s of the slot", source.stalls.measureOverlap(q.getSlotInterval(q.slot)))
 	}
 	return evidence
 }

@@ -1,13 +1,14 @@
 package checker
 
 import (
+	"slices"
 	"sort"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // listFleetResolves adds an entry for the launch and for each reorg that changes a duty set.
@@ -16,7 +17,7 @@ func (c *checker) listFleetResolves() {
 		setCount, epoch := 0, c.getEpochAt(start)
 		for _, dutyType := range []duty.Type{duty.Proposer, duty.Attester, duty.PayloadAttester} {
 			for _, key := range []setKey{{dutyType, epoch}, {dutyType, epoch + 1}} {
-				if c.truth.IsEnabled(dutyType, key.epoch) && c.getLookaheadTime(key) <= start && isChanged(key) {
+				if c.truth.IsEnabled(dutyType, key.epoch) && c.getFetchTime(key) <= start && isChanged(key) {
 					setCount++
 				}
 			}
@@ -30,9 +31,20 @@ func (c *checker) listFleetResolves() {
 	// Genesis, spec, health and a probe for each upstream, the validator lookup and the sync committee set.
 	startRequestCount := 4*c.scenario.Upstreams.PerOperator + 2
 	add("launch", c.scenario.GetLaunchTime(), startRequestCount, func(setKey) bool { return true })
-	for _, reorg := range c.plan.ListFaults(scenario.TargetChain, 0) {
-		add(reorg.String(), reorg.Start, 0, func(key setKey) bool { return c.truth.getRootPeriod(key, reorg.Start).start == reorg.Start })
+	for _, fault := range c.plan.ListFaults(plan.TargetChain, 0) {
+		add(fault.String(), fault.Start, 0, func(key setKey) bool { return c.truth.getRootPeriod(key, fault.Start).start == fault.Start })
 	}
+}
+
+// getFetchTime returns the time by which every operator has started to fetch a set.
+func (m *model) getFetchTime(key setKey) time.Duration {
+	return m.getSettlementKey(key.dutyType, m.truth.GetFirstSlot(key.epoch)).earliest
+}
+
+// getQueueTime returns the time that the upstreams' capacity needs for requestCount requests of every operator.
+func (m *model) getQueueTime(requestCount float64) time.Duration {
+	upstreams := m.scenario.Upstreams
+	return time.Duration(computeRatio(requestCount*float64(len(m.plan.Operators)), upstreams.Capacity*float64(upstreams.Count)) * float64(time.Second))
 }
 
 // addResolveSample counts an answer towards the last launch or reorg, if the queried set was needed by then and the
@@ -43,10 +55,12 @@ func (c *checker) addResolveSample(query *history.Query) {
 	if index < 0 {
 		return
 	}
-	resolve, t, key := &resolves[index], &c.timelines[query.Operator], c.truth.getSetKey(query.Type, query.Slot)
+	resolve, t, key := &resolves[index], c.timelines[query.Operator], c.truth.getSetKey(query.Type, query.Slot)
 	period := interval{c.scenario.GetStartTime() + time.Duration(resolve.StartS*float64(time.Second)), query.SentAt}
-	start := t.getLastStart(query.SentAt + processAllowance)
-	if c.getLookaheadTime(key) > period.start || t.unconfirmed.overlaps(period) || t.contested.overlaps(period) || start.faultIndex != noFault && start.end >= period.start {
+	hasFault := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return period.overlaps(interval{fault.Start, fault.End + c.shortSettleTime})
+	})
+	if hasFault || c.getFetchTime(key) > period.start || t.upstreamFaults.overlaps(period) {
 		return
 	}
 	resolve.QueryCount++
@@ -56,13 +70,19 @@ func (c *checker) addResolveSample(query *history.Query) {
 }
 
 func (c *checker) summarizeRequests() {
+	if len(c.requests) == 0 {
+		return
+	}
 	summary := &c.report.UpstreamRequests
 	summary.RequestRate = c.computeRequestRate(interval{c.scenario.GetStartTime(), c.scenario.GetEndTime()})
 	for epoch := c.getEpochAt(c.scenario.GetStartTime()); epoch <= c.truth.GetEpoch(c.scenario.GetLastSlot()); epoch++ {
 		first, end := c.getCheckedSlots(epoch)
 		period := interval{c.scenario.GetSlotStart(first), c.scenario.GetSlotStart(end)}
 		summary.Epochs = append(summary.Epochs, report.EpochRequests{
-			Epoch: uint64(epoch), SlotCount: int(end - first), HasReorg: c.reorgs.overlaps(period), RequestRate: c.computeRequestRate(period),
+			Epoch: uint64(epoch), SlotCount: int(end - first), RequestRate: c.computeRequestRate(period),
+			HasReorg: slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+				return (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) && period.overlaps(interval{fault.Start, fault.Start + c.shortSettleTime})
+			}),
 		})
 	}
 	for second := c.scenario.GetLaunchTime().Truncate(time.Second); second < c.scenario.GetEndTime(); second += time.Second {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 const (
@@ -71,7 +71,7 @@ func (c *checker) summarizeResources() {
 	resources := &c.report.Resources
 	var cpuSeconds, peakRSS histogram
 	var totalCPUSeconds, totalRSSMiB, validatorCount float64
-	order := sortOperators(c.plan.Operators, func(a, b *scenario.Operator) int { return cmp.Compare(b.ValidatorCount, a.ValidatorCount) })
+	order := sortOperators(c.plan.Operators, func(a, b *plan.Operator) int { return cmp.Compare(b.ValidatorCount, a.ValidatorCount) })
 	for rank, index := range order {
 		usage, operator := &c.operators[index].usage, &c.plan.Operators[index]
 		if c.fillTrendBins(usage, trendBinCount); usage.sampledTime == 0 {

@@ -2,52 +2,123 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
 )
 
 // rootUse is an operator's use of a dependent root at an unknown time inside period.
 type rootUse struct {
-	operator int
-	key      setKey
-	root     duty.Root
-	period   interval
-	file     *historyFile
+	*timeline
+	key    setKey
+	slot   duty.Slot
+	root   duty.Root
+	period interval
+	source *sourceState
 }
 
-// describeStaleRoot returns why the root must not have been used, or "" if it may. getDeadline maps the time at which
-// a root was orphaned to the last time at which the operator may use it.
-func (c *checker) describeStaleRoot(use rootUse, getDeadline func(operator int, orphanTime time.Duration) time.Duration) string {
-	if period, ok := c.findWrongMajority(use.operator, use.period.end); ok && period.overlaps(use.period) {
+func (c *checker) widenPeriod(period interval) interval {
+	return interval{period.start - c.tolerance, period.end + c.tolerance}
+}
+
+// isOverruled reports whether a root was used while the set was settled under another one.
+func (c *checker) isOverruled(use rootUse) bool {
+	period := c.widenPeriod(use.period)
+	return !c.truth.isCanonicalDuring(use.key, use.root, period) && c.isSettled(use.timeline, use.key.dutyType, use.slot, period)
+}
+
+// findLastConfirmation returns the last time from which an upstream can have confirmed the root, or -infinity if that
+// precedes since.
+func (c *checker) findLastConfirmation(use rootUse, since time.Duration) time.Duration {
+	// An event can be delivered until the end of its slot.
+	since -= c.scenario.Chain.SlotDuration + 2*c.scenario.Daemon.MaxDrift
+	return use.upstreams.findLastConfirmation(c.truth.getBoundary(use.key), use.root, interval{since, use.period.end + c.tolerance})
+}
+
+// describeStaleAnswer returns why P3 forbids an answer under the root, or "" if it does not.
+func (c *checker) describeStaleAnswer(use rootUse) string {
+	if use.root.IsZero() {
 		return ""
 	}
-	canonical, ok := c.truth.findRootPeriod(use.key, use.root, use.period.end+c.tolerance)
-	if !ok {
-		return fmt.Sprintf("dependent root %.18s has not been canonical", use.root)
+	leaseStart := use.period.start - c.tolerance - c.lease - eventLatency
+	confirmedAt := c.findLastConfirmation(use, leaseStart)
+	switch {
+	case confirmedAt < leaseStart:
+		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, c.describeUpstreams(use))
+	case c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)):
+		return ""
+	case c.isOverruled(use):
+		return fmt.Sprintf("it names root %.10s, but %s", use.root, c.describeSettlement(use.timeline, use.key.dutyType, use.slot, use.period.start))
 	}
-	orphaned := interval{canonical.end, use.period.start}
-	if orphaned.getLength() <= 0 || orphaned.end <= getDeadline(use.operator, canonical.end)+c.tolerance+use.file.stalls.measureOverlap(orphaned) {
+	for index := range use.upstreams.members {
+		// A response ends the lease of its own upstream only.
+		if toldAt := c.findNoticeTime(use, index, confirmedAt, len(use.upstreams.members) == 1, 0); toldAt < use.period.start {
+			return c.describeNotice(use, confirmedAt, toldAt)
+		}
+	}
+	return ""
+}
+
+// describeOrphanedFiring returns why a firing under the root is wrong even if its set is not settled, or "" if it is not:
+// no upstream has ever served it, or none still does and most of them have told the process so.
+func (c *checker) describeOrphanedFiring(use rootUse) string {
+	if c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)) {
 		return ""
 	}
-	return fmt.Sprintf("dependent root %.18s was orphaned %s earlier", use.root, orphaned.getLength())
+	confirmedAt := c.findLastConfirmation(use, -infinity)
+	if confirmedAt == -infinity {
+		return fmt.Sprintf("no upstream has ever served root %.10s", use.root)
+	}
+	lastToldAt := -infinity
+	if use.upstreams.isMajority(func(index int) bool {
+		// A response that disagrees causes a probe, which takes up to two requests.
+		toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*c.plan.RequestBound)
+		if toldAt < use.period.start {
+			lastToldAt = max(lastToldAt, toldAt)
+		}
+		return toldAt < use.period.start
+	}) {
+		return c.describeNotice(use, confirmedAt, lastToldAt)
+	}
+	return ""
 }
 
-// getAnswerDeadline is P3's bound: a node stops answering from a root when one stream reports the reorg, and at the
-// end of its lease if no stream can.
-func (m *model) getAnswerDeadline(operator int, orphanTime time.Duration) time.Duration {
-	t, delivery := &m.timelines[operator], interval{orphanTime, orphanTime + eventAllowance}
-	if t.offline.overlaps(delivery) || t.getLastStart(delivery.end).overlaps(delivery) {
-		return orphanTime + m.lease
+// findNoticeTime returns the time by which one upstream had told the running process of the canonical root, after the
+// last confirmation of the root in use. A response counts only if acceptsResponse, and after responseDelay.
+func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Duration, acceptsResponse bool, responseDelay time.Duration) time.Duration {
+	u, toldAt := use.upstreams.members[index], infinity
+	if !u.faulty.overlaps(interval{confirmedAt - c.longSettleTime, confirmedAt}) && use.active.covers(interval{confirmedAt - c.shortSettleTime, use.period.start}) &&
+		!use.partitioned.overlaps(interval{confirmedAt - c.longSettleTime, confirmedAt}) {
+		toldAt = confirmedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{confirmedAt, use.period.start})
 	}
-	return delivery.end
+	boundary, upstream := c.truth.getBoundary(use.key), c.plan.Operators[use.operator].Upstreams[index]
+	canonical := c.truth.getRootPeriod(use.key, use.period.start)
+	// A root that returns, or whose boundary no head has passed, can equally come from a backend that is behind.
+	isConclusive := !c.truth.isCanonicalDuring(use.key, canonical.root, interval{-infinity, canonical.start - 1})
+	notices := c.operators[use.operator].notices
+	position := slices.IndexFunc(notices, func(notice history.Notice) bool {
+		if notice.Upstream != upstream || notice.Boundary != boundary || notice.Root != canonical.root || notice.ReceivedAt <= max(confirmedAt, canonical.start) {
+			return false
+		}
+		since := interval{notice.ReceivedAt - c.plan.RequestBound, use.period.start}
+		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
+			u.getState(since.start).getLowestSlot() >= c.truth.GetFirstSlot(boundary)
+	})
+	if position >= 0 && notices[position].IsEvent {
+		toldAt = min(toldAt, notices[position].ReceivedAt)
+	} else if position >= 0 {
+		toldAt = min(toldAt, notices[position].ReceivedAt+responseDelay)
+	}
+	return toldAt
 }
 
-// getFiringDeadline returns when a node must know that a root is orphaned. Until then it fires the root unverified.
-func (m *model) getFiringDeadline(operator int, orphanTime time.Duration) time.Duration {
-	t, delivery := &m.timelines[operator], interval{orphanTime, orphanTime + eventAllowance}
-	if start := t.getLastStart(delivery.end); t.unconfirmed.overlaps(delivery) || start.overlaps(delivery) {
-		return t.fetchBlocked.findGapEnd(max(orphanTime, start.end), m.fetchAllowance)
-	}
-	return delivery.end
+func (c *checker) describeNotice(use rootUse, confirmedAt, toldAt time.Duration) string {
+	return fmt.Sprintf("no upstream has served root %.10s since %s, and the process had been told by %s; %s",
+		use.root, c.formatTime(confirmedAt), c.formatTime(toldAt), c.describeUpstreams(use))
+}
+
+func (c *checker) describeUpstreams(use rootUse) string {
+	return use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start)
 }

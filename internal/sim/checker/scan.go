@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,22 +9,22 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // baseTolerance covers rounding, and the time between the runner's and a daemon's reading of the process start.
 const baseTolerance = 100 * time.Microsecond
 
-// scanFiles is the first pass. It validates every record and collects what the rules of the later passes depend on.
-func (c *checker) scanFiles() error {
+// scanSources is the first pass. It validates every record and collects what the rules of the later passes depend on.
+func (c *checker) scanSources() error {
 	isApplied := make([]bool, len(c.plan.Faults))
-	for _, file := range c.files {
-		err := file.ReadRecords(func(record history.Record) error {
+	for _, source := range c.sources {
+		err := source.ReadRecords(func(record history.Record) error {
 			if err := c.validateRecord(record); err != nil {
 				return err
 			}
-			c.scanRecord(file, record, isApplied)
+			c.scanRecord(source, record, isApplied)
 			return nil
 		})
 		if errors.Is(err, history.ErrTruncated) {
@@ -31,29 +32,37 @@ func (c *checker) scanFiles() error {
 		} else if err != nil {
 			return err
 		}
-		file.stalls = mergeIntervals(file.stalls)
+		source.stalls = mergeIntervals(source.stalls)
 	}
+	c.report.Harness.FileCount, c.report.Harness.LatenessMS = len(c.sources), c.lateness.getDistribution()
+	c.report.Harness.ClockUncertaintyMS = report.ConvertToMilliseconds(c.tolerance)
+	c.tolerance += baseTolerance + plan.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
 	for index, fault := range c.plan.Faults {
-		if fault.Kind.GetTargetClass() == scenario.TargetOperator && !fault.External && !isApplied[index] {
+		isDue := fault.Start > c.scenario.GetLaunchTime() && fault.Start < c.scenario.GetEndTime()
+		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External && !isApplied[index] {
 			c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetSlotAt(fault.Start), "no shard applied the fault %q", fault)
 		}
+		// A slew that starts late leaves the clock behind its plan.
+		if fault.Kind == plan.FaultClockSlew {
+			c.tolerance += time.Duration(float64(fault.Step.Abs()) * float64(c.delays.signal) / float64(fault.End-fault.Start))
+		}
 	}
-	c.report.Harness.FileCount, c.report.Harness.LatenessMS = len(c.files), c.lateness.getDistribution()
-	c.report.Harness.ClockUncertaintyMS = report.ConvertToMilliseconds(c.tolerance)
-	c.tolerance += baseTolerance + scenario.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
-	c.buildTimelines()
+	for _, operator := range c.operators {
+		slices.SortStableFunc(operator.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
+	}
+	c.buildTimelines(c.operators)
 	return nil
 }
 
 // checkTruncation accepts a truncated file only if the scenario has a fault that can stop a runner.
 func (c *checker) checkTruncation(err error) {
 	c.report.Harness.TruncatedFileCount++
-	if !slices.ContainsFunc(c.plan.Faults, func(fault scenario.Fault) bool { return fault.External && fault.Kind.StopsOperator() }) {
+	if !slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool { return fault.External && fault.Kind.GetTraits().StopsProcess }) {
 		c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetLastSlot(), "%v", err)
 	}
 }
 
-func (c *checker) scanRecord(file *historyFile, record history.Record, isApplied []bool) {
+func (c *checker) scanRecord(source *sourceState, record history.Record, isApplied []bool) {
 	switch record := record.(type) {
 	case *history.Event:
 		c.epochBytes[c.truth.GetEpoch(record.Slot)] += estimateSize(&record.Outcome)
@@ -64,12 +73,15 @@ func (c *checker) scanRecord(file *historyFile, record history.Record, isApplied
 		operator.storeReads = append(operator.storeReads, *record)
 	case *history.Process:
 		operator := &c.operators[record.Operator]
-		operator.processes = append(operator.processes, processRecord{*record, file})
+		operator.processes = append(operator.processes, processRecord{*record, source})
 	case *history.Fault:
 		isApplied[record.Index] = true
-		if fault := &c.plan.Faults[record.Index]; record.IsEnd && fault.Kind != scenario.FaultReorg {
-			fault.End = max(fault.End, record.At)
-		}
+		c.recordTransition(record)
+	case *history.Notice:
+		operator := &c.operators[record.Operator]
+		operator.notices = append(operator.notices, *record)
+	case *history.Subscription:
+		c.streams[record.Subscriber] = streamState{firstSlot: record.FirstSlot, lastSlot: record.LastSlot}
 	case *history.Resources:
 		c.addResourceSample(record)
 	case *history.UpstreamRequests:
@@ -77,10 +89,23 @@ func (c *checker) scanRecord(file *historyFile, record history.Record, isApplied
 		c.report.UpstreamRequests.RejectedCount += record.RejectedCount
 	case *history.Lateness:
 		c.lateness.addDuration(record.Delay)
-		file.stalls = append(file.stalls, interval{record.At, record.At + record.Delay})
+		source.stalls = append(source.stalls, interval{record.At, record.At + record.Delay})
 	case *history.ClockOffset:
 		c.tolerance = max(c.tolerance, record.Uncertainty)
 		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS, report.ConvertToMilliseconds(record.Offset.Abs()))
+	}
+}
+
+func (c *checker) recordTransition(record *history.Fault) {
+	if c.plan.Faults[record.Index].Kind.GetTargetClass() != plan.TargetOperator || record.Target >= len(c.operators) {
+		return
+	}
+	faults := c.operators[record.Target].faults
+	switch position := slices.IndexFunc(faults, func(fault appliedFault) bool { return fault.index == record.Index }); {
+	case position >= 0 && record.IsEnd:
+		faults[position].endedBy = record.At + c.delays.signal
+	case position >= 0:
+		faults[position].startedBy = record.At + c.delays.signal
 	}
 }
 
@@ -101,7 +126,12 @@ func (c *checker) validateRecord(record history.Record) error {
 	case *history.Resources:
 		return validateIndex("operator", record.Operator, operatorCount)
 	case *history.Fault:
-		return validateIndex("fault", record.Index, len(c.plan.Faults))
+		return errors.Join(validateIndex("fault", record.Index, len(c.plan.Faults)),
+			validateIndex("target", record.Target, max(operatorCount, len(c.plan.Upstreams), len(c.scenario.TimeServers))))
+	case *history.Notice:
+		return validateIndex("operator", record.Operator, operatorCount)
+	case *history.Subscription:
+		return validateIndex("subscriber", record.Subscriber, len(c.plan.Subscribers))
 	}
 	return nil
 }

@@ -6,28 +6,27 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
-
-// deliveryAllowance is the time from computing an event's status until a subscriber that reads at full speed has it.
-const deliveryAllowance = 50 * time.Millisecond
 
 // streamState is the position of one subscriber, for P1.
 type streamState struct {
-	file     *historyFile
-	nextSlot duty.Slot
+	source *sourceState
+	// firstSlot and lastSlot are the range that the subscriber requested.
+	firstSlot, lastSlot duty.Slot
+	nextSlot            duty.Slot
 	// lostSlots lists the slots whose records a fault or retention may have deleted before the subscriber had read them.
 	lostSlots []duty.Slot
 }
 
-func (c *checker) checkStreamEvent(file *historyFile, event *history.Event) {
+func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	subscriber, stream := &c.plan.Subscribers[event.Subscriber], &c.streams[event.Subscriber]
-	if stream.file == nil {
-		stream.nextSlot = duty.Slot(c.scenario.FirstSlot)
+	if stream.source == nil {
+		stream.nextSlot = stream.firstSlot
 	}
-	if stream.file != file {
+	if stream.source != source {
 		// A restarted runner subscribes again, at or before its earlier position.
-		stream.file, stream.nextSlot = file, min(stream.nextSlot, event.Slot)
+		stream.source, stream.nextSlot = source, min(stream.nextSlot, event.Slot)
 	}
 	if event.Kind != duty.SlotEvent {
 		c.report.DutyEvents[formatStatus(event.Status, event.Reason)]++
@@ -46,19 +45,24 @@ func (c *checker) checkStreamEvent(file *historyFile, event *history.Event) {
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
 	unread := interval{c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration, event.ReceivedAt}
-	if c.timelines[subscriber.Operator].diskLosses.overlaps(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
+	if c.timelines[subscriber.Operator].losesRecords(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
-	c.checkSlotStatus(file, subscriber, event)
+	c.checkSlotStatus(source, subscriber, event)
 }
 
-func (c *checker) checkSlotStatus(file *historyFile, subscriber *scenario.Subscriber, event *history.Event) {
-	operator, slot := subscriber.Operator, event.Slot
-	if event.ReceivedAt < c.scenario.GetSlotStart(slot)-c.tolerance {
-		c.addViolation(ruleSlotEarly, operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
+func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscriber, event *history.Event) {
+	operator, slot, t := subscriber.Operator, event.Slot, c.timelines[subscriber.Operator]
+	if period := c.getSlotInterval(slot); event.ReceivedAt < period.start-c.tolerance {
+		hasWrongClock := t.clock.wrong.overlaps(interval{event.ReceivedAt - c.delays.delivery, event.ReceivedAt}) || t.otherChain.contains(event.ReceivedAt)
+		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
+			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
+		} else {
+			c.addViolation(ruleSlotEarly, operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
+		}
 	}
 	// A slot event is due when a proposal is.
-	due, limit := c.getDueBounds(operator, duty.Proposer, slot), infinity
+	due, limit := c.getDueBounds(t, duty.Proposer, slot), infinity
 	switch event.Status {
 	case duty.OnTime:
 		limit = due.end + duty.LateThreshold
@@ -68,7 +72,7 @@ func (c *checker) checkSlotStatus(file *historyFile, subscriber *scenario.Subscr
 	default:
 		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)
 	}
-	if c.isDeliveredAfter(file, subscriber, interval{due.start, limit}, event.ReceivedAt) {
+	if c.isDeliveredAfter(source, subscriber, interval{due.start, limit}, event.ReceivedAt) {
 		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event at %s with status %s, which ends at %s",
 			subscriber.Name, c.formatOffset(slot, event.ReceivedAt), event.Status, c.formatOffset(slot, limit))
 	}
@@ -77,36 +81,40 @@ func (c *checker) checkSlotStatus(file *historyFile, subscriber *scenario.Subscr
 // isDeliveredAfter reports whether the node certainly computed an event's status after the period in which it is valid.
 // That is unknown for a subscriber that leaves events in its socket buffer, and if a pause may have started between
 // computing the status and writing the event.
-func (c *checker) isDeliveredAfter(file *historyFile, subscriber *scenario.Subscriber, valid interval, receivedAt time.Duration) bool {
-	if receivedAt <= valid.end || subscriber.Behavior != scenario.BehaviorNormal && subscriber.Behavior != scenario.BehaviorPerCluster {
+func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscriber, valid interval, receivedAt time.Duration) bool {
+	if receivedAt <= valid.end || subscriber.Behavior != plan.BehaviorNormal && subscriber.Behavior != plan.BehaviorPerCluster {
 		return false
 	}
-	t, excess := &c.timelines[subscriber.Operator], interval{valid.end, receivedAt}
-	if excess.getLength()-file.stalls.measureOverlap(excess) <= deliveryAllowance+c.tolerance || t.external.overlaps(excess) {
+	t, excess := c.timelines[subscriber.Operator], interval{valid.end, receivedAt}
+	if excess.getLength()-source.stalls.measureOverlap(excess) <= c.delays.delivery+c.tolerance || t.external.overlaps(excess) ||
+		t.clock.wrong.overlaps(interval{receivedAt - c.delays.delivery, receivedAt}) || t.otherChain.contains(receivedAt) {
 		return false
 	}
-	return !slices.ContainsFunc(t.pauses.selectOverlapping(interval{valid.start, receivedAt}), func(pause interval) bool {
-		return pause.start+signalAllowance+file.stalls.measureOverlap(pause) >= valid.start
+	return !slices.ContainsFunc(t.paused.selectOverlapping(interval{valid.start, receivedAt}), func(pause interval) bool {
+		return pause.start+c.delays.signal+source.stalls.measureOverlap(pause) >= valid.start
 	})
 }
 
-// checkStreamEnds requires each subscriber to reach the last checked slot, or the last one that its operator could deliver.
+// losesRecords reports whether a fault in period deletes records, or serves the subscribers from another disk.
+func (t *timeline) losesRecords(period interval) bool {
+	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return (fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby) && period.overlaps(interval{fault.Start, fault.endedBy})
+	})
+}
+
+// checkStreamEnds requires a primary subscriber to reach the last slot throughout which its operator had to know the
+// chain and the time. Any other subscriber must reach its last slot if that is such a slot.
 func (c *checker) checkStreamEnds() {
 	for index, subscriber := range c.plan.Subscribers {
-		endSlot := c.scenario.GetLastSlot() + 1
-		t, tail := &c.timelines[subscriber.Operator], c.getSlotInterval(endSlot-1)
-		// A process emits nothing until it has reached an upstream.
-		if start := t.getLastStart(tail.end); t.offline.overlaps(start.interval) && t.offline.findGapEnd(start.start, start.getLength()) > tail.end {
-			tail.start = min(tail.start, start.start)
-		}
-		if downtimes := t.unreachable.selectOverlapping(tail); len(downtimes) > 0 {
-			if !subscriber.Primary {
-				continue
+		t, stream := c.timelines[subscriber.Operator], &c.streams[index]
+		nextSlot := max(stream.nextSlot, stream.firstSlot)
+		for endSlot := stream.lastSlot + 1; endSlot > nextSlot && (subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
+			period := c.getSlotInterval(endSlot - 1)
+			period.start -= c.delays.start
+			if t.active.covers(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && len(c.getUnacceptedPeriods(t, endSlot-1, period).selectOverlapping(period)) == 0 {
+				c.addViolation(ruleStreamEnded, subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
+				break
 			}
-			endSlot = c.scenario.GetSlotAt(max(downtimes[0].start, 0))
-		}
-		if nextSlot := max(c.streams[index].nextSlot, duty.Slot(c.scenario.FirstSlot)); nextSlot < endSlot {
-			c.addViolation(ruleStreamEnded, subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
 		}
 	}
 }

@@ -1,155 +1,224 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// noFault is the fault index of an outage that no fault of an operator caused.
-const noFault = -1
-
-// outage is a period in which an operator cannot be required to fire.
-type outage struct {
-	interval
-	cause      cause
-	faultIndex int
+// judgedFaultKinds are the kinds whose effect the checker models. Those of upstreams and of the chain take effect
+// through the ground truth.
+var judgedFaultKinds = []plan.FaultKind{
+	plan.FaultKill, plan.FaultTerminate, plan.FaultWipe, plan.FaultRestore, plan.FaultReboot, plan.FaultCorrupt, plan.FaultStandby,
+	plan.FaultPause, plan.FaultSuspend, plan.FaultSlowDisk, plan.FaultStalledDisk, plan.FaultFullDisk, plan.FaultFailingSync,
+	plan.FaultReadError, plan.FaultLoseMarker, plan.FaultRemoveValidators, plan.FaultClockStep, plan.FaultClockSlew, plan.FaultPartition,
+	plan.FaultUpstream, plan.FaultUpstreamDown, plan.FaultTimeServerError, plan.FaultTimeServerDown,
+	plan.FaultReorg, plan.FaultRevert, plan.FaultSparseBlocks, plan.FaultUnjustified,
 }
 
-// fence is the history_unknown fence after a start without a complete store.
-type fence struct {
-	// The outage's interval holds the ideal times of the fenced duties.
-	outage
-	// attesterEnd replaces the interval's end for attestations.
-	attesterEnd time.Duration
+// appliedFault is a fault of one operator. It had started by startedBy, and had ended by endedBy.
+type appliedFault struct {
+	*plan.Fault
+	index              int
+	startedBy, endedBy time.Duration
 }
 
-// timeline holds the effects of the scenario's faults on one operator.
+// loss is an event after which an operator has only what its disk held at keptUntil.
+type loss struct {
+	at, keptUntil time.Duration
+	// isNewDisk says that the next process may have to learn the chain again.
+	isNewDisk bool
+}
+
+// timeline holds the effects of the plan's faults on the validators of one operator.
 type timeline struct {
-	*upstreamView
-	hasFault bool
-	// outages delay a firing until their end, and slowDisks by their latency.
-	outages, slowDisks []outage
-	// starts holds the time of each process start, with the fault that preceded it.
-	starts     []outage
-	fences     []fence
-	pauses     intervalSet
-	clockSteps []*scenario.Fault
+	operator  int
+	upstreams *upstreamList
+	faults    []appliedFault
+	// runs has one interval for each process, from its creation until the signal that ends it.
+	runs []interval
+	// variants holds the timeline of each validator that a fault removes from the list.
+	variants map[duty.ValidatorIndex]*timeline
 
-	// unreachable is when the process cannot answer a client, and unconfirmed when it may lack a confirmed view.
-	unreachable, unconfirmed intervalSet
-	// offline is when it may miss the events of every upstream, and fetchBlocked when it may be unable to fetch.
-	offline, fetchBlocked intervalSet
-	// external covers the faults that another tool applies, which can also stop the runner and destroy its records.
-	external intervalSet
-	// diskLosses covers the faults that delete records, and unlistedLosses those before which no listing is possible.
-	diskLosses, unlistedLosses intervalSet
+	// running excludes the time in which a process reads its files.
+	running, paused, unlisted, diskBlocked, slowDisk intervalSet
+	// upstreamFaults includes the operator's partitions. external covers the faults that another tool applies, which
+	// can also stop the runner and destroy its records.
+	upstreamFaults, partitioned, external intervalSet
+	// responsive is when a process can answer a client, active when it can also fetch, and storing when it can also sync.
+	responsive, active, storing intervalSet
+	// otherChain is when a process without a stored chain may follow another one.
+	otherChain intervalSet
+	clock      clockTimeline
+
+	// losses holds each end of a process and each replacement of a disk.
+	losses []loss
+	// historyLosses holds the events after which a start cannot know what has fired, and fences their effects.
+	historyLosses []loss
+	fences        []fence
+	settlements   map[settlementKey]*settlement
 }
 
-// buildTimelines runs after the plan's faults have been extended to the times at which the runner reverted them.
-func (m *model) buildTimelines() {
-	views := map[string]*upstreamView{}
-	m.timelines = make([]timeline, len(m.plan.Operators))
+// buildTimelines sets m.timelines from each operator's processes and faults.
+func (m *model) buildTimelines(operators []operatorHistory) {
+	lists := map[string]*upstreamList{}
 	for index, operator := range m.plan.Operators {
 		key := fmt.Sprint(operator.Upstreams)
-		if views[key] == nil {
-			views[key] = m.buildUpstreamView(operator.Upstreams)
+		if lists[key] == nil {
+			lists[key] = m.truth.newUpstreamList(operator.Upstreams)
 		}
-		m.timelines[index].upstreamView = views[key]
-		// The launch of a large fleet takes most of the warmup, so nothing is required before the first checked slot.
-		launchTime := max(m.scenario.GetLaunchTime(), m.scenario.GetStartTime()-m.getStartAllowance())
-		m.addDowntime(&m.timelines[index], outage{interval{-infinity, launchTime}, causeStarting, noFault})
+		base := timeline{operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].listRuns()}
+		t := m.newTimeline(base, func(*plan.Fault) bool { return false })
+		t.variants = map[duty.ValidatorIndex]*timeline{}
+		for _, fault := range t.faults {
+			for _, validator := range fault.Validators {
+				t.variants[validator] = m.newTimeline(base, func(removal *plan.Fault) bool { return slices.Contains(removal.Validators, validator) })
+			}
+		}
+		m.timelines = append(m.timelines, t)
 	}
-	for index, fault := range m.plan.Faults {
-		if fault.Kind.GetTargetClass() == scenario.TargetOperator {
-			for _, operator := range fault.Targets {
-				m.addFault(operator, index)
+}
+
+func (m *model) getTimeline(operator int, validator duty.ValidatorIndex) *timeline {
+	return cmp.Or(m.timelines[operator].variants[validator], m.timelines[operator])
+}
+
+// newTimeline completes base for the validators of the removals that isRemoved selects.
+func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *timeline {
+	t := &base
+	t.settlements = map[settlementKey]*settlement{}
+	for _, run := range t.runs {
+		t.running.extend(interval{run.start + m.delays.start, run.end})
+		t.losses = append(t.losses, loss{at: run.end, keptUntil: run.end})
+	}
+	for _, fault := range t.faults {
+		m.addFault(t, fault)
+	}
+	t.responsive = t.running.subtract(t.paused)
+	for _, fault := range t.faults {
+		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
+			// A reload takes effect when the process has had the time to read the list.
+			reload, _ := t.responsive.findFirstFit(fault.endedBy, m.delays.start)
+			t.unlisted = mergeIntervals(t.unlisted, []interval{{fault.Start, reload.start + m.delays.start}})
+			t.losses = append(t.losses, loss{at: fault.Start, keptUntil: -infinity})
+		}
+	}
+	t.upstreamFaults = mergeIntervals(t.upstreams.faulty, t.partitioned)
+	m.buildClockTimeline(t)
+	m.findOtherChainPeriods(t)
+	t.active = t.responsive.subtract(mergeIntervals(t.unlisted, t.partitioned, t.clock.wrong, t.otherChain))
+	t.storing = t.active.subtract(mergeIntervals(t.diskBlocked, t.slowDisk))
+	m.buildFences(t)
+	return t
+}
+
+func (m *model) addFault(t *timeline, fault appliedFault) {
+	traits, period := fault.Kind.GetTraits(), interval{fault.Start, fault.endedBy}
+	add := func(set *intervalSet, condition bool) {
+		if condition {
+			*set = mergeIntervals(*set, []interval{period})
+		}
+	}
+	add(&t.external, fault.External)
+	add(&t.paused, traits.PausesProcess)
+	add(&t.diskBlocked, traits.BlocksSync)
+	add(&t.partitioned, fault.Kind == plan.FaultPartition)
+	if fault.External && traits.StopsProcess {
+		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})
+		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
+	}
+	replaceDisk := func(at, keptUntil time.Duration) {
+		replaced := loss{at, keptUntil, keptUntil == -infinity || !t.running.overlaps(interval{-infinity, keptUntil - m.longSettleTime})}
+		t.losses, t.historyLosses = append(t.losses, replaced), append(t.historyLosses, replaced)
+	}
+	switch {
+	case fault.Kind == plan.FaultSlowDisk:
+		period.end += fault.Latency
+		add(&t.slowDisk, true)
+	case fault.Kind == plan.FaultRestore:
+		replaceDisk(fault.Start, fault.Start-fault.BackupAge)
+	case traits.LosesData:
+		replaceDisk(fault.Start, -infinity)
+	case fault.Kind == plan.FaultStandby:
+		replaceDisk(fault.Start, -infinity)
+		t.losses = append(t.losses, loss{at: fault.End, keptUntil: fault.Start})
+	case fault.Kind == plan.FaultReadError:
+		for _, run := range t.runs {
+			if period.overlaps(interval{run.start, run.start + m.delays.start}) {
+				t.losses = append(t.losses, loss{at: run.start, keptUntil: -infinity})
+			}
+		}
+	case traits.LosesMarker && !m.scenario.Daemon.TrustStore:
+		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, keptUntil: infinity})
+	}
+}
+
+// getSyncLatency returns the injected latency of the syncs that overlap period.
+func (t *timeline) getSyncLatency(period interval) (latency time.Duration) {
+	if t.slowDisk.overlaps(period) {
+		for _, fault := range t.faults {
+			if fault.Kind == plan.FaultSlowDisk && period.overlaps(interval{fault.Start, fault.endedBy + fault.Latency}) {
+				latency += fault.Latency
 			}
 		}
 	}
-	for index := range m.timelines {
-		m.finishTimeline(&m.timelines[index])
-	}
+	return latency
 }
 
-func (m *model) addFault(operator, faultIndex int) {
-	t, fault := &m.timelines[operator], &m.plan.Faults[faultIndex]
-	period := interval{fault.Start, fault.End}
-	if t.hasFault = true; fault.External {
-		t.external = append(t.external, period)
-	}
-	losesDisk := fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRestore
-	if losesDisk {
-		t.diskLosses = mergeIntervals(append(t.diskLosses, period))
-	}
-	if losesDisk && fault.External {
-		t.unlistedLosses = mergeIntervals(append(t.unlistedLosses, period))
-	}
-	switch kind := fault.Kind; {
-	case kind.StopsOperator():
-		m.addDowntime(t, outage{period, causeDown, faultIndex})
-		if losesDisk || kind == scenario.FaultReboot && !m.scenario.Daemon.TrustStore {
-			t.fences = append(t.fences, m.newFence(operator, faultIndex))
-		}
-	case kind == scenario.FaultPause:
-		period.end += signalAllowance
-		t.outages = append(t.outages, outage{period, causePaused, faultIndex})
-		t.pauses = mergeIntervals(append(t.pauses, period))
-		t.unreachable, t.offline = append(t.unreachable, period), append(t.offline, period)
-	case kind == scenario.FaultPartition:
-		t.offline = append(t.offline, interval{period.start, period.end + m.lease})
-	case kind == scenario.FaultClockStep:
-		m.addClockStep(operator, faultIndex)
-	case kind == scenario.FaultSlowDisk:
-		t.slowDisks = append(t.slowDisks, outage{interval{period.start, period.end + signalAllowance + fault.Latency}, causeDisk, faultIndex})
-	default:
-		// The write in progress must end, or be retried, before the next one starts.
-		t.outages = append(t.outages, outage{interval{period.start, period.end + signalAllowance + firingAllowance}, causeDisk, faultIndex})
-	}
+// findRun returns the index of the last process that started at or before instant, or -1.
+func (t *timeline) findRun(instant time.Duration) int {
+	index, _ := slices.BinarySearchFunc(t.runs, instant+1, func(run interval, target time.Duration) int { return cmp.Compare(run.start, target) })
+	return index - 1
 }
 
-func (m *model) addDowntime(t *timeline, downtime outage) {
-	start := outage{interval{downtime.end, downtime.end + m.getStartAllowance()}, causeStarting, downtime.faultIndex}
-	t.starts, t.outages = append(t.starts, start), append(t.outages, downtime, start)
-	t.unreachable = append(t.unreachable, interval{downtime.start, downtime.end + processAllowance})
+// getRunStart returns the start of the last process that started at or before instant, or -infinity.
+func (t *timeline) getRunStart(instant time.Duration) time.Duration {
+	if index := t.findRun(instant); index >= 0 {
+		return t.runs[index].start
+	}
+	return -infinity
 }
 
-func (m *model) newFence(operator, faultIndex int) fence {
-	fault := &m.plan.Faults[faultIndex]
-	end := fault.End + processAllowance + m.getClockError(operator, fault.End) + 2*m.scenario.Daemon.MaxDrift
-	return fence{outage{interval{fault.Start, end}, causeHistoryUnknown, faultIndex}, m.getEpochStart(m.getEpochAt(end) + 1)}
+// getSettleTime returns the time that a set needs to settle by instant.
+func (m *model) getSettleTime(t *timeline, instant time.Duration) time.Duration {
+	if t.upstreamFaults.overlaps(interval{instant - m.longSettleTime, instant}) {
+		return m.longSettleTime
+	}
+	return m.shortSettleTime
 }
 
-func (m *model) addClockStep(operator, faultIndex int) {
-	t, fault := &m.timelines[operator], &m.plan.Faults[faultIndex]
-	t.clockSteps = append(t.clockSteps, fault)
-	if !fault.External && m.isWithinDrift(m.getDriftError(operator, fault.Start)+fault.Step) {
+// findSettledAt returns the first time at which evidence has held for the settle time, counted from earliest.
+func (m *model) findSettledAt(t *timeline, evidence intervalSet, earliest time.Duration) time.Duration {
+	short, _ := evidence.findFirstFit(earliest, m.shortSettleTime)
+	if end := short.start + m.shortSettleTime; m.getSettleTime(t, end) == m.shortSettleTime {
+		return min(end, infinity)
+	}
+	long, _ := evidence.findFirstFit(earliest, m.longSettleTime)
+	return min(long.start+m.longSettleTime, infinity)
+}
+
+// findOtherChainPeriods covers each start without a stored chain at which no majority of the upstreams answers in time.
+// If one of them is on another chain before a majority does, no operator can tell which chain is right.
+func (m *model) findOtherChainPeriods(t *timeline) {
+	if m.scenario.Daemon.KnowsNetwork || len(t.upstreams.foreign) == 0 {
 		return
 	}
-	// The upstreams' current slot confirms a clock around a slot boundary, so recovery can need two of them.
-	period := interval{fault.Start, t.noneHealthy.findGapEnd(fault.End, 2*m.scenario.Chain.SlotDuration)}
-	t.outages = append(t.outages, outage{interval{period.start, period.end + m.fetchAllowance}, causeClock, faultIndex})
-	t.fetchBlocked = append(t.fetchBlocked, period)
-}
-
-func (m *model) finishTimeline(t *timeline) {
-	t.offline = mergeIntervals(slices.Concat(t.offline, t.noneHealthy))
-	t.fetchBlocked = mergeIntervals(slices.Concat(t.fetchBlocked, t.offline, t.noMajority))
-	for _, period := range t.fetchBlocked {
-		t.unconfirmed = append(t.unconfirmed, interval{period.start, period.end + m.fetchAllowance})
-	}
-	t.unreachable, t.unconfirmed, t.external = mergeIntervals(t.unreachable), mergeIntervals(t.unconfirmed), mergeIntervals(t.external)
-}
-
-// getLastStart returns the start of the process that runs, or last ran, at instant.
-func (t *timeline) getLastStart(instant time.Duration) outage {
-	last := t.starts[0]
-	for _, start := range t.starts {
-		if last.start < start.start && start.start <= instant {
-			last = start
+	reachable := t.responsive.subtract(t.partitioned)
+	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
+		start, _ := reachable.findFirstFit(event.at, 0)
+		evidence := t.upstreams.majority.intersect(reachable.subtract(t.diskBlocked))
+		if !event.isNewDisk || evidence.covers(interval{start.start + probeTimeout - 2*m.plan.RequestBound, start.start + probeTimeout + maxFiringDelay}) {
+			continue
+		}
+		if period := (interval{event.at, m.findSettledAt(t, evidence, start.start)}); t.upstreams.foreign.overlaps(interval{start.start, period.end}) {
+			t.otherChain = mergeIntervals(t.otherChain, []interval{period})
 		}
 	}
-	return last
+	for _, period := range t.otherChain {
+		t.losses = append(t.losses, loss{at: period.start, keptUntil: -infinity})
+	}
 }

@@ -2,11 +2,13 @@ package checker
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // setKey identifies the duties of one type in one epoch.
@@ -15,7 +17,11 @@ type setKey struct {
 	epoch    duty.Epoch
 }
 
-// rootPeriod is a period in which one dependent root is canonical.
+func (k setKey) hasRoot() bool {
+	return k.dutyType != duty.SyncMessage && k.dutyType != duty.SyncContribution
+}
+
+// rootPeriod is a period in which one root is canonical.
 type rootPeriod struct {
 	interval
 	root duty.Root
@@ -23,24 +29,41 @@ type rootPeriod struct {
 
 type headChange struct {
 	at   time.Duration
-	head chain.Block
+	head beacontest.Block
+	// shortenedAt is when a reorg made the chain shorter than it had been, or infinity if it is not.
+	shortenedAt time.Duration
 }
 
-// groundTruth answers which roots were canonical when, and which duties follow from them.
+// groundTruth answers which roots were canonical when, which duties follow from them, and what each upstream served.
+// The boundary of a set is the epoch k for which R(k), the root of the last block before k, determines its duties.
 type groundTruth struct {
-	*chain.Chain
+	*beacontest.Chain
+	period      interval
 	heads       []headChange
-	rootPeriods map[setKey][]rootPeriod
+	upstreams   []*upstreamTimeline
+	rootPeriods map[duty.Epoch][]rootPeriod
 }
 
-func newGroundTruth(config chain.Config, run interval) (*groundTruth, error) {
-	blockTree, err := chain.New(config)
+func newGroundTruth(p *plan.Plan, observed *history.History, period interval) (*groundTruth, error) {
+	chain, err := beacontest.NewChain(p.NewChainConfig(observed.GenesisTime))
 	if err != nil {
 		return nil, err
 	}
-	truth := &groundTruth{Chain: blockTree, rootPeriods: map[setKey][]rootPeriod{}}
-	for at := run.start; at <= run.end; at = blockTree.GetNextHeadTime(config.GenesisTime.Add(at)).Sub(config.GenesisTime) {
-		truth.heads = append(truth.heads, headChange{at, blockTree.GetHead(config.GenesisTime.Add(at))})
+	truth := &groundTruth{Chain: chain, period: period, rootPeriods: map[duty.Epoch][]rootPeriod{}}
+	highestSlot, shortenedAt := duty.Slot(0), infinity
+	for at := period.start; at <= period.end; at = chain.GetNextHeadTime(at) {
+		head := chain.GetHead(at)
+		if shortenedAt = min(shortenedAt, at); head.Slot >= highestSlot {
+			highestSlot, shortenedAt = head.Slot, infinity
+		}
+		truth.heads = append(truth.heads, headChange{at, head, shortenedAt})
+	}
+	for index := range p.Upstreams {
+		node, err := beacontest.NewNode(chain, p.NewNodeConfig(index))
+		if err != nil {
+			return nil, err
+		}
+		truth.upstreams = append(truth.upstreams, newUpstreamTimeline(p, index, node, truth))
 	}
 	return truth, nil
 }
@@ -49,44 +72,62 @@ func (g *groundTruth) getSetKey(dutyType duty.Type, slot duty.Slot) setKey {
 	return setKey{dutyType, g.GetEpoch(slot)}
 }
 
-// listRootPeriods returns consecutive periods that cover all time.
-func (g *groundTruth) listRootPeriods(key setKey) []rootPeriod {
-	periods, isCached := g.rootPeriods[key]
+func (g *groundTruth) getBoundary(key setKey) duty.Epoch {
+	return g.GetDependentEpoch(key.dutyType, key.epoch)
+}
+
+// getHead returns the canonical head at instant, and the time of its next change.
+func (g *groundTruth) getHead(instant time.Duration) (current *headChange, until time.Duration) {
+	next := max(sort.Search(len(g.heads), func(index int) bool { return g.heads[index].at > instant }), 1)
+	if next == len(g.heads) {
+		return &g.heads[next-1], infinity
+	}
+	return &g.heads[next-1], g.heads[next].at
+}
+
+// listBoundaryRoots returns consecutive periods of R(boundary) that cover all time.
+func (g *groundTruth) listBoundaryRoots(boundary duty.Epoch) []rootPeriod {
+	periods, isCached := g.rootPeriods[boundary]
 	if isCached {
 		return periods
 	}
-	periods = []rootPeriod{{interval{-infinity, infinity}, g.GetDependentRoot(key.dutyType, key.epoch, g.heads[0].head)}}
+	periods = []rootPeriod{{interval{-infinity, infinity}, g.GetBoundaryRoot(g.heads[0].head, boundary)}}
 	for _, change := range g.heads {
-		if last, root := &periods[len(periods)-1], g.GetDependentRoot(key.dutyType, key.epoch, change.head); root != last.root {
+		if last, root := &periods[len(periods)-1], g.GetBoundaryRoot(change.head, boundary); root != last.root {
 			last.end = change.at
 			periods = append(periods, rootPeriod{interval{change.at, infinity}, root})
 		}
 	}
-	g.rootPeriods[key] = periods
+	g.rootPeriods[boundary] = periods
 	return periods
 }
 
-func (g *groundTruth) getRootPeriod(key setKey, instant time.Duration) rootPeriod {
-	periods := g.listRootPeriods(key)
-	index := len(periods) - 1
-	for index > 0 && periods[index].start > instant {
-		index--
+var rootlessPeriods = []rootPeriod{{interval: interval{-infinity, infinity}}}
+
+// listRootPeriods returns the periods of a set's dependent root that overlap period.
+func (g *groundTruth) listRootPeriods(key setKey, period interval) []rootPeriod {
+	if !key.hasRoot() {
+		return rootlessPeriods
 	}
-	return periods[index]
+	return selectRootPeriods(g.listBoundaryRoots(g.getBoundary(key)), period)
 }
 
-// findRootPeriod returns the last period of root that starts at or before instant.
-func (g *groundTruth) findRootPeriod(key setKey, root duty.Root, instant time.Duration) (rootPeriod, bool) {
-	for _, period := range slices.Backward(g.listRootPeriods(key)) {
-		if period.root == root && period.start <= instant {
-			return period, true
-		}
-	}
-	return rootPeriod{}, false
+func selectRootPeriods(periods []rootPeriod, period interval) []rootPeriod {
+	periods = periods[sort.Search(len(periods), func(index int) bool { return periods[index].end > period.start }):]
+	return periods[:sort.Search(len(periods), func(index int) bool { return periods[index].start > period.end })]
+}
+
+func (g *groundTruth) getRootPeriod(key setKey, instant time.Duration) rootPeriod {
+	return g.listRootPeriods(key, interval{instant, instant})[0]
+}
+
+// isCanonicalDuring reports whether root is the set's canonical root at any time in period.
+func (g *groundTruth) isCanonicalDuring(key setKey, root duty.Root, period interval) bool {
+	return slices.ContainsFunc(g.listRootPeriods(key, period), func(candidate rootPeriod) bool { return candidate.root == root })
 }
 
 // computeDigest returns the digest of a validator's definition in slot, and reports whether it has that duty.
-func computeDigest(duties chain.Duties, slot duty.Slot, validator duty.ValidatorIndex) (history.Digest, bool) {
+func computeDigest(duties beacontest.Duties, slot duty.Slot, validator duty.ValidatorIndex) (history.Digest, bool) {
 	if !duties.IsAssigned(slot, validator) {
 		return 0, false
 	}

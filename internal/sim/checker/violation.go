@@ -29,6 +29,7 @@ const (
 	ruleNotStored          rule = "P2 delivered_not_stored"
 	ruleWrongDefinition    rule = "P2 wrong_definition"
 	ruleOrphanedDefinition rule = "P2 orphaned_definition"
+	ruleUnlistedValidator  rule = "P2 unlisted_validator"
 
 	ruleQuerySlow       rule = "P3 query_slow"
 	ruleQueryFailed     rule = "P3 query_failed"
@@ -42,6 +43,8 @@ const (
 
 	ruleFiredBeforeSlot rule = "P5 fired_before_slot"
 	ruleNotFired        rule = "P5 not_fired"
+	ruleFiredLate       rule = "P5 fired_late"
+	ruleWrongRoot       rule = "P5 wrong_root"
 	ruleNoQuorum        rule = "P5 no_quorum"
 
 	ruleCrash             rule = "run unexpected_exit"
@@ -55,32 +58,65 @@ const (
 	maxListedViolations = 20
 )
 
-func (c *checker) addViolation(violated rule, operator int, slot duty.Slot, format string, arguments ...any) {
-	prefix, name, _ := strings.Cut(string(violated), " ")
-	r, promise := c.report, report.Promise(prefix)
-	if r.ViolationCounts[promise] == nil {
-		r.ViolationCounts[promise] = map[string]int{}
+func newViolation(violated rule, operatorName string, slot duty.Slot, message string) report.Violation {
+	promise, name, _ := strings.Cut(string(violated), " ")
+	return report.Violation{Promise: report.Promise(promise), Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message}
+}
+
+// addViolation counts a violation, and lists it by rule and slot if it is among the first of its rule.
+func addViolation(r *report.Findings, violation report.Violation) {
+	if r.ViolationCounts == nil {
+		r.ViolationCounts = map[report.Promise]map[string]int{}
+	}
+	if r.ViolationCounts[violation.Promise] == nil {
+		r.ViolationCounts[violation.Promise] = map[string]int{}
 	}
 	r.ViolationCount++
-	if r.ViolationCounts[promise][name]++; r.ViolationCounts[promise][name] > maxListedViolations {
+	if r.ViolationCounts[violation.Promise][violation.Rule]++; r.ViolationCounts[violation.Promise][violation.Rule] <= maxListedViolations {
+		r.Violations = append(r.Violations, violation)
+		slices.SortStableFunc(r.Violations, func(a, b report.Violation) int {
+			return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Slot, b.Slot))
+		})
+	}
+}
+
+func (c *checker) formatViolation(violated rule, operator int, slot duty.Slot, format string, arguments ...any) report.Violation {
+	if operator == noOperator {
+		return newViolation(violated, "", slot, fmt.Sprintf(format, arguments...))
+	}
+	return newViolation(violated, c.plan.Operators[operator].Name, slot, fmt.Sprintf(format, arguments...))
+}
+
+func (c *checker) addViolation(violated rule, operator int, slot duty.Slot, format string, arguments ...any) {
+	addViolation(&c.report.Findings, c.formatViolation(violated, operator, slot, format, arguments...))
+}
+
+// lossClasses names the avoidable loss that breaks each rule.
+var lossClasses = map[rule]string{ruleNotFired: "missed", ruleFiredLate: "late", ruleWrongRoot: "wrong_root"}
+
+// addLoss counts the lost firings of one operator, type and slot. The set had to be held at instant.
+func (c *checker) addLoss(violated rule, t *timeline, dutyType duty.Type, slot duty.Slot, count int, instant time.Duration, description string) {
+	class := lossClasses[violated]
+	if c.isRestartRelated(t, dutyType, slot, instant) {
+		class += "_after_restart"
+	}
+	c.report.AvoidableLossCount += count
+	c.report.AvoidableLoss[class] += count
+	addViolation(&c.losses, c.formatViolation(violated, t.operator, slot, "%s: %d %s duties %s; %s", class, count, dutyType, description, c.describeSettlement(t, dutyType, slot, instant)))
+}
+
+func (c *checker) summarizeLosses() {
+	r := c.report
+	if r.AvoidableLosses = append(r.AvoidableLosses, c.losses.Violations...); r.AvoidableLossCount <= r.AvoidableLossBudget {
 		return
 	}
-	violation := report.Violation{Promise: promise, Rule: name, Slot: uint64(slot), Message: fmt.Sprintf(format, arguments...)}
-	if operator != noOperator {
-		violation.Operator = c.plan.Operators[operator].Name
+	for _, violation := range c.losses.Violations {
+		addViolation(&r.Findings, violation)
 	}
-	r.Violations = append(r.Violations, violation)
-}
-
-func (c *checker) sortViolations() {
-	slices.SortStableFunc(c.report.Violations, func(a, b report.Violation) int {
-		return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Slot, b.Slot))
-	})
-}
-
-// formatOffset formats a time relative to the start of slot.
-func (c *checker) formatOffset(slot duty.Slot, instant time.Duration) string {
-	return fmt.Sprintf("%+.3f ms", report.ConvertToMilliseconds(instant-c.scenario.GetSlotStart(slot)))
+	for name, count := range c.losses.ViolationCounts[report.P5] {
+		r.ViolationCount += count - r.ViolationCounts[report.P5][name]
+		r.ViolationCounts[report.P5][name] = count
+	}
 }
 
 func formatStatus(status duty.Status, reason duty.Reason) string {

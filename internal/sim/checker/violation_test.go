@@ -2,12 +2,17 @@ package checker
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/report"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // Elements of a scenario's faults list.
@@ -15,6 +20,7 @@ const (
 	// deepReorg changes every duty of epochs 3 and 4 from slot 126 on.
 	deepReorg      = "{kind: reorg, slot: 125, offset: 1950ms, depth: 70}"
 	upstreamCutOff = "{kind: upstream, mode: cut_off, targets: [0], slot: 125}"
+	streamStalled  = "{kind: upstream, mode: stream_stalled, targets: [0], slot: 125}"
 )
 
 func TestEachViolationIsCaught(t *testing.T) {
@@ -66,7 +72,25 @@ func TestEachViolationIsCaught(t *testing.T) {
 			event.Validators = append(slices.Clone(event.Validators), 1<<63)
 		}, []rule{ruleWrongDefinition, ruleNotStored}},
 		{"orphaned definition", deepReorg, (*syntheticRun).addOrphanedFiring, []rule{ruleOrphanedDefinition}},
-		{"orphaned definition without upstreams", deepReorg + "," + upstreamCutOff, (*syntheticRun).addOrphanedFiring, nil},
+		{"orphaned definition without upstreams", deepReorg + "," + upstreamCutOff, func(r *syntheticRun) {
+			r.replaceQueries(124, 0)
+			r.addOrphanedFiring()
+		}, nil},
+		{"orphaned definition before a probe can return", deepReorg + "," + streamStalled, func(r *syntheticRun) {
+			r.addNotice(r.getTime(126, 0), false)
+			r.addOrphanedFiring()
+		}, nil},
+		{"orphaned definition after an event", deepReorg + "," + streamStalled, func(r *syntheticRun) {
+			r.addNotice(r.getTime(126, 700), true)
+			r.addOrphanedFiring()
+		}, []rule{ruleOrphanedDefinition}},
+		{"orphaned definition two requests after a response", deepReorg + "," + streamStalled, func(r *syntheticRun) {
+			r.addNotice(r.getTime(126, 0), false)
+			r.addFiring(duty.Aggregator, 127, r.getRoot(duty.Aggregator, 127, r.getTime(125, 0)))
+		}, []rule{ruleOrphanedDefinition}},
+		{"firing of a removed validator", "{kind: remove_validators, targets: [0], slot: 126, validators: [0, 1, 2, 3]}", func(r *syntheticRun) {
+			removeRecords(r, func(q *history.Query) bool { return q.Operator == 0 })
+		}, []rule{ruleUnlistedValidator}},
 
 		{"query of 50 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 50) }, nil},
 		{"query of 51 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 51) }, []rule{ruleQuerySlow}},
@@ -86,13 +110,20 @@ func TestEachViolationIsCaught(t *testing.T) {
 		}, []rule{ruleWrongAnswer}},
 		{"old root 90 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 40), r.getTime(125, 0)) }, nil},
 		{"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 60), r.getTime(125, 0)) }, []rule{ruleStaleAnswer}},
-		{"old root inside the lease", deepReorg + "," + upstreamCutOff, func(r *syntheticRun) { r.addQuery(r.getTime(128, 940), r.getTime(125, 0)) }, nil},
-		{"old root after the lease", deepReorg + "," + upstreamCutOff, func(r *syntheticRun) { r.addQuery(r.getTime(128, 960), r.getTime(125, 0)) }, []rule{ruleStaleAnswer}},
+		{"old root inside the lease", deepReorg + "," + streamStalled, func(r *syntheticRun) { r.addQuery(r.getTime(127, 1990), r.getTime(125, 0)) }, nil},
+		{"old root after a response", deepReorg + "," + streamStalled, func(r *syntheticRun) {
+			r.addNotice(r.getTime(126, 700), false)
+			r.addQuery(r.getTime(126, 701), r.getTime(125, 0))
+		}, []rule{ruleStaleAnswer}},
+		{"answer at the end of the lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1090) }, nil},
+		{"answer without a lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1110) }, []rule{ruleStaleAnswer}},
 		{"root of no canonical block", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).DependentRoot[0]++ }, []rule{ruleStaleAnswer}},
 		{"unresolved without cause", "", func(r *syntheticRun) { r.addCurrentQuery(128, 0).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
 		{"unresolved during a refetch", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(126, 400).Status = duty.Unresolved }, nil},
-		{"unresolved after the fetch allowance", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(126, 500).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
-		{"unresolved without upstreams", upstreamCutOff, func(r *syntheticRun) { r.addCurrentQuery(130, 0).Status = duty.Unresolved }, nil},
+		{"unresolved without upstreams", upstreamCutOff, func(r *syntheticRun) {
+			r.replaceQueries(124, 0)
+			r.addCurrentQuery(130, 0).Status = duty.Unresolved
+		}, nil},
 
 		{"exit after 100 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 100) }, nil},
 		{"exit after 101 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 101) }, []rule{ruleExitSlow}},
@@ -118,7 +149,9 @@ func TestEachViolationIsCaught(t *testing.T) {
 			removeRecords(r, func(s *history.StoreRead) bool { return s.Operator == 1 })
 		}, []rule{ruleIncompleteHistory}},
 		{"no query", "", func(r *syntheticRun) { removeRecords(r, func(*history.Query) bool { return true }) }, []rule{ruleVacuous}},
-		{"no cancellation", "", func(r *syntheticRun) { removeRecords(r, func(*history.Process) bool { return true }) }, []rule{ruleVacuous}},
+		{"no cancellation", "", func(r *syntheticRun) {
+			removeRecords(r, func(p *history.Process) bool { return p.Action != history.ProcessStarted })
+		}, []rule{ruleVacuous}},
 		{"every duty exempt", "{kind: kill, targets: [0, 1, 2, 3], slot: 124}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Event) bool { return true })
 		}, []rule{ruleVacuous}},
@@ -131,25 +164,94 @@ func TestEachViolationIsCaught(t *testing.T) {
 	}
 }
 
-func TestMinorityForkExplainsUnresolvedForOneFetch(t *testing.T) {
-	for milliseconds, expected := range map[time.Duration][]rule{490: nil, 510: {ruleUnresolvedCause}} {
-		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 126}]")
-		r.addCurrentQuery(126, milliseconds).Status = duty.Unresolved
-		requireRules(t, r.checkRecords(), expected...)
+func TestBudgetAdmitsThatMuchAvoidableLoss(t *testing.T) {
+	const attesterCount = 640 / 32
+	for budget, expected := range map[int][]rule{2*attesterCount - 1: {ruleNotFired, ruleNoQuorum}, 2 * attesterCount: nil} {
+		r := generateRun(t, fmt.Sprint("avoidable_loss_budget=", budget))
+		r.removeFirings(duty.Attester, 126, 0, 1)
+		result := r.checkRecords()
+		requireRules(t, result, expected...)
+		if result.AvoidableLossCount != 2*attesterCount || len(result.AvoidableLosses) != 3 {
+			t.Errorf("avoidable loss is %d with %d descriptions, expected %d with 3", result.AvoidableLossCount, len(result.AvoidableLosses), 2*attesterCount)
+		}
 	}
 }
 
-func TestChainSwitchExplainsUnresolvedOnlyDuringAReconnection(t *testing.T) {
-	for earlierFault, expected := range map[string][]rule{
-		"kind: upstream_down, slot: 124":          {ruleUnresolvedCause},
-		"kind: upstream_down, slot: 125":          nil,
-		"kind: upstream, mode: frozen, slot: 125": {ruleUnresolvedCause},
-	} {
-		r := generateRun(t, "upstreams={count: 3, per_operator: 3}", fmt.Sprintf(
-			"faults=[{%s, targets: [0], duration: 1s}, {kind: upstream, mode: other_chain, targets: [0], slot: 126}]", earlierFault))
-		r.addCurrentQuery(126, 100).Status = duty.Unresolved
-		requireRules(t, r.checkRecords(), expected...)
+func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
+	r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: reorg, slot: 125, offset: 11950ms, depth: 70}, {kind: kill, targets: [3], slot: 129, offset: 11s, duration: 1s}]")
+	r.shiftFiring(2, duty.Aggregator, 1100*time.Millisecond)
+	r.shiftFiring(1, duty.Aggregator, 1098*time.Millisecond)
+	r.removeFirings(duty.Proposer, 128, 1)
+	r.removeFirings(duty.Proposer, 130, 3)
+	r.addFiring(duty.Proposer, 127, r.getRoot(duty.Proposer, 127, r.getTime(125, 0)))
+	result := r.checkRecords()
+	requireRules(t, result, ruleNotFired, ruleFiredLate, ruleWrongRoot)
+	if expected := map[string]int{"late": 20, "missed": 1, "missed_after_restart": 1, "wrong_root": 1}; !maps.Equal(result.AvoidableLoss, expected) {
+		t.Errorf("avoidable loss is %v, expected %v", result.AvoidableLoss, expected)
 	}
+	loss := result.AvoidableLosses[slices.IndexFunc(result.AvoidableLosses, func(loss report.Violation) bool { return loss.Slot == 130 })]
+	for _, expected := range []string{"operator-3", "1 proposer duties", "due at +400.000 ms", "required from +500.000 ms", "settled since slot 126", "earlier process", "upstream-0 has head 129"} {
+		if !strings.Contains(loss.Operator+loss.Message, expected) {
+			t.Errorf("%+v lacks %q", loss, expected)
+		}
+	}
+}
+
+func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
+	// The fork has attestations in slot 126 that are canonical in later slots.
+	countClasses := func(upstreams string) map[string]int {
+		r := generateRun(t, upstreams, "faults=[{kind: upstream, mode: minority_fork, targets: [0], slot: 110, depth: 70}]")
+		node, err := beacontest.NewNode(r.chain, r.plan.NewNodeConfig(0))
+		require.NoError(t, err)
+		r.addFiring(duty.Attester, 124, r.chain.GetDependentRoot(duty.Attester, 3, node.GetState(r.getTime(124, 0)).ImportedHead))
+		for slot := duty.Slot(125); slot < 128; slot++ {
+			r.removeFirings(duty.Attester, slot, 0)
+		}
+		return r.checkInMemory().MissedFirings
+	}
+	if classes := countClasses("upstreams={count: 3, per_operator: 3}"); !maps.Equal(classes, map[string]int{string(classAvoidable): 60}) {
+		t.Errorf("beside a canonical majority the misses are %v, expected 60 avoidable ones", classes)
+	}
+	if classes := countClasses("upstreams={count: 1}"); classes[string(classAvoidable)] > 0 {
+		t.Errorf("with the fork as the only upstream the misses are %v, expected no avoidable one", classes)
+	}
+}
+
+func TestMissesAndRecoveryAreReported(t *testing.T) {
+	r := generateRun(t, "faults=[{kind: pause, targets: [0, 1], slot: 126, duration: 2s}]")
+	r.removeFirings(duty.Attester, 126, 0, 1)
+	r.removeFirings(duty.Proposer, 126, 0)
+	r.addCurrentQuery(127, 500).Status = duty.Unresolved
+	result := r.checkRecords()
+	requireRules(t, result)
+	const attesterCount = 640 / 32
+	actual := []int{
+		result.DutiesWithoutQuorum, result.DutiesWithoutQuorumWithThreeProcesses, result.ExemptDuties[string(classPaused)],
+		result.MissedFirings[string(classPaused)], result.Faults[0].MissedFiringCount, result.UnresolvedWhileSettled.UnresolvedCount,
+	}
+	if expected := []int{0, 0, attesterCount, 2*attesterCount + 1, 2*attesterCount + 1, 1}; !slices.Equal(actual, expected) {
+		t.Errorf("figures are %v, expected %v", actual, expected)
+	}
+
+	r = generateRun(t, "faults=[{kind: reboot, targets: [0, 1], slot: 125, offset: 1900ms, duration: 50ms}]")
+	r.removeFirings(duty.Proposer, 126, 0, 1)
+	r.removeFirings(duty.Attester, 127, 0, 1)
+	result = r.checkInMemory()
+	// Operator 0's next firing is the aggregation of slot 127, on a clock that is 500 ms slow.
+	if count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS; count != attesterCount+1 || recovery != 3885 {
+		t.Errorf("%d duties lack a quorum and recovery takes %g ms, expected %d and 3885", count, recovery, attesterCount+1)
+	}
+}
+
+// replaceQueries leaves one query, with the canonical answer.
+func (r *syntheticRun) replaceQueries(slot duty.Slot, milliseconds time.Duration) {
+	removeRecords(r, func(*history.Query) bool { return true })
+	r.addCurrentQuery(slot, milliseconds)
+}
+
+// addNotice tells operator 0 the canonical root of the duties of epoch 3.
+func (r *syntheticRun) addNotice(at time.Duration, isEvent bool) {
+	r.records = append(r.records, &history.Notice{ReceivedAt: at, Boundary: 2, Root: r.getRoot(duty.Attester, 126, at), IsEvent: isEvent})
 }
 
 // addEarlierListing adds a listing that has one of operator 0's records, fired shift later.

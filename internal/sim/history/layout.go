@@ -15,6 +15,7 @@ const (
 	kindLateness
 	kindClockOffset
 	kindNotice
+	kindSubscription
 	kindCount
 )
 
@@ -29,12 +30,13 @@ func (*UpstreamRequests) getKind() recordKind { return kindUpstreamRequests }
 func (*Lateness) getKind() recordKind         { return kindLateness }
 func (*ClockOffset) getKind() recordKind      { return kindClockOffset }
 func (*Notice) getKind() recordKind           { return kindNotice }
+func (*Subscription) getKind() recordKind     { return kindSubscription }
 
 // newRecords returns one empty record of each kind, indexed by kind.
 func newRecords() [kindCount]Record {
 	return [...]Record{
 		&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{}, &ClockOffset{},
-		&Notice{},
+		&Notice{}, &Subscription{},
 	}
 }
 
@@ -139,4 +141,10 @@ func (n *Notice) transcodeFields(c *codec) {
 	transcodeDelta(c, &n.Boundary)
 	c.transcodeRoot(&n.Root)
 	c.transcodeFlag(&n.IsEvent)
+}
+
+func (s *Subscription) transcodeFields(c *codec) {
+	transcodeDelta(c, &s.Subscriber)
+	transcodeDelta(c, &s.FirstSlot)
+	transcodeDelta(c, &s.LastSlot)
 }

@@ -72,6 +72,12 @@ func NewEvent(subscriber int, receivedAt time.Duration, event *duty.Event, genes
 	}
 }
 
+// Subscription states that a subscriber requested another range than the plan's checked slots.
+type Subscription struct {
+	Subscriber          int
+	FirstSlot, LastSlot duty.Slot
+}
+
 // StoreRead states that an operator's store was listed from FirstSlot on. Append it after the listing's Stored
 // records. List each store at the end of the run, before its directory is wiped or restored, and before retention
 // prunes a record that is not listed yet. Listings may overlap.

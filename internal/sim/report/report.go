@@ -14,6 +14,22 @@ import (
 // Report is the content of report.json. docs/checker.md defines each field.
 // A field whose key ends in _s is in seconds since the start of the first checked slot.
 type Report struct {
+	// AvoidableLossCount is the sum of AvoidableLoss, which is keyed by class.
+	AvoidableLossCount  int            `json:"avoidable_loss_count"`
+	AvoidableLossBudget int            `json:"avoidable_loss_budget"`
+	AvoidableLoss       map[string]int `json:"avoidable_loss"`
+	RequiredFiringCount int            `json:"required_firing_count"`
+	// MissedFirings counts every firing that did not happen, by class.
+	MissedFirings map[string]int `json:"missed_firings"`
+	// UnsettledWrongFiringCount counts the firings under a root that was not canonical while their set was not settled.
+	UnsettledWrongFiringCount             int                    `json:"unsettled_wrong_firing_count"`
+	DutiesWithoutQuorumWithThreeProcesses int                    `json:"duties_without_quorum_with_three_processes"`
+	UnresolvedWhileSettled                UnresolvedWhileSettled `json:"unresolved_while_settled"`
+	Faults                                []Fault                `json:"faults"`
+	// AvoidableLosses describes the first few losses of each rule, also within the budget.
+	AvoidableLosses []Violation `json:"avoidable_losses"`
+	Findings
+
 	Scenario       string  `json:"scenario"`
 	Description    string  `json:"description"`
 	Seed           uint64  `json:"seed"`
@@ -25,19 +41,12 @@ type Report struct {
 	ValidatorCount int     `json:"validator_count"`
 	ClusterCount   int     `json:"cluster_count"`
 
-	ViolationCount int `json:"violation_count"`
-	// ViolationCounts is keyed by promise and then by rule. Violations holds the first few of each rule.
-	ViolationCounts map[Promise]map[string]int `json:"violation_counts"`
-	Violations      []Violation                `json:"violations"`
-
 	DutyCount                          int            `json:"duty_count"`
 	DutiesWithoutQuorum                int            `json:"duties_without_quorum"`
 	DutiesWithoutQuorumIncludingExempt int            `json:"duties_without_quorum_including_exempt"`
 	ExemptDuties                       map[string]int `json:"exempt_duties"`
 	AttestationsMovedToPast            int            `json:"attestations_moved_to_past"`
 	FiringCount                        int            `json:"firing_count"`
-	MissedFiringCount                  int            `json:"missed_firing_count"`
-	ExemptFirings                      map[string]int `json:"exempt_firings"`
 	SlotEvents                         map[string]int `json:"slot_events"`
 	DutyEvents                         map[string]int `json:"duty_events"`
 
@@ -55,12 +64,27 @@ type Report struct {
 	Resources        Resources        `json:"resources"`
 	UpstreamRequests UpstreamRequests `json:"upstream_requests"`
 	FleetResolves    []FleetResolve   `json:"fleet_resolves"`
-	Faults           []Fault          `json:"faults"`
 	Harness          Harness          `json:"harness"`
 
 	// Slots and FiringRows are plotted in report.html only.
 	Slots      []SlotSummary `json:"-"`
 	FiringRows []FiringRow   `json:"-"`
+}
+
+// Findings holds violations.
+type Findings struct {
+	ViolationCount int `json:"violation_count"`
+	// ViolationCounts is keyed by promise and then by rule. Violations holds the first few of each rule.
+	ViolationCounts map[Promise]map[string]int `json:"violation_counts"`
+	Violations      []Violation                `json:"violations"`
+}
+
+// UnresolvedWhileSettled describes the queries for sets that their operator had to hold.
+type UnresolvedWhileSettled struct {
+	QueryCount      int `json:"query_count"`
+	UnresolvedCount int `json:"unresolved_count"`
+	// SecondsPerOperator is the unresolved share of those queries times the duration of the checked slots.
+	SecondsPerOperator float64 `json:"seconds_per_operator"`
 }
 
 // Promise names a group of rules.
@@ -174,8 +198,9 @@ type Fault struct {
 	Description string  `json:"description"`
 	StartS      float64 `json:"start_s"`
 	EndS        float64 `json:"end_s"`
-	// MissedFiringCount and FullFiringMS apply to faults of operators. FullFiringMS runs from the fault's end to the
-	// first firing after the last one that the fault cost, on the slowest target. It is nil if the run ended first.
+	// MissedFiringCount counts the misses of the operators that the fault affects, from its start until the next fault
+	// after its end. FullFiringMS runs from its end to the first firing after the last of them, on the slowest operator.
+	// It is zero without a miss, and nil if the run ended first.
 	MissedFiringCount int      `json:"missed_firing_count"`
 	FullFiringMS      *float64 `json:"full_firing_ms,omitempty"`
 }

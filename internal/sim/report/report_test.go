@@ -19,8 +19,12 @@ func newSampleReport() *Report {
 	row.Bins[duty.Attester][FiringBinCount/2] = 1
 	return &Report{
 		Scenario: markup, Description: markup, SlotCount: 2, SlotsPerEpoch: 32, SlotDurationMS: 2000, ValidatorCount: 40000,
-		ViolationCount: 7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
-		Violations:  []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
+		AvoidableLossCount: 5, AvoidableLossBudget: 9, AvoidableLoss: map[string]int{"late": 5}, MissedFirings: map[string]int{markup: 3},
+		AvoidableLosses: []Violation{{Message: markup}},
+		Findings: Findings{
+			ViolationCount: 7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
+			Violations: []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
+		},
 		ExcessLagMS: lags, QuorumLagMS: lags, ExemptDuties: map[string]int{markup: 2},
 		Faults: []Fault{{Kind: "kill", Description: markup, FullFiringMS: new(12.0)}},
 		Slots:  []SlotSummary{{QuorumCount: 1, NoQuorumCount: 1}, {}}, FiringRows: []FiringRow{row},
@@ -71,6 +75,22 @@ func TestSummaryNamesTheViolatedPromise(t *testing.T) {
 	for _, expected := range []string{"40,000 validators", "ok   P1", "FAIL P2", "P2 fired_twice: 7", "slot 9, operator-3"} {
 		if !strings.Contains(summary, expected) {
 			t.Errorf("summary lacks %q:\n%s", expected, summary)
+		}
+	}
+}
+
+func TestEveryFormatLeadsWithAvoidableLoss(t *testing.T) {
+	r := newSampleReport()
+	for text, expectedOrder := range map[string][]string{
+		readWrittenFile(t, r, JSONFileName): {"{\n  \"avoidable_loss_count\": 5,", "missed_firings", "with_three_processes", "full_firing_ms", "violation_count", "excess_lag_ms"},
+		readWrittenFile(t, r, HTMLFileName): {"avoidable loss", "missed firings", "three processes", "full firing", "Promises", "within the budget", "Excess lag"},
+		r.FormatSummary():                   {"avoidable loss: 5 ", "late 5", "missed firings", "three processes", "full firing", "lag in ms", "FAIL P2"},
+	} {
+		for _, expected := range expectedOrder {
+			var isFound bool
+			if _, text, isFound = strings.Cut(text, expected); !isFound {
+				t.Fatalf("%q is missing or out of order among %q", expected, expectedOrder)
+			}
 		}
 	}
 }

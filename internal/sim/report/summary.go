@@ -11,17 +11,24 @@ import (
 // maxPrintedViolations is the number of violations of one rule that the text summary shows.
 const maxPrintedViolations = 3
 
+const maxPrintedFaults = 12
+
 // FormatSummary returns the verdict and the main figures as text for a terminal.
 func (r *Report) FormatSummary() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\n%q, seed %d: %s validators in %s clusters on %s operators, %d slots\n\n",
 		r.Scenario, r.Seed, formatCount(r.ValidatorCount), formatCount(r.ClusterCount), formatCount(r.OperatorCount), r.SlotCount)
+	fmt.Fprintf(&text, "avoidable loss: %s of %s required firings (budget %s): %s\n",
+		formatCount(r.AvoidableLossCount), formatCount(r.RequiredFiringCount), formatCount(r.AvoidableLossBudget), formatCounts(r.AvoidableLoss))
+	fmt.Fprintf(&text, "missed firings: %s\n", formatCounts(r.MissedFirings))
+	fmt.Fprintf(&text, "duties without a quorum although three processes ran: %s of %s\n", formatCount(r.DutiesWithoutQuorumWithThreeProcesses), formatCount(r.DutyCount))
+	fmt.Fprintf(&text, "duties without a quorum: avoidable %s; exempt: %s\n", formatCount(r.DutiesWithoutQuorum), formatCounts(r.ExemptDuties))
+	fmt.Fprintf(&text, "firings under another root while unsettled: %s; attestations moved to a past slot: %s\n", formatCount(r.UnsettledWrongFiringCount), formatCount(r.AttestationsMovedToPast))
+	fmt.Fprintf(&text, "unresolved while settled: %s of %s queries, about %s s per operator\n\n",
+		formatCount(r.UnresolvedWhileSettled.UnresolvedCount), formatCount(r.UnresolvedWhileSettled.QueryCount), formatNumber(r.UnresolvedWhileSettled.SecondsPerOperator))
+	r.writeFaultTable(&text)
 	r.writeLagTable(&text)
-	fmt.Fprintf(&text, "\nduties: %s; without a quorum: %s; exempt: %s\n", formatCount(r.DutyCount), formatCount(r.DutiesWithoutQuorum), formatCounts(r.ExemptDuties))
-	if r.AttestationsMovedToPast > 0 {
-		fmt.Fprintf(&text, "attestations that a reorg moved to a past slot: %s\n", formatCount(r.AttestationsMovedToPast))
-	}
-	fmt.Fprintf(&text, "firings missed by one operator: %s; exempt: %s\n\n", formatCount(r.MissedFiringCount), formatCounts(r.ExemptFirings))
+	text.WriteByte('\n')
 	for _, result := range r.listVerdicts() {
 		status := "ok"
 		if result.ViolationCount > 0 {
@@ -32,6 +39,29 @@ func (r *Report) FormatSummary() string {
 	r.writeViolations(&text)
 	fmt.Fprintf(&text, "\nviolations: %s\n", formatCount(r.ViolationCount))
 	return text.String()
+}
+
+// writeFaultTable lists the faults with the slowest recoveries.
+func (r *Report) writeFaultTable(text *strings.Builder) {
+	if len(r.Faults) == 0 {
+		return
+	}
+	faults := slices.Clone(r.Faults)
+	slices.SortStableFunc(faults, func(a, b Fault) int {
+		return cmp.Compare(*cmp.Or(b.FullFiringMS, new(-1.0)), *cmp.Or(a.FullFiringMS, new(-1.0)))
+	})
+	fmt.Fprintf(text, "%22s%10s%10s  fault\n", "end to full firing, ms", "missed", "end, s")
+	for _, fault := range faults[:min(len(faults), maxPrintedFaults)] {
+		recovery := "not reached"
+		if fault.FullFiringMS != nil {
+			recovery = formatNumber(*fault.FullFiringMS)
+		}
+		fmt.Fprintf(text, "%22s%10s%10s  %s\n", recovery, formatCount(fault.MissedFiringCount), formatNumber(fault.EndS), fault.Description)
+	}
+	if len(faults) > maxPrintedFaults {
+		fmt.Fprintf(text, "%44s%d more in %s\n", "", len(faults)-maxPrintedFaults, JSONFileName)
+	}
+	text.WriteByte('\n')
 }
 
 func (r *Report) writeLagTable(text *strings.Builder) {

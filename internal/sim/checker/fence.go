@@ -1,0 +1,101 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// fence is a period in which another process or host may have fired. P2 then bars duties.
+type fence struct {
+	// The period ends when the operator takes over again.
+	interval
+	// barsEpoch says that the fence also bars the attestations of its last epoch, unless they were locked by keptUntil.
+	barsEpoch bool
+	keptUntil time.Duration
+}
+
+func (m *model) buildFences(t *timeline) {
+	for index, run := range t.runs {
+		stop := t.responsive.findLastEnd(run.start - 1)
+		if index > 0 && run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
+			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}})
+		}
+	}
+	for _, event := range t.historyLosses {
+		// Each start meets the same loss again, until one has had the time to store its fence.
+		canStore := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk, t.clock.wrong, t.clock.unaccepted))
+		first := slices.IndexFunc(t.runs, func(run interval) bool { return run.start >= event.at })
+		if first < 0 {
+			continue
+		}
+		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay)
+		for _, run := range t.runs[first : max(t.findRun(stored.start), first)+1] {
+			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, true, min(event.keptUntil, run.start)})
+		}
+	}
+	for _, period := range t.unlisted {
+		m.addFence(t, fence{interval{period.end, period.end}, true, period.start})
+	}
+	for _, period := range t.otherChain {
+		m.addFence(t, fence{period, true, -infinity})
+	}
+}
+
+// addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.
+func (m *model) addFence(t *timeline, added fence) {
+	if added.end >= infinity {
+		return
+	}
+	for _, period := range t.clock.wrong.selectOverlapping(added.interval) {
+		lead := min(m.plan.GetClockError(t.operator, added.end), m.getEpochStart(maxCursorLead))
+		added.end = max(added.end+lead, min(period.end, m.truth.period.end))
+	}
+	t.fences = append(t.fences, added)
+}
+
+// getFencedPeriod returns the time from which P2 bars a duty, because it is due too soon after a fence.
+func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot) intervalSet {
+	idealTime, maxDrift, start := m.truth.GetDueTime(dutyType, slot), m.scenario.Daemon.MaxDrift, infinity
+	for _, f := range t.fences {
+		if f.start >= m.getSlotInterval(slot).end {
+			continue
+		}
+		latest := f.end + min(max(m.plan.GetClockError(t.operator, f.end), -maxDrift), maxDrift) + maxDrift
+		isEpochBarred := dutyType == duty.Attester && f.barsEpoch && m.getEpochAt(latest) >= m.truth.GetEpoch(slot)
+		if idealTime <= f.end+3*maxDrift || isEpochBarred && m.getSettlement(t, m.getSettlementKey(dutyType, slot)).lockedAt > f.keptUntil {
+			start = min(start, f.start)
+		}
+	}
+	if start == infinity {
+		return nil
+	}
+	return intervalSet{{start, infinity}}
+}
+
+func (t *timeline) hasEpochFence(period interval) bool {
+	return slices.ContainsFunc(t.fences, func(f fence) bool { return f.barsEpoch && f.overlaps(period) })
+}
+
+// mayHaveOtherLock reports whether the operator can have locked the attestations of key's epoch under another root than
+// root before instant: one that an upstream showed as justified while root was not settled.
+func (m *model) mayHaveOtherLock(t *timeline, key setKey, root duty.Root, instant time.Duration) bool {
+	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
+	settled := m.getSettlement(t, m.getSettlementKey(key.dutyType, firstSlot)).settled
+	period := interval{m.getEpochStart(key.epoch), instant}
+	for _, u := range t.upstreams.members {
+		for index := u.findIndex(period.start); index <= u.findIndex(period.end); index++ {
+			state := &u.states[index]
+			shown := interval{max(state.start, period.start), min(state.Until, period.end)}
+			for position, served := range u.listRoots(state, boundary).served {
+				head := state.Heads[position]
+				isOutvoted := settled.covers(shown) && !m.truth.isCanonicalDuring(key, served, shown)
+				if served != root && head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary && !isOutvoted && t.running.overlaps(shown) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// missClass says why a firing did not happen. docs/checker.md defines each.
+type missClass string
+
+const (
+	classAvoidable missClass = "avoidable"
+
+	classNoWindow       missClass = "no_window"
+	classDown           missClass = "operator_down"
+	classPaused         missClass = "operator_paused"
+	classUnlisted       missClass = "validator_unlisted"
+	classDisk           missClass = "disk_fault"
+	classClock          missClass = "clock_fault"
+	classOtherChain     missClass = "chain_unknown"
+	classHistoryUnknown missClass = "history_unknown"
+	classBeforePrefetch missClass = "before_prefetch"
+	classReorg          missClass = "unsettled_after_reorg"
+	classUpstream       missClass = "unsettled_upstream_fault"
+	classStart          missClass = "unsettled_after_start"
+	classNoLookahead    missClass = "unsettled_no_lookahead"
+	classInterrupted    missClass = "interrupted"
+
+	classMovedAttestation missClass = "moved_attestation"
+	classMovedAfterLock   missClass = "moved_after_lock"
+	classRecorded         missClass = "already_recorded"
+	classUndelivered      missClass = "fired_not_delivered"
+)
+
+// requirement says whether the validators of one timeline must fire the duties of one type, slot and root, unless their
+// identities have a record.
+type requirement struct {
+	// exemption is empty if they must.
+	exemption missClass
+	// dueTime is when a zero-latency scheduler fires.
+	dueTime time.Duration
+	// requiredAt is the start of the first period in which all conditions hold. A firing after lateAt counts as lost.
+	requiredAt, lateAt time.Duration
+	// isDisturbed says that the conditions do not hold from dueTime on.
+	isDisturbed bool
+	// mayHaveRecord says that a correct process can have written a record before requiredAt that never fired.
+	mayHaveRecord bool
+}
+
+// getRequirement requires a firing only if every window that the operator can have requires it.
+func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod) (result requirement) {
+	for index, window := range m.listWindows(t, dutyType, slot) {
+		next := m.judgeWindow(t, dutyType, slot, root, window)
+		if index == 0 {
+			result = next
+		}
+		result.exemption, result.lateAt = cmp.Or(result.exemption, next.exemption), max(result.lateAt, next.lateAt)
+		result.isDisturbed, result.mayHaveRecord = result.isDisturbed || next.isDisturbed, result.mayHaveRecord || next.mayHaveRecord
+	}
+	return result
+}
+
+// judgeWindow removes from window the periods in which each condition fails. The first condition that leaves too little
+// of it is the class of a miss.
+func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod, window intervalSet) requirement {
+	key, period := m.truth.getSetKey(dutyType, slot), m.getSlotInterval(slot)
+	result := requirement{dueTime: m.truth.GetDueTime(dutyType, slot), requiredAt: infinity, lateAt: infinity, isDisturbed: true}
+	if len(window) > 0 {
+		result.dueTime = window[0].start
+	}
+	usable, length := window, minActionTime
+	fails := func(class missClass, remainder intervalSet) bool {
+		usable = remainder
+		_, hasFit := usable.findFirstFit(-infinity, length)
+		if !hasFit {
+			result.exemption = class
+		}
+		return !hasFit
+	}
+	if m.getWallWindow(dutyType, slot).getLength() < minActionTime && (len(window) == 0 || !m.timeSources.canBeAligned) {
+		result.exemption = classNoWindow
+		return result
+	}
+	if fails(classClock, usable) || fails(classDown, usable.intersect(t.running)) || fails(classPaused, usable.subtract(t.paused)) ||
+		fails(classUnlisted, usable.subtract(t.unlisted)) || fails(classClock, usable.subtract(t.clock.wrong)) ||
+		fails(classOtherChain, usable.subtract(t.otherChain)) {
+		return result
+	}
+	// A batch waits for the sync in progress and for its own.
+	syncTime := 2 * t.getSyncLatency(usable.getBounds())
+	if length += syncTime; fails(classDisk, usable.subtract(t.diskBlocked)) || fails(classHistoryUnknown, usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
+		return result
+	}
+	able, settled := usable, m.getSettlement(t, m.getSettlementKey(dutyType, slot)).getPeriods(key)
+	if fails(classReorg, usable.intersect(intervalSet{root.interval})) || fails(classUpstream, usable.intersect(settled)) ||
+		fails(classClock, usable.subtract(m.getUnacceptedPeriods(t, slot, period))) {
+		if result.exemption == classUpstream {
+			result.exemption = m.classifyUnsettled(t, key, slot, root, able)
+		}
+		return result
+	}
+	first, _ := usable.findFirstFit(-infinity, length)
+	long, _ := usable.findFirstFit(-infinity, maxFiringDelay+syncTime)
+	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+maxFiringDelay+syncTime, first.start > result.dueTime || syncTime > 0
+	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
+	result.mayHaveRecord = !t.running.covers(before) || !settled.covers(before) || t.diskBlocked.overlaps(before) || t.clock.wrong.overlaps(before)
+	// A firing may wait for up to maxFiringDelay while the upstreams cannot confirm its root. Until a fault interrupts
+	// that wait, the run equals one without the fault, in which the wait is no loss.
+	recent := interval{first.start - m.longSettleTime, first.end}
+	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
+	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && last.start == infinity {
+		result.exemption = classInterrupted
+	}
+	return result
+}
+
+// getUnacceptedPeriods returns when, after a boot, no known head lets the clock be used for slot.
+func (m *model) getUnacceptedPeriods(t *timeline, slot duty.Slot, period interval) intervalSet {
+	if !t.clock.unaccepted.overlaps(period) {
+		return nil
+	}
+	hasRecentHead := m.getSettlement(t, m.getSettlementKey(duty.Attester, slot)).final
+	return t.clock.unaccepted.subtract(hasRecentHead.subtract(t.upstreams.misdated))
+}
+
+// classifyUnsettled names the reason for which a set was not settled while the process was able to act.
+func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root rootPeriod, able intervalSet) missClass {
+	boundary := m.getSettlementKey(key.dutyType, slot).boundary
+	prompt := m.getSettlement(t, settlementKey{boundary, m.getEpochStart(boundary)}).getPeriods(key)
+	end := able.getBounds().end
+	recent := interval{end - m.getSettleTime(t, end) - minActionTime, end}
+	_, settlesWithoutPrefetch := able.intersect(prompt).findFirstFit(-infinity, minActionTime)
+	switch {
+	case settlesWithoutPrefetch:
+		return classBeforePrefetch
+	case root.start > max(recent.start, m.getEpochStart(boundary+1)):
+		return classReorg
+	case !t.active.covers(recent):
+		return classStart
+	case m.getEpochStart(boundary) > recent.start || root.start > recent.start:
+		return classNoLookahead
+	}
+	return classUpstream
+}
+
+// isRestartRelated reports whether a loss at instant can be due to a restart: the process is young, has the set only
+// from its disk, or started behind a fence in the attestation's epoch.
+func (m *model) isRestartRelated(t *timeline, dutyType duty.Type, slot duty.Slot, instant time.Duration) bool {
+	run := t.findRun(instant)
+	if run <= 0 {
+		return false
+	}
+	return t.runs[run].start > instant-m.longSettleTime || m.getSettlement(t, m.getSettlementKey(dutyType, slot)).inherited.contains(instant) ||
+		dutyType == duty.Attester && t.hasEpochFence(interval{m.getEpochStart(m.truth.GetEpoch(slot)) - 2*m.scenario.Daemon.MaxDrift, instant})
+}
+
+// describeSettlement states why the operator had to hold a set at instant.
+func (m *model) describeSettlement(t *timeline, dutyType duty.Type, slot duty.Slot, instant time.Duration) string {
+	key, settlementKey := m.truth.getSetKey(dutyType, slot), m.getSettlementKey(dutyType, slot)
+	s, source := m.getSettlement(t, settlementKey), ""
+	if s.inherited.contains(instant) {
+		source = " and stored by an earlier process"
+	}
+	return fmt.Sprintf("the set of root %.10s is settled since %s%s; the process started at %s; %s", m.truth.getRootPeriod(key, instant).root,
+		m.formatTime(s.getPeriods(key).findStart(instant)), source, m.formatTime(t.getRunStart(instant)), t.upstreams.describeStates(settlementKey.boundary, instant))
+}

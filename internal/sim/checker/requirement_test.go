@@ -1,0 +1,129 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
+)
+
+// requirementScenario covers most of epoch 4 (slots 128 to 159) and the start of epoch 5. With 2 s slots and a request
+// bound of 1 s, a set settles in 3 s without faults of upstreams and in 12 s with them. On operator 0's exact clock, the
+// window of an attestation is 667 to 1,500 ms into its slot, and that of an aggregation 1,333 to 1,500 ms.
+const requirementScenario = `
+name: requirements
+first_slot: 130
+slot_count: 34
+warmup: 60s
+topology: {validator_count: 64, cluster_count: 1, operator_count: 4}
+clocks: {operator_errors: [0s]}
+`
+
+// listExemptions formats the slots in which operator 0 need not fire dutyType as ranges, each with its class.
+func listExemptions(t *testing.T, dutyType duty.Type, overrides ...string) string {
+	r := newSyntheticRun(t, requirementScenario, overrides...)
+	r.generateProcesses(func(_ int, record history.Record) {
+		if _, isFault := record.(*history.Fault); !isFault {
+			r.records = append(r.records, record)
+		}
+	})
+	classes := map[duty.Slot]string{}
+	r.checkInMemory(WithFiringObserver(func(firing Firing) {
+		if firing.Operator == 0 && firing.Type == dutyType && !firing.IsRequired {
+			classes[firing.Slot] = firing.Exemption
+		}
+	}))
+	var ranges []string
+	for first, slot := duty.Slot(0), duty.Slot(1); slot <= r.config.GetLastSlot()+1; slot++ {
+		if classes[slot] != classes[first] {
+			if classes[first] != "" {
+				ranges = append(ranges, fmt.Sprintf("%d-%d %s", first, slot-1, classes[first]))
+			}
+			first = slot
+		}
+	}
+	return strings.Join(ranges, ", ")
+}
+
+func TestWhichFiringsAreRequired(t *testing.T) {
+	const (
+		two, three = "upstreams={count: 2, per_operator: 2}", "upstreams={count: 3, per_operator: 3}"
+		// reorg changes the duties of epochs 4 and 5.
+		reorg       = "{kind: reorg, slot: 140, depth: 70}"
+		operator    = "{targets: [0], slot: 140, kind: "
+		firstNode   = "{kind: upstream, targets: [0], mode: "
+		secondNode  = "{kind: upstream, targets: [1], mode: "
+		fork        = "minority_fork, depth: 70, probability: 1, slot: 135}"
+		emptySlots  = "{kind: sparse_blocks, slot: 145, duration: 24s}"
+		unjustified = "{kind: unjustified, slot: 64}"
+	)
+	for _, test := range []struct {
+		name, faults, override string
+		dutyType               duty.Type
+		expected               string
+	}{
+		{"no fault", "", "", duty.Attester, ""},
+		{"reorg", reorg, "", duty.Aggregator, "140-140 unsettled_after_reorg"},
+		{"reorg and sync duties", reorg, "", duty.SyncMessage, ""},
+		{"reorg of a justified checkpoint", reorg, "", duty.Attester, "140-140 unsettled_after_reorg, 141-159 moved_after_lock"},
+		{"reorg without justification", reorg + "," + unjustified, "", duty.Attester, "140-140 unsettled_after_reorg"},
+		{"reorg with a slower request bound", reorg, "request_bound=2s", duty.Aggregator, "140-142 unsettled_after_reorg"},
+		{"reorg beside a fault", reorg + "," + secondNode + "hang, slot: 130}", two, duty.Aggregator, "140-145 unsettled_after_reorg"},
+		{"reorg in an outage", reorg + "," + firstNode + "hang, slot: 139, duration: 14s}", "", duty.Aggregator, "140-145 unsettled_after_reorg, 146-151 unsettled_upstream_fault"},
+		{"outage after the prefetch", firstNode + "hang, slot: 150}", "", duty.Attester, ""},
+		{"outage before the prefetch", firstNode + "hang, slot: 135}", "", duty.Attester, "160-163 before_prefetch"},
+		{"outage before the boundary", firstNode + "hang, slot: 127}", "", duty.Attester, "160-163 unsettled_upstream_fault"},
+		{"failover", firstNode + "hang, slot: 127}", two, duty.Attester, ""},
+		{"only upstream on a fork", firstNode + fork, "", duty.Attester, "135-163 unsettled_upstream_fault"},
+		{"first of two on a fork", firstNode + fork, two, duty.Attester, "135-163 unsettled_upstream_fault"},
+		{"second of two on a fork", secondNode + fork, two, duty.Attester, ""},
+		{"first of three on a fork", firstNode + fork, three, duty.Attester, ""},
+		{"first of two on an optimistic fork", firstNode + "optimistic_fork, depth: 70, slot: 135}", two, duty.Attester, ""},
+		{"first of two on another chain", firstNode + "other_chain, slot: 135}", two, duty.Attester, ""},
+		{"fork beside empty slots", secondNode + fork + "," + emptySlots, two, duty.Attester, "152-162 unsettled_upstream_fault"},
+		{"fork beside a sparse majority", secondNode + fork + "," + emptySlots, three, duty.Attester, ""},
+		{"first of two frozen before a reorg", firstNode + "frozen, slot: 120}," + reorg, two, duty.Aggregator, "140-145 unsettled_after_reorg"},
+		{"only upstream restarts behind", firstNode + "restarted, depth: 64, slot: 135, duration: 10s}", "", duty.Attester, ""},
+		{"brief flags", firstNode + "brief_optimistic, slot: 100}", "", duty.Attester, ""},
+
+		{"restart inside a slot", operator + "kill, duration: 1s}", "", duty.Attester, ""},
+		{"restart 50 ms before the deadline", operator + "kill, duration: 1450ms}", "", duty.Attester, "140-140 operator_down"},
+		{"restart in an outage", operator + "kill, duration: 1s}," + firstNode + "hang, slot: 139, duration: 10s}", "", duty.Attester, ""},
+		{"restart that a full disk precedes", "{kind: full_disk, targets: [0], slot: 100, duration: 80s}," + operator + "kill, duration: 1s}", "", duty.Attester,
+			"130-139 disk_fault, 140-141 unsettled_after_start"},
+		{"downtime of over a slot", operator + "kill, duration: 4s}", "", duty.Attester, "140-141 operator_down, 142-142 history_unknown"},
+		{"reboot after the lock", operator + "reboot, duration: 2s}", "", duty.Attester, "140-140 operator_down, 141-141 history_unknown"},
+		{"reboot without justification", operator + "reboot, duration: 2s}," + unjustified, "", duty.Attester, "140-140 operator_down, 141-159 history_unknown"},
+		{"reboot without justification, other type", operator + "reboot, duration: 2s}," + unjustified, "", duty.Aggregator, "140-140 operator_down, 141-141 history_unknown"},
+		{"reboot with a trusted store", operator + "reboot, duration: 2s}," + unjustified, "daemon.trust_store=true", duty.Attester, "140-140 operator_down"},
+		{"reboot without a new block", operator + "reboot, duration: 2s}, {kind: sparse_blocks, slot: 120, duration: 60s}", "", duty.Aggregator,
+			"140-140 operator_down, 141-141 history_unknown"},
+		{"reboot without a block for an epoch", operator + "reboot, duration: 2s}, {kind: sparse_blocks, slot: 90, duration: 120s}", "", duty.Aggregator,
+			"130-139 clock_fault, 140-140 operator_down, 141-141 history_unknown, 142-151 clock_fault"},
+		{"restore of a copy with the lock", operator + "restore, duration: 2s, backup_age: 4s}", "", duty.Attester, "140-140 operator_down, 141-141 history_unknown"},
+		{"restore of a copy without the lock", operator + "restore, duration: 2s, backup_age: 30s}", "", duty.Attester, "140-140 operator_down, 141-159 history_unknown"},
+		{"wipe", operator + "wipe, duration: 2s}", "", duty.Attester, "140-140 operator_down, 141-159 history_unknown"},
+		{"wipe, other type", operator + "wipe, duration: 2s}", "", duty.Aggregator, "140-140 operator_down, 141-141 history_unknown"},
+		{"stop 200 ms into a window", operator + "kill, offset: 867ms, duration: 1s}", "", duty.Attester, ""},
+		{"stop 200 ms into a window, in an outage", operator + "kill, offset: 867ms, duration: 1s}," + firstNode + "hang, slot: 135, duration: 20s}", "", duty.Attester,
+			"140-140 interrupted"},
+
+		{"pause", operator + "pause, duration: 3s}", "", duty.Attester, "140-140 operator_paused"},
+		{"stalled disk", operator + "stalled_disk, duration: 3450ms}", "", duty.Attester, "140-141 disk_fault"},
+		{"slow disk", operator + "slow_disk, duration: 2s, latency: 200ms}", "", duty.Attester, ""},
+		{"slow disk and a short window", operator + "slow_disk, duration: 1700ms, latency: 200ms}", "", duty.Aggregator, "140-140 disk_fault"},
+		{"step within max-drift", operator + "clock_step, duration: 10s, step: 400ms}", "", duty.Aggregator, ""},
+		{"step beyond max-drift", operator + "clock_step, duration: 4s, step: 1h}", "", duty.Attester, "140-142 clock_fault"},
+		{"no window", "", "chain.gloas_epoch=5", duty.PayloadAttester, "160-163 no_window"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			overrides := []string{cmp.Or(test.override, "seed=1"), "faults=[" + test.faults + "]"}
+			if actual := listExemptions(t, test.dutyType, overrides...); actual != test.expected {
+				t.Errorf("exempt slots are %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}

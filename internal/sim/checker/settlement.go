@@ -1,0 +1,300 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// settlementKey names the sets that depend on R(boundary), and the time before which none of them starts to settle.
+type settlementKey struct {
+	boundary duty.Epoch
+	earliest time.Duration
+}
+
+// settlement says when an operator must hold the sets of one settlementKey.
+type settlement struct {
+	// settled is when it must hold them under the canonical root, and final when it must also know a head after the boundary.
+	settled, final intervalSet
+	// known is when they have been settled under any root, which suffices for a set without one.
+	known intervalSet
+	// inherited is when only an earlier process has had the time to fetch them.
+	inherited intervalSet
+	// lockedAt is when the disk must hold the lock of the next epoch's attestations, or infinity.
+	lockedAt time.Duration
+}
+
+// getSettlementKey returns the key of a set. A set of the next epoch is fetched at any time in the first half of the
+// current one, so it starts to settle in the middle of that epoch, on the slowest clock.
+func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementKey {
+	key := m.truth.getSetKey(dutyType, slot)
+	// The members in a period's last slot are those of the next period.
+	if next := m.truth.GetEpoch(slot + 1); !key.hasRoot() && uint64(next)%m.scenario.Chain.EpochsPerSyncPeriod == 0 {
+		key.epoch = next
+	}
+	boundary := m.truth.getBoundary(key)
+	if boundary == key.epoch {
+		return settlementKey{boundary, m.getEpochStart(boundary)}
+	}
+	return settlementKey{boundary, m.getEpochStart(boundary) + m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift}
+}
+
+func (s *settlement) getPeriods(key setKey) intervalSet {
+	if key.hasRoot() {
+		return s.settled
+	}
+	return s.known
+}
+
+func (m *model) getSettlement(t *timeline, key settlementKey) *settlement {
+	if t.settlements[key] == nil {
+		t.settlements[key] = m.computeSettlement(t, key)
+	}
+	return t.settlements[key]
+}
+
+// isSettled reports whether the operator must hold the canonical set of dutyType and slot throughout period.
+func (m *model) isSettled(t *timeline, dutyType duty.Type, slot duty.Slot, period interval) bool {
+	return m.getSettlement(t, m.getSettlementKey(dutyType, slot)).getPeriods(m.truth.getSetKey(dutyType, slot)).covers(period)
+}
+
+// knowledge is a fact that an operator holds in memory, and from storedAt on also on its disk.
+type knowledge struct {
+	isHeld   bool
+	storedAt time.Duration
+	periods  intervalSet
+}
+
+func (k *knowledge) forget() { k.isHeld, k.storedAt = false, infinity }
+
+// voter is what a sweep remembers about one upstream. Each time that ends in Since is infinity while its condition fails.
+type voter struct {
+	state *upstreamState
+	roots *boundaryRoots
+	// supportSince: it is healthy and has the canonical root. finalSince: also with a head after the boundary.
+	// justifiedSince: also with a head in the next epoch that has the boundary's epoch justified.
+	supportSince, finalSince, justifiedSince time.Duration
+	// opposedUntil is when it last had another root that the vote does not discard.
+	opposedUntil time.Duration
+	isOpposing   bool
+}
+
+// sweep evaluates the definition of a settled set at each instant at which one of its terms changes. Every method that
+// reads a term also lowers next to the term's next change.
+type sweep struct {
+	*model
+	*timeline
+	key       settlementKey
+	firstSlot duty.Slot
+	now, next time.Duration
+	voters    []voter
+
+	root rootPeriod
+	// shortenedUntil is when a reorg to a shorter chain could last be mistaken for an upstream that restarted behind.
+	shortenedUntil        time.Duration
+	isShortened           bool
+	settled, final, known knowledge
+	isInherited           bool
+	result                settlement
+}
+
+func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
+	s := &sweep{model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary), result: settlement{lockedAt: infinity}}
+	facts := []*knowledge{&s.settled, &s.final, &s.known}
+	for _, fact := range facts {
+		fact.forget()
+	}
+	s.voters = slices.Repeat([]voter{{supportSince: infinity, finalSince: infinity, justifiedSince: infinity, opposedUntil: -infinity}}, len(t.upstreams.members))
+	end := min(m.getEpochStart(key.boundary+2), m.truth.period.end)
+	for s.now = max(m.getEpochStart(key.boundary), m.truth.period.start); s.now < end; s.now = s.next {
+		s.next = end
+		s.applyLosses(facts)
+		s.updateRoot()
+		s.updateVoters()
+		s.updateKnowledge()
+		for _, fact := range facts {
+			if fact.isHeld && fact.storedAt == infinity && s.hasElapsed(s.getStart(t.storing), maxFiringDelay) {
+				fact.storedAt = s.now
+			}
+		}
+		for _, fact := range facts {
+			if fact.isHeld {
+				fact.periods.extend(interval{s.now, s.next})
+			}
+		}
+		if s.isInherited {
+			s.result.inherited.extend(interval{s.now, s.next})
+		}
+	}
+	s.result.settled, s.result.final, s.result.known = s.settled.periods, s.final.periods, s.known.periods
+	return new(s.result)
+}
+
+func (s *sweep) scheduleStep(instant time.Duration) {
+	if instant > s.now {
+		s.next = min(s.next, instant)
+	}
+}
+
+func (s *sweep) hasElapsed(since, duration time.Duration) bool {
+	s.scheduleStep(since + duration)
+	return s.now >= since+duration
+}
+
+// getStart returns since when set has held without interruption, or infinity.
+func (s *sweep) getStart(set intervalSet) time.Duration {
+	s.scheduleStep(set.findNextEdge(s.now))
+	return set.findStart(s.now)
+}
+
+func (s *sweep) updateSince(since *time.Duration, condition bool) {
+	if *since = min(*since, s.now); !condition {
+		*since = infinity
+	}
+}
+
+// applyLosses keeps a fact across the end of a process or the replacement of a disk only if the next disk has it.
+func (s *sweep) applyLosses(facts []*knowledge) {
+	for _, loss := range s.losses {
+		if s.scheduleStep(loss.at); loss.at == s.now {
+			for _, fact := range facts {
+				if fact.storedAt > loss.keptUntil {
+					fact.forget()
+				}
+			}
+			s.isInherited = s.known.isHeld
+		}
+	}
+}
+
+func (s *sweep) updateRoot() {
+	root := selectRootPeriods(s.truth.listBoundaryRoots(s.key.boundary), interval{s.now, s.now})[0]
+	if root != s.root {
+		s.root = root
+		s.settled.forget()
+		s.final.forget()
+	}
+	head, until := s.truth.getHead(s.now)
+	if s.scheduleStep(until); s.isShortened {
+		s.shortenedUntil = s.now
+	}
+	announcement := interval{head.shortenedAt - s.shortSettleTime, head.shortenedAt + eventLatency}
+	s.isShortened = head.shortenedAt != infinity && (!s.isFaultFree() || !s.active.covers(announcement))
+}
+
+func (s *sweep) isFaultFree() bool {
+	return s.getStart(s.upstreamFaults) == infinity && s.hasElapsed(s.upstreamFaults.findLastEnd(s.now), s.longSettleTime)
+}
+
+// isFinalMajority reports whether most upstreams serve only root, from a head after the boundary.
+func (s *sweep) isFinalMajority(root duty.Root, mustBeFaultFree bool) bool {
+	return s.upstreams.isMajority(func(index int) bool {
+		v := &s.voters[index]
+		return v.servesOnly(root) && v.state.getLowestSlot() >= s.firstSlot && (!mustBeFaultFree || len(v.state.Faults) == 0)
+	})
+}
+
+func (v *voter) servesOnly(root duty.Root) bool {
+	return len(v.roots.served) > 0 && !slices.ContainsFunc(v.roots.served, func(served duty.Root) bool { return served != root })
+}
+
+func (s *sweep) updateVoters() {
+	var highestSlot, supportedSlot duty.Slot
+	for index, u := range s.upstreams.members {
+		v := &s.voters[index]
+		if v.state == nil || v.state.Until <= s.now {
+			v.state = u.getState(s.now)
+		}
+		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.IsOtherChain {
+			highestSlot = max(highestSlot, v.state.ImportedHead.Slot)
+			for _, head := range v.state.Heads {
+				highestSlot = max(highestSlot, head.Slot)
+			}
+		}
+		s.scheduleStep(v.state.Until)
+	}
+	hasSupporter := false
+	for index := range s.voters {
+		v := &s.voters[index]
+		slot := v.state.getLowestSlot()
+		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root && (slot+lagLimit > highestSlot || s.isFinalMajority(s.root.root, true))
+		s.updateSince(&v.supportSince, isSupporting)
+		s.updateSince(&v.finalSince, isSupporting && slot >= s.firstSlot)
+		s.updateSince(&v.justifiedSince, isSupporting && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
+		if s.hasElapsed(v.supportSince, s.longSettleTime) {
+			hasSupporter, supportedSlot = true, max(supportedSlot, slot)
+		}
+	}
+	for index := range s.voters {
+		v := &s.voters[index]
+		isOpposing := func(headSlot duty.Slot, root duty.Root) bool {
+			if root == s.root.root || root.IsZero() || s.final.isHeld && headSlot < s.firstSlot {
+				return false
+			}
+			isLagging := max(headSlot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(root, false)
+			return !hasSupporter || !isLagging && !v.state.isOptimistic
+		}
+		if v.isOpposing {
+			v.opposedUntil = s.now
+		}
+		v.isOpposing = false
+		for position, root := range v.roots.served {
+			v.isOpposing = v.isOpposing || isOpposing(v.state.Heads[position].Slot, root)
+		}
+		if v.state.start == s.now && v.state.announcedUntil > v.opposedUntil && isOpposing(v.state.ImportedHead.Slot, v.roots.imported) {
+			v.opposedUntil = v.state.announcedUntil
+		}
+	}
+}
+
+// countVotes returns the supporters minus the opponents, and the vote that would decide a tie.
+func (s *sweep) countVotes() (balance, tieVote int) {
+	var first *voter
+	for index := range s.voters {
+		v, vote := &s.voters[index], 0
+		if s.hasElapsed(v.supportSince, s.longSettleTime) {
+			vote = 1
+		} else if v.isOpposing || !s.hasElapsed(v.opposedUntil, s.longSettleTime) {
+			vote = -1
+		}
+		if balance += vote; tieVote == 0 {
+			tieVote, first = vote, v
+		}
+	}
+	if balance == 0 && tieVote > 0 && s.hasElapsed(first.state.headSince, stallDelay) {
+		earlier, until := s.truth.getHead(s.now - stallDelay)
+		if s.scheduleStep(until + stallDelay); earlier.head.Root != first.state.ImportedHead.Root {
+			tieVote = -1
+		}
+	}
+	return balance, tieVote
+}
+
+func (s *sweep) updateKnowledge() {
+	activeSince, lastSupport := s.getStart(s.active), -infinity
+	firstFinal, firstJustified := infinity, infinity
+	for _, v := range s.voters {
+		lastSupport, firstFinal, firstJustified = max(lastSupport, v.supportSince), min(firstFinal, v.finalSince), min(firstJustified, v.justifiedSince)
+	}
+	since := max(activeSince, s.root.start, s.key.earliest, s.shortenedUntil)
+	balance, tieVote := s.countVotes()
+	isDecisive := (balance > 0 || balance == 0 && tieVote > 0) && s.hasElapsed(since, s.longSettleTime)
+	settleTime := s.longSettleTime
+	if s.isFaultFree() {
+		settleTime = s.shortSettleTime
+		isDecisive = isDecisive || s.hasElapsed(max(since, lastSupport), settleTime)
+	}
+	if isDecisive && !s.isShortened {
+		s.settled.isHeld, s.known.isHeld, s.isInherited = true, true, false
+	} else if balance < 0 || tieVote < 0 {
+		s.settled.forget()
+		s.final.forget()
+	}
+	if s.settled.isHeld && s.hasElapsed(max(activeSince, firstFinal), settleTime) {
+		s.final.isHeld = true
+	}
+	if s.settled.isHeld && s.hasElapsed(max(s.getStart(s.storing), firstJustified), settleTime) {
+		s.result.lockedAt = min(s.result.lockedAt, s.now)
+	}
+}

@@ -1,0 +1,127 @@
+package scenariocheck
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
+)
+
+// storeSource is the source of an observation that a store listing made.
+const storeSource = -1
+
+// observation is a duty event as one subscriber received it, or as one listing of the store showed it.
+type observation struct {
+	history.Outcome
+	operator int
+	// source is a subscriber or storeSource, and at the time of the receipt or of the listing.
+	source int
+	at     time.Duration
+	file   *historyFile
+}
+
+// groupObservations returns the groups of equal keys. Each group keeps the order of observations.
+func groupObservations[K comparable](observations []*observation, getKey func(*observation) K) map[K][]*observation {
+	groups := map[K][]*observation{}
+	for _, event := range observations {
+		groups[getKey(event)] = append(groups[getKey(event)], event)
+	}
+	return groups
+}
+
+func estimateSize(outcome *history.Outcome) int {
+	const observationBytes, validatorBytes = 200, 8
+	return observationBytes + validatorBytes*len(outcome.Validators)
+}
+
+// checkEpochs judges the duty events. No duty's identity spans two epochs, so it rereads the files for one batch of
+// epochs at a time, and its memory does not grow with the length of the run.
+func (c *checker) checkEpochs(batchBytes int) error {
+	for epoch := c.getEpochAt(c.scenario.GetStartTime()); epoch <= c.truth.GetEpoch(c.scenario.GetLastSlot()); epoch++ {
+		c.epochBytes[epoch]++
+	}
+	for epochs := slices.Sorted(maps.Keys(c.epochBytes)); len(epochs) > 0; {
+		count, size := 1, c.epochBytes[epochs[0]]
+		for ; count < len(epochs) && size+c.epochBytes[epochs[count]] <= batchBytes; count++ {
+			size += c.epochBytes[epochs[count]]
+		}
+		observations, err := c.loadObservations(epochs[0], epochs[count-1])
+		if err != nil {
+			return err
+		}
+		for _, epoch := range epochs[:count] {
+			for dutyType := range duty.TypeCount {
+				key := setKey{dutyType, epoch}
+				c.checkDutySet(key, observations[key])
+			}
+		}
+		epochs = epochs[count:]
+	}
+	return nil
+}
+
+func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey][]*observation, error) {
+	observations := map[setKey][]*observation{}
+	add := func(loaded observation) {
+		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); key.epoch >= firstEpoch && key.epoch <= lastEpoch {
+			loaded.Validators = slices.Clone(loaded.Validators)
+			observations[key] = append(observations[key], new(loaded))
+		}
+	}
+	return observations, c.readFiles(func(file *historyFile, record history.Record) {
+		switch record := record.(type) {
+		case *history.Event:
+			if record.Kind != duty.SlotEvent {
+				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, file})
+			}
+		case *history.Stored:
+			add(observation{record.Outcome, record.Operator, storeSource, record.ReadAt, file})
+		}
+	})
+}
+
+func (c *checker) checkDutySet(key setKey, observations []*observation) {
+	observations = removeRepeatedReads(observations)
+	bySlot := groupObservations(observations, func(event *observation) duty.Slot { return event.Slot })
+	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
+		digests := digestCache{}
+		for _, event := range bySlot[slot] {
+			c.checkFiring(event, digests)
+		}
+	}
+	byOperator := groupObservations(observations, func(event *observation) int { return event.operator })
+	for _, operator := range slices.Sorted(maps.Keys(byOperator)) {
+		c.checkIdentities(operator, byOperator[operator])
+	}
+	c.checkQuorums(key, bySlot)
+}
+
+// removeRepeatedReads keeps one observation of an event that the runner read twice: in two listings of the store, or
+// in the streams of a runner and of its restarted successor.
+func removeRepeatedReads(observations []*observation) []*observation {
+	type readKey struct {
+		operator, source int
+		slot             duty.Slot
+	}
+	earlierReads := map[readKey][]*observation{}
+	return slices.DeleteFunc(observations, func(event *observation) bool {
+		key := readKey{event.operator, event.source, event.Slot}
+		for _, earlier := range earlierReads[key] {
+			isOtherRead := earlier.file != event.file || event.source == storeSource && earlier.at != event.at
+			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {
+				continue
+			}
+			// Recovery can give an outcome to a record that an earlier read showed without one.
+			if earlier.Status == duty.Unconfirmed {
+				*earlier = *event
+			}
+			if earlier.NodeFiredAt == event.NodeFiredAt || event.Status == duty.Unconfirmed {
+				return true
+			}
+		}
+		earlierReads[key] = append(earlierReads[key], event)
+		return false
+	})
+}

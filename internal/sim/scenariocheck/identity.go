@@ -1,0 +1,95 @@
+package scenariocheck
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
+)
+
+// identity is what must not fire twice among the duties of one type and epoch: the low 32 bits of a slot, then a validator.
+type identity uint64
+
+// getIdentity omits an attestation's slot, because a reorg can move it.
+func getIdentity(event *observation, validator duty.ValidatorIndex) identity {
+	if event.Type == duty.Attester {
+		return identity(validator)
+	}
+	return identity(event.Slot)<<32 ^ identity(validator)
+}
+
+// identityIndex maps each identity to the event in which one source has it.
+type identityIndex map[identity]*observation
+
+// findMissing returns the first validator of event that passes filter and that the index lacks.
+func (i identityIndex) findMissing(event *observation, filter func(duty.ValidatorIndex) bool) (duty.ValidatorIndex, bool) {
+	for _, validator := range event.Validators {
+		if filter(validator) && i[getIdentity(event, validator)] == nil {
+			return validator, true
+		}
+	}
+	return 0, false
+}
+
+// checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
+// every subscriber have the same firings.
+func (c *checker) checkIdentities(operator int, observations []*observation) {
+	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() })
+	bySource := groupObservations(observations, func(event *observation) int { return event.source })
+	stored := c.indexIdentities(operator, bySource[storeSource])
+	for _, subscriber := range c.operators[operator].subscribers {
+		delivered := c.indexIdentities(operator, bySource[subscriber])
+		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
+		for _, event := range bySource[subscriber] {
+			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing {
+				c.checkMissingRecord(operator, event, validator)
+			}
+		}
+		for _, event := range bySource[storeSource] {
+			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && c.mustBeDelivered(subscriber, event) {
+				c.addViolation(ruleNotDelivered, operator, event.Slot, "%s: %s never received validator %d",
+					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
+			}
+		}
+	}
+}
+
+func (c *checker) indexIdentities(operator int, events []*observation) identityIndex {
+	identityCount := 0
+	for _, event := range events {
+		identityCount += len(event.Validators)
+	}
+	index := make(identityIndex, identityCount)
+	for _, event := range events {
+		isReported := false
+		for _, validator := range event.Validators {
+			key := getIdentity(event, validator)
+			if earlier := index[key]; earlier != nil && !isReported {
+				isReported = true
+				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
+			}
+			index[key] = event
+		}
+	}
+	return index
+}
+
+// checkMissingRecord judges a delivered firing that no listing of the store contains.
+func (c *checker) checkMissingRecord(operator int, event *observation, validator duty.ValidatorIndex) {
+	slot := c.getSlotInterval(event.Slot)
+	switch {
+	case c.timelines[operator].unlistedLosses.overlaps(interval{slot.start, infinity}):
+	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
+		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
+	}):
+		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
+	default:
+		c.addViolation(ruleIncompleteHistory, operator, event.Slot, "no listing of the store covers the slot")
+	}
+}
+
+// mustBeDelivered reports whether a subscriber's stream passed a stored event while the operator still had it.
+func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
+	stream := &c.streams[subscriber]
+	return event.Slot >= duty.Slot(c.scenario.FirstSlot) && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot)
+}
