@@ -135,10 +135,13 @@ func fetch[T any](ctx context.Context, c *Client, endpoint Endpoint, rowCount in
 	if err != nil {
 		return response, err
 	}
-	if state.hasFault(FaultTruncatedBody) || state.hasFault(FaultOversizedBody) {
-		return response, fmt.Errorf("%w: the body is truncated or oversized", upstream.ErrInvalidResponse)
+	if state.hasFault(FaultOversizedBody) {
+		return response, fmt.Errorf("%w: the body is oversized", upstream.ErrInvalidResponse)
 	}
-	return answer(state)
+	if response, err = answer(state); err == nil && state.hasFault(FaultTruncatedBody) {
+		return *new(T), fmt.Errorf("%w: the body is truncated", upstream.ErrInvalidResponse)
+	}
+	return response, err
 }
 
 // GetGenesis implements upstream.Client.

@@ -1,13 +1,23 @@
 base: demo
-description: Seeded random faults of operators, disks, clocks, upstreams and the chain, under query and subscriber load.
+description: Seeded random faults of processes, disks, clocks, upstreams and the chain, on operators with one to four upstreams.
+slot_count: 32
+upstreams:
+  count: 8
+  lists: [[0], [1, 2], [3, 4, 5], [6, 7, 0, 1], [2], [3, 4], [5, 6, 7], [0, 1, 2, 3], [4], [5, 6], [7, 0, 1], [2, 3, 4, 5], [6], [7, 0], [1, 2, 3], [4, 5, 6, 7]]
+  nodes: [{}, {zero_sync_distance: true}, {v1_only: true, sends_head_first: true}, {import_delay: 300ms, zero_sync_distance: true}, {missing_endpoints: [header, finality]}, {omits_date: true}]
 faults: []
 random_faults:
   - {kinds: [kill], trigger: firing, mean_interval: 2s, min_duration: 10ms, max_duration: 1s}
   - {kinds: [kill], trigger: epoch_boundary, mean_interval: 2s, min_duration: 10ms, max_duration: 1s}
   - {kinds: [kill, terminate], trigger: refetch, mean_interval: 1s, min_duration: 10ms, max_duration: 1s}
-  - {kinds: [terminate, pause], mean_interval: 2s, min_duration: 100ms, max_duration: 8s}
-  - {kinds: [wipe, restore, reboot], mean_interval: 6s, min_duration: 10ms, max_duration: 1s}
+  - {kinds: [terminate, pause, standby, remove_validators], mean_interval: 2s, min_duration: 100ms, max_duration: 8s}
+  - {kinds: [wipe, restore, reboot, corrupt, lose_marker], mean_interval: 6s, min_duration: 10ms, max_duration: 1s}
   - {kinds: [slow_disk, stalled_disk, full_disk], mean_interval: 4s, min_duration: 1s, max_duration: 5s}
   - {kinds: [clock_step], mean_interval: 3s, min_duration: 1s, max_duration: 6s}
   - {kinds: [upstream, upstream, upstream, upstream_down], mean_interval: 1s, min_duration: 2s, max_duration: 6s}
-  - {kinds: [reorg], mean_interval: 8s}
+  - {kinds: [upstream], mean_interval: 1s, min_duration: 2s, max_duration: 10s}
+  - {kinds: [upstream], mean_interval: 2s, min_duration: 10s, max_duration: 30s}
+  - {kinds: [reorg], mean_interval: 20s}
+  - {kinds: [sparse_blocks, unjustified], mean_interval: 20s, min_duration: 2s, max_duration: 20s}
+  # Release 0.1.0 cannot inject these.
+  - {kinds: [clock_slew, failing_sync, read_error], mean_interval: 4s, min_duration: 1s, max_duration: 5s}

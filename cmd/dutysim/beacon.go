@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -14,12 +15,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/beacontest"
 )
 
 type beaconOptions struct {
-	config          beaconnode.Config
+	config          beacontest.Config
 	configPath      string
 	listenAddress   string
 	genesisUnixTime int64
@@ -27,7 +27,7 @@ type beaconOptions struct {
 }
 
 func newBeaconCommand() *cobra.Command {
-	options := &beaconOptions{config: beaconnode.Config{Chain: chain.NewConfig(1, time.Time{}, 40_000)}}
+	options := &beaconOptions{config: beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Time{}, 40_000)}}
 	command := &cobra.Command{
 		Use:   "beacon",
 		Short: "Serve the Beacon API of a simulated chain",
@@ -47,7 +47,7 @@ func newBeaconCommand() *cobra.Command {
 	return command
 }
 
-func addChainFlags(flags *pflag.FlagSet, config *chain.Config) {
+func addChainFlags(flags *pflag.FlagSet, config *beacontest.ChainConfig) {
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "seed of the chain's blocks and duties")
 	flags.Uint64Var(&config.ValidatorCount, "validator-count", config.ValidatorCount, "number of validators on the chain")
 	flags.DurationVar(&config.SlotDuration, "slot-duration", config.SlotDuration, "duration of a slot")
@@ -59,7 +59,7 @@ func addChainFlags(flags *pflag.FlagSet, config *chain.Config) {
 	flags.Float64Var(&config.LateBlockProbability, "late-block-probability", 0, "probability that a block arrives 0.4 to 1.1 slots into its slot")
 }
 
-func addBeaconNodeFlags(flags *pflag.FlagSet, config *beaconnode.Config) {
+func addBeaconNodeFlags(flags *pflag.FlagSet, config *beacontest.Config) {
 	flags.Uint64Var(&config.Seed, "node-seed", 0, "seed of this node's latencies and event losses")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "error of this node's clock")
 	flags.Float64Var(&config.ClockRatePPM, "clock-rate-ppm", 0, "rate error of this node's clock")
@@ -67,27 +67,32 @@ func addBeaconNodeFlags(flags *pflag.FlagSet, config *beaconnode.Config) {
 	flags.DurationVar(&config.LatencyP99, "latency-p99", 0, "99th percentile of the log-normal response time (default: constant)")
 	flags.Float64Var(&config.Capacity.RequestsPerSecond, "requests-per-second", 0, "capacity in requests (default: unlimited)")
 	flags.Float64Var(&config.Capacity.RowsPerSecond, "rows-per-second", 0, "capacity in requested rows (default: unlimited)")
-	flags.IntVar(&config.Capacity.QueueLength, "queue-length", beaconnode.DefaultQueueLength, "number of requests that can wait for capacity")
+	flags.IntVar(&config.Capacity.QueueLength, "queue-length", beacontest.DefaultQueueLength, "number of requests that can wait for capacity")
+	flags.DurationVar(&config.ImportDelay, "import-delay", 0, "time from a block's arrival until it is this node's head")
+	flags.BoolVar(&config.ZeroSyncDistance, "zero-sync-distance", false, "report a sync distance of 0 while synced, as Teku and Lodestar do")
 	flags.BoolVar(&config.V1Only, "v1-only", false, "serve neither the v2 proposer endpoint nor the head_v2 topic")
 }
 
-func (o *beaconOptions) createNode() (*beaconnode.Node, error) {
+func (o *beaconOptions) createNode() (*beacontest.Node, error) {
 	config := o.config
 	config.Chain.GenesisTime = time.Unix(o.genesisUnixTime, 0)
 	if o.genesisUnixTime == 0 {
 		config.Chain.GenesisTime = time.Now().Add(-time.Duration(o.startSlot) * config.Chain.SlotDuration).Truncate(time.Second)
 	}
+	config.ClockOrigin = time.Since(config.Chain.GenesisTime)
 	if o.configPath != "" {
 		file, err := os.Open(o.configPath)
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		if err := beaconnode.DecodeJSON(file, &config); err != nil {
+		decoder := json.NewDecoder(file)
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&config); err != nil {
 			return nil, fmt.Errorf("decode %s: %w", o.configPath, err)
 		}
 	}
-	return beaconnode.New(config)
+	return beacontest.New(config)
 }
 
 func (o *beaconOptions) serveNode(command *cobra.Command) error {

@@ -7,8 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -18,7 +17,7 @@ func TestDocumentedBeaconConfigIsAccepted(t *testing.T) {
 	_, example, _ := strings.Cut(string(page), "```json\n")
 	example, _, _ = strings.Cut(example, "```")
 	options := beaconOptions{
-		config:     beaconnode.Config{Chain: chain.NewConfig(1, time.Time{}, 40_000)},
+		config:     beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Time{}, 40_000)},
 		configPath: filepath.Join(t.TempDir(), "config.json"),
 	}
 	require.NoError(t, os.WriteFile(options.configPath, []byte(example), 0o600))

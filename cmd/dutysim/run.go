@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner"
 	"bifrost.internal/dutyd/internal/sim/runner/placement"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 	"bifrost.internal/dutyd/scenarios"
 )
 
@@ -42,7 +42,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.Uint64Var(&values.seed, "seed", 1, "seed of the topology, clocks, chain and random faults")
+	flags.Uint64Var(&values.seed, "seed", 0, "seed of the topology, clocks, chain and random faults (default: the scenario's, else 1)")
 	flags.StringArrayVar(&values.overrides, "set", nil, "override a scenario key, as `KEY=VALUE` with a YAML value; repeatable")
 	flags.StringVar(&values.options.OutputDirectory, "output-dir", "dutysim-output", "directory for the history and the reports")
 	flags.StringVar(&values.options.StateDirectory, "state-dir", "", "directory for data directories and logs (default: state in --output-dir)")
@@ -67,7 +67,7 @@ func (f *runFlags) runScenario(command *cobra.Command, source string) (err error
 	if options.Sharding, err = f.parseSharding(); err != nil {
 		return err
 	}
-	if options.Plan, err = f.loadPlan(source); err != nil {
+	if options.Plan, err = f.loadPlan(source, command.Flags().Changed("seed")); err != nil {
 		return err
 	}
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
@@ -83,16 +83,19 @@ func (f *runFlags) runScenario(command *cobra.Command, source string) (err error
 	return checkHistories(options.Progress, []string{options.GetHistoryDirectory()}, options.OutputDirectory)
 }
 
-func (f *runFlags) loadPlan(source string) (*scenario.Plan, error) {
+func (f *runFlags) loadPlan(source string, hasSeed bool) (*plan.Plan, error) {
 	var overrides []string
 	if f.shard != "" {
 		overrides = []string{fmt.Sprintf("topology.machine_count=%d", len(f.operatorShards))}
 	}
-	loaded, err := scenario.Load(source, append(overrides, f.overrides...)...)
+	loaded, err := plan.Load(source, append(overrides, f.overrides...)...)
 	if err != nil {
 		return nil, err
 	}
-	return scenario.Expand(loaded, f.seed)
+	if hasSeed {
+		loaded.Seed = f.seed
+	}
+	return plan.Expand(loaded)
 }
 
 // parseSharding returns nil for a run on one machine.

@@ -11,10 +11,10 @@ import (
 )
 
 const allKeys = `{"clock_offset_ms":-499.5,"clock_rate_ppm":20,"clock_slew_ppm":-83333,"early_wakeup_ms":2,"early_wakeup_probability":0.5,
-	"sync_latency_ms":0.25,"sync_stalled":true,"disk_full":true}`
+	"sync_latency_ms":0.25,"sync_stalled":true,"disk_full":true,"read_error":true,"sync_error":true}`
 
 func TestParseSettingsReadsEveryKey(t *testing.T) {
-	expected := Settings{-499500 * time.Microsecond, 20, -83333, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, false}
+	expected := Settings{-499500 * time.Microsecond, 20, -83333, 2 * time.Millisecond, 0.5, 250 * time.Microsecond, true, true, true, true}
 	if actual, err := parseSettings([]byte(allKeys)); err != nil || actual != expected {
 		t.Fatalf("parseSettings = %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -43,7 +43,7 @@ func TestReloadSignalsOnlyValidFiles(t *testing.T) {
 	writeFile := func(content string) {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	}
-	writeFile(`{"disk_full":true}`)
+	writeFile(`{"disk_full":true,"read_error":true,"sync_error":true}`)
 	injector, err := Load(path)
 	require.NoError(t, err)
 	changed := injector.GetReloadChannel()

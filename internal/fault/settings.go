@@ -36,6 +36,8 @@ type Settings struct {
 	DiskFull bool
 	// ReadError fails reads with EIO (read_error).
 	ReadError bool
+	// SyncError fails syncs with EIO (sync_error).
+	SyncError bool
 }
 
 func parseSettings(content []byte) (Settings, error) {
@@ -75,6 +77,8 @@ func (s *Settings) setValue(key string, value json.RawMessage) (err error) {
 		s.DiskFull, err = parseBoolean(value)
 	case "read_error":
 		s.ReadError, err = parseBoolean(value)
+	case "sync_error":
+		s.SyncError, err = parseBoolean(value)
 	default:
 		err = errors.New("unknown key")
 	}

@@ -110,10 +110,12 @@ type DaemonConfig struct {
 type UpstreamConfig struct {
 	Count int `yaml:"count"`
 	// Operator i uses PerOperator upstreams, from upstream i on, or with SameOrder from the first on.
-	SameOrder   bool          `yaml:"same_order,omitempty"`
-	PerOperator int           `yaml:"per_operator"`
-	LatencyP50  time.Duration `yaml:"latency_p50"`
-	LatencyP99  time.Duration `yaml:"latency_p99"`
+	SameOrder   bool `yaml:"same_order,omitempty"`
+	PerOperator int  `yaml:"per_operator"`
+	// Lists, if set, replaces that rule: operator i uses the upstreams in Lists[i mod len(Lists)].
+	Lists      [][]int       `yaml:"lists,omitempty,flow"`
+	LatencyP50 time.Duration `yaml:"latency_p50"`
+	LatencyP99 time.Duration `yaml:"latency_p99"`
 	// Capacity is each upstream's limit in requests per second; 0 is unlimited.
 	Capacity float64 `yaml:"capacity"`
 	// Nodes configures the first upstreams individually. Their clocks are as given, and the values above are defaults.

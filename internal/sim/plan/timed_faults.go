@@ -63,6 +63,7 @@ func (p *Plan) addFault(fault Fault) {
 	if fault.Kind == FaultClockStep || fault.Kind == FaultClockSlew {
 		for _, target := range fault.Targets {
 			p.Operators[target].clockFaults = append(p.Operators[target].clockFaults, fault)
+			slices.SortStableFunc(p.Operators[target].clockFaults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 		}
 	}
 }

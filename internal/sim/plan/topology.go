@@ -60,6 +60,9 @@ func (p *Plan) drawSeats(random *rand.Rand, membership Zipf, clusterIndex int) [
 }
 
 func (c UpstreamConfig) selectUpstreams(operatorIndex int) []int {
+	if len(c.Lists) > 0 {
+		return c.Lists[operatorIndex%len(c.Lists)]
+	}
 	if c.SameOrder {
 		operatorIndex = 0
 	}

@@ -120,6 +120,9 @@ func (c UpstreamConfig) validate() error {
 	return errors.Join(
 		checkRange("upstreams.count", c.Count, 1, 1000),
 		checkRange("upstreams.per_operator", c.PerOperator, 1, c.Count),
+		checkCondition(!slices.ContainsFunc(c.Lists, func(list []int) bool {
+			return len(list) == 0 || slices.Min(list) < 0 || slices.Max(list) >= c.Count || len(slices.Compact(slices.Sorted(slices.Values(list)))) < len(list)
+		}), "upstreams.lists is %v, expected nonempty lists of distinct indices below upstreams.count %d", c.Lists, c.Count),
 		checkRange("upstreams.latency_p50", c.LatencyP50, 0, time.Minute),
 		checkRange("upstreams.latency_p99", c.LatencyP99, c.LatencyP50, time.Minute),
 		checkCondition(c.LatencyP50 > 0 || c.LatencyP99 == 0,

@@ -76,7 +76,7 @@ func (r *runner) startServices(services *taskGroup) {
 			services.startTask(func(ctx context.Context) { workload.RunSubscriber(ctx, localShard, index) })
 		}
 	}
-	services.startFallibleTask(func(ctx context.Context) error { return workload.RunQueries(ctx, localShard) })
+	services.startTask(func(ctx context.Context) { workload.RunQueries(ctx, localShard) })
 }
 
 // taskGroup is a set of goroutines that are cancelled together. A task that fails aborts the run.

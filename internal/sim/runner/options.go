@@ -11,13 +11,13 @@ import (
 	"strings"
 	"time"
 
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/placement"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // Options configures a run.
 type Options struct {
-	Plan *scenario.Plan
+	Plan *plan.Plan
 	// OutputDirectory receives the history, in a subdirectory named after the shard.
 	OutputDirectory string
 	// StateDirectory receives data directories and logs in the same way. Default: "state" in OutputDirectory.
@@ -79,10 +79,19 @@ func (o *Options) findPreviousDaemon() (string, error) {
 	if o.PreviousDaemonPath == "" {
 		return o.findDaemon()
 	}
-	if !slices.ContainsFunc(o.Plan.Faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultTerminate }) {
+	if !slices.ContainsFunc(o.Plan.Faults, func(fault plan.Fault) bool { return fault.Kind == plan.FaultTerminate }) {
 		return "", errors.New("--upgrade-from requires a scenario with a terminate fault")
 	}
 	return exec.LookPath(o.PreviousDaemonPath)
+}
+
+func (o *Options) validateFaults() error {
+	for _, fault := range o.Plan.Faults {
+		if fault.Kind == plan.FaultSuspend && !fault.External {
+			return fmt.Errorf("fault %v must be external: no signal stops the monotonic clock of a process", fault)
+		}
+	}
+	return nil
 }
 
 func (o *Options) readAuthToken() (string, error) {

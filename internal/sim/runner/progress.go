@@ -29,14 +29,14 @@ type slotProgress struct {
 // progressPrinter is a Recorder that counts the records on their way to the history.
 type progressPrinter struct {
 	shard   *shard.Shard
-	history shard.Recorder
+	history history.Recorder
 	output  io.Writer
 	mutex   sync.Mutex
 	slots   map[duty.Slot]*slotProgress
 }
 
-func newProgressPrinter(localShard *shard.Shard, history shard.Recorder, output io.Writer) *progressPrinter {
-	return &progressPrinter{shard: localShard, history: history, output: output, slots: map[duty.Slot]*slotProgress{}}
+func newProgressPrinter(localShard *shard.Shard, recorder history.Recorder, output io.Writer) *progressPrinter {
+	return &progressPrinter{shard: localShard, history: recorder, output: output, slots: map[duty.Slot]*slotProgress{}}
 }
 
 // Append forwards record to the history and counts it.
@@ -80,7 +80,7 @@ func (s *slotProgress) countEvent(event *history.Event) {
 func (p *progressPrinter) printHeader() {
 	plan := p.shard.Plan
 	config := plan.Scenario
-	fmt.Fprintf(p.output, "Scenario %s, seed %d. %s\n", config.Name, plan.Seed, config.Description)
+	fmt.Fprintf(p.output, "Scenario %s, seed %d. %s\n", config.Name, plan.Scenario.Seed, config.Description)
 	fmt.Fprintf(p.output, "%d validators, %d clusters, %d operator processes, %d upstreams, %d slots of %v. Logs: %s\n",
 		config.Topology.ValidatorCount, len(plan.Clusters), len(plan.Operators), len(plan.Upstreams),
 		config.SlotCount, config.Chain.SlotDuration, p.shard.StateDirectory)

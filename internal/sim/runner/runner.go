@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/runner/operator"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
@@ -36,6 +37,9 @@ func Run(ctx context.Context, options *Options) error {
 	localShard := &shard.Shard{
 		Plan: options.Plan, AbortRun: abortRun, StateDirectory: options.getStateDirectory(),
 		SimulatorPath: options.SimulatorPath, AuthTokenPath: options.AuthTokenPath,
+	}
+	if err := options.validateFaults(); err != nil {
+		return err
 	}
 	isFirstStart, err := checkLaunchTime(options)
 	if err != nil {
@@ -126,8 +130,11 @@ func (r *runner) recordRun(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.shard.Chain, err = beacontest.NewChain(plan.NewChainConfig(clock.GetGenesisTime())); err != nil {
+		return err
+	}
 	writer, err := history.Create(r.options.GetHistoryDirectory(), history.Manifest{
-		Scenario: string(document), Seed: plan.Seed, GenesisTime: clock.GetGenesisTime(),
+		Scenario: string(document), Seed: plan.Scenario.Seed, GenesisTime: clock.GetGenesisTime(),
 		Shard: r.options.getShardName(), StartedAt: r.shard.StartedAt,
 	})
 	if err != nil {

@@ -99,5 +99,8 @@ func (w *faultyWriter) Sync() error {
 	if err := w.fileSystem.delaySync(); err != nil {
 		return err
 	}
+	if w.fileSystem.injector.GetSettings().SyncError {
+		return &fs.PathError{Op: "sync", Path: w.path, Err: syscall.EIO}
+	}
 	return w.Writer.Sync()
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // terminationTimeout is the time from SIGTERM to SIGKILL.
@@ -28,10 +28,10 @@ func (s *Supervisor) buildRunArguments() []string {
 	arguments := []string{
 		"run",
 		"--beacon-nodes", strings.Join(upstreamURLs, ","),
-		"--validators", s.getStatePath(validatorFileName),
-		"--data-dir", s.getStatePath(dataDirectoryName),
-		"--runtime-dir", s.getRuntimeDirectory(),
-		"--fault-file", s.getFaultFilePath(),
+		"--validators", s.validatorFile.path,
+		"--data-dir", s.getDataDirectory(s.host),
+		"--runtime-dir", s.getRuntimeDirectory(s.host),
+		"--fault-file", s.faultFile.path,
 		"--listen", placement.Operators[s.index].Address.GetListenAddress(),
 		"--max-drift", config.MaxDrift.String(),
 		"--retention", config.Retention.String(),
@@ -41,6 +41,12 @@ func (s *Supervisor) buildRunArguments() []string {
 	}
 	if config.TrustStore {
 		arguments = append(arguments, "--trust-store")
+	}
+	if config.CommitLead > 0 {
+		arguments = append(arguments, "--commit-lead", config.CommitLead.String())
+	}
+	if config.KnowsNetwork {
+		arguments = append(arguments, "--network", s.shard.Chain.GetGenesisValidatorsRoot().String())
 	}
 	if s.shard.AuthTokenPath != "" {
 		arguments = append(arguments, "--auth-token-file", s.shard.AuthTokenPath)
@@ -56,8 +62,8 @@ func (s *Supervisor) buildEnvironment() []string {
 
 // getDaemonPath returns the executable that is installed at sinceGenesis. The first terminate fault upgrades it.
 func (s *Supervisor) getDaemonPath(sinceGenesis time.Duration) string {
-	for _, fault := range s.shard.Plan.ListFaults(scenario.TargetOperator, s.index) {
-		if fault.Kind == scenario.FaultTerminate && fault.Start <= sinceGenesis {
+	for _, fault := range s.shard.Plan.ListFaults(plan.TargetOperator, s.index) {
+		if fault.Kind == plan.FaultTerminate && fault.Start <= sinceGenesis {
 			return s.shard.DaemonPath
 		}
 	}
@@ -66,7 +72,7 @@ func (s *Supervisor) getDaemonPath(sinceGenesis time.Duration) string {
 
 func (s *Supervisor) startDaemon() error {
 	s.startedAt = s.shard.Clock.Now()
-	if _, err := s.writeFaultFile(); err != nil {
+	if _, err := s.writeInputFiles(); err != nil {
 		return err
 	}
 	command := s.shard.Processes.NewCommand(s.getDaemonPath(s.startedAt), s.buildRunArguments()...)
@@ -78,10 +84,11 @@ func (s *Supervisor) startDaemon() error {
 	return err
 }
 
-// handleExit aborts the run if a daemon exits by itself during the warmup. Later exits are the checker's to judge.
+// handleExit aborts the run if a daemon without a fault exits by itself during the warmup. Other exits are the checker's to judge.
 func (s *Supervisor) handleExit(exitCode int, unexpectedExit error) {
 	s.recordAction(history.ProcessExited, exitCode)
-	if unexpectedExit != nil && s.shard.Clock.Now() < s.shard.Plan.Scenario.GetStartTime() {
+	now, faults := s.shard.Clock.Now(), s.shard.Plan.ListFaults(plan.TargetOperator, s.index)
+	if unexpectedExit != nil && now < s.shard.Plan.Scenario.GetStartTime() && (len(faults) == 0 || now < faults[0].Start) {
 		s.shard.AbortRun(fmt.Errorf("%s: %w", s.operator.Name, unexpectedExit))
 	}
 }

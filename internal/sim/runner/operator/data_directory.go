@@ -1,20 +1,23 @@
 package operator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // scheduleBackups copies the data directory ahead of each restore, while the daemon runs, as a backup job would.
 func (s *Supervisor) scheduleBackups(ctx context.Context) {
 	for index, fault := range s.shard.Plan.Faults {
 		backupTime := fault.Start - fault.BackupAge
-		if fault.Kind != scenario.FaultRestore || fault.External || !fault.HasTarget(s.index) || backupTime < s.shard.StartedAt {
+		if fault.Kind != plan.FaultRestore || fault.External || !fault.HasTarget(s.index) || backupTime < s.shard.StartedAt {
 			continue
 		}
 		s.tasks.Go(func() {
@@ -22,26 +25,47 @@ func (s *Supervisor) scheduleBackups(ctx context.Context) {
 				s.dataMutex.RLock()
 				defer s.dataMutex.RUnlock()
 				// A file that is pruned during the copy leaves an incomplete backup, which is also a valid fault.
-				s.reportError(ignoreMissingFile(os.CopyFS(s.getBackupPath(index), os.DirFS(s.getStatePath(dataDirectoryName)))))
+				s.reportError(ignoreMissingFile(os.CopyFS(s.getBackupPath(index), os.DirFS(s.getDataDirectory(primaryHost)))))
 			}
 		})
 	}
 }
 
-// replaceDataDirectory installs the fault's backup, or nothing if it has none. The old directory is listed
-// in the background, so that the listing does not delay the restart.
-func (s *Supervisor) replaceDataDirectory(faultIndex int) error {
+// replaceDataDirectory installs the directory at replacement on h, or nothing if there is none. The old directory is
+// listed in the background, so that the listing does not delay the restart.
+func (s *Supervisor) replaceDataDirectory(h host, replacement string) error {
 	s.dataMutex.Lock()
 	defer s.dataMutex.Unlock()
-	dataDirectory, lostDirectory := s.getStatePath(dataDirectoryName), s.getStatePath(fmt.Sprintf("lost-%d", faultIndex))
-	if err := os.Rename(dataDirectory, lostDirectory); err != nil {
+	readAt := s.shard.Clock.Now()
+	dataDirectory, lostDirectory := s.getDataDirectory(h), s.getStatePath(fmt.Sprintf("lost-%d", readAt))
+	if err := os.Rename(dataDirectory, lostDirectory); err == nil {
+		s.tasks.Go(func() {
+			s.reportError(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory)))
+		})
+	} else if ignoreMissingFile(err) != nil {
 		return err
 	}
-	readAt := s.shard.Clock.Now()
-	s.tasks.Go(func() {
-		s.reportError(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory)))
+	return ignoreMissingFile(os.Rename(replacement, dataDirectory))
+}
+
+// writeCorruptCopy copies the primary's data directory to destination, and inverts one bit of each file.
+// The bit precedes the zeros with which the store preallocates a file.
+func (s *Supervisor) writeCorruptCopy(destination string, random *rand.Rand) error {
+	if err := os.CopyFS(destination, os.DirFS(s.getDataDirectory(primaryHost))); err != nil {
+		return ignoreMissingFile(err)
+	}
+	return filepath.WalkDir(destination, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		usedSize := len(bytes.TrimRight(content, "\x00"))
+		if err != nil || usedSize == 0 {
+			return err
+		}
+		content[random.IntN(usedSize)] ^= 1 << random.IntN(8)
+		return os.WriteFile(path, content, 0)
 	})
-	return ignoreMissingFile(os.Rename(s.getBackupPath(faultIndex), dataDirectory))
 }
 
 func ignoreMissingFile(err error) error {

@@ -2,10 +2,9 @@ package operator
 
 import (
 	"encoding/json"
-	"os"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // faultSettings is the content of dutyd's fault file.
@@ -17,17 +16,22 @@ type faultSettings struct {
 	SyncLatencyMilliseconds float64 `json:"sync_latency_ms"`
 	SyncStalled             bool    `json:"sync_stalled"`
 	DiskFull                bool    `json:"disk_full"`
+	// Release 0.1.0 refuses these keys, so they are written only during their faults.
+	ClockSlewPPM float64 `json:"clock_slew_ppm,omitempty"`
+	ReadError    bool    `json:"read_error,omitempty"`
+	SyncError    bool    `json:"sync_error,omitempty"`
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration) / float64(time.Millisecond)
 }
 
-// computeFaultSettings folds the drift before the daemon's start into the offset, because the daemon
-// applies the rate from its own start, and subtracts the host's own offset from true time.
+// computeFaultSettings folds the drift and the slew before the daemon's start into the offset, because the daemon
+// applies the rates from its own start, and subtracts the host's own offset from true time.
 func (s *Supervisor) computeFaultSettings() faultSettings {
 	config := s.shard.Plan.Scenario
-	clockOffset := s.operator.Clock.GetErrorAfter(s.startedAt-config.GetLaunchTime()) - s.shard.Clock.GetHostOffset()
+	atStart := s.shard.Plan.GetClockErrorParts(s.index, s.startedAt)
+	clockOffset := atStart.Drift + atStart.Slew - s.shard.Clock.GetHostOffset()
 	settings := faultSettings{
 		ClockOffsetMilliseconds: convertToMilliseconds(clockOffset),
 		ClockRatePPM:            s.operator.Clock.RatePPM,
@@ -35,28 +39,30 @@ func (s *Supervisor) computeFaultSettings() faultSettings {
 		EarlyWakeupProbability:  config.Clocks.EarlyWakeupProbability,
 	}
 	for _, fault := range s.activeFaults {
-		settings.ClockOffsetMilliseconds += convertToMilliseconds(fault.Step)
-		settings.SyncLatencyMilliseconds += convertToMilliseconds(fault.Latency)
-		settings.SyncStalled = settings.SyncStalled || fault.Kind == scenario.FaultStalledDisk
-		settings.DiskFull = settings.DiskFull || fault.Kind == scenario.FaultFullDisk
+		switch fault.Kind {
+		case plan.FaultClockStep:
+			settings.ClockOffsetMilliseconds += convertToMilliseconds(fault.Step)
+		case plan.FaultClockSlew:
+			settings.ClockSlewPPM += float64(fault.Step) / float64(fault.End-fault.Start) * 1e6
+		case plan.FaultSlowDisk:
+			settings.SyncLatencyMilliseconds += convertToMilliseconds(fault.Latency)
+		case plan.FaultStalledDisk:
+			settings.SyncStalled = true
+		case plan.FaultFullDisk:
+			settings.DiskFull = true
+		case plan.FaultReadError:
+			settings.ReadError = true
+		case plan.FaultFailingSync:
+			settings.SyncError = true
+		}
 	}
 	return settings
 }
 
-// writeFaultFile replaces the fault file atomically if its content changes.
 func (s *Supervisor) writeFaultFile() (isChanged bool, err error) {
-	settings := s.computeFaultSettings()
-	if s.writtenSettings != nil && *s.writtenSettings == settings {
-		return false, nil
-	}
-	content, err := json.Marshal(settings)
+	content, err := json.Marshal(s.computeFaultSettings())
 	if err != nil {
 		return false, err
 	}
-	path := s.getFaultFilePath()
-	if err := os.WriteFile(path+".new", content, 0o644); err != nil {
-		return false, err
-	}
-	s.writtenSettings = &settings
-	return true, os.Rename(path+".new", path)
+	return s.faultFile.replaceContent(content)
 }

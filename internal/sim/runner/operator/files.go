@@ -1,9 +1,14 @@
 package operator
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // Names in an operator's state directory.
@@ -17,11 +22,36 @@ func (s *Supervisor) getStatePath(name string) string {
 	return filepath.Join(s.shard.StateDirectory, s.operator.Name, name)
 }
 
-func (s *Supervisor) getRuntimeDirectory() string {
-	return filepath.Join(s.shard.RuntimeDirectory, s.operator.Name)
+// host selects the data directory and the runtime directory of a daemon. It is the suffix of their names.
+type host string
+
+const primaryHost host = ""
+
+func (s *Supervisor) getDataDirectory(h host) string {
+	return s.getStatePath(dataDirectoryName + string(h))
 }
 
-func (s *Supervisor) getFaultFilePath() string { return s.getRuntimeDirectory() + ".faults.json" }
+func (s *Supervisor) getRuntimeDirectory(h host) string {
+	return filepath.Join(s.shard.RuntimeDirectory, s.operator.Name+string(h))
+}
+
+// inputFile is a file that the daemon reads at its start and at a signal.
+type inputFile struct {
+	path    string
+	content []byte
+}
+
+// replaceContent replaces the file atomically if its content changes.
+func (f *inputFile) replaceContent(content []byte) (isChanged bool, err error) {
+	if f.content != nil && bytes.Equal(f.content, content) {
+		return false, nil
+	}
+	if err := os.WriteFile(f.path+".new", content, 0o644); err != nil {
+		return false, err
+	}
+	f.content = content
+	return true, os.Rename(f.path+".new", f.path)
+}
 
 func (s *Supervisor) getBackupPath(faultIndex int) string {
 	return s.getStatePath(fmt.Sprintf("backup-%d", faultIndex))
@@ -33,11 +63,11 @@ func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	if err := os.MkdirAll(s.getStatePath(""), 0o755); err != nil {
 		return err
 	}
-	if err := os.WriteFile(s.getStatePath(validatorFileName), s.formatValidators(), 0o644); err != nil || !isFirstStart {
+	if _, err := s.writeValidatorFile(); err != nil || !isFirstStart {
 		return err
 	}
 	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init",
-		"--data-dir", s.getStatePath(dataDirectoryName), "--runtime-dir", s.getRuntimeDirectory())
+		"--data-dir", s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
 	command.Env = s.buildEnvironment()
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -46,13 +76,26 @@ func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	return nil
 }
 
-func (s *Supervisor) formatValidators() []byte {
-	var content []byte
-	for _, clusterIndex := range s.operator.Clusters {
-		cluster := s.shard.Plan.Clusters[clusterIndex]
-		for offset := range cluster.ValidatorCount {
-			content = fmt.Appendf(content, "%d,%s\n", int(cluster.FirstValidator)+offset, cluster.Name)
+// writeValidatorFile lists the operator's validators, except those that an active fault removes.
+func (s *Supervisor) writeValidatorFile() (isChanged bool, err error) {
+	var removed []duty.ValidatorIndex
+	for _, fault := range s.activeFaults {
+		if fault.Kind == plan.FaultRemoveValidators {
+			removed = append(removed, fault.Validators...)
 		}
 	}
-	return content
+	if s.validatorFile.content != nil && slices.Equal(removed, s.removedValidators) {
+		return false, nil // Formatting 400,000 lines would delay every other fault.
+	}
+	s.removedValidators = removed
+	content := []byte{}
+	for _, clusterIndex := range s.operator.Clusters {
+		cluster := s.shard.Plan.Clusters[clusterIndex]
+		for index := cluster.FirstValidator; index < cluster.FirstValidator+duty.ValidatorIndex(cluster.ValidatorCount); index++ {
+			if !slices.Contains(removed, index) {
+				content = fmt.Appendf(content, "%d,%s\n", index, cluster.Name)
+			}
+		}
+	}
+	return s.validatorFile.replaceContent(content)
 }

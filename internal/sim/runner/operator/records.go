@@ -9,27 +9,30 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // listingMargin is the time before a wipe or restore in which no periodic listing starts, since it would
 // delay the fault, which lists the directory anyway.
 const listingMargin = 15 * time.Second
 
-// ListRecords records the content of the operator's store. There is none between a wipe and the restart.
+// ListRecords records the content of the operator's store, and of a standby's. There is none between a wipe and the restart.
 func (s *Supervisor) ListRecords() error {
 	s.dataMutex.RLock()
 	defer s.dataMutex.RUnlock()
-	directory := s.getStatePath(dataDirectoryName)
-	if _, err := os.Stat(directory); err != nil {
-		return ignoreMissingFile(err)
+	entries, err := os.ReadDir(s.getStatePath(""))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), dataDirectoryName) && err == nil {
+			err = s.listDirectory(s.getStatePath(entry.Name()), s.shard.Clock.Now())
+		}
 	}
-	return s.listDirectory(directory, s.shard.Clock.Now())
+	return err
 }
 
 // listRecordsPeriodically lists the store twice per retention period, if the run is longer than half of one.
@@ -47,9 +50,9 @@ func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
 }
 
 func (s *Supervisor) isDataLossImminent() bool {
-	return slices.ContainsFunc(s.shard.Plan.ListFaults(scenario.TargetOperator, s.index), func(fault scenario.Fault) bool {
+	return slices.ContainsFunc(s.shard.Plan.ListFaults(plan.TargetOperator, s.index), func(fault plan.Fault) bool {
 		remaining := fault.Start - s.shard.Clock.Now()
-		return (fault.Kind == scenario.FaultWipe || fault.Kind == scenario.FaultRestore) && !fault.External &&
+		return fault.Kind.GetTraits().LosesData && !fault.External &&
 			remaining > 0 && remaining < min(listingMargin, s.shard.Plan.Scenario.Daemon.Retention/4)
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 const (
@@ -32,20 +32,20 @@ func (s *Supervisor) sampleResources(ctx context.Context) {
 		}
 		sample := history.Resources{Operator: s.index, At: s.shard.Clock.Now()}
 		readProcessUsage(daemon.GetID(), &sample)
-		sample.DiskBytes = measureDirectorySize(s.getStatePath(dataDirectoryName))
+		sample.DiskBytes = measureDirectorySize(s.getDataDirectory(primaryHost))
 		sample.GoroutineCount = s.scrapeGoroutineCount(ctx)
 		s.shard.Recorder.Append(&sample)
 	}
 }
 
 func (s *Supervisor) getNextSampleTime() time.Duration {
-	plan := s.shard.Plan
-	runDuration := plan.Scenario.GetEndTime() - plan.Scenario.GetLaunchTime()
-	next := s.getNextPeriodicTime(max(minSampleInterval, runDuration/maxSampleCount*time.Duration(len(plan.Operators))))
+	p := s.shard.Plan
+	runDuration := p.Scenario.GetEndTime() - p.Scenario.GetLaunchTime()
+	next := s.getNextPeriodicTime(max(minSampleInterval, runDuration/maxSampleCount*time.Duration(len(p.Operators))))
 	// The samples at the end of the run are spread over one second.
-	finalTimes := []time.Duration{plan.Scenario.GetEndTime() + s.getPhase(time.Second)}
-	for _, fault := range plan.ListFaults(scenario.TargetOperator, s.index) {
-		if fault.Kind.StopsOperator() {
+	finalTimes := []time.Duration{p.Scenario.GetEndTime() + s.getPhase(time.Second)}
+	for _, fault := range p.ListFaults(plan.TargetOperator, s.index) {
+		if fault.Kind.GetTraits().StopsProcess {
 			finalTimes = append(finalTimes, fault.Start-finalSampleMargin)
 		}
 	}

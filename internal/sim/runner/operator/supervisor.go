@@ -5,20 +5,21 @@ package operator
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 const (
-	// signalHandlerDelay is the time that a new daemon gets to install its SIGUSR1 handler.
+	// signalHandlerDelay is the time that a new daemon gets to install its SIGUSR1 and SIGHUP handlers.
 	signalHandlerDelay = 250 * time.Millisecond
 	// The fault file is rewritten when the host's offset from true time has changed by maxHostOffsetChange.
 	hostOffsetInterval  = 2 * time.Second
@@ -29,7 +30,7 @@ const (
 type Supervisor struct {
 	shard    *shard.Shard
 	index    int
-	operator *scenario.Operator
+	operator *plan.Operator
 	tasks    sync.WaitGroup
 	// daemon is nil while the plan has the operator down.
 	daemon atomic.Pointer[process.Process]
@@ -37,16 +38,20 @@ type Supervisor struct {
 	dataMutex sync.RWMutex
 
 	mutex        sync.Mutex // Guards the fields below.
-	activeFaults []scenario.Fault
+	activeFaults []plan.Fault
 	startedAt    time.Duration
 	// executedAt is when the fork returned, which is over a second later if hundreds of daemons start at once.
-	executedAt      time.Duration
-	writtenSettings *faultSettings
+	executedAt               time.Duration
+	host                     host
+	faultFile, validatorFile inputFile
+	removedValidators        []duty.ValidatorIndex
 }
 
 // NewSupervisor returns the supervisor of the plan's operator at index.
 func NewSupervisor(shard *shard.Shard, index int) *Supervisor {
-	return &Supervisor{shard: shard, index: index, operator: &shard.Plan.Operators[index]}
+	s := &Supervisor{shard: shard, index: index, operator: &shard.Plan.Operators[index]}
+	s.faultFile.path, s.validatorFile.path = s.getRuntimeDirectory(primaryHost)+".faults.json", s.getStatePath(validatorFileName)
+	return s
 }
 
 // Run starts the daemon at the launch time and applies its faults until ctx is cancelled.
@@ -61,7 +66,7 @@ func (s *Supervisor) Run(ctx context.Context) {
 	s.tasks.Go(func() { s.trackHostOffset(ctx) })
 	s.tasks.Go(func() { s.listRecordsPeriodically(ctx) })
 	s.scheduleBackups(ctx)
-	s.reportError(s.shard.RunTransitions(ctx, scenario.TargetOperator, s.index, s.applyTransition))
+	s.reportError(s.shard.RunTransitions(ctx, plan.TargetOperator, s.index, s.applyTransition))
 	s.tasks.Wait()
 }
 
@@ -72,58 +77,99 @@ func (s *Supervisor) reportError(err error) {
 }
 
 func (s *Supervisor) applyTransition(transition shard.Transition) error {
-	if kind := s.shard.Plan.Faults[transition.FaultIndex].Kind; kind.StopsOperator() && !transition.IsEnd {
-		if err := s.applyStoppingFault(kind, transition.FaultIndex); err != nil {
+	if !transition.IsEnd {
+		if err := s.startFault(transition.FaultIndex); err != nil {
 			return err
 		}
 	}
 	return s.reconcileDaemon(transition.At)
 }
 
-func (s *Supervisor) applyStoppingFault(kind scenario.FaultKind, faultIndex int) error {
-	if kind == scenario.FaultTerminate {
+// startFault stops the daemon and changes the primary host's directories, as far as the fault does either.
+func (s *Supervisor) startFault(faultIndex int) error {
+	kind, replacement := s.shard.Plan.Faults[faultIndex].Kind, s.getBackupPath(faultIndex)
+	traits := kind.GetTraits()
+	if kind == plan.FaultTerminate {
 		s.TerminateDaemon()
-		return nil
+	} else if traits.StopsProcess {
+		s.killDaemon()
 	}
-	s.killDaemon()
-	switch kind {
-	case scenario.FaultReboot:
-		return os.RemoveAll(s.getRuntimeDirectory())
-	case scenario.FaultWipe, scenario.FaultRestore:
-		return s.replaceDataDirectory(faultIndex)
-	default:
-		return nil
+	if kind == plan.FaultCorrupt {
+		if err := s.writeCorruptCopy(replacement, rand.New(rand.NewPCG(s.shard.Plan.Scenario.Seed, uint64(faultIndex)))); err != nil {
+			return err
+		}
 	}
+	switch {
+	case traits.LosesMarker:
+		return os.RemoveAll(s.getRuntimeDirectory(primaryHost))
+	case traits.LosesData:
+		return s.replaceDataDirectory(primaryHost, replacement)
+	}
+	return nil
 }
 
-// reconcileDaemon brings the daemon into the state that the plan has at sinceGenesis.
+// reconcileDaemon brings the daemon into the state that the plan has at sinceGenesis. It also restarts a daemon that
+// has exited by itself, such as one that could not read its store at the start.
 func (s *Supervisor) reconcileDaemon(sinceGenesis time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.activeFaults = s.shard.ListActiveFaults(scenario.TargetOperator, s.index, sinceGenesis)
-	if slices.ContainsFunc(s.activeFaults, func(fault scenario.Fault) bool { return fault.Kind.StopsOperator() }) {
-		return nil
+	s.activeFaults = s.shard.ListActiveFaults(plan.TargetOperator, s.index, sinceGenesis)
+	activeHost, isStopped, signal := primaryHost, false, syscall.SIGCONT
+	for _, fault := range s.activeFaults {
+		switch traits := fault.Kind.GetTraits(); {
+		case fault.Kind == plan.FaultStandby:
+			activeHost = host(fmt.Sprintf("-standby-%d", fault.Start))
+		case traits.StopsProcess:
+			isStopped = true
+		case traits.PausesProcess:
+			signal = syscall.SIGSTOP
+		}
 	}
-	update := s.reloadFaultFile
-	if s.daemon.Load() == nil {
+	if err := s.switchHost(activeHost); err != nil || isStopped {
+		return err
+	}
+	update := s.reloadInputFiles
+	if daemon := s.daemon.Load(); daemon == nil || daemon.HasExited() {
 		update = s.startDaemon
 	}
 	if err := update(); err != nil {
 		return err
 	}
-	signal := syscall.SIGCONT
-	if slices.ContainsFunc(s.activeFaults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultPause }) {
-		signal = syscall.SIGSTOP
-	}
 	s.daemon.Load().SendSignal(signal)
 	return nil
 }
 
-func (s *Supervisor) reloadFaultFile() error {
-	isChanged, err := s.writeFaultFile()
-	if daemon := s.daemon.Load(); isChanged && daemon != nil {
-		time.Sleep(s.executedAt + signalHandlerDelay - s.shard.Clock.Now())
-		daemon.SendSignal(syscall.SIGUSR1)
+// switchHost kills the daemon of another host than next, and drops the disk of a standby.
+func (s *Supervisor) switchHost(next host) error {
+	previous := s.host
+	if s.host = next; previous != next {
+		s.killDaemon()
+	}
+	if previous == next || previous == primaryHost {
+		return nil
+	}
+	return s.replaceDataDirectory(previous, "")
+}
+
+// writeInputFiles returns the signals that make a daemon read the files that have changed.
+func (s *Supervisor) writeInputFiles() (signals []syscall.Signal, err error) {
+	for signal, write := range map[syscall.Signal]func() (bool, error){syscall.SIGUSR1: s.writeFaultFile, syscall.SIGHUP: s.writeValidatorFile} {
+		if isChanged, err := write(); err != nil {
+			return nil, err
+		} else if isChanged {
+			signals = append(signals, signal)
+		}
+	}
+	return signals, nil
+}
+
+func (s *Supervisor) reloadInputFiles() error {
+	signals, err := s.writeInputFiles()
+	for _, signal := range signals {
+		if daemon := s.daemon.Load(); daemon != nil {
+			time.Sleep(s.executedAt + signalHandlerDelay - s.shard.Clock.Now())
+			daemon.SendSignal(signal)
+		}
 	}
 	return err
 }
@@ -137,7 +183,7 @@ func (s *Supervisor) trackHostOffset(ctx context.Context) {
 			s.mutex.Lock()
 			// In a mass start, a daemon can need longer than signalHandlerDelay. An external full disk fails the write.
 			// The next iteration repeats both cases.
-			if clock.Now() >= s.executedAt+hostOffsetInterval && s.reloadFaultFile() == nil {
+			if clock.Now() >= s.executedAt+hostOffsetInterval && s.reloadInputFiles() == nil {
 				appliedOffset = offset
 			}
 			s.mutex.Unlock()

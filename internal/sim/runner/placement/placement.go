@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // maxServicesPerShard keeps a scenario that is meant for many machines from exhausting the memory of one.
@@ -44,8 +44,8 @@ type Placement struct {
 }
 
 // New places plan on shards.
-func New(plan *scenario.Plan, shards Shards) (*Placement, error) {
-	topology := plan.Scenario.Topology
+func New(runPlan *plan.Plan, shards Shards) (*Placement, error) {
+	topology := runPlan.Scenario.Topology
 	if len(shards.Operators) != topology.MachineCount {
 		return nil, fmt.Errorf("there are %d operator shards, expected topology.machine_count %d", len(shards.Operators), topology.MachineCount)
 	}
@@ -60,13 +60,13 @@ func New(plan *scenario.Plan, shards Shards) (*Placement, error) {
 	}
 	p := &Placement{Reference: shards.Observers[0], ClockSources: map[Address]Address{}, portCounts: map[Address]int{}}
 	p.assignClockSources(shards, topology.SiteCount)
-	for index := range plan.Scenario.TimeServers {
+	for index := range runPlan.Scenario.TimeServers {
 		p.TimeServers = append(p.TimeServers, p.allocatePort(selectShard(shards.Upstreams, index)))
 	}
-	for index := range plan.Upstreams {
+	for index := range runPlan.Upstreams {
 		p.Upstreams = append(p.Upstreams, p.allocatePort(selectShard(shards.Upstreams, index)))
 	}
-	for _, operator := range plan.Operators {
+	for _, operator := range runPlan.Operators {
 		p.Operators = append(p.Operators, p.allocatePort(shards.Operators[operator.Machine]))
 		p.Observers = append(p.Observers, selectShard(shards.Observers, operator.Machine))
 	}

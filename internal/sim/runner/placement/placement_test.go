@@ -7,17 +7,17 @@ import (
 	"strings"
 	"testing"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/test/require"
 )
 
-func expandScenario(t *testing.T, name string) *scenario.Plan {
+func expandScenario(t *testing.T, name string) *plan.Plan {
 	t.Helper()
-	loaded, err := scenario.Load(name)
+	loaded, err := plan.Load(name)
 	require.NoError(t, err)
-	plan, err := scenario.Expand(loaded, 1)
+	p, err := plan.Expand(loaded)
 	require.NoError(t, err)
-	return plan
+	return p
 }
 
 func listAddresses(role string, count int) []Address {
@@ -29,12 +29,12 @@ func listAddresses(role string, count int) []Address {
 }
 
 func TestOperatorsAreObservedFromAnotherShardOfTheirSite(t *testing.T) {
-	plan := expandScenario(t, "bifrost")
+	p := expandScenario(t, "bifrost")
 	operators := listAddresses("operator", 12)
 	for _, observers := range [][]Address{nil, listAddresses("observer", 4), listAddresses("observer", 8)} {
-		placement, err := New(plan, Shards{Operators: operators, Observers: observers})
+		placement, err := New(p, Shards{Operators: operators, Observers: observers})
 		require.NoError(t, err)
-		for index, operator := range plan.Operators {
+		for index, operator := range p.Operators {
 			observer := placement.Observers[index]
 			site := slices.Index(slices.Concat(operators, observers), observer) % 4
 			if observer == placement.Operators[index].Shard || site != operator.Site {

@@ -7,7 +7,7 @@ import (
 	"net"
 	"slices"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // A local run takes its ports from below the ephemeral range, where an outgoing connection could take
@@ -47,10 +47,10 @@ func (p *Placement) ReservePorts(shard Address) (Reservation, error) {
 }
 
 // NewLocal places the whole plan on one loopback shard with free ports, which is its Reference.
-func NewLocal(plan *scenario.Plan) (*Placement, Reservation, error) {
+func NewLocal(p *plan.Plan) (*Placement, Reservation, error) {
 	for attempt := 1; ; attempt++ {
 		shard := Address{Host: "127.0.0.1", Port: minLocalBasePort + rand.IntN(localBasePortCount)}
-		placement, err := New(plan, Shards{Operators: slices.Repeat([]Address{shard}, plan.Scenario.Topology.MachineCount)})
+		placement, err := New(p, Shards{Operators: slices.Repeat([]Address{shard}, p.Scenario.Topology.MachineCount)})
 		if err != nil {
 			return nil, nil, err
 		}

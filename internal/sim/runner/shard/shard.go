@@ -4,28 +4,26 @@ package shard
 import (
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/placement"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 	"bifrost.internal/dutyd/internal/sim/runner/truetime"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // MaxEventSize is the size in bytes of the largest encoded event that the runner reads.
 const MaxEventSize = 256 << 20
 
-// Recorder receives observations. Append is safe for concurrent use and does not retain the record.
-type Recorder interface {
-	Append(record history.Record)
-}
-
 // Shard is the part of a run that one dutysim process executes. A run on one machine has one shard.
 type Shard struct {
-	Plan      *scenario.Plan
+	Plan *plan.Plan
+	// Chain and Clock are set once the genesis time is fixed.
+	Chain     *beacontest.Chain
+	Clock     *truetime.Clock
 	Placement *placement.Placement
 	Address   placement.Address
-	Clock     *truetime.Clock
-	Recorder  Recorder
+	Recorder  history.Recorder
 	Processes *process.Group
 	// StartedAt is the time since genesis at which this process started the shard.
 	StartedAt time.Duration

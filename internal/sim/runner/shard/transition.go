@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // Transition is the start or the end of a fault.
@@ -18,28 +18,30 @@ type Transition struct {
 	IsEnd      bool
 }
 
-// listTransitions returns the future transitions of one component's faults in order, without external faults.
-func (s *Shard) listTransitions(class scenario.TargetClass, target int) []Transition {
+// listTransitions returns the transitions of one component's faults in order, without external faults.
+// A shard that resumes a run omits the past ones. For any other, those before the launch time are due at it.
+func (s *Shard) listTransitions(class plan.TargetClass, target int) []Transition {
 	var transitions []Transition
+	launchTime := s.Plan.Scenario.GetLaunchTime()
 	for index, fault := range s.Plan.Faults {
 		if fault.Kind.GetTargetClass() == class && fault.HasTarget(target) && !fault.External {
-			transitions = append(transitions, Transition{fault.Start, index, false}, Transition{fault.End, index, true})
+			transitions = append(transitions, Transition{max(fault.Start, launchTime), index, false}, Transition{max(fault.End, launchTime), index, true})
 		}
 	}
 	slices.SortStableFunc(transitions, func(a, b Transition) int { return cmp.Compare(a.At, b.At) })
-	return slices.DeleteFunc(transitions, func(transition Transition) bool { return transition.At <= s.StartedAt })
+	return slices.DeleteFunc(transitions, func(transition Transition) bool { return transition.At < s.StartedAt })
 }
 
 // ListActiveFaults returns the faults that the runner applies to one component at sinceGenesis.
-func (s *Shard) ListActiveFaults(class scenario.TargetClass, target int, sinceGenesis time.Duration) []scenario.Fault {
-	return slices.DeleteFunc(s.Plan.ListFaults(class, target), func(fault scenario.Fault) bool {
+func (s *Shard) ListActiveFaults(class plan.TargetClass, target int, sinceGenesis time.Duration) []plan.Fault {
+	return slices.DeleteFunc(s.Plan.ListFaults(class, target), func(fault plan.Fault) bool {
 		return fault.External || !fault.IsActive(sinceGenesis)
 	})
 }
 
 // RunTransitions calls apply at each transition of one component and records it. It returns when there is
 // no further transition, apply fails or ctx is cancelled.
-func (s *Shard) RunTransitions(ctx context.Context, class scenario.TargetClass, target int, apply func(Transition) error) error {
+func (s *Shard) RunTransitions(ctx context.Context, class plan.TargetClass, target int, apply func(Transition) error) error {
 	for _, transition := range s.listTransitions(class, target) {
 		if !s.Clock.WaitUntil(ctx, transition.At) {
 			break
@@ -47,7 +49,7 @@ func (s *Shard) RunTransitions(ctx context.Context, class scenario.TargetClass, 
 		if err := apply(transition); err != nil {
 			return fmt.Errorf("apply %v: %w", s.Plan.Faults[transition.FaultIndex], err)
 		}
-		s.Recorder.Append(&history.Fault{Index: transition.FaultIndex, At: s.Clock.Now(), IsEnd: transition.IsEnd})
+		s.Recorder.Append(&history.Fault{Index: transition.FaultIndex, Target: target, At: s.Clock.Now(), IsEnd: transition.IsEnd})
 	}
 	return nil
 }

@@ -9,17 +9,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/placement"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 const adminTimeout = 5 * time.Second
@@ -37,7 +35,7 @@ func RunBeaconNode(ctx context.Context, localShard *shard.Shard, index int) erro
 	if err := s.reconcileNode(shard.Transition{At: localShard.StartedAt}); err != nil {
 		return err
 	}
-	if err := localShard.RunTransitions(ctx, scenario.TargetUpstream, index, s.reconcileNode); err != nil {
+	if err := localShard.RunTransitions(ctx, plan.TargetUpstream, index, s.reconcileNode); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -46,8 +44,8 @@ func RunBeaconNode(ctx context.Context, localShard *shard.Shard, index int) erro
 
 // reconcileNode starts or stops the process. The node applies the fault modes in its configuration by itself.
 func (s *beaconSupervisor) reconcileNode(transition shard.Transition) error {
-	faults := s.shard.ListActiveFaults(scenario.TargetUpstream, s.index, transition.At)
-	if slices.ContainsFunc(faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultUpstreamDown }) {
+	faults := s.shard.ListActiveFaults(plan.TargetUpstream, s.index, transition.At)
+	if slices.ContainsFunc(faults, func(fault plan.Fault) bool { return fault.Kind == plan.FaultUpstreamDown }) {
 		return s.stopNode()
 	}
 	if s.node != nil {
@@ -85,35 +83,10 @@ func (s *beaconSupervisor) getLocalAddress(localHost string) placement.Address {
 	return address
 }
 
-func (s *beaconSupervisor) buildConfig() beaconnode.Config {
-	plan, clock := s.shard.Plan, s.shard.Clock
-	nodeClock, genesisTime := plan.Upstreams[s.index].Clock, clock.GetGenesisTime()
-	config := beaconnode.Config{
-		Chain:           plan.NewChainConfig(genesisTime),
-		Seed:            plan.Seed*uint64(len(plan.Upstreams)) + uint64(s.index),
-		HostClockOffset: -clock.GetHostOffset(),
-		ClockOffset:     nodeClock.GetErrorAfter(clock.Now() - plan.Scenario.GetLaunchTime()),
-		ClockRatePPM:    nodeClock.RatePPM,
-		LatencyP50:      plan.Scenario.Upstreams.LatencyP50,
-		LatencyP99:      plan.Scenario.Upstreams.LatencyP99,
-		Capacity:        beaconnode.Capacity{RequestsPerSecond: plan.Scenario.Upstreams.Capacity},
-	}
-	for _, fault := range plan.ListFaults(scenario.TargetUpstream, s.index) {
-		if fault.Kind == scenario.FaultUpstream {
-			config.Faults = append(config.Faults, convertFault(fault, genesisTime))
-		}
-	}
+func (s *beaconSupervisor) buildConfig() beacontest.Config {
+	config := beacontest.Config{Chain: s.shard.Plan.NewChainConfig(s.shard.Clock.GetGenesisTime()), NodeConfig: s.shard.Plan.NewNodeConfig(s.index)}
+	config.HostClockOffset = -s.shard.Clock.GetHostOffset()
 	return config
-}
-
-func convertFault(fault scenario.Fault, genesisTime time.Time) beaconnode.Fault {
-	converted := beaconnode.Fault{
-		Kind: beaconnode.FaultKind(fault.Mode), Start: genesisTime.Add(fault.Start), End: genesisTime.Add(fault.End),
-	}
-	if statusCode, err := strconv.Atoi(strings.TrimPrefix(fault.Mode, "error_")); err == nil {
-		converted.Kind, converted.StatusCode = beaconnode.FaultError, statusCode
-	}
-	return converted
 }
 
 func (s *beaconSupervisor) stopNode() error {
@@ -136,14 +109,12 @@ func (s *beaconSupervisor) recordRequestCounts() error {
 	if err != nil {
 		return err
 	}
-	var counts []beaconnode.RequestCount
+	var counts []beacontest.RequestCount
 	if err := json.Unmarshal(body, &counts); err != nil {
 		return err
 	}
 	for _, count := range counts {
-		record := history.UpstreamRequests{
-			Upstream: s.index, At: time.Unix(count.UnixSecond, 0).Sub(s.shard.Clock.GetGenesisTime()), RejectedCount: int64(count.RejectedCount),
-		}
+		record := history.UpstreamRequests{Upstream: s.index, At: count.At, RejectedCount: int64(count.RejectedCount)}
 		for _, requestCount := range count.Requests {
 			record.RequestCount += int64(requestCount)
 		}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/ntpserver"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 // RunTimeServer serves the plan's time server at index until ctx is cancelled.
@@ -14,14 +14,14 @@ func RunTimeServer(ctx context.Context, localShard *shard.Shard, index int) erro
 	server, err := ntpserver.Start(ntpserver.Config{
 		ListenAddress: localShard.Placement.TimeServers[index].Address.GetListenAddress(),
 		Now:           localShard.Clock.GetTime,
-		Seed:          localShard.Plan.Seed + uint64(index),
+		Seed:          localShard.Plan.Scenario.Seed + uint64(index),
 		Behavior:      computeBehavior(localShard, index, localShard.StartedAt),
 	})
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	err = localShard.RunTransitions(ctx, scenario.TargetTimeServer, index, func(transition shard.Transition) error {
+	err = localShard.RunTransitions(ctx, plan.TargetTimeServer, index, func(transition shard.Transition) error {
 		server.SetBehavior(computeBehavior(localShard, index, transition.At))
 		return nil
 	})
@@ -34,9 +34,9 @@ func computeBehavior(localShard *shard.Shard, index int, sinceGenesis time.Durat
 	behavior := ntpserver.Behavior{
 		Error: config.Error, RequestDelay: config.RequestDelay, ResponseDelay: config.ResponseDelay, LossProbability: config.LossProbability,
 	}
-	for _, fault := range localShard.ListActiveFaults(scenario.TargetTimeServer, index, sinceGenesis) {
+	for _, fault := range localShard.ListActiveFaults(plan.TargetTimeServer, index, sinceGenesis) {
 		behavior.Error += fault.Step
-		if fault.Kind == scenario.FaultTimeServerDown {
+		if fault.Kind == plan.FaultTimeServerDown {
 			behavior.LossProbability = 1
 		}
 	}

@@ -3,7 +3,7 @@ package workload
 import (
 	"bytes"
 
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 const (
@@ -32,12 +32,12 @@ func newFrameBuffers(eventSize int) frameBuffers {
 }
 
 // estimateEventSize returns the expected size of the subscriber's largest event. Buffers grow for a larger one.
-func estimateEventSize(plan *scenario.Plan, subscriber *scenario.Subscriber) int {
-	validatorCount := plan.Operators[subscriber.Operator].ValidatorCount
-	if subscriber.Cluster != scenario.AllClusters {
-		validatorCount = plan.Clusters[subscriber.Cluster].ValidatorCount
+func estimateEventSize(p *plan.Plan, subscriber *plan.Subscriber) int {
+	validatorCount := p.Operators[subscriber.Operator].ValidatorCount
+	if subscriber.Cluster != plan.AllClusters {
+		validatorCount = p.Clusters[subscriber.Cluster].ValidatorCount
 	}
-	config := plan.Scenario
+	config := p.Scenario
 	attesterCount := validatorCount / int(config.Chain.SlotsPerEpoch)
 	syncMemberCount := validatorCount * int(config.Chain.SyncCommitteeSize) / config.Topology.ValidatorCount
 	return eventHeaderSize + max(attesterCount, syncMemberCount)*dutySize

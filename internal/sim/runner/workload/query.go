@@ -22,11 +22,8 @@ const (
 
 // RunQueries sends the queries for the operators that this shard observes. The loop is open: each query
 // is sent at its scheduled time, however many earlier ones are unanswered.
-func RunQueries(ctx context.Context, localShard *shard.Shard) error {
-	generator, err := newQueryGenerator(localShard.Plan, localShard.Clock.GetGenesisTime())
-	if err != nil {
-		return err
-	}
+func RunQueries(ctx context.Context, localShard *shard.Shard) {
+	generator := newQueryGenerator(localShard.Plan, localShard.Chain)
 	transport := &http.Transport{
 		DialContext: (&net.Dialer{Timeout: queryTimeout}).DialContext, MaxIdleConnsPerHost: maxIdleConnectionsPerOperator, DisableCompression: true,
 	}
@@ -48,7 +45,6 @@ func RunQueries(ctx context.Context, localShard *shard.Shard) error {
 			localShard.Recorder.Append(&record)
 		})
 	}
-	return nil
 }
 
 func sendQuery(ctx context.Context, localShard *shard.Shard, transport http.RoundTripper, query *history.Query) error {

@@ -4,36 +4,32 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// queryRandomStream differs from the streams that scenario.Expand uses.
+// queryRandomStream differs from the streams that plan.Expand uses.
 const queryRandomStream = 100
 
 // queryGenerator draws the Poisson sequence of a whole run's queries. Every shard draws the same sequence.
 type queryGenerator struct {
-	plan            *scenario.Plan
-	chain           *chain.Chain
+	plan            *plan.Plan
+	chain           *beacontest.Chain
 	random          *rand.Rand
-	popularity      scenario.Zipf
+	popularity      plan.Zipf
 	validatorByRank []int
 	scheduledAt     time.Duration
 }
 
-func newQueryGenerator(plan *scenario.Plan, genesisTime time.Time) (*queryGenerator, error) {
-	groundTruth, err := chain.New(plan.NewChainConfig(genesisTime))
-	if err != nil {
-		return nil, err
-	}
-	random := rand.New(rand.NewPCG(plan.Seed, queryRandomStream))
-	validatorCount := plan.Scenario.Topology.ValidatorCount
+func newQueryGenerator(p *plan.Plan, chain *beacontest.Chain) *queryGenerator {
+	random := rand.New(rand.NewPCG(p.Scenario.Seed, queryRandomStream))
+	validatorCount := p.Scenario.Topology.ValidatorCount
 	return &queryGenerator{
-		plan: plan, chain: groundTruth, random: random, scheduledAt: plan.Scenario.GetLaunchTime(),
-		popularity: scenario.NewZipf(validatorCount, plan.Scenario.Queries.KeySkew), validatorByRank: random.Perm(validatorCount),
-	}, nil
+		plan: p, chain: chain, random: random, scheduledAt: p.Scenario.GetLaunchTime(),
+		popularity: plan.NewZipf(validatorCount, p.Scenario.Queries.KeySkew), validatorByRank: random.Perm(validatorCount),
+	}
 }
 
 // drawQuery returns the next query. It reports false after the last checked slot.
@@ -46,7 +42,7 @@ func (g *queryGenerator) drawQuery() (history.Query, bool) {
 	g.scheduledAt += time.Duration(gapSeconds * float64(time.Second))
 	validator := duty.ValidatorIndex(g.validatorByRank[g.popularity.DrawRank(g.random)])
 	query := history.Query{
-		Operator:       g.plan.Clusters[g.plan.GetClusterIndex(validator)].Operators[g.random.IntN(scenario.SeatCount)],
+		Operator:       g.plan.Clusters[g.plan.GetClusterIndex(validator)].Operators[g.random.IntN(plan.SeatCount)],
 		Type:           duty.Attester,
 		Slot:           config.GetSlotAt(g.scheduledAt),
 		Validator:      validator,
@@ -69,7 +65,7 @@ func (g *queryGenerator) drawQuery() (history.Query, bool) {
 // With random slots alone, nearly every answer would be "not assigned".
 func (g *queryGenerator) findAttesterSlot(query history.Query) duty.Slot {
 	epoch := g.chain.GetEpoch(query.Slot)
-	root := g.chain.GetCanonicalRoot(duty.Attester, epoch, g.chain.GetSlotStart(0).Add(query.ScheduledAt))
-	committee, _ := g.chain.GetDuties(duty.Attester, epoch, root).GetCommittee(query.Validator) // Every validator is active.
-	return committee.Slot
+	root := g.chain.GetCanonicalRoot(duty.Attester, epoch, query.ScheduledAt)
+	committee, _ := g.chain.GetDuties(duty.Attester, epoch, root).GetCommittee(query.Validator)
+	return max(committee.Slot, g.chain.GetFirstSlot(epoch)) // An inactive validator has no committee.
 }

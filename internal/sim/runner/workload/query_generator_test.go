@@ -6,19 +6,21 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/scenario"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestQueriesHaveTheConfiguredRateAndHotKeys(t *testing.T) {
 	for override, expectedCount := range map[string]int{"queries.rate=0": 0, "queries.rate=500": 21_500} {
-		config, err := scenario.Load("demo", override)
+		config, err := plan.Load("demo", override)
 		require.NoError(t, err)
-		plan, err := scenario.Expand(config, 1)
+		p, err := plan.Expand(config)
 		require.NoError(t, err)
-		generator, err := newQueryGenerator(plan, time.Unix(1_000_000, 0))
+		chain, err := beacontest.NewChain(p.NewChainConfig(time.Unix(1_000_000, 0)))
 		require.NoError(t, err)
+		generator := newQueryGenerator(p, chain)
 		queryCount, countByValidator := 0, map[duty.ValidatorIndex]int{0: 0}
 		for query, ok := generator.drawQuery(); ok; query, ok = generator.drawQuery() {
 			queryCount++

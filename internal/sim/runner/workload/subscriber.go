@@ -14,8 +14,8 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
-	"bifrost.internal/dutyd/internal/sim/scenario"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 )
 
 type subscriber struct {
-	scenario.Subscriber
+	plan.Subscriber
 	shard   *shard.Shard
 	index   int
 	frames  frameQueue
@@ -75,7 +75,7 @@ func (s *subscriber) receiveFrames(ctx context.Context) {
 			reconnectDelay = minReconnectDelay
 		}
 		connectTime = clock.Now() + reconnectDelay
-		if s.Behavior == scenario.BehaviorReconnecting && s.isPauseDue() {
+		if s.Behavior == plan.BehaviorReconnecting && s.isPauseDue() {
 			s.pauseReading(ctx)
 		}
 	}
@@ -96,7 +96,7 @@ func (s *subscriber) readConnection(ctx context.Context, transport http.RoundTri
 		s.cursor = received.id
 		s.frames.pushFrame(received)
 		if s.isPauseDue() {
-			if s.Behavior == scenario.BehaviorReconnecting {
+			if s.Behavior == plan.BehaviorReconnecting {
 				return
 			}
 			s.pauseReading(ctx)
@@ -122,14 +122,14 @@ func (s *subscriber) getCatchUpTime() time.Duration {
 }
 
 func (s *subscriber) buildURL() string {
-	plan := s.shard.Plan
+	p := s.shard.Plan
 	parameters := url.Values{
 		"subscriber":  {s.Name},
-		"from_slot":   {strconv.FormatUint(plan.Scenario.FirstSlot, 10)},
-		"definitions": {strconv.FormatBool(plan.Scenario.Subscribers.Definitions)},
+		"from_slot":   {strconv.FormatUint(p.Scenario.FirstSlot, 10)},
+		"definitions": {strconv.FormatBool(p.Scenario.Subscribers.Definitions)},
 	}
-	if s.Cluster != scenario.AllClusters {
-		parameters.Set("cluster", plan.Clusters[s.Cluster].Name)
+	if s.Cluster != plan.AllClusters {
+		parameters.Set("cluster", p.Clusters[s.Cluster].Name)
 	}
 	return s.shard.Placement.Operators[s.Operator].Address.GetURL() + "/v1/events?" + parameters.Encode()
 }
@@ -140,7 +140,7 @@ func (s *subscriber) dialOperator(ctx context.Context, network, address string) 
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: time.Second, Count: 2},
 	}
 	connection, err := dialer.DialContext(ctx, network, address)
-	if err != nil || s.Behavior != scenario.BehaviorSlow && s.Behavior != scenario.BehaviorStalling {
+	if err != nil || s.Behavior != plan.BehaviorSlow && s.Behavior != plan.BehaviorStalling {
 		return connection, err
 	}
 	if err := connection.(*net.TCPConn).SetReadBuffer(laggingReceiveBufferSize); err != nil {
