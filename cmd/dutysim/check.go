@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/report"
-	"bifrost.internal/dutyd/internal/sim/scenariocheck"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -30,7 +30,7 @@ func newCheckCommand() *cobra.Command {
 
 // checkHistories writes both reports, prints the summary, and returns an error if the run has a violation.
 func checkHistories(output io.Writer, directories []string, outputDirectory string) error {
-	result, err := scenariocheck.Check(directories...)
+	result, err := checker.CheckFiles(directories...)
 	if err != nil {
 		return err
 	}
