@@ -37,9 +37,9 @@ test-experiments:
 test-mutation:
 	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
 
-SEED_COUNT ?= 10100
+SEED_COUNT ?= 10000
 simulate:
-	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000
+	go run ./internal/sim/seeds run --count $(SEED_COUNT) --slots 1000
 
 # The default unpacks Debian's package without installing it, so that no time service starts on this host.
 CHRONYD ?= bin/chrony/usr/sbin/chronyd

@@ -6,32 +6,32 @@ import (
 	"time"
 )
 
-// eventQueue is virtual true time and the actions that wait for it. Actions of one instant run in FIFO order.
+// eventQueue is virtual true time since genesis and the actions that wait for it. Those of one instant run in FIFO order.
 type eventQueue struct {
-	now     time.Time
-	elapsed time.Duration
+	now time.Duration
 	// actions is sorted latest first. Most insertions are near its end, so they move few elements.
 	actions []timedAction
 }
 
 type timedAction struct {
-	elapsed time.Duration
-	run     func()
+	at  time.Duration
+	run func()
 }
 
-func (q *eventQueue) scheduleAfter(delay time.Duration, run func()) {
-	elapsed := q.elapsed + max(delay, 0)
-	index := sort.Search(len(q.actions), func(index int) bool { return q.actions[index].elapsed <= elapsed })
-	q.actions = slices.Insert(q.actions, index, timedAction{elapsed, run})
+func (q *eventQueue) scheduleAt(at time.Duration, run func()) {
+	at = max(at, q.now)
+	index := sort.Search(len(q.actions), func(index int) bool { return q.actions[index].at <= at })
+	q.actions = slices.Insert(q.actions, index, timedAction{at, run})
 }
 
-func (q *eventQueue) scheduleAt(instant time.Time, run func()) {
-	q.scheduleAfter(instant.Sub(q.now), run)
-}
-
-func (q *eventQueue) runNextAction() {
-	next := q.actions[len(q.actions)-1]
-	q.actions = q.actions[:len(q.actions)-1]
-	q.now, q.elapsed = q.now.Add(next.elapsed-q.elapsed), next.elapsed
+// runNextAction runs the earliest action. If none precedes end, it advances the time to end.
+func (q *eventQueue) runNextAction(end time.Duration) {
+	last := len(q.actions) - 1
+	if last < 0 || q.actions[last].at >= end {
+		q.now = end
+		return
+	}
+	next := q.actions[last]
+	q.actions, q.now = q.actions[:last], next.at
 	next.run()
 }

@@ -1,114 +1,184 @@
 package deterministic
 
 import (
-	"math"
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/test/require"
 )
 
-// startRequestCount is genesis, spec, health and a probe for each upstream, a lookup, the sync committee and four duty sets.
-const startRequestCount = 4*upstreamsPerSeat + 6
+var runsFleetSweep = flag.Bool("fleet-sweep", false, "print the fleet's figures at each capacity and latency")
 
-var smallFleet = fleetConfig{upstreamCount: 2, seatsPerUpstream: 125}
+const (
+	fleetProcessCount = 256
+	// In scenarios/per-seat.yaml, each upstream serves 2,000 requests/s and is the first choice of 1,250 processes.
+	// fleetRoundTime is the time in which its upstreams serve one request of every process.
+	fleetRoundTime = 1250 * time.Second / 2000
+	// startRequestCount is genesis, spec, the head and a probe for two upstreams, a lookup, the sync committee and four sets.
+	startRequestCount = 4*2 + 6
+	reorgRequestCount = 4
+	samplingInterval  = 50 * time.Millisecond
+	// The fleet starts in the second half of an epoch, so it needs two epochs at once. The reorg changes both.
+	fleetFirstSlot, fleetReorgSlot = 114, 177
+)
 
-func newFleetScenario(slotCount int) *Scenario {
-	s := NewScenario(1, 2*time.Second, slotCount)
-	s.HasSlowNetwork = true
-	s.Chain.ValidatorCount, s.Chain.GloasEpoch = fleetValidatorCount, duty.FarFutureEpoch
-	s.Chain.EpochsPerSyncPeriod = 256
-	s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0.03, 0.05
-	s.Start = s.Chain.GenesisTime.Add(3 * s.getEpochDuration())
-	return s
+// fleetConfig scales scenarios/per-seat.yaml down to two upstreams.
+type fleetConfig struct {
+	// capacityPercent 0 is unlimited.
+	capacityPercent        int
+	latencyP50, latencyP99 time.Duration
+	// queueLength 0 is the same share per process as in that scenario.
+	queueLength int
 }
 
-// assertResolveCost compares times, measured from start, with the requestCount requests that each process needs.
-func (f *fleet) assertResolveCost(t *testing.T, start time.Time, times []time.Duration, requestCount int) {
+var defaultFleet = fleetConfig{capacityPercent: 100, latencyP50: 150 * time.Millisecond, latencyP99: 3 * time.Second}
+
+// resolveCost describes a start or a reorg.
+type resolveCost struct {
+	// times holds, for the current and the next epoch, the sorted times until each process first resolved it.
+	times              [2][]time.Duration
+	requestsPerProcess float64
+}
+
+func (c resolveCost) getPercentile(epochOffset, percent int) time.Duration {
+	return c.times[epochOffset][(fleetProcessCount-1)*percent/100]
+}
+
+func (c resolveCost) String() string {
+	return fmt.Sprintf("current epoch p50 %.2f p99 %.2f s, next epoch p99 %.2f s, %.1f requests per process",
+		c.getPercentile(0, 50).Seconds(), c.getPercentile(0, 99).Seconds(), c.getPercentile(1, 99).Seconds(), c.requestsPerProcess)
+}
+
+func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
 	t.Helper()
-	floor, p99 := time.Duration(requestCount)*fleetRoundTime, times[len(f.seats)*99/100]
-	total, _ := f.countRequests(start, times[len(f.seats)-1])
-	t.Logf("capacity floor %s, p50 %s, p99 %s, maximum %s, %.1f requests per process", floor, times[len(f.seats)/2], p99, times[len(f.seats)-1], float64(total)/float64(len(f.seats)))
-	if limit := floor * 3 / 2; p99 > limit {
-		t.Errorf("p99 resolve time is %s, expected at most %s", p99, limit)
+	scenario := parseScenario(t, `{seed: %d, first_slot: %d, slot_count: 80, warmup: 1s, queries: {rate: 0}, chain: {sync_committee_size: 16},
+		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
+		upstreams: {count: 2, per_operator: 2, latency_p50: %s, latency_p99: %s}, faults: [{kind: reorg, slot: %d, offset: 1900ms, depth: 54}]}`,
+		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, config.latencyP50, config.latencyP99, fleetReorgSlot)
+	capacity := beacontest.Capacity{
+		RequestsPerSecond: float64(config.capacityPercent) / 100 * fleetProcessCount / 2 / fleetRoundTime.Seconds(),
+		QueueLength:       max(config.queueLength, 1024*fleetProcessCount/2/1250),
 	}
-	if limit := 7 * requestCount * len(f.seats) / 2; total > limit {
-		t.Errorf("the fleet sent %d requests, expected at most %d", total, limit)
-	}
+	scenario.Upstreams.Nodes = []beacontest.NodeConfig{{Capacity: capacity, ClockOffset: -300 * time.Millisecond}, {Capacity: capacity, ClockOffset: 300 * time.Millisecond}}
+	return startSimulation(t, scenario)
 }
 
-// newStartingFleet starts in the second half of an epoch, as scenarios/per-seat.yaml does, so both epochs are needed at once.
-func newStartingFleet(t *testing.T) *fleet {
+// isResolved reports whether the process answers for the epoch's proposals, attestations and sync messages under the
+// canonical roots.
+func (p *process) isResolved(epoch duty.Epoch) bool {
+	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}, func(dutyType duty.Type) bool {
+		result := p.actor.QueryDuties(dutyType, p.chain.GetFirstSlot(epoch), "")
+		return result.Status == duty.Unresolved || dutyType != duty.SyncMessage && result.DependentRoot != p.chain.GetCanonicalRoot(dutyType, epoch, p.now)
+	})
+}
+
+func (s *simulation) countRequests() (total int) {
+	for _, count := range s.requestCounts {
+		total += count
+	}
+	return total
+}
+
+// measureResolveCost runs until every process has resolved the current and the next epoch, or for 60 s. An epoch that
+// ends meanwhile is replaced by the one in progress.
+func (s *simulation) measureResolveCost(t *testing.T) (cost resolveCost) {
 	t.Helper()
-	s := newFleetScenario(20)
-	s.Start = s.Start.Add(19 * s.Chain.SlotDuration)
-	return newFleet(t, s, smallFleet)
+	const timeout = time.Minute
+	start, epoch := s.now, s.chain.GetEpoch(s.chain.GetSlot(s.now))
+	clear(s.requestCounts)
+	pending := [2][]*operator{slices.Clone(s.operators), slices.Clone(s.operators)}
+	for len(pending[0])+len(pending[1]) > 0 {
+		require.NoError(t, s.runUntil(s.now+samplingInterval))
+		for offset := range pending {
+			pending[offset] = slices.DeleteFunc(pending[offset], func(o *operator) bool {
+				isDone := s.now >= start+timeout || o.process.isResolved(max(epoch+duty.Epoch(offset), s.chain.GetEpoch(s.chain.GetSlot(s.now))))
+				if isDone {
+					cost.times[offset] = append(cost.times[offset], s.now-start)
+				}
+				return isDone
+			})
+		}
+	}
+	cost.requestsPerProcess = float64(s.countRequests()) / fleetProcessCount
+	return cost
 }
 
-func TestFleetStartsWithoutRetryStorm(t *testing.T) {
-	f := newStartingFleet(t)
-	for _, times := range f.measureResolveTimes(24 * time.Second) {
-		f.assertResolveCost(t, f.scenario.Start, times, startRequestCount)
+func measureFleet(t *testing.T, config fleetConfig, seed int) (start, reorg resolveCost) {
+	t.Helper()
+	s := newFleet(t, config, seed)
+	start = s.measureResolveCost(t)
+	require.NoError(t, s.runUntil(s.plan.Faults[0].Start))
+	reorg = s.measureResolveCost(t)
+	t.Logf("capacity %d%%, latency p50 %s p99 %s, seed %d\nstart: %s\nreorg: %s", config.capacityPercent, config.latencyP50, config.latencyP99, seed, start, reorg)
+	return start, reorg
+}
+
+// checkCost compares cost with the requestCount requests that each process needs.
+func checkCost(name string, cost resolveCost, requestCount int) error {
+	floor := time.Duration(requestCount) * fleetRoundTime
+	if p99 := max(cost.getPercentile(0, 99), cost.getPercentile(1, 99)); p99 > floor*3/2 || cost.requestsPerProcess > 3.5*float64(requestCount) {
+		return fmt.Errorf("%s: %s; expected a p99 of at most %s and at most %.0f requests", name, cost, floor*3/2, 3.5*float64(requestCount))
 	}
+	return nil
+}
+
+func TestFleetStartsAndRefetchesWithoutRetryStorm(t *testing.T) {
+	t.Parallel()
+	start, reorg := measureFleet(t, defaultFleet, 1)
+	err := errors.Join(checkCost("start", start, startRequestCount), checkCost("reorg", reorg, reorgRequestCount))
+	if current, next := reorg.getPercentile(0, 50), reorg.getPercentile(1, 50); current+fleetRoundTime > next {
+		err = errors.Join(err, fmt.Errorf("median resolve times are %s for the current epoch and %s for the next, expected at least %s between them", current, next, fleetRoundTime))
+	}
+	reportError(t, err)
 }
 
 // Hedges can keep such a queue longer than a lease, and then no probe verifies anything.
 func TestFleetStartsIfUpstreamsNeverReject(t *testing.T) {
-	f := newStartingFleet(t)
-	f.queueLength = math.MaxInt32
-	for offset, times := range f.measureResolveTimes(30 * time.Second) {
-		if limit := 2 * startRequestCount * fleetRoundTime; times[len(f.seats)-1] > limit {
-			t.Errorf("epoch offset %d: a process is unresolved after %s, expected at most %s", offset, times[len(f.seats)-1], limit)
-		}
+	t.Parallel()
+	config := defaultFleet
+	config.queueLength = 1 << 30
+	start := newFleet(t, config, 1).measureResolveCost(t)
+	var err error
+	if last, limit := max(start.getPercentile(0, 100), start.getPercentile(1, 100)), 2*startRequestCount*fleetRoundTime; last > limit {
+		err = fmt.Errorf("a process is unresolved after %s, expected at most %s", last, limit)
 	}
+	reportError(t, err)
 }
 
-func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
-	s := newFleetScenario(64)
-	f := newFleet(t, s, smallFleet)
-	start := s.Start.Add(s.getEpochDuration())
-	for f.runUntil(start); f.now.Sub(start) < s.getEpochDuration(); f.runUntil(f.now.Add(maxEventDelay)) {
-		for index, member := range f.seats {
-			if !member.isResolved(4) {
-				t.Fatalf("process %d is unresolved %s into the epoch", index, f.now.Sub(start))
+func TestReorgReachesFreshAnswersWithinASecondAtATailLatencyOfThree(t *testing.T) {
+	t.Parallel()
+	config := defaultFleet
+	config.capacityPercent = 0
+	var err error
+	if _, reorg := measureFleet(t, config, 1); reorg.getPercentile(0, 99) > time.Second {
+		err = fmt.Errorf("%s; expected a p99 of at most 1 s for the current epoch", reorg)
+	}
+	reportError(t, err)
+}
+
+func TestFleetSweep(t *testing.T) {
+	if !*runsFleetSweep {
+		t.Skip("set -fleet-sweep")
+	}
+	var configs []fleetConfig
+	for _, percent := range []int{50, 80, 100, 200, 0} {
+		configs = append(configs, fleetConfig{capacityPercent: percent, latencyP50: defaultFleet.latencyP50, latencyP99: defaultFleet.latencyP99})
+	}
+	for _, latency := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond, 900 * time.Millisecond, 3 * time.Second} {
+		configs = append(configs, fleetConfig{capacityPercent: 100, latencyP50: latency, latencyP99: latency})
+	}
+	for _, config := range configs {
+		t.Run(fmt.Sprintf("%d%% %s", config.capacityPercent, config.latencyP50), func(t *testing.T) {
+			t.Parallel()
+			for seed := range 3 {
+				measureFleet(t, config, seed)
 			}
-		}
-	}
-	total, maximum := f.countRequests(start, s.getEpochDuration())
-	if mean := total / int(s.getEpochDuration().Seconds()); maximum > 3*mean || mean > len(f.seats) {
-		t.Errorf("requests per second: maximum %d and mean %d, expected at most 3 times the mean and at most %d", maximum, mean, len(f.seats))
-	}
-}
-
-// newReorganizedFleet returns a fleet at the instant of a reorg that changes both of its epochs.
-func newReorganizedFleet(t *testing.T, config fleetConfig) *fleet {
-	t.Helper()
-	s := newFleetScenario(28)
-	s.Start = s.Start.Add(69 * s.Chain.SlotDuration)
-	reorgTime := s.Start.Add(12*s.Chain.SlotDuration - 100*time.Millisecond)
-	s.Chain.Reorgs = []chain.Reorg{{Time: reorgTime, Depth: 54}}
-	f := newFleet(t, s, config)
-	f.runUntil(reorgTime)
-	return f
-}
-
-func TestFleetRefetchesInTimeBesideALossyUpstream(t *testing.T) {
-	f := newReorganizedFleet(t, fleetConfig{upstreamCount: 8, seatsPerUpstream: 250, lossProbability: 0.05})
-	for offset, times := range f.measureResolveTimes(6 * time.Second) {
-		last, limit := times[len(times)-1], 4*fleetRoundTime*3/2
-		if t.Logf("epoch offset %d: p50 %s, maximum %s", offset, times[len(times)/2], last); last > limit {
-			t.Errorf("epoch offset %d: a process is unresolved after %s, expected at most %s", offset, last, limit)
-		}
-	}
-}
-
-func TestFleetRefetchesCurrentEpochFirst(t *testing.T) {
-	f := newReorganizedFleet(t, smallFleet)
-	reorgTime := f.now
-	times := f.measureResolveTimes(20 * time.Second)
-	f.assertResolveCost(t, reorgTime, times[1], 4)
-	if current, next := times[0][len(f.seats)/2], times[1][len(f.seats)/2]; current+fleetRoundTime > next {
-		t.Errorf("median resolve times are %s for the current epoch and %s for the next, expected at least %s between them", current, next, fleetRoundTime)
+		})
 	}
 }

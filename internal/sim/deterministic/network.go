@@ -1,126 +1,128 @@
 package deterministic
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/adapter"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/history"
 )
 
-// network holds a process's connections. Its slices have an element per upstream.
+const maxEventDelay = 50 * time.Millisecond
+
+// network holds a process's connections. Upstreams are positions in its own list.
 type network struct {
-	inFlight map[uint64]bool
-	streams  []*stream
-	received []receivedEvents
-	// isIdentified is true once the process has received the upstream's identity. Until then its events are no votes.
-	isIdentified []bool
-	// wasSlow holds the requests whose last attempt exceeded latencyProfile.fairnessLimit.
-	wasSlow map[requestKey]bool
+	requests map[uint64]*call
+	streams  map[int]*call
+	// notices holds the last recorded root by upstream, boundary and channel.
+	notices map[history.Notice]duty.Root
 }
 
-// requestKey identifies the attempts that ask for the same information.
 type requestKey struct {
-	kind     exchange.RequestKind
-	endpoint dutyset.Endpoint
 	upstream int
-	epoch    duty.Epoch
+	kind     exchange.RequestKind
 }
 
-// latencyProfile is a log-normal latency with a fairness assumption, without which liveness has no bound: of two
-// consecutive attempts at the same information, at most one takes longer than fairnessLimit.
-type latencyProfile struct{ p50, p99, fairnessLimit time.Duration }
-
-func (s *Scenario) getLatencyProfile() latencyProfile {
-	if s.HasSlowNetwork {
-		return latencyProfile{150 * time.Millisecond, 3 * time.Second, 500 * time.Millisecond}
-	}
-	return latencyProfile{5 * time.Millisecond, 30 * time.Millisecond, 30 * time.Millisecond}
+func newNetwork() network {
+	return network{requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{}}
 }
 
-func newNetwork(upstreamCount int) network {
-	return network{map[uint64]bool{}, make([]*stream, upstreamCount), make([]receivedEvents, upstreamCount), make([]bool, upstreamCount), map[requestKey]bool{}}
+func (p *process) getNode(upstream int) *beacontest.Node {
+	return p.nodes[p.plan.Operators[p.index].Upstreams[upstream]]
 }
 
-func (p *process) applyNetworkEffects(effects *core.Effects) {
-	for _, request := range effects.Requests {
-		p.sendRequest(&request)
+// closeConnections ends every coroutine.
+func (n *network) closeConnections() {
+	for _, requestID := range slices.Sorted(maps.Keys(n.requests)) {
+		n.requests[requestID].cancel()
 	}
-	for _, requestID := range effects.CancelRequests {
-		delete(p.network.inFlight, requestID)
-	}
-	for _, subscription := range effects.OpenStreams {
-		index := subscription.Upstream
-		p.openStream(index)
-	}
-	for _, index := range effects.CloseStreams {
-		p.network.streams[index].closeStream(0)
+	for _, upstream := range slices.Sorted(maps.Keys(n.streams)) {
+		n.streams[upstream].cancel()
 	}
 }
 
-func (p *process) drawLatency(request *exchange.Request) time.Duration {
-	key := requestKey{request.Kind, request.Endpoint, request.Upstream, request.Epoch}
-	if request.Kind == exchange.FetchDuties || request.Kind == exchange.LookUpValidators {
-		key.upstream = 0 // Any upstream can answer.
-	}
-	profile := p.scenario.getLatencyProfile()
-	latency := beaconnode.DrawLatency(p.random.Rand, profile.p50, profile.p99)
-	if p.network.wasSlow[key] {
-		delete(p.network.wasSlow, key)
-		return min(latency, profile.fairnessLimit)
-	}
-	if latency > profile.fairnessLimit {
-		p.network.wasSlow[key] = true
-	}
-	return latency
-}
-
-// sendRequest lets the upstream evaluate request at a uniformly random point of its latency.
-func (p *process) sendRequest(request *exchange.Request) {
-	p.counts[CountRequests]++
-	p.network.inFlight[request.ID] = true
-	if request.Kind == exchange.FetchDuties {
-		p.triggerFaults(TriggerFetch)
-	}
-	latency := p.drawLatency(request)
-	responseDelay := p.random.drawDuration(0, latency)
-	p.scheduleAfter(latency-responseDelay, func() { p.evaluateRequest(request, responseDelay) })
-}
-
-func (p *process) evaluateRequest(request *exchange.Request, responseDelay time.Duration) {
-	if p.process != p || !p.network.inFlight[request.ID] {
-		return
-	}
-	server := p.upstreams[request.Upstream]
-	view := server.node.GetView(getEndpoint(request), p.now)
-	switch hang := view.FindFault(beaconnode.FaultHang); {
-	case hang == nil || view.HasFault(beaconnode.FaultCutOff):
-		p.deliverResponse(request, server.answerRequest(request, &view), responseDelay)
-	case hang.End.Sub(p.now) > exchange.RequestTimeout:
-		p.deliverResponse(request, newFailure(0), exchange.RequestTimeout)
-	default:
-		p.scheduleAt(server.node.GetNextChangeTime(&view, p.now), func() { p.evaluateRequest(request, responseDelay) })
-	}
-}
-
-// deliverResponse also delivers the response of a request that is cancelled meanwhile, which the machine must ignore.
-func (p *process) deliverResponse(request *exchange.Request, response exchange.Response, delay time.Duration) {
-	delete(p.network.inFlight, request.ID)
-	response.RequestID = request.ID
-	if response.Set != nil {
-		p.sendInput(delay-time.Millisecond, core.ResponseStarted{RequestID: request.ID})
-	}
-	p.scheduleTask(delay, func() {
-		if response.Registry != nil && len(request.Registry.GetIndices()) > 0 {
-			// A validator whose deposit appears in a later lookup needs a refetch, like one that is added.
-			for _, index := range (collectValidators(slices.Values(response.Registry.GetIndices())) &^ collectValidators(slices.Values(request.Registry.GetIndices()))).listIndices() {
-				p.exemptValidator(int(index))
+// SendRequest implements actor.Driver.
+func (p *process) SendRequest(request exchange.Request) {
+	p.traceRequest(&request)
+	p.requestCounts[requestKey{request.Upstream, request.Kind}]++
+	p.network.requests[request.ID] = startCall(&p.eventQueue, 0, p.getNode(request.Upstream), func(c *call, client *beacontest.Client) {
+		c.deadline = p.now + exchange.RequestTimeout
+		response := adapter.Execute(p.ctx, client, request, func() {
+			c.deadline = p.now + exchange.RequestTimeout
+			p.sendInput(p.now, core.ResponseStarted{RequestID: request.ID})
+		})
+		p.scheduleAction(p.now+maxSchedulingDelay, func() {
+			if p.network.requests[request.ID] != nil {
+				delete(p.network.requests, request.ID)
+				p.stepActor(response)
+				p.recordResponseRoot(&request, &response)
 			}
-		}
-		p.network.isIdentified[request.Upstream] = p.network.isIdentified[request.Upstream] || response.Parameters != nil
-		p.stepMachine(response)
+		})
 	})
 }
+
+// CancelRequest implements actor.Driver.
+func (p *process) CancelRequest(requestID uint64) {
+	p.writeTrace("  cancel #%d", requestID)
+	if c := p.network.requests[requestID]; c != nil {
+		delete(p.network.requests, requestID)
+		c.cancel()
+	}
+}
+
+// recordResponseRoot omits payload attesters, whose boundary servers disagree on in the fork epoch.
+func (p *process) recordResponseRoot(request *exchange.Request, response *exchange.Response) {
+	switch {
+	case response.Err != nil:
+	case request.Kind == exchange.ProbeRoot:
+		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Root, false)
+	case response.ProposerV1:
+		p.recordNotice(request.Upstream, request.Epoch, response.Set.DependentRoot, false)
+	case response.Set != nil && (request.Endpoint == dutyset.AttesterEndpoint || request.Endpoint == dutyset.ProposerEndpoint):
+		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Set.DependentRoot, false)
+	}
+}
+
+// recordNotice records that an upstream has named root as R(boundary), if that is news, and then queries the process.
+func (p *process) recordNotice(upstream int, boundary duty.Epoch, root duty.Root, isEvent bool) {
+	notice := history.Notice{Operator: p.index, Upstream: p.plan.Operators[p.index].Upstreams[upstream], Boundary: boundary, IsEvent: isEvent}
+	if previous := p.network.notices[notice]; previous != root && !root.IsZero() && p.ctx.Err() == nil {
+		p.network.notices[notice] = root
+		notice.ReceivedAt, notice.Root = p.now, root
+		p.history.Append(&notice)
+		if !previous.IsZero() {
+			p.queryAllSets()
+		}
+	}
+}
+
+// OpenStream implements actor.Driver. The stream delivers in FIFO order.
+func (p *process) OpenStream(subscription exchange.Subscription) {
+	p.writeTrace("  open stream %+v", subscription)
+	var queue []exchange.Event
+	deliverEvent := func() {
+		event := queue[0]
+		queue = queue[1:]
+		p.stepActor(event)
+		if epoch := p.chain.GetEpoch(event.Slot); event.Kind == exchange.Head {
+			p.recordNotice(event.Upstream, max(epoch, 1)-1, event.PreviousRoot, true)
+			p.recordNotice(event.Upstream, epoch, event.CurrentRoot, true)
+		}
+	}
+	node := p.getNode(subscription.Upstream)
+	p.network.streams[subscription.Upstream] = startCall(&p.eventQueue, p.drawDuration(0, maxEventDelay), node, func(_ *call, client *beacontest.Client) {
+		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
+			queue = append(queue, event)
+			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
+		})
+	})
+}
+
+// CloseStream implements actor.Driver.
+func (p *process) CloseStream(upstream int) { p.network.streams[upstream].cancel() }

@@ -2,148 +2,177 @@ package deterministic
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
-// operator is a host: what outlives its dutyd processes, and what the oracle remembers about them.
+// operatorRandomStream is the first of the operators' random streams. Package plan uses lower ones.
+const operatorRandomStream = 1000
+
+// operator applies one operator's faults and supervises its process.
 type operator struct {
 	*simulation
-	index int
-	clock hostClock
-	disk  *disk
-	// validators is the validator list. With an even index it also names a validator that the chain never knows.
-	validators validatorSet
-
-	// process is nil while stopCount faults keep it stopped.
-	process     *process
-	stopCount   int
-	armedFaults [triggerCount][]Fault
-	// fastSubscriber reads each event at once, and slowSubscriber reads rarely.
-	fastSubscriber, slowSubscriber subscriber
-
-	firings  firingHistory
-	liveness livenessState
+	index  int
+	random *rand.Rand
+	// host is primaryHost, except during a plan.FaultStandby.
+	host, primaryHost *host
+	// process is nil while none exists.
+	process *process
+	// restartAt is the earliest start after an exit with an error.
+	restartAt    time.Duration
+	activeFaults []*plan.Fault
+	subscribers  []*subscriber
 }
 
-func newOperator(s *simulation, index int) (o *operator, err error) {
-	config := &s.scenario.Operators[index]
-	o = &operator{simulation: s, index: index, validators: initialValidators, firings: newFiringHistory()}
-	o.clock = hostClock{trueTime: &s.eventQueue, ratePPM: config.ClockRatePPM, offset: config.ClockOffset}
-	o.fastSubscriber.operator, o.slowSubscriber.operator = o, o
-	if o.disk, err = newDisk(s, config.TrustStore); err != nil {
-		return nil, err
+func newOperator(s *simulation, index int) *operator {
+	o := &operator{simulation: s, index: index, random: rand.New(rand.NewPCG(s.plan.Scenario.Seed, operatorRandomStream+uint64(index)))}
+	o.primaryHost = newHost(o)
+	o.host = o.primaryHost
+	if err := actor.InitStore(o.host.getStoreOptions(), o.host); err != nil {
+		o.failRun("init", err)
 	}
-	if o.clock.faultOffset = config.InitialClockError; config.InitialClockError != 0 {
-		s.scheduleAfter(config.InitialErrorDuration, func() { o.stepClockBeyondDrift(-config.InitialClockError) })
+	faults := s.plan.ListFaults(plan.TargetOperator, index)
+	for faultIndex := range faults {
+		o.scheduleFault(&faults[faultIndex])
 	}
-	o.disk.clockRecord = clock.Record{BootTime: o.clock.readSample().Wall.Add(-o.clock.readUptime()), ValidAt: o.clock.readUptime()}
-	s.scheduleAfter(0, o.startProcess)
-	o.scheduleSlowRead()
-	o.scheduleQueries()
-	return o, nil
+	o.scheduleAt(o.now, o.superviseProcess)
+	o.scheduleQuery()
+	o.scheduleListing()
+	return o
 }
 
-// stopProcess applies stop to the running process, if any, and returns the function that allows a restart.
-func (o *operator) stopProcess(stop func(*process)) (restart func()) {
-	if p := o.process; p != nil {
-		stop(p)
-		o.process, o.fastSubscriber.cursor, o.slowSubscriber.cursor = nil, nil, nil
+func (o *operator) drawDuration(lower, upper time.Duration) time.Duration {
+	return lower + time.Duration(o.random.Int64N(int64(upper-lower)+1))
+}
+
+func (o *operator) scheduleFault(fault *plan.Fault) {
+	var backup memfs.Snapshot
+	if fault.Kind == plan.FaultRestore {
+		o.scheduleAt(fault.Start-fault.BackupAge, func() { backup = o.host.fileSystem.TakeSnapshot(dataDirectory) })
 	}
-	o.stopCount++
-	return func() {
-		if o.stopCount--; o.stopCount == 0 {
-			o.startProcess()
+	o.scheduleAt(fault.Start, func() {
+		o.writeTrace("FAULT starts: %s", fault)
+		o.stopProcessFor(fault.Kind)
+		o.activeFaults = append(o.activeFaults, fault)
+		o.changeHost(fault.Kind, backup)
+		o.notifyProcess(fault.Kind)
+	})
+	o.scheduleAt(fault.End, func() {
+		o.writeTrace("FAULT ends: %s", fault)
+		o.activeFaults = slices.DeleteFunc(o.activeFaults, func(active *plan.Fault) bool { return active == fault })
+		if o.host != o.primaryHost && !o.hasFault(plan.FaultStandby) {
+			o.stopProcessFor(plan.FaultStandby)
+			o.host = o.primaryHost
+		}
+		o.notifyProcess(fault.Kind)
+	})
+}
+
+func (o *operator) hasFault(kinds ...plan.FaultKind) bool {
+	return slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool { return slices.Contains(kinds, fault.Kind) })
+}
+
+func (o *operator) isPaused() bool { return o.hasFault(plan.FaultPause, plan.FaultSuspend) }
+
+// stopProcessFor ends the process if a fault of kind does, and lists the store if that fault makes it unreadable.
+// A paused process is killed instead of terminated, as by a supervisor after its timeout.
+func (o *operator) stopProcessFor(kind plan.FaultKind) {
+	switch p := o.process; {
+	case p == nil || !kind.GetTraits().StopsProcess:
+	case kind == plan.FaultTerminate && !o.isPaused():
+		p.recordAction(history.ProcessTerminated, 0)
+		p.stopActor(0)
+	default:
+		p.recordAction(history.ProcessKilled, 0)
+		p.exitProcess(-1)
+	}
+	if kind.GetTraits().LosesData || kind == plan.FaultStandby {
+		o.listStore()
+	}
+}
+
+// changeHost applies the part of a fault that happens once, at its start.
+func (o *operator) changeHost(kind plan.FaultKind, backup memfs.Snapshot) {
+	switch kind {
+	case plan.FaultWipe, plan.FaultRestore:
+		o.host.fileSystem.RestoreSnapshot(dataDirectory, backup)
+	case plan.FaultCorrupt:
+		o.host.corruptData()
+	case plan.FaultReboot:
+		o.host.rebootHost()
+	case plan.FaultLoseMarker:
+		o.host.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+	case plan.FaultStandby:
+		if o.host == o.primaryHost {
+			o.host = newHost(o)
 		}
 	}
 }
 
-func (o *operator) stopAndDamage(damageDisk func()) (restart func()) {
-	restart = o.stopProcess((*process).killProcess)
-	damageDisk()
-	o.liveness.mayLackHistory = true
-	return restart
-}
-
-// pauseProcess has no effect on a process that is stopped or already paused.
-func (o *operator) pauseProcess(isSuspend bool) (resume func()) {
-	p := o.process
-	if p == nil || p.isPaused {
-		return func() {}
-	}
-	p.isPaused = true
-	start := o.now
-	isCheckingClock := o.now.Before(o.liveness.clockRecoveryEnd)
-	pausedAt, endExemption := o.clock.readSample().Monotonic, o.beginExemption()
-	return func() {
-		if o.process == p {
-			if isSuspend || isCheckingClock { // A paused process sends no slot check.
-				o.exemptForClockRecovery()
-			}
-			if isSuspend {
-				o.clock.suspendedDuration += o.clock.readSample().Monotonic - pausedAt
-			}
-			if !p.hasConfirmedClock && o.needsSlotBoundary() {
-				// A paused process observes no slot boundary, so it cannot confirm its first clock before the next one.
-				o.exemptFor(o.chain.GetSlotStart(o.chain.GetSlot(o.now)+1).Sub(o.now) + 2*MaxDrift + o.getProcessRecoveryTime())
-			}
-			if o.now.Sub(start) <= maxUnnoticedPause {
-				p.lastShortPause.start, p.lastShortPause.end = start, o.now
-			}
-			p.resumeTasks()
-		}
-		endExemption(o.getProcessRecoveryTime())
-	}
-}
-
-func (o *operator) stepClockWithinDrift() {
-	o.clock.offset = o.random.drawExtremeDuration(o.scenario.getClockOffsetRange(o.clock.ratePPM))
-	o.exemptFor(o.getProcessRecoveryTime())
-	o.notifyClockStep()
-}
-
-func (o *operator) stepClockBeyondDrift(step time.Duration) {
-	if o.clock.faultOffset += step; step > 0 {
-		o.clock.steppedForwardAt = o.now
-	}
-	o.exemptForClockRecovery()
-	o.notifyClockStep()
-}
-
-func (o *operator) notifyClockStep() {
+// notifyProcess follows the start or end of a fault of kind.
+func (o *operator) notifyProcess(kind plan.FaultKind) {
+	o.host.updateSuspension()
 	if p := o.process; p != nil {
-		p.sendInput(p.drawSchedulingDelay(), core.Wakeup{})
-	}
-}
-
-func (o *operator) toggleValidator(index int) {
-	o.validators ^= 1 << index
-	o.writeTrace("fault sets the validators to %s", o.validators)
-	o.exemptValidator(index)
-	if p := o.process; p != nil {
-		p.scheduleTask(0, p.reloadValidators)
-	}
-}
-
-// listValidators names even indices by public key and odd ones by index.
-func (o *operator) listValidators() []duty.Validator {
-	validators := []duty.Validator{{PublicKey: chain.GetPublicKey(chainValidatorCount)}}
-	for _, index := range o.validators.listIndices() {
-		if index%2 == 0 {
-			validators = append(validators, duty.Validator{PublicKey: chain.GetPublicKey(index)})
-		} else {
-			validators = append(validators, duty.Validator{Index: index})
+		p.resumeActions()
+		switch kind {
+		case plan.FaultRemoveValidators:
+			p.sendInput(o.now, actor.Reload{Validators: o.listValidators(), Done: func(_ duty.ValidatorChanges, err error) {
+				if err != nil {
+					o.failRun("reload", err)
+				}
+			}})
+		case plan.FaultClockStep, plan.FaultClockSlew, plan.FaultSuspend:
+			p.sendInput(o.now, core.Wakeup{})
 		}
 	}
-	return validators[o.index%2:]
+	o.scheduleAt(o.now, o.superviseProcess) // This follows the other faults of the same instant.
 }
 
-func (o *operator) reportViolation(rule, format string, arguments ...any) {
-	if o.err == nil {
-		o.err = &Violation{Rule: rule, Operator: o.index, Elapsed: o.elapsed, Message: fmt.Sprintf(format, arguments...)}
+// superviseProcess starts a process if none exists and no fault prevents it. A start on a stalled disk would block.
+func (o *operator) superviseProcess() {
+	isStopped := slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool {
+		return fault.Kind.GetTraits().StopsProcess && fault.Kind != plan.FaultStandby
+	})
+	if o.process == nil && o.now >= o.restartAt && !isStopped && !o.isPaused() && !o.hasFault(plan.FaultStalledDisk) {
+		o.startProcess()
 	}
+}
+
+// listValidators returns the validator file's content. It names even indices by public key and odd ones by index.
+func (o *operator) listValidators() (validators []duty.Validator) {
+	for _, clusterIndex := range o.plan.Operators[o.index].Clusters {
+		cluster := &o.plan.Clusters[clusterIndex]
+		for offset := range cluster.ValidatorCount {
+			validator := duty.Validator{Index: cluster.FirstValidator + duty.ValidatorIndex(offset), Cluster: cluster.Name}
+			if slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool { return slices.Contains(fault.Validators, validator.Index) }) {
+				continue
+			}
+			if validator.Index%2 == 0 {
+				validator = duty.Validator{PublicKey: beacontest.GetPublicKey(validator.Index), Cluster: cluster.Name}
+			}
+			validators = append(validators, validator)
+		}
+	}
+	return validators
+}
+
+func (o *operator) newActorConfig() actor.Config {
+	daemon := o.plan.Scenario.Daemon
+	machine := core.Config{MaxDrift: daemon.MaxDrift, Retention: daemon.Retention, Seed: o.random.Uint64()}
+	for _, upstream := range o.plan.Operators[o.index].Upstreams {
+		machine.UpstreamNames = append(machine.UpstreamNames, o.plan.Upstreams[upstream].Name)
+	}
+	for index := range o.plan.Scenario.TimeServers {
+		machine.TimeSourceNames = append(machine.TimeSourceNames, fmt.Sprint("ntp://time-server-", index))
+	}
+	return actor.Config{Machine: machine, Store: o.host.getStoreOptions(), Validators: o.listValidators(), Clock: o.host}
 }

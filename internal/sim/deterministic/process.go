@@ -1,226 +1,228 @@
 package deterministic
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/internal/core/firing"
-	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/eventlog"
-	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/sim/beaconnode"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 const (
-	maxSchedulingDelay     = 200 * time.Microsecond
-	earlyWakeup            = 2 * time.Millisecond
-	earlyWakeupProbability = 0.1
-	retentionSlots         = 100
-	// restartDelay is how long a supervisor waits after the process has exited with an error.
-	restartDelay = 5 * time.Second
-	// maxUnnoticedPause is the machine's longest sleep plus the wake-up delay from which it assumes a pause.
-	maxUnnoticedPause = 1500 * time.Millisecond
+	maxSchedulingDelay = 200 * time.Microsecond
+	maxDiskLatency     = 3 * time.Millisecond
+	// exitTimeout is how long a stopped actor's tasks can delay the exit.
+	exitTimeout = 70 * time.Millisecond
+	// restartDelay is how long the supervisor waits after an exit with an error.
+	restartDelay = time.Second
 	// maxStepsPerSecond detects a busy loop. Catching up after a pause takes one step per slot.
-	maxStepsPerSecond = 2000
+	maxStepsPerSecond = 5000
 )
 
-// process is one dutyd process. It applies the machine's effects as the actor in package scheduler does.
+// process is one dutyd process. It implements actor.Driver.
 type process struct {
 	*operator
-	machine   *core.Machine
-	log       *eventlog.Log
-	snapshot  *core.Snapshot
-	reading   clock.Reading
-	writer    storeWriter
-	network   network
-	polls     pollState
-	startedAt time.Time
-	// timerID identifies the last armed timer. Earlier ones are ignored.
-	timerID int
-
-	// delayedReorg is the last chain_reorg without a head event that waited during a pause, until delayedReorgAt.
-	delayedReorg   sentEvent
-	delayedReorgAt time.Time
-
-	isPaused bool
-	// lastShortPause is the last pause of at most maxUnnoticedPause.
-	lastShortPause struct{ start, end time.Time }
-	// blockedTasks became runnable during the pause.
-	blockedTasks []func()
-
-	// managed is the validator list that the process has loaded, and addedAt is when it added each at run time.
-	managed validatorSet
-	addedAt [chainValidatorCount]time.Time
-	// foreignValidators holds, for each submitted record, the validators that it must not fire for. A record that is
-	// already being written when a validator is removed still fires.
-	foreignValidators map[duty.EventID]validatorSet
-
-	hasConfirmedClock bool
+	actor  *actor.Actor
+	ctx    context.Context
+	cancel context.CancelFunc
+	// exitCode applies once ctx is cancelled.
+	exitCode int
+	network  network
+	// taskQueues holds the waiting tasks. The first of each queue is in progress, and takes effect when it completes.
+	taskQueues [actor.QueueCount][]actor.Task
+	// blockedActions became runnable during a pause or on a stalled disk.
+	blockedActions []func()
+	// timerDeadline is on the monotonic clock. timerCheckAt is the true time of its next check, or zero.
+	timerDeadline, timerCheckAt time.Duration
+	snapshotVersion             uint64
+	tracedStatus                string
 	// stepCount counts the steps since stepWindowStart.
 	stepCount       int
 	stepWindowStart time.Duration
 }
 
 func (o *operator) startProcess() {
-	p := &process{operator: o, startedAt: o.now, managed: o.validators, foreignValidators: map[duty.EventID]validatorSet{}, network: newNetwork(len(o.upstreams))}
-	registry, err := dutyset.NewRegistry(o.listValidators())
-	if err == nil {
-		p.writer.store, err = o.disk.openStore()
+	p := &process{operator: o, network: newNetwork()}
+	o.process = p
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.recordAction(history.ProcessStarted, 0)
+	var err error
+	if p.actor, err = actor.New(o.newActorConfig()); err == nil {
+		err = p.actor.Start(p.ctx, p)
 	}
 	if err != nil {
-		o.reportViolation("P5 start", "%v", err)
+		p.writeTrace("start fails: %v", err)
+		p.exitProcess(1)
 		return
 	}
-	o.writeTrace("process starts, history loss %q", p.writer.store.GetHistoryLoss())
-	p.snapshot, p.log = core.NewSnapshot(registry), eventlog.New(p.readClock)
-	p.machine = core.New(core.Config{
-		UpstreamNames: make([]string, len(o.upstreams)), TimeSourceNames: make([]string, len(o.scenario.TimeSources)),
-		MaxDrift: MaxDrift, Retention: retentionSlots * o.getSlotDuration(), Registry: registry,
-		StoreChain: p.writer.store.GetChain(), Firing: firing.Config{HistoryLoss: p.writer.store.GetHistoryLoss()}, Seed: o.random.Uint64(),
-		ClockHistory: o.loadClockHistory(),
-	})
-	o.process = p
-	o.exemptStart(p.writer.store.GetHistoryLoss())
-	p.stepMachine(core.Wakeup{})
-	if len(o.scenario.TimeSources) > 0 {
-		p.pollTimeSources()
+	p.scheduleAction(p.now, p.readSubscribers)
+	p.startTimeSources()
+}
+
+func (p *process) recordAction(action history.ProcessAction, exitCode int) {
+	p.writeTrace("PROCESS %s", action)
+	p.history.Append(&history.Process{Operator: p.index, At: p.now, Action: action, ExitCode: exitCode})
+}
+
+// stopActor cancels the actor. The process exits when its tasks have completed, or after exitTimeout.
+func (p *process) stopActor(exitCode int) {
+	if p.ctx.Err() == nil {
+		p.exitCode = exitCode
+		p.cancel()
+		p.actor.Stop()
+		p.scheduleAction(p.now, p.readSubscribers)
+		p.scheduleAction(p.now+exitTimeout, func() { p.exitProcess(exitCode) })
 	}
 }
 
-func (p *process) readClock() clock.Reading { return p.reading.Advance(p.clock.readSample()) }
-
-func (p *process) drawSchedulingDelay() time.Duration {
-	return p.random.drawDuration(time.Microsecond, maxSchedulingDelay)
+// exitProcess interrupts the tasks in progress.
+func (p *process) exitProcess(exitCode int) {
+	p.process = nil
+	p.host.crashProcess(func() {
+		for _, queue := range p.taskQueues {
+			if len(queue) > 0 {
+				queue[0].Run()
+			}
+		}
+	})
+	p.cancel()
+	p.network.closeConnections()
+	p.recordAction(history.ProcessExited, exitCode)
+	for _, s := range p.subscribers {
+		s.cursor = nil
+	}
+	if exitCode > 0 {
+		p.restartAt = p.now + restartDelay
+	}
+	p.scheduleAt(p.restartAt, p.superviseProcess)
 }
 
-// scheduleTask runs task after delay, later if the process is paused then, and never if it has stopped.
-func (p *process) scheduleTask(delay time.Duration, task func()) {
-	p.scheduleAfter(delay, func() {
+// scheduleAction runs action shortly after at, later if the process is paused then, and never if it has exited.
+func (p *process) scheduleAction(at time.Duration, action func()) {
+	p.scheduleAt(at+p.drawDuration(time.Microsecond, maxSchedulingDelay), func() {
 		switch {
 		case p.process != p:
-		case p.isPaused:
-			p.blockedTasks = append(p.blockedTasks, task)
+		case p.isPaused():
+			p.blockedActions = append(p.blockedActions, action)
 		default:
-			task()
+			action()
 		}
 	})
 }
 
-func (p *process) sendInput(delay time.Duration, input core.Input) {
-	p.scheduleTask(delay, func() { p.stepMachine(input) })
-}
-
-// resumeTasks ends a pause. Clients run before the actor, and the blocked tasks follow in random order.
-func (p *process) resumeTasks() {
-	p.isPaused = false
-	p.checkQueries()
-	p.fastSubscriber.readEvents()
-	for _, task := range p.blockedTasks {
-		p.scheduleTask(p.drawSchedulingDelay(), task)
-	}
-	p.blockedTasks = nil
-}
-
-func (p *process) stepMachine(input core.Input) {
-	p.countStep()
-	effects := p.machine.Step(p.clock.readSample(), input)
-	p.traceStep(input, effects)
-	p.reading = effects.Reading
-	p.checkReading()
-	p.updateClockRecord()
-	if snapshot := effects.Snapshot; snapshot != nil {
-		p.installSnapshot(snapshot)
-	}
-	if len(effects.Publish) > 0 {
-		p.checkPublished(effects.Publish)
-		p.log.Publish(effects.Publish)
-		p.scheduleTask(p.drawSchedulingDelay(), p.fastSubscriber.readEvents)
-	}
-	if effects.Store != nil {
-		p.submitOperation(effects.Store)
-	}
-	p.applyNetworkEffects(effects)
-	p.armTimer(effects.WakeAfter)
-	if effects.Fatal != nil {
-		p.exitWithError(effects.Fatal)
-	}
-}
-
-func (p *process) countStep() {
-	p.counts[CountSteps]++
-	if p.elapsed > p.stepWindowStart+time.Second {
-		p.stepWindowStart, p.stepCount = p.elapsed, 0
-	}
-	if p.stepCount++; p.stepCount > maxStepsPerSecond {
-		p.reportViolation("P5 busy loop", "more than %d steps in one second", maxStepsPerSecond)
-	}
-}
-
-func (p *process) installSnapshot(snapshot *core.Snapshot) {
-	if snapshot.Spec != nil && p.snapshot.Spec == nil {
-		p.log.Start(snapshot.Spec, p.writer.store)
-	}
-	hasChanged := snapshot.Version != p.snapshot.Version
-	p.snapshot = snapshot
-	if hasChanged {
-		p.checkQueries()
-		p.checkStatus()
-	}
-}
-
-func (p *process) armTimer(delay time.Duration) {
-	if delay > earlyWakeup && p.random.drawBool(earlyWakeupProbability) {
-		delay -= earlyWakeup
-	}
-	p.timerID++
-	timerID := p.timerID
-	p.scheduleTask(delay+p.drawSchedulingDelay(), func() {
-		if timerID == p.timerID {
-			p.stepMachine(core.Wakeup{})
+// resumeActions schedules the blocked actions in random order. Clients run before them.
+func (p *process) resumeActions() {
+	if !p.isPaused() {
+		p.queryAllSets()
+		p.readSubscribers()
+		for _, action := range p.blockedActions {
+			p.scheduleAction(p.now, action)
 		}
-	})
+		p.blockedActions = nil
+	}
 }
 
-func (p *process) reloadValidators() {
-	registry, err := p.snapshot.Registry.ReplaceValidators(p.listValidators())
-	if err != nil {
-		p.reportViolation("P5 reload", "%v", err)
+func (p *process) sendInput(at time.Duration, input core.Input) {
+	p.scheduleAction(at, func() { p.stepActor(input) })
+}
+
+func (p *process) stepActor(input core.Input) {
+	if p.ctx.Err() != nil {
 		return
 	}
-	input := core.ReplaceValidators{Registry: registry}
-	if added := registry.ListChanges(p.snapshot.Registry).Added; len(added) > 0 {
-		input.Change.Added = new(record.NewFence(added))
+	if p.now > p.stepWindowStart+time.Second {
+		p.stepWindowStart, p.stepCount = p.now, 0
 	}
-	for _, index := range (p.validators &^ p.managed).listIndices() {
-		p.addedAt[index] = p.now
-		p.exemptValidator(int(index))
+	if p.stepCount++; p.stepCount > maxStepsPerSecond {
+		p.failRun("busy loop", fmt.Errorf("more than %d steps in one second", maxStepsPerSecond))
 	}
-	p.managed = p.validators
-	p.stepMachine(input)
+	p.traceInput(input)
+	if err := p.actor.Step(input); err != nil {
+		p.writeTrace("fatal error: %v", err)
+		p.stopActor(1)
+	} else if err := p.actor.CheckInvariants(); err != nil {
+		p.failRun("invariant", err)
+	}
+	p.traceStatus()
+	if version := p.actor.GetSnapshot().Version; version != p.snapshotVersion {
+		p.snapshotVersion = version
+		p.queryAllSets()
+	}
 }
 
-func (p *process) killProcess() { p.disk.crashStore(p.writer.store, p.writer.pending) }
-
-// cancelProcess kills a paused process, as a supervisor does after its timeout.
-func (p *process) cancelProcess() {
-	if !p.isPaused {
-		p.log.Close()
-		effects := p.machine.Step(p.clock.readSample(), core.Cancel{})
-		p.traceStep(core.Cancel{}, effects)
-		finalOperation := effects.Store
-		p.checkCancellation(effects)
-		p.flushOperations(finalOperation)
+// ObserveStep implements actor.Driver.
+func (p *process) ObserveStep(_ core.Input, effects *core.Effects) {
+	if len(effects.Publish) > 0 {
+		p.scheduleAction(p.now, p.readSubscribers)
 	}
-	p.killProcess()
 }
 
-// exitWithError accepts a fatal error only from a process all of whose upstreams have served another chain.
-func (p *process) exitWithError(err error) {
-	if slices.ContainsFunc(p.upstreams, func(u *upstreamServer) bool { return !u.hadFault(p.scenario.Start, beaconnode.FaultOtherChain) }) {
-		p.reportViolation("P5 fatal error", "%v", err)
+// ArmTimer implements actor.Driver.
+func (p *process) ArmTimer(delay time.Duration) {
+	if clocks := &p.plan.Scenario.Clocks; delay > clocks.EarlyWakeup && p.random.Float64() < clocks.EarlyWakeupProbability {
+		delay -= clocks.EarlyWakeup
 	}
-	p.scheduleAfter(restartDelay, p.stopProcess((*process).cancelProcess))
+	p.timerDeadline = p.host.Now().Monotonic + delay
+	p.scheduleTimerCheck(delay)
+}
+
+// scheduleTimerCheck keeps a pending check that is early enough, so most steps add nothing to the event queue.
+func (p *process) scheduleTimerCheck(remaining time.Duration) {
+	if p.hasFault(plan.FaultClockSlew) {
+		remaining /= 2 // The monotonic clock can run faster than true time.
+	}
+	at := p.now + max(remaining, 1)
+	if p.timerCheckAt != 0 && p.timerCheckAt <= at {
+		return
+	}
+	p.timerCheckAt = at
+	p.scheduleAction(at, func() {
+		if p.timerCheckAt != at {
+			return
+		}
+		p.timerCheckAt = 0
+		if remaining := p.timerDeadline - p.host.Now().Monotonic; remaining > 0 {
+			p.scheduleTimerCheck(remaining)
+		} else {
+			p.stepActor(core.Wakeup{})
+		}
+	})
+}
+
+// RunTask implements actor.Driver.
+func (p *process) RunTask(task actor.Task) {
+	if p.taskQueues[task.Queue] = append(p.taskQueues[task.Queue], task); len(p.taskQueues[task.Queue]) == 1 {
+		p.startTask(task.Queue)
+	}
+}
+
+func (p *process) startTask(queue actor.Queue) {
+	var latency time.Duration
+	if queue.UsesDataDirectory() {
+		latency = p.drawDuration(0, maxDiskLatency)
+		for _, fault := range p.activeFaults {
+			latency += fault.Latency
+		}
+	}
+	p.scheduleAction(p.now+latency, func() { p.completeTask(queue) })
+}
+
+func (p *process) completeTask(queue actor.Queue) {
+	if queue.UsesDataDirectory() && p.hasFault(plan.FaultStalledDisk) {
+		p.blockedActions = append(p.blockedActions, func() { p.completeTask(queue) })
+		return
+	}
+	task := p.taskQueues[queue][0]
+	if input := task.Run(); input != nil {
+		p.sendInput(p.now, input)
+	}
+	if p.taskQueues[queue] = slices.Delete(p.taskQueues[queue], 0, 1); len(p.taskQueues[queue]) > 0 {
+		p.startTask(queue)
+	} else if p.ctx.Err() != nil && len(slices.Concat(p.taskQueues[:]...)) == 0 {
+		p.exitProcess(p.exitCode)
+	}
 }

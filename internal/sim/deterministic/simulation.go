@@ -1,102 +1,122 @@
-// Package deterministic drives the production state machine, event log and store of four operators in virtual time,
-// on one goroutine, and checks the five promises on true time. A run is a pure function of its Scenario, and
-// GenerateScenario draws that from a seed.
+// Package deterministic runs a plan in virtual time, on one goroutine. Each operator is the production actor with its
+// store and event log, and each upstream a beacontest.Node behind the production adapter. The package supplies time,
+// processes, disks and transport, records a history, and passes it to the checker. A run is a pure function of its plan.
 package deterministic
 
 import (
+	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/sim/chain"
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/internal/sim/report"
 )
 
-// Violation is a broken promise. It ends the run.
-type Violation struct {
-	// Rule names the check, starting with its promise.
-	Rule     string
-	Operator int
-	// Elapsed is the true time since the scenario's start.
-	Elapsed time.Duration
-	Message string
-}
+const (
+	genesisUnixTime = 1_600_000_000
+	// drainTime follows the last checked slot, so that the slowest clock also reaches its end.
+	drainTime = 2 * time.Second
+)
 
-func (v *Violation) Error() string {
-	return fmt.Sprintf("%s: operator %d at %s: %s", v.Rule, v.Operator, v.Elapsed, v.Message)
+// Options selects what a run outputs besides its result.
+type Options struct {
+	Trace Trace
+	// Checker is passed to checker.Check.
+	Checker []checker.Option
 }
 
 type simulation struct {
 	eventQueue
-	scenario  *Scenario
-	random    generator
-	chain     *chain.Chain
-	upstreams []*upstreamServer
-	operators []*operator
-	counts    Counts
-	trace     io.Writer
-	err       error
+	plan          *plan.Plan
+	genesisTime   time.Time
+	chain         *beacontest.Chain
+	nodes         []*beacontest.Node
+	operators     []*operator
+	history       history.Memory
+	trace         Trace
+	requestCounts map[requestKey]int
+	// err is a failed white-box assertion. It ends the run.
+	err error
 }
 
-// Run simulates scenario until its end or its first violation. If trace is not nil, it receives every input and effect.
-func Run(scenario *Scenario, trace io.Writer) (counts Counts, err error) {
-	s := &simulation{scenario: scenario, random: generator{rand.New(rand.NewPCG(scenario.Seed, 1))}, trace: trace}
-	s.now = scenario.Start
+// Run simulates scenario and checks its history. An error is an invalid scenario, a panic, a broken invariant of the
+// state machine or a busy loop. Broken promises are in the report.
+func Run(scenario *plan.Scenario, options Options) (result *report.Report, err error) {
+	s, err := newSimulation(scenario, options.Trace)
+	if err != nil {
+		return nil, err
+	}
+	defer s.closeConnections()
+	if err := s.runUntil(s.plan.Scenario.GetEndTime() + drainTime); err != nil {
+		return nil, err
+	}
+	for _, o := range s.operators {
+		o.listStore()
+	}
+	if s.err != nil {
+		return nil, s.err
+	}
+	recorded := &history.History{GenesisTime: s.genesisTime, IsVirtualTime: true, Sources: []history.Source{&s.history}}
+	return checker.Check(s.plan, recorded, options.Checker...)
+}
+
+func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {
+	s = &simulation{genesisTime: time.Unix(genesisUnixTime, 0).UTC(), trace: trace, requestCounts: map[requestKey]int{}}
+	if s.plan, err = plan.Expand(scenario); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(s.plan.Faults, func(fault plan.Fault) bool { return fault.External }) {
+		return nil, errors.New("the deterministic driver cannot apply an external fault")
+	}
+	s.now = scenario.GetLaunchTime()
+	if s.chain, err = beacontest.NewChain(s.plan.NewChainConfig(s.genesisTime)); err != nil {
+		return nil, err
+	}
+	for index := range s.plan.Upstreams {
+		node, err := beacontest.NewNode(s.chain, s.plan.NewNodeConfig(index))
+		if err != nil {
+			return nil, fmt.Errorf("upstream %d: %w", index, err)
+		}
+		s.nodes = append(s.nodes, node)
+	}
+	for index := range s.plan.Operators {
+		s.operators = append(s.operators, newOperator(s, index))
+	}
+	for index, config := range s.plan.Subscribers {
+		s.operators[config.Operator].addSubscriber(index)
+	}
+	s.traceGroundTruth()
+	return s, nil
+}
+
+func (s *simulation) runUntil(end time.Duration) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
-			err = fmt.Errorf("panic at %s: %v\n%s", s.elapsed, value, debug.Stack())
+			err = fmt.Errorf("panic: slot %s: %v\n%s", s.formatTime(s.now), value, debug.Stack())
 		}
 	}()
-	if err := s.createComponents(); err != nil {
-		return Counts{}, err
+	for s.err == nil && s.now < end {
+		s.runNextAction(end)
 	}
-	for _, fault := range scenario.Faults {
-		s.scheduleAt(fault.Start, func() { s.operators[fault.Operator].armFault(fault) })
-	}
-	s.scheduleSlotCheck(s.chain.GetSlot(s.now) + 1)
-	for end := scenario.getEnd(); s.err == nil && s.now.Before(end); {
-		s.runNextAction()
-	}
-	return s.counts, s.err
+	return s.err
 }
 
-func (s *simulation) createComponents() (err error) {
-	if s.chain, err = chain.New(s.scenario.Chain); err != nil {
-		return err
-	}
-	for index := range s.scenario.Upstreams {
-		server, err := newUpstreamServer(s, &s.scenario.Upstreams[index])
-		if err != nil {
-			return fmt.Errorf("upstream %d: %w", index, err)
+func (s *simulation) closeConnections() {
+	for _, o := range s.operators {
+		if o.process != nil {
+			o.process.network.closeConnections()
 		}
-		s.upstreams = append(s.upstreams, server)
 	}
-	for index := range s.scenario.Operators {
-		o, err := newOperator(s, index)
-		if err != nil {
-			return fmt.Errorf("operator %d: %w", index, err)
-		}
-		s.operators = append(s.operators, o)
-	}
-	return nil
 }
 
-// scheduleSlotCheck checks slot and each later one at its end.
-func (s *simulation) scheduleSlotCheck(slot duty.Slot) {
-	s.scheduleAt(s.chain.GetSlotStart(slot+1), func() {
-		s.counts[CountSlots]++
-		s.checkSlot(slot)
-		s.scheduleSlotCheck(slot + 1)
-	})
-}
-
-func (s *simulation) getSlotDuration() time.Duration { return s.scenario.Chain.SlotDuration }
-
-func getLaterTime(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
+// failRun ends the run. assertion names the kind of failure.
+func (o *operator) failRun(assertion string, err error) {
+	if o.err == nil {
+		o.err = fmt.Errorf("%s: operator %d in slot %s: %w", assertion, o.index, o.formatTime(o.now), err)
 	}
-	return b
 }

@@ -1,51 +1,40 @@
 package deterministic
 
 import (
+	"os"
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// The poll schedule follows package timesource: it starts fast, and starts again after a forward step.
 const (
 	minPollInterval = 4 * time.Second
 	maxPollInterval = 64 * time.Second
-	maxPacketDelay  = 20 * time.Millisecond
 )
 
-// pollState is a process's schedule for all of its time sources, on the monotonic clock.
-type pollState struct {
-	historyStart, nextPollAt time.Duration
-	lastSample               clock.Sample
+func (p *process) startTimeSources() {
+	for index := range p.plan.Scenario.TimeServers {
+		p.pollTimeServer(index, p.now)
+	}
 }
 
-func (p *process) pollTimeSources() {
-	sample := p.clock.readSample()
-	if p.polls.historyStart == 0 || sample.MayFollowSuspend(p.polls.lastSample) {
-		p.polls = pollState{historyStart: sample.Monotonic}
-	}
-	p.polls.lastSample = sample
-	if sample.Monotonic >= p.polls.nextPollAt {
-		p.polls.nextPollAt = sample.Monotonic + min(clock.ComputePollInterval(sample.Monotonic-p.polls.historyStart), maxPollInterval)
-		for index := range p.scenario.TimeSources {
-			measurement := p.measureTimeSource(index, sample)
-			p.sendInput(measurement.Duration, measurement)
+// pollTimeServer measures one time server, and schedules the next poll of a history that began at historyStart.
+func (p *process) pollTimeServer(index int, historyStart time.Duration) {
+	server := p.plan.Scenario.TimeServers[index]
+	measurement := clock.Measurement{Source: index, Sample: p.host.Now(), Duration: server.RequestDelay + server.ResponseDelay}
+	isLost := p.random.Float64() < server.LossProbability
+	for _, fault := range p.plan.ListFaults(plan.TargetTimeServer, index) {
+		if fault.IsActive(p.now) {
+			server.Error, isLost = server.Error+fault.Step, isLost || fault.Kind == plan.FaultTimeServerDown
 		}
 	}
-	p.scheduleTask(minPollInterval, p.pollTimeSources)
-}
-
-func (p *process) measureTimeSource(index int, sample clock.Sample) clock.Measurement {
-	requestDelay, responseDelay := p.random.drawLogDuration(50*time.Microsecond, maxPacketDelay), p.random.drawLogDuration(50*time.Microsecond, maxPacketDelay)
-	measurement := clock.Measurement{Source: index, Sample: sample, Duration: requestDelay + responseDelay}
-	var sourceError time.Duration
-	for _, fault := range p.scenario.TimeSources[index].Faults {
-		if !p.now.Before(fault.Start) && p.now.Before(fault.End) {
-			if sourceError = fault.Error; sourceError == 0 {
-				measurement.Err = errInjected
-			}
-		}
+	if isLost {
+		measurement.Err = os.ErrDeadlineExceeded
 	}
-	measurement.Earliest, measurement.Latest = p.now.Add(sourceError-responseDelay), p.now.Add(sourceError+requestDelay)
-	return measurement
+	serverTime := p.genesisTime.Add(p.now + server.RequestDelay + server.Error)
+	measurement.Earliest, measurement.Latest = serverTime.Add(-measurement.Duration), serverTime
+	p.sendInput(p.now+measurement.Duration, measurement)
+	interval := min(max(clock.ComputePollInterval(p.now-historyStart), minPollInterval), maxPollInterval)
+	p.scheduleAction(p.now+interval, func() { p.pollTimeServer(index, historyStart) })
 }

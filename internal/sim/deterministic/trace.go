@@ -2,83 +2,161 @@ package deterministic
 
 import (
 	"fmt"
+	"io"
+	"strings"
+	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-func (o *operator) writeTrace(format string, arguments ...any) {
-	if o.trace != nil {
-		slot := o.chain.GetSlot(o.now)
-		fmt.Fprintf(o.trace, "%.6f %d+%.3f op%d %s\n", o.elapsed.Seconds(), slot, o.now.Sub(o.chain.GetSlotStart(slot)).Seconds(), o.index, fmt.Sprintf(format, arguments...))
+// Trace selects the lines that describe a run. Each starts with the true time, as a slot and the seconds into it.
+type Trace struct {
+	// Output is nil for a run without a trace.
+	Output io.Writer
+	// Operator is the index of the traced operator. The chain and the upstreams are always traced.
+	Operator int
+	// FirstSlot and LastSlot are inclusive. LastSlot 0 means the end of the run.
+	FirstSlot, LastSlot duty.Slot
+	HasQueries          bool
+}
+
+func (s *simulation) formatTime(at time.Duration) string {
+	return fmt.Sprintf("%d+%06.3f", s.chain.GetSlot(at), (at % s.plan.Scenario.Chain.SlotDuration).Seconds())
+}
+
+// formatRoot returns the first bytes of root, and its block's slot.
+func (s *simulation) formatRoot(root duty.Root) string {
+	if root.IsZero() {
+		return "none"
+	}
+	return fmt.Sprintf("%s@%d", root.String()[2:6], beacontest.GetRootSlot(root))
+}
+
+func (s *simulation) writeLine(format string, arguments ...any) {
+	if slot := s.chain.GetSlot(s.now); slot >= s.trace.FirstSlot && (slot <= s.trace.LastSlot || s.trace.LastSlot == 0) {
+		fmt.Fprintln(s.trace.Output, s.formatTime(s.now), fmt.Sprintf(format, arguments...))
 	}
 }
 
-func formatRoot(root duty.Root) string { return root.String()[2:8] }
+func (o *operator) isTraced() bool { return o.trace.Output != nil && o.trace.Operator == o.index }
 
-func (p *process) traceStep(input core.Input, effects *core.Effects) {
-	if p.trace == nil {
+func (o *operator) writeTrace(format string, arguments ...any) {
+	if o.isTraced() {
+		o.writeLine(format, arguments...)
+	}
+}
+
+// traceGroundTruth describes the faults outside the operators, and each change of the canonical head and of a node's.
+func (s *simulation) traceGroundTruth() {
+	if s.trace.Output == nil {
 		return
 	}
-	if _, isWakeup := input.(core.Wakeup); !isWakeup {
-		p.writeTrace("< %s", formatInput(input))
+	for _, fault := range s.plan.Faults {
+		if fault.Kind.GetTargetClass() != plan.TargetOperator {
+			s.scheduleAt(fault.Start, func() { s.writeLine("FAULT starts: %s %v", fault, fault.Targets) })
+			s.scheduleAt(fault.End, func() { s.writeLine("FAULT ends: %s %v", fault, fault.Targets) })
+		}
 	}
-	if r, previous := effects.Reading, p.readClock(); r.Confirmed != previous.Confirmed || r.Earliest.Sub(previous.Earliest).Abs()+r.Latest.Sub(previous.Latest).Abs() > earlyWakeup {
-		p.writeTrace("  clock [%s, %s], confirmed %t", r.Earliest.Sub(p.now), r.Latest.Sub(p.now), r.Confirmed)
-	}
-	for _, published := range effects.Publish {
-		p.writeTrace("  publish %s", formatRecord(published))
-	}
-	if operation := effects.Store; operation != nil {
-		p.writeTrace("  store operation %d, %d records, %d fences", operation.Kind, len(operation.Commit.Records), len(operation.Commit.Fences))
-	}
-	for _, request := range effects.Requests {
-		p.writeTrace("  request #%d u%d %s %s %d", request.ID, request.Upstream, request.Kind, getEndpoint(&request), request.Epoch)
-	}
-	if len(effects.CancelRequests) > 0 {
-		p.writeTrace("  cancel %v", effects.CancelRequests)
+	s.traceChanges("TRUTH", "", func() (string, time.Duration) {
+		return s.formatHead(s.chain.GetHead(s.now)), s.chain.GetNextHeadTime(s.now)
+	})
+	for index, node := range s.nodes {
+		s.traceChanges(fmt.Sprint("NODE ", index), "", func() (description string, until time.Duration) {
+			state := node.GetState(s.now)
+			for _, head := range state.Heads {
+				description += s.formatHead(head) + "; "
+			}
+			return fmt.Sprintf("%sanswers %t, announces %t, optimistic %t", description, state.AnswersAll, state.AnnouncesAll, state.IsOptimistic), state.Until
+		})
 	}
 }
 
-func formatInput(input core.Input) string {
+func (s *simulation) traceChanges(name, previous string, describe func() (description string, until time.Duration)) {
+	description, until := describe()
+	if description != previous {
+		s.writeLine("%s %s", name, description)
+	}
+	s.scheduleAt(until, func() { s.traceChanges(name, description, describe) })
+}
+
+func (s *simulation) formatHead(head beacontest.Block) string {
+	epoch := s.chain.GetEpoch(s.chain.GetSlot(s.now))
+	return fmt.Sprintf("head %s R(%d)=%s R(%d)=%s", s.formatRoot(head.Root), max(epoch, 1)-1,
+		s.formatRoot(s.chain.GetBoundaryRoot(head, max(epoch, 1)-1)), epoch, s.formatRoot(s.chain.GetBoundaryRoot(head, epoch)))
+}
+
+func (p *process) traceRequest(request *exchange.Request) {
+	if p.isTraced() {
+		description := request.Kind.String()
+		if request.Kind == exchange.FetchDuties {
+			description = fmt.Sprint(request.Endpoint, " ", description)
+		}
+		p.writeLine("  request #%d to u%d: %s, epoch %d, fallback %t", request.ID, request.Upstream, description, request.Epoch, request.IsFallback)
+	}
+}
+
+func (p *process) traceInput(input core.Input) {
+	if !p.isTraced() {
+		return
+	}
 	switch input := input.(type) {
 	case exchange.Event:
-		return fmt.Sprintf("u%d %s slot %d block %s roots %s %s depth %d", input.Upstream, [...]string{"opened", "closed", "head", "chain_reorg"}[input.Kind],
-			input.Slot, formatRoot(input.Block), formatRoot(input.PreviousRoot), formatRoot(input.CurrentRoot), input.Depth)
+		if input.Kind == exchange.StreamOpened || input.Kind == exchange.StreamClosed {
+			p.writeLine("< u%d stream open %t, error %v", input.Upstream, input.Kind == exchange.StreamOpened, input.Err)
+		} else {
+			p.writeLine("< u%d event: block %s, slot %d, roots %s %s, chain_reorg %t, depth %d, optimistic %t", input.Upstream, p.formatRoot(input.Block), input.Slot,
+				p.formatRoot(input.PreviousRoot), p.formatRoot(input.CurrentRoot), input.Kind == exchange.ChainReorg, input.Depth, input.IsOptimistic)
+		}
 	case exchange.Response:
-		return fmt.Sprintf("response #%d %s", input.RequestID, formatResponse(input))
-	case record.Result:
-		return fmt.Sprintf("store result %v", input.Err)
+		p.writeLine("< response #%d: %s", input.RequestID, p.formatResponse(&input))
 	}
-	return fmt.Sprintf("%T", input)
 }
 
-func formatResponse(response exchange.Response) string {
+func (s *simulation) formatResponse(response *exchange.Response) string {
 	switch {
 	case response.Err != nil:
-		return fmt.Sprintf("status %d: %v", response.StatusCode, response.Err)
-	case !response.Genesis.Time.IsZero():
-		return "chain " + formatRoot(response.Genesis.ValidatorsRoot)
-	case response.Registry != nil:
-		return fmt.Sprint("validators ", response.Registry.GetIndices())
+		return fmt.Sprintf("status %d, %v", response.StatusCode, response.Err)
 	case response.Set != nil:
-		return fmt.Sprintf("duties %s, v1 %t", formatRoot(response.Set.DependentRoot), response.ProposerV1)
+		return "duties under " + s.formatRoot(response.Set.DependentRoot)
 	case !response.Root.IsZero():
-		return "root " + formatRoot(response.Root)
+		return "root " + s.formatRoot(response.Root)
+	case response.Head != exchange.HeadHeader{}:
+		return fmt.Sprintf("head %s, slot %d, optimistic %t", s.formatRoot(response.Head.Block), response.Head.Slot, response.Head.IsOptimistic)
 	}
-	return fmt.Sprintf("health %v", response.Health)
+	return "ok"
 }
 
-func formatRecord(r record.Record) string {
-	header := &r.Header
-	text := fmt.Sprint("slot ", header.Slot)
-	if header.Kind == duty.DutyEvent {
-		text += fmt.Sprintf(" %s %s %s root %s, verified %t", header.Type, header.Status, header.Reason, formatRoot(header.DependentRoot), header.Verified)
+// traceStatus describes each change of the readiness and of the clock's interval, relative to true time.
+func (p *process) traceStatus() {
+	if !p.isTraced() || p.ctx.Err() != nil {
+		return
 	}
-	if r.Rows != nil {
-		text += fmt.Sprint(" ", r.Rows.Validators)
+	reading, trueTime := p.actor.ReadClock(), p.genesisTime.Add(p.now)
+	status := fmt.Sprintf("STATUS clock [%s, %s], confirmed %t; not ready: [%s]", reading.Earliest.Sub(trueTime).Round(10*time.Millisecond),
+		reading.Latest.Sub(trueTime).Round(10*time.Millisecond), reading.Confirmed, strings.Join(p.actor.GetStatus().NotReadyReasons, "; "))
+	if status != p.tracedStatus {
+		p.tracedStatus = status
+		p.writeLine("%s", status)
 	}
-	return text
+}
+
+func (p *process) traceEvent(s *subscriber, event *duty.Event) {
+	switch {
+	case !p.isTraced() || !s.Primary:
+	case event.Kind == duty.SlotEvent:
+		p.writeLine("> slot %d %s %s", event.Slot, event.Status, event.Reason)
+	default:
+		p.writeLine("> %s of slot %d %s %s %v under %s, verified %t", event.Type, event.Slot, event.Status, event.Reason, event.Validators, p.formatRoot(event.DependentRoot), event.Verified)
+	}
+}
+
+func (p *process) traceQuery(query *history.Query) {
+	if p.trace.HasQueries && p.isTraced() {
+		p.writeLine("? %s of slot %d, validator %d: %s %s under %s", query.Type, query.Slot, query.Validator, query.Status, query.Reason, p.formatRoot(query.DependentRoot))
+	}
 }

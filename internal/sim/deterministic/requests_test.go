@@ -1,0 +1,98 @@
+package deterministic
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// requestRates holds the requests per process between the start and the end of a scenario's checked slots.
+type requestRates map[requestKey]float64
+
+// measureRequests divides each count by divisor.
+func measureRequests(t *testing.T, scenario *plan.Scenario, divisor float64) requestRates {
+	t.Helper()
+	s := startSimulation(t, scenario)
+	require.NoError(t, s.runUntil(scenario.GetStartTime()))
+	clear(s.requestCounts)
+	require.NoError(t, s.runUntil(scenario.GetEndTime()))
+	rates := requestRates{}
+	for key, count := range s.requestCounts {
+		rates[key] = float64(count) / float64(len(s.operators)) / divisor
+	}
+	for upstream := range scenario.Upstreams.PerOperator {
+		var parts []string
+		for kind := range exchange.RequestKindCount {
+			if rate := rates[requestKey{upstream, kind}]; rate > 0 {
+				parts = append(parts, fmt.Sprintf("%s %.2f", kind, rate))
+			}
+		}
+		t.Logf("upstream %d: %s", upstream, strings.Join(parts, ", "))
+	}
+	return rates
+}
+
+// checkSum returns an error if the requests that isCounted selects exceed limit.
+func (r requestRates) checkSum(name string, limit float64, isCounted func(requestKey) bool) error {
+	var sum float64
+	for key, rate := range r {
+		if isCounted(key) {
+			sum += rate
+		}
+	}
+	if sum > limit {
+		return fmt.Errorf("%s: %.2f per process, expected at most %.2f", name, sum, limit)
+	}
+	return nil
+}
+
+func isDutyRequest(key requestKey) bool {
+	return key.kind == exchange.FetchDuties || key.kind == exchange.ProbeRoot
+}
+
+func TestRequestsPerSteadyEpoch(t *testing.T) {
+	const epochCount = 40
+	// The totals are those of release 0.1.0.
+	for index, maxTotal := range []float64{42, 76, 116} {
+		t.Run(fmt.Sprint(index+1, "_upstreams"), func(t *testing.T) {
+			t.Parallel()
+			rates := measureRequests(t, parseScenario(t, `{first_slot: 192, warmup: 800s, slot_count: %d, queries: {rate: 0},
+				chain: {slot_duration: 12s, empty_slot_probability: 0.01, late_block_probability: 0.05, sync_committee_size: 4}, topology: {validator_count: 32, cluster_count: 1},
+				upstreams: {count: %d, per_operator: %[2]d, latency_p50: 150ms, latency_p99: 3s}}`, 32*epochCount, index+1), epochCount)
+			reportError(t, errors.Join(
+				rates.checkSum("duty requests", 8, isDutyRequest),
+				rates.checkSum("all requests", maxTotal, func(requestKey) bool { return true }),
+				rates.checkSum("requests to the second of two upstreams", 4, func(key requestKey) bool { return index == 1 && key.upstream == 1 })))
+		})
+	}
+}
+
+// 900 processes share a fallback that serves 120 requests/s. This is a ninth of both.
+func TestSharedFallbackStaysBelowItsCapacity(t *testing.T) {
+	t.Parallel()
+	const processCount, capacity = 100, 120.0 / 9
+	scenario := parseScenario(t, `{first_slot: 192, warmup: 128s, slot_count: 128, queries: {rate: 0},
+		chain: {empty_slot_probability: 0.03, late_block_probability: 0.05, sync_committee_size: 4}, topology: {layout: per_seat, validator_count: %d, cluster_count: %d},
+		upstreams: {count: 2, per_operator: 2, same_order: true, latency_p50: 150ms, latency_p99: 3s, nodes: [{}, {capacity: {requests_per_second: %f, queue_length: 114}}]}}`,
+		processCount, processCount/4, capacity)
+	rates := measureRequests(t, scenario, (scenario.GetEndTime() - scenario.GetStartTime()).Seconds())
+	reportError(t, rates.checkSum("requests per second to the fallback", capacity/processCount, func(key requestKey) bool { return key.upstream == 1 }))
+}
+
+func TestReorgAtConstantLatencyCostsAboutOneRequestPerSet(t *testing.T) {
+	for _, latency := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			t.Parallel()
+			scenario, err := plan.Load("testdata/reorg_at_constant_latency.yaml", fmt.Sprintf("upstreams={latency_p50: %s, latency_p99: %[1]s}", latency))
+			require.NoError(t, err)
+			// The reorg changes the proposers and the attesters of two epochs.
+			reportError(t, measureRequests(t, scenario, 4).checkSum("requests per set", 1.25, func(key requestKey) bool { return key.kind == exchange.FetchDuties }))
+		})
+	}
+}

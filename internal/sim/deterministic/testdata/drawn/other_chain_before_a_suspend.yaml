@@ -1,0 +1,179 @@
+description: Two upstreams were on another chain before a suspend, so a third on a fork was a majority.
+seed: 6766
+first_slot: 21
+slot_count: 1000
+warmup: 4s
+chain: {slot_duration: 2s, slots_per_epoch: 8, sync_committee_size: 3, epochs_per_sync_period: 4, payload_committee_size: 1, empty_slot_probability: 0.5, late_block_probability: 0, altair_epoch: 9, fulu_epoch: 9, gloas_epoch: 9, lifecycles: {0: {exit_epoch: 90}, 15: {deposit_epoch: 55, activation_epoch: 74, exit_epoch: 18446744073709551615}}}
+topology: {validator_count: 16, cluster_count: 2}
+clocks: {max_rate_ppm: 100, operator_errors: [-500ms, -299ms, -500ms, 299ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {retention: 3m20s}
+queries: {rate: 8.00}
+upstreams: {count: 3, per_operator: 3, same_order: true, latency_p50: 150ms, latency_p99: 3s, nodes: [{clock_offset: 500ms, max_latency: 3s, v1_only: false, omits_date: false, sends_head_first: true}, {clock_offset: -500ms, max_latency: 3s, v1_only: false, omits_date: false, sends_head_first: false}, {clock_offset: 296ms, max_latency: 3s, v1_only: false, omits_date: false, sends_head_first: false}]}
+faults:
+  - {kind: full_disk, slot: 31, offset: 1.043s, duration: 31.311s, trigger: firing, targets: [3, 1, 0, 2]}
+  - {kind: reorg, slot: 47, offset: 896ms, depth: 2}
+  - {kind: upstream, slot: 48, offset: 363ms, duration: 106ms, mode: stream_stalled, targets: [1]}
+  - {kind: reorg, slot: 48, offset: 788ms, depth: 3}
+  - {kind: terminate, slot: 49, offset: 1.568s, duration: 1.047s, targets: [1]}
+  - {kind: full_disk, slot: 50, offset: 860ms, duration: 111ms, targets: [2, 1, 3, 0]}
+  - {kind: upstream, slot: 51, offset: 285ms, duration: 109ms, mode: stream_dropped, targets: [0]}
+  - {kind: full_disk, slot: 90, offset: 756ms, duration: 1.083s, trigger: firing, targets: [1, 2]}
+  - {kind: terminate, slot: 92, offset: 1.994s, duration: 852ms, targets: [3]}
+  - {kind: upstream, slot: 93, offset: 134ms, duration: 6.22s, mode: minority_fork, depth: 20, targets: [0]}
+  - {kind: upstream, slot: 95, offset: 786ms, duration: 2.246s, mode: stream_dropped, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 95, offset: 953ms, duration: 29.426s, mode: stream_stalled, targets: [1]}
+  - {kind: reorg, slot: 119, offset: 1.908s, depth: 4}
+  - {kind: upstream, slot: 119, offset: 1.908s, duration: 91ms, mode: reorg_without_head, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 119, offset: 1.908s, duration: 488ms, mode: old_branch, delay: 488ms, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 123, offset: 912ms, duration: 28.717s, mode: oversized_body, targets: [1]}
+  - {kind: reorg, slot: 124, offset: 473ms, depth: 3}
+  - {kind: reorg, slot: 125, offset: 153ms, depth: 2}
+  - {kind: reorg, slot: 125, offset: 1.755s, depth: 7}
+  - {kind: revert, slot: 126, offset: 132ms}
+  - {kind: slow_disk, slot: 159, offset: 1.029s, duration: 3.522s, latency: 400ms, targets: [0]}
+  - {kind: upstream, slot: 195, offset: 490ms, duration: 16.849s, mode: stream_dropped, targets: [0, 1, 2]}
+  - {kind: kill, slot: 196, offset: 959ms, duration: 910ms, trigger: firing, targets: [3]}
+  - {kind: upstream, slot: 197, offset: 1.921s, duration: 45.696s, mode: syncing, targets: [1]}
+  - {kind: reorg, slot: 198, offset: 1.403s, depth: 14}
+  - {kind: reorg, slot: 199, offset: 1.568s, depth: 2}
+  - {kind: reorg, slot: 200, offset: 472ms, depth: 10}
+  - {kind: revert, slot: 205, offset: 982ms}
+  - {kind: kill, slot: 246, offset: 1.735s, duration: 9.738s, trigger: firing, targets: [1]}
+  - {kind: upstream, slot: 248, offset: 184ms, duration: 2.936s, mode: stream_dropped, targets: [2]}
+  - {kind: terminate, slot: 249, offset: 694ms, duration: 8.243s, trigger: firing, targets: [3, 0]}
+  - {kind: reorg, slot: 272, offset: 806ms, depth: 21, lower_head: true}
+  - {kind: reorg, slot: 273, offset: 486ms, depth: 3}
+  - {kind: upstream, slot: 273, offset: 1.086s, duration: 50ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 273, offset: 1.086s, duration: 7.983s, mode: other_chain, targets: [0]}
+  - {kind: kill, slot: 289, offset: 1.367s, duration: 6.347s, targets: [0, 2, 3, 1]}
+  - {kind: kill, slot: 289, offset: 1.883s, duration: 5.356s, targets: [0]}
+  - {kind: slow_disk, slot: 293, offset: 1.829s, duration: 12.061s, latency: 400ms, targets: [1, 3, 2, 0]}
+  - {kind: reorg, slot: 296, offset: 69ms, depth: 15}
+  - {kind: reorg, slot: 297, offset: 557ms, depth: 4}
+  - {kind: upstream, slot: 308, offset: 221ms, duration: 668ms, mode: oversized_body, targets: [0, 2]}
+  - {kind: upstream, slot: 309, offset: 528ms, duration: 50ms, mode: cut_off, targets: [2]}
+  - {kind: upstream, slot: 309, offset: 528ms, duration: 10.217s, mode: other_chain, targets: [2]}
+  - {kind: slow_disk, slot: 312, offset: 827ms, duration: 3.042s, latency: 400ms, targets: [0]}
+  - {kind: upstream, slot: 337, offset: 1.145s, duration: 1.03s, mode: truncated_body, targets: [0, 1, 2]}
+  - {kind: full_disk, slot: 337, offset: 1.452s, duration: 38.651s, trigger: firing, targets: [1]}
+  - {kind: upstream, slot: 339, offset: 1.207s, duration: 17.361s, mode: oversized_body, targets: [0, 1, 2]}
+  - {kind: kill, slot: 387, offset: 952ms, duration: 2.016s, targets: [2, 3, 1, 0]}
+  - {kind: suspend, slot: 419, offset: 304ms, duration: 134ms, trigger: firing, targets: [3]}
+  - {kind: reorg, slot: 419, offset: 1.155s, depth: 1}
+  - {kind: reorg, slot: 419, offset: 1.234s, depth: 3}
+  - {kind: revert, slot: 419, offset: 1.263s}
+  - {kind: upstream, slot: 420, offset: 507ms, duration: 5.757s, mode: oversized_body, targets: [0, 1, 2]}
+  - {kind: slow_disk, slot: 420, offset: 881ms, duration: 472ms, latency: 400ms, trigger: firing, targets: [1]}
+  - {kind: upstream, slot: 441, offset: 919ms, duration: 7.28s, mode: frozen, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 464, offset: 1.292s, duration: 630ms, mode: minority_fork, depth: 3, targets: [1]}
+  - {kind: reorg, slot: 465, offset: 1.741s, depth: 14}
+  - {kind: upstream, slot: 466, offset: 1.113s, duration: 50ms, mode: cut_off, targets: [0, 1]}
+  - {kind: upstream, slot: 466, offset: 1.113s, duration: 7.908s, mode: other_chain, targets: [0, 1]}
+  - {kind: revert, slot: 466, offset: 1.266s}
+  - {kind: reorg, slot: 466, offset: 1.603s, depth: 9}
+  - {kind: upstream, slot: 475, offset: 1.46s, duration: 100ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 477, offset: 1.615s, duration: 19.013s, mode: syncing, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 479, offset: 523ms, duration: 20.453s, mode: frozen, targets: [0]}
+  - {kind: upstream, slot: 480, offset: 313ms, duration: 124ms, mode: syncing, targets: [0, 1, 2]}
+  - {kind: suspend, slot: 500, offset: 1.894s, duration: 17.902s, trigger: firing, targets: [1]}
+  - {kind: reorg, slot: 502, offset: 1.779s, depth: 22}
+  - {kind: revert, slot: 503, offset: 900ms}
+  - {kind: upstream, slot: 504, offset: 1.706s, duration: 5.216s, mode: stream_stalled, targets: [2]}
+  - {kind: upstream, slot: 521, offset: 167ms, duration: 5.821s, mode: oversized_body, targets: [1]}
+  - {kind: kill, slot: 521, offset: 530ms, duration: 598ms, targets: [3, 0, 2, 1]}
+  - {kind: reorg, slot: 522, offset: 1.888s, depth: 3, lower_head: true}
+  - {kind: revert, slot: 523, offset: 54ms}
+  - {kind: upstream, slot: 523, offset: 293ms, duration: 50ms, mode: cut_off, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 523, offset: 293ms, duration: 6.405s, mode: other_chain, targets: [0, 1, 2]}
+  - {kind: reorg, slot: 551, offset: 626ms, depth: 3}
+  - {kind: full_disk, slot: 551, offset: 1.488s, duration: 12.685s, targets: [1, 0, 3]}
+  - {kind: reorg, slot: 552, offset: 1.502s, depth: 16}
+  - {kind: full_disk, slot: 553, offset: 1.434s, duration: 3.458s, trigger: firing, targets: [1, 0, 2, 3]}
+  - {kind: upstream, slot: 554, offset: 145ms, duration: 50ms, mode: cut_off, targets: [1]}
+  - {kind: upstream, slot: 554, offset: 145ms, duration: 7.826s, mode: other_chain, targets: [1]}
+  - {kind: kill, slot: 574, offset: 1.932s, duration: 1.084s, trigger: firing, targets: [0]}
+  - {kind: reorg, slot: 575, offset: 1.546s, depth: 3}
+  - {kind: reorg, slot: 599, offset: 1.222s, depth: 12}
+  - {kind: revert, slot: 600, offset: 113ms}
+  - {kind: terminate, slot: 600, offset: 485ms, duration: 3.176s, targets: [0, 1, 3, 2]}
+  - {kind: reorg, slot: 600, offset: 1.588s, depth: 21}
+  - {kind: upstream, slot: 603, offset: 458ms, duration: 868ms, mode: frozen, targets: [0, 1, 2]}
+  - {kind: reorg, slot: 611, offset: 1.14s, depth: 3}
+  - {kind: terminate, slot: 611, offset: 1.683s, duration: 5.916s, targets: [2]}
+  - {kind: slow_disk, slot: 614, offset: 666ms, duration: 5.292s, latency: 400ms, trigger: firing, targets: [3]}
+  - {kind: kill, slot: 614, offset: 713ms, duration: 1.297s, trigger: firing, targets: [0, 3, 1, 2]}
+  - {kind: upstream, slot: 644, offset: 35ms, duration: 355ms, mode: stream_dropped, targets: [0, 1, 2]}
+  - {kind: suspend, slot: 644, offset: 1.964s, duration: 4.623s, trigger: firing, targets: [3, 0, 2, 1]}
+  - {kind: suspend, slot: 645, offset: 1.407s, duration: 754ms, targets: [3, 2, 0, 1]}
+  - {kind: reorg, slot: 646, offset: 931ms, depth: 8}
+  - {kind: reorg, slot: 646, offset: 1.767s, depth: 2, lower_head: true}
+  - {kind: full_disk, slot: 648, offset: 746ms, duration: 13.817s, targets: [2]}
+  - {kind: revert, slot: 663, offset: 613ms}
+  - {kind: reorg, slot: 667, offset: 1.003s, depth: 8}
+  - {kind: terminate, slot: 668, offset: 1.228s, duration: 1.167s, trigger: firing, targets: [1]}
+  - {kind: upstream, slot: 669, offset: 1.766s, duration: 25.064s, mode: oversized_body, targets: [1]}
+  - {kind: reorg, slot: 671, offset: 1.496s, depth: 11}
+  - {kind: upstream, slot: 671, offset: 1.496s, duration: 503ms, mode: reorg_without_head, targets: [1]}
+  - {kind: upstream, slot: 671, offset: 1.496s, duration: 958ms, mode: old_branch, delay: 958ms, targets: [1]}
+  - {kind: revert, slot: 673, offset: 1.28s}
+  - {kind: reorg, slot: 711, offset: 818ms, depth: 15, lower_head: true}
+  - {kind: terminate, slot: 711, offset: 1.081s, duration: 1.537s, targets: [3]}
+  - {kind: revert, slot: 711, offset: 1.574s}
+  - {kind: full_disk, slot: 712, offset: 225ms, duration: 608ms, trigger: firing, targets: [2, 0, 1]}
+  - {kind: terminate, slot: 713, offset: 1.743s, duration: 11.418s, trigger: firing, targets: [3, 2, 1]}
+  - {kind: reorg, slot: 727, offset: 745ms, depth: 18}
+  - {kind: suspend, slot: 728, offset: 189ms, duration: 2.481s, targets: [0]}
+  - {kind: full_disk, slot: 728, offset: 855ms, duration: 190ms, trigger: firing, targets: [0, 1, 2, 3]}
+  - {kind: upstream, slot: 728, offset: 1.06s, duration: 20.813s, mode: truncated_body, targets: [0, 1, 2]}
+  - {kind: full_disk, slot: 728, offset: 1.335s, duration: 191ms, targets: [2, 3, 0, 1]}
+  - {kind: kill, slot: 760, offset: 429ms, duration: 5.121s, trigger: firing, targets: [0, 3, 2, 1]}
+  - {kind: upstream, slot: 770, offset: 267ms, duration: 14.123s, mode: cut_off, targets: [0, 1, 2]}
+  - {kind: reorg, slot: 770, offset: 1.311s, depth: 3}
+  - {kind: full_disk, slot: 771, offset: 760ms, duration: 16.3s, targets: [2]}
+  - {kind: reorg, slot: 791, offset: 1.021s, depth: 3}
+  - {kind: upstream, slot: 791, offset: 1.021s, duration: 978ms, mode: reorg_without_head, targets: [0, 1, 2]}
+  - {kind: terminate, slot: 797, offset: 362ms, duration: 6.844s, trigger: firing, targets: [1, 0, 3, 2]}
+  - {kind: reorg, slot: 797, offset: 1.735s, depth: 1}
+  - {kind: revert, slot: 797, offset: 1.837s}
+  - {kind: upstream, slot: 799, offset: 878ms, duration: 50ms, mode: cut_off, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 799, offset: 878ms, duration: 10.559s, mode: other_chain, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 799, offset: 1.855s, duration: 4.22s, mode: syncing, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 800, offset: 91ms, duration: 1.228s, mode: frozen, targets: [0]}
+  - {kind: reorg, slot: 800, offset: 786ms, depth: 17}
+  - {kind: upstream, slot: 808, offset: 1.396s, duration: 210ms, mode: minority_fork, depth: 10, targets: [1]}
+  - {kind: reorg, slot: 809, offset: 613ms, depth: 15, lower_head: true}
+  - {kind: reorg, slot: 809, offset: 1.869s, depth: 1}
+  - {kind: slow_disk, slot: 830, offset: 1.572s, duration: 21.415s, latency: 400ms, trigger: firing, targets: [1, 3]}
+  - {kind: reorg, slot: 831, offset: 1.363s, depth: 2}
+  - {kind: upstream, slot: 832, offset: 1.589s, duration: 581ms, mode: minority_fork, depth: 22, targets: [0, 1]}
+  - {kind: upstream, slot: 871, offset: 716ms, duration: 50ms, mode: cut_off, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 871, offset: 716ms, duration: 6.648s, mode: other_chain, targets: [0, 1, 2]}
+  - {kind: full_disk, slot: 871, offset: 985ms, duration: 193ms, trigger: firing, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 872, offset: 261ms, depth: 9}
+  - {kind: suspend, slot: 872, offset: 909ms, duration: 14.153s, targets: [2, 0]}
+  - {kind: upstream, slot: 874, offset: 1.163s, duration: 17s, mode: minority_fork, depth: 7, targets: [2]}
+  - {kind: reorg, slot: 885, offset: 336ms, depth: 2}
+  - {kind: upstream, slot: 885, offset: 1.672s, duration: 20.637s, mode: oversized_body, targets: [0]}
+  - {kind: reorg, slot: 885, offset: 1.927s, depth: 19}
+  - {kind: kill, slot: 887, offset: 104ms, duration: 168ms, targets: [3, 2, 1, 0]}
+  - {kind: upstream, slot: 887, offset: 1.138s, duration: 381ms, mode: frozen, targets: [2]}
+  - {kind: full_disk, slot: 887, offset: 1.651s, duration: 659ms, trigger: firing, targets: [2, 3, 1, 0]}
+  - {kind: reorg, slot: 907, offset: 1.414s, depth: 19}
+  - {kind: slow_disk, slot: 931, offset: 982ms, duration: 255ms, latency: 400ms, trigger: firing, targets: [3, 2]}
+  - {kind: upstream, slot: 932, offset: 491ms, duration: 1.155s, mode: oversized_body, targets: [0, 1]}
+  - {kind: upstream, slot: 934, offset: 149ms, duration: 749ms, mode: stream_stalled, targets: [1]}
+  - {kind: reorg, slot: 934, offset: 250ms, depth: 9, lower_head: true}
+  - {kind: upstream, slot: 935, offset: 1.099s, duration: 697ms, mode: minority_fork, depth: 1, targets: [0, 1, 2]}
+  - {kind: reorg, slot: 967, offset: 1.681s, depth: 18}
+  - {kind: upstream, slot: 967, offset: 1.681s, duration: 318ms, mode: reorg_without_head, targets: [1, 2]}
+  - {kind: upstream, slot: 967, offset: 1.681s, duration: 1.05s, mode: old_branch, delay: 1.05s, targets: [1, 2]}
+  - {kind: upstream, slot: 976, offset: 62ms, duration: 50ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 976, offset: 62ms, duration: 5.329s, mode: other_chain, targets: [0]}
+  - {kind: reorg, slot: 977, offset: 543ms, depth: 1}
+  - {kind: revert, slot: 996, offset: 916ms}
+  - {kind: upstream, slot: 1003, offset: 128ms, duration: 192ms, mode: minority_fork, depth: 5, targets: [0, 1, 2]}
+  - {kind: upstream, slot: 1005, offset: 26ms, duration: 16.422s, mode: oversized_body, targets: [0, 2]}
+  - {kind: reorg, slot: 1005, offset: 518ms, depth: 3}
+  - {kind: reorg, slot: 1005, offset: 912ms, depth: 11}
+  - {kind: reorg, slot: 1007, offset: 1.498s, depth: 13, lower_head: true}
+  - {kind: revert, slot: 1010, offset: 1.642s}

@@ -1,0 +1,199 @@
+description: A sync response arrived after its upstream had been found on another chain, and was used.
+seed: 3282
+first_slot: 8
+slot_count: 1000
+warmup: 4s
+chain: {slot_duration: 2s, slots_per_epoch: 8, sync_committee_size: 1, epochs_per_sync_period: 4, payload_committee_size: 1, empty_slot_probability: 0.5, late_block_probability: 0, altair_epoch: 0, fulu_epoch: 0, lifecycles: {0: {exit_epoch: 50}, 15: {deposit_epoch: 7, activation_epoch: 24, exit_epoch: 18446744073709551615}}}
+topology: {validator_count: 16, cluster_count: 2}
+clocks: {max_rate_ppm: 100, operator_errors: [96ms, -500ms, -88ms, -299ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {retention: 3m20s}
+queries: {rate: 8.00}
+upstreams: {count: 1, per_operator: 1, latency_p50: 150ms, latency_p99: 3s, nodes: [{clock_offset: 298ms, max_latency: 3s, v1_only: false, omits_date: false, sends_head_first: false}]}
+time_servers: [{request_delay: 5ms, response_delay: 2ms}, {request_delay: 5ms, response_delay: 2ms}, {request_delay: 5ms, response_delay: 2ms}, {request_delay: 5ms, response_delay: 2ms}]
+faults:
+  - {kind: upstream, slot: 12, offset: 1.107s, duration: 129ms, mode: hang, endpoint: sync, targets: [0]}
+  - {kind: upstream, slot: 16, offset: 243ms, duration: 136ms, mode: error, endpoint: ptc, status_code: 500, targets: [0]}
+  - {kind: failing_sync, slot: 34, offset: 1.552s, duration: 223ms, trigger: firing, targets: [2, 3, 0, 1]}
+  - {kind: suspend, slot: 35, offset: 1.286s, duration: 756ms, trigger: firing, targets: [3, 0]}
+  - {kind: upstream, slot: 40, offset: 567ms, duration: 5.844s, mode: old_branch, delay: 53ms, targets: [0]}
+  - {kind: reorg, slot: 41, offset: 1.036s, depth: 20}
+  - {kind: pause, slot: 44, offset: 1.273s, duration: 7.237s, trigger: firing, targets: [1]}
+  - {kind: upstream, slot: 45, offset: 489ms, duration: 370ms, mode: old_branch, delay: 120ms, targets: [0]}
+  - {kind: reorg, slot: 45, offset: 547ms, depth: 24}
+  - {kind: revert, slot: 45, offset: 918ms}
+  - {kind: kill, slot: 46, offset: 483ms, duration: 7.916s, trigger: firing, targets: [2, 0, 1, 3]}
+  - {kind: kill, slot: 46, offset: 1.823s, duration: 4.2s, targets: [0, 2, 1, 3]}
+  - {kind: time_server_error, slot: 46, offset: 1.964s, duration: 1m5.786s, step: 24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: upstream, slot: 47, offset: 177ms, duration: 101ms, mode: stream_dropped, targets: [0]}
+  - {kind: reorg, slot: 74, offset: 1.088s, depth: 16}
+  - {kind: time_server_down, slot: 87, offset: 44ms, duration: 1m4.119s, targets: [3]}
+  - {kind: upstream, slot: 87, offset: 326ms, duration: 8.603s, mode: stream_dropped, targets: [0]}
+  - {kind: failing_sync, slot: 88, offset: 434ms, duration: 482ms, targets: [0]}
+  - {kind: kill, slot: 90, offset: 914ms, duration: 2.671s, targets: [2]}
+  - {kind: reorg, slot: 90, offset: 1.272s, depth: 23, lower_head: true}
+  - {kind: failing_sync, slot: 109, offset: 1.197s, duration: 13.392s, targets: [3]}
+  - {kind: upstream, slot: 110, offset: 363ms, duration: 7.458s, mode: stream_dropped, targets: [0]}
+  - {kind: failing_sync, slot: 111, offset: 1.645s, duration: 5.046s, targets: [0, 3]}
+  - {kind: reorg, slot: 112, offset: 876ms, depth: 14}
+  - {kind: reorg, slot: 112, offset: 1.181s, depth: 11, lower_head: true}
+  - {kind: reorg, slot: 112, offset: 1.223s, depth: 9}
+  - {kind: reorg, slot: 122, offset: 986ms, depth: 1, lower_head: true}
+  - {kind: upstream, slot: 144, offset: 1.602s, duration: 3.566s, mode: frozen, targets: [0]}
+  - {kind: pause, slot: 145, offset: 587ms, duration: 3.173s, targets: [1, 2, 0, 3]}
+  - {kind: reorg, slot: 146, offset: 629ms, depth: 14}
+  - {kind: upstream, slot: 146, offset: 1.142s, duration: 322ms, mode: stream_dropped, targets: [0]}
+  - {kind: time_server_down, slot: 147, offset: 594ms, duration: 1m4.125s, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 147, offset: 1.726s, depth: 8}
+  - {kind: reorg, slot: 151, offset: 1.811s, depth: 11}
+  - {kind: upstream, slot: 151, offset: 1.811s, duration: 188ms, mode: reorg_without_head, targets: [0]}
+  - {kind: reorg, slot: 177, offset: 168ms, depth: 17, lower_head: true}
+  - {kind: slow_disk, slot: 178, offset: 139ms, duration: 130ms, latency: 400ms, targets: [3]}
+  - {kind: upstream, slot: 179, offset: 1.831s, duration: 1.122s, mode: stream_lossy, targets: [0]}
+  - {kind: suspend, slot: 192, offset: 948ms, duration: 143ms, targets: [3]}
+  - {kind: upstream, slot: 205, offset: 1.972s, duration: 1.04s, mode: stream_stalled, targets: [0]}
+  - {kind: upstream, slot: 206, offset: 104ms, duration: 2.081s, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 206, offset: 1.67s, duration: 39.795s, mode: frozen, targets: [0]}
+  - {kind: slow_disk, slot: 207, offset: 1.065s, duration: 12.963s, latency: 400ms, targets: [3, 1, 2, 0]}
+  - {kind: reorg, slot: 207, offset: 1.802s, depth: 3}
+  - {kind: failing_sync, slot: 251, offset: 273ms, duration: 621ms, trigger: firing, targets: [2, 1, 0]}
+  - {kind: time_server_down, slot: 282, offset: 381ms, duration: 1m49.334s, targets: [2]}
+  - {kind: suspend, slot: 283, offset: 762ms, duration: 233ms, targets: [0]}
+  - {kind: reorg, slot: 323, offset: 898ms, depth: 10}
+  - {kind: upstream, slot: 325, offset: 1.867s, duration: 167ms, mode: stream_stalled, targets: [0]}
+  - {kind: upstream, slot: 326, offset: 308ms, duration: 3.326s, mode: reorg_without_head, targets: [0]}
+  - {kind: reorg, slot: 326, offset: 1.171s, depth: 24}
+  - {kind: revert, slot: 328, offset: 498ms}
+  - {kind: reorg, slot: 336, offset: 1.121s, depth: 8}
+  - {kind: upstream, slot: 336, offset: 1.859s, duration: 183ms, mode: cut_off, targets: [0]}
+  - {kind: time_server_down, slot: 337, offset: 153ms, duration: 1m7.222s, targets: [0, 1, 2, 3]}
+  - {kind: upstream, slot: 337, offset: 348ms, duration: 9.112s, mode: reorg_without_head, targets: [0]}
+  - {kind: reorg, slot: 338, offset: 683ms, depth: 24, lower_head: true}
+  - {kind: time_server_error, slot: 338, offset: 1.888s, duration: 1m5.277s, step: -24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: pause, slot: 339, offset: 1.558s, duration: 626ms, targets: [2, 0]}
+  - {kind: revert, slot: 348, offset: 1.965s}
+  - {kind: upstream, slot: 352, offset: 1.127s, duration: 7.797s, mode: stream_lossy, targets: [0]}
+  - {kind: upstream, slot: 353, offset: 728ms, duration: 22.304s, mode: stream_dropped, targets: [0]}
+  - {kind: kill, slot: 354, offset: 971ms, duration: 2.245s, targets: [2, 0, 3, 1]}
+  - {kind: upstream, slot: 392, offset: 1.868s, duration: 17.54s, mode: hang, endpoint: attester, targets: [0]}
+  - {kind: slow_disk, slot: 394, offset: 21ms, duration: 309ms, latency: 400ms, trigger: firing, targets: [2]}
+  - {kind: reorg, slot: 407, offset: 1.435s, depth: 4}
+  - {kind: time_server_error, slot: 424, offset: 518ms, duration: 1m4.141s, step: -24h0m0s, targets: [3]}
+  - {kind: reorg, slot: 424, offset: 570ms, depth: 9}
+  - {kind: slow_disk, slot: 426, offset: 386ms, duration: 26.95s, latency: 400ms, trigger: firing, targets: [3, 1, 2, 0]}
+  - {kind: upstream, slot: 426, offset: 1.843s, duration: 10.024s, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 427, offset: 11ms, duration: 23.4s, mode: stream_lossy, targets: [0]}
+  - {kind: reorg, slot: 445, offset: 722ms, depth: 3, lower_head: true}
+  - {kind: revert, slot: 445, offset: 1.461s}
+  - {kind: reorg, slot: 445, offset: 1.817s, depth: 13}
+  - {kind: upstream, slot: 447, offset: 659ms, duration: 528ms, mode: stream_dropped, targets: [0]}
+  - {kind: time_server_down, slot: 447, offset: 1.025s, duration: 1m11.941s, targets: [0, 1, 2, 3]}
+  - {kind: time_server_error, slot: 447, offset: 1.107s, duration: 1m24.008s, step: 24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 468, offset: 132ms, depth: 2}
+  - {kind: reorg, slot: 470, offset: 568ms, depth: 3, lower_head: true}
+  - {kind: failing_sync, slot: 471, offset: 1.635s, duration: 2.808s, targets: [3, 1, 2, 0]}
+  - {kind: reorg, slot: 472, offset: 179ms, depth: 12}
+  - {kind: revert, slot: 473, offset: 852ms}
+  - {kind: upstream, slot: 491, offset: 1.681s, duration: 5.383s, mode: old_branch, delay: 89ms, targets: [0]}
+  - {kind: reorg, slot: 493, offset: 283ms, depth: 10, lower_head: true}
+  - {kind: upstream, slot: 493, offset: 1.19s, duration: 179ms, mode: hang, endpoint: syncing, targets: [0]}
+  - {kind: revert, slot: 495, offset: 1.666s}
+  - {kind: reorg, slot: 500, offset: 1.043s, depth: 3, lower_head: true}
+  - {kind: reorg, slot: 501, offset: 1.975s, depth: 12, lower_head: true}
+  - {kind: upstream, slot: 524, offset: 1.25s, duration: 1.004s, mode: hang, endpoint: events, targets: [0]}
+  - {kind: upstream, slot: 524, offset: 1.771s, duration: 16.918s, mode: old_branch, delay: 224ms, targets: [0]}
+  - {kind: pause, slot: 525, offset: 1.369s, duration: 1.768s, trigger: firing, targets: [3]}
+  - {kind: time_server_down, slot: 526, offset: 1.604s, duration: 1m4.356s, targets: [0, 1, 2, 3]}
+  - {kind: kill, slot: 528, offset: 1.417s, duration: 3.81s, trigger: firing, targets: [1, 0, 2, 3]}
+  - {kind: reorg, slot: 532, offset: 988ms, depth: 10}
+  - {kind: revert, slot: 540, offset: 1.907s}
+  - {kind: upstream, slot: 541, offset: 912ms, duration: 8.51s, mode: hang, targets: [0]}
+  - {kind: upstream, slot: 543, offset: 1.238s, duration: 679ms, mode: hang, endpoint: proposer, targets: [0]}
+  - {kind: upstream, slot: 566, offset: 736ms, duration: 311ms, mode: inconsistent_body, targets: [0]}
+  - {kind: reorg, slot: 566, offset: 1.076s, depth: 8}
+  - {kind: reorg, slot: 567, offset: 1.464s, depth: 22}
+  - {kind: revert, slot: 568, offset: 131ms}
+  - {kind: reorg, slot: 568, offset: 418ms, depth: 12}
+  - {kind: reorg, slot: 568, offset: 973ms, depth: 7}
+  - {kind: upstream, slot: 569, offset: 597ms, duration: 1.746s, mode: stream_stalled, targets: [0]}
+  - {kind: reorg, slot: 584, offset: 562ms, depth: 1, lower_head: true}
+  - {kind: revert, slot: 590, offset: 1.656s}
+  - {kind: upstream, slot: 604, offset: 1.918s, duration: 117ms, mode: old_branch, delay: 349ms, targets: [0]}
+  - {kind: reorg, slot: 604, offset: 1.965s, depth: 22}
+  - {kind: revert, slot: 605, offset: 82ms}
+  - {kind: upstream, slot: 605, offset: 572ms, duration: 50ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 605, offset: 572ms, duration: 5.108s, mode: other_chain, targets: [0]}
+  - {kind: upstream, slot: 606, offset: 932ms, duration: 4.465s, mode: old_branch, delay: 649ms, targets: [0]}
+  - {kind: reorg, slot: 606, offset: 1.836s, depth: 3}
+  - {kind: reorg, slot: 607, offset: 1.076s, depth: 5}
+  - {kind: upstream, slot: 607, offset: 1.879s, duration: 496ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 608, offset: 1.249s, duration: 12.587s, mode: frozen, targets: [0]}
+  - {kind: upstream, slot: 636, offset: 1.1s, duration: 26.556s, mode: old_branch, delay: 1.987s, targets: [0]}
+  - {kind: reorg, slot: 637, offset: 248ms, depth: 1}
+  - {kind: time_server_error, slot: 637, offset: 509ms, duration: 1m4.869s, step: -24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 646, offset: 1.901s, depth: 2}
+  - {kind: revert, slot: 660, offset: 458ms}
+  - {kind: upstream, slot: 679, offset: 1.882s, duration: 3.313s, mode: cut_off, targets: [0]}
+  - {kind: time_server_down, slot: 680, offset: 1.005s, duration: 1m4.193s, targets: [0, 3]}
+  - {kind: kill, slot: 680, offset: 1.303s, duration: 233ms, targets: [3, 2, 0]}
+  - {kind: upstream, slot: 680, offset: 1.481s, duration: 151ms, mode: inconsistent_body, targets: [0]}
+  - {kind: upstream, slot: 699, offset: 1.054s, duration: 868ms, mode: frozen, targets: [0]}
+  - {kind: kill, slot: 700, offset: 1.244s, duration: 2.103s, targets: [0, 3, 1]}
+  - {kind: reorg, slot: 702, offset: 1.973s, depth: 19}
+  - {kind: slow_disk, slot: 733, offset: 1.168s, duration: 5.709s, latency: 400ms, targets: [0, 3, 1]}
+  - {kind: reorg, slot: 735, offset: 1.378s, depth: 1}
+  - {kind: upstream, slot: 735, offset: 1.378s, duration: 621ms, mode: reorg_without_head, targets: [0]}
+  - {kind: upstream, slot: 736, offset: 902ms, duration: 4.559s, mode: inconsistent_body, targets: [0]}
+  - {kind: reorg, slot: 741, offset: 326ms, depth: 12}
+  - {kind: time_server_error, slot: 741, offset: 724ms, duration: 1m45.261s, step: 24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 741, offset: 881ms, depth: 11, lower_head: true}
+  - {kind: upstream, slot: 741, offset: 1.895s, duration: 282ms, mode: cut_off, targets: [0]}
+  - {kind: revert, slot: 742, offset: 269ms}
+  - {kind: reorg, slot: 742, offset: 769ms, depth: 11}
+  - {kind: pause, slot: 742, offset: 1.331s, duration: 131ms, trigger: firing, targets: [0, 2, 3, 1]}
+  - {kind: reorg, slot: 769, offset: 1.758s, depth: 3}
+  - {kind: reorg, slot: 769, offset: 1.998s, depth: 3, lower_head: true}
+  - {kind: reorg, slot: 770, offset: 289ms, depth: 21, lower_head: true}
+  - {kind: revert, slot: 770, offset: 524ms}
+  - {kind: slow_disk, slot: 772, offset: 1.724s, duration: 123ms, latency: 400ms, trigger: firing, targets: [1, 3, 0, 2]}
+  - {kind: reorg, slot: 775, offset: 760ms, depth: 15}
+  - {kind: upstream, slot: 781, offset: 1.717s, duration: 30.238s, mode: stream_dropped, targets: [0]}
+  - {kind: upstream, slot: 783, offset: 1.435s, duration: 5.383s, mode: stream_dropped, targets: [0]}
+  - {kind: upstream, slot: 784, offset: 483ms, duration: 50ms, mode: cut_off, targets: [0]}
+  - {kind: upstream, slot: 784, offset: 483ms, duration: 5.651s, mode: other_chain, targets: [0]}
+  - {kind: pause, slot: 784, offset: 1.923s, duration: 14.3s, trigger: firing, targets: [0, 2, 3, 1]}
+  - {kind: suspend, slot: 784, offset: 1.926s, duration: 15.055s, targets: [3, 2]}
+  - {kind: reorg, slot: 785, offset: 947ms, depth: 1, lower_head: true}
+  - {kind: revert, slot: 786, offset: 932ms}
+  - {kind: reorg, slot: 806, offset: 1.473s, depth: 22, lower_head: true}
+  - {kind: upstream, slot: 807, offset: 669ms, duration: 638ms, mode: old_branch, delay: 118ms, targets: [0]}
+  - {kind: reorg, slot: 807, offset: 1.034s, depth: 1}
+  - {kind: reorg, slot: 808, offset: 1.071s, depth: 17, lower_head: true}
+  - {kind: revert, slot: 808, offset: 1.276s}
+  - {kind: reorg, slot: 818, offset: 846ms, depth: 21}
+  - {kind: time_server_down, slot: 818, offset: 1.84s, duration: 1m8.981s, targets: [2]}
+  - {kind: time_server_error, slot: 845, offset: 975ms, duration: 1m4.447s, step: -24h0m0s, targets: [0, 1, 2, 3]}
+  - {kind: reorg, slot: 847, offset: 89ms, depth: 14, lower_head: true}
+  - {kind: reorg, slot: 847, offset: 1.164s, depth: 1}
+  - {kind: failing_sync, slot: 847, offset: 1.342s, duration: 34.274s, trigger: firing, targets: [2, 3, 1]}
+  - {kind: slow_disk, slot: 848, offset: 804ms, duration: 17.252s, latency: 400ms, targets: [3, 1, 2]}
+  - {kind: upstream, slot: 870, offset: 616ms, duration: 10.702s, mode: hang, targets: [0]}
+  - {kind: reorg, slot: 871, offset: 218ms, depth: 7}
+  - {kind: pause, slot: 872, offset: 1.422s, duration: 1.23s, trigger: firing, targets: [3, 2, 1, 0]}
+  - {kind: upstream, slot: 873, offset: 104ms, duration: 824ms, mode: stream_lossy, targets: [0]}
+  - {kind: revert, slot: 884, offset: 1.051s}
+  - {kind: reorg, slot: 894, offset: 1.728s, depth: 1}
+  - {kind: upstream, slot: 897, offset: 1.507s, duration: 14.682s, mode: reorg_without_head, targets: [0]}
+  - {kind: reorg, slot: 902, offset: 776ms, depth: 2}
+  - {kind: reorg, slot: 931, offset: 651ms, depth: 12}
+  - {kind: upstream, slot: 935, offset: 1.471s, duration: 674ms, mode: stream_lossy, targets: [0]}
+  - {kind: reorg, slot: 943, offset: 1.017s, depth: 14}
+  - {kind: upstream, slot: 943, offset: 1.017s, duration: 982ms, mode: reorg_without_head, targets: [0]}
+  - {kind: upstream, slot: 943, offset: 1.017s, duration: 323ms, mode: old_branch, delay: 323ms, targets: [0]}
+  - {kind: upstream, slot: 949, offset: 1.941s, duration: 722ms, mode: stream_lossy, targets: [0]}
+  - {kind: pause, slot: 951, offset: 861ms, duration: 17.436s, targets: [2]}
+  - {kind: pause, slot: 951, offset: 1.621s, duration: 2.35s, targets: [1, 3]}
+  - {kind: reorg, slot: 952, offset: 1.388s, depth: 3}
+  - {kind: upstream, slot: 976, offset: 585ms, duration: 147ms, mode: inconsistent_body, targets: [0]}
+  - {kind: time_server_error, slot: 977, offset: 1.038s, duration: 1m43.192s, step: -24h0m0s, targets: [0]}
+  - {kind: upstream, slot: 977, offset: 1.24s, duration: 12.408s, mode: frozen, targets: [0]}
+  - {kind: pause, slot: 977, offset: 1.563s, duration: 24.802s, targets: [3]}

@@ -1,0 +1,140 @@
+package deterministic
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/require"
+)
+
+var (
+	voteSeedCount   = flag.Uint64("vote-seed-count", 16, "number of seeds for each property of the vote")
+	printsVotePlans = flag.Bool("print-vote-plans", false, "print each plan that breaks a property of the vote")
+)
+
+// newVoteScenario returns a drawn scenario with a known chain, upstreamCount upstreams in one order, and only the
+// chain's faults. It also returns the drawn faults of upstreams, without their targets.
+func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *plan.Scenario, upstreamFaults []plan.FaultConfig) {
+	t.Helper()
+	scenario, err := plan.GenerateScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
+	require.NoError(t, err)
+	scenario.Daemon.KnowsNetwork, scenario.Upstreams.SameOrder, scenario.TimeServers = true, true, nil
+	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
+		if fault.Kind.GetTargetClass() == plan.TargetUpstream {
+			upstreamFaults = append(upstreamFaults, fault)
+		}
+		return fault.Kind.GetTargetClass() != plan.TargetChain
+	})
+	return scenario, upstreamFaults
+}
+
+func addFaults(scenario *plan.Scenario, upstream int, faults ...plan.FaultConfig) {
+	for _, fault := range faults {
+		fault.Targets = []int{upstream}
+		scenario.Faults = append(scenario.Faults, fault)
+	}
+}
+
+func newUpstreamFault(mode beacontest.FaultKind, delay time.Duration) plan.FaultConfig {
+	return plan.FaultConfig{Kind: plan.FaultUpstream, Parameters: plan.Parameters{Mode: mode, Delay: delay}}
+}
+
+// keepUpstreams returns a copy of scenario, which must have no fault of an upstream, with only the given upstreams.
+func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *plan.Scenario {
+	reference := *scenario
+	reference.Faults, reference.Upstreams.Nodes = slices.Clone(scenario.Faults), nodes
+	reference.Upstreams.Count, reference.Upstreams.PerOperator = len(nodes), len(nodes)
+	return &reference
+}
+
+// compareFirings returns an error unless scenario fires all that is required in reference, and breaks no promise. So
+// it has no stale answer, and the checker's model of the vote cannot excuse a loss.
+func compareFirings(reference, scenario *plan.Scenario) error {
+	missing := map[checker.Firing]bool{}
+	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
+		if firing.IsRequired {
+			firing.IsFired = true
+			missing[firing] = true
+		}
+	})}})
+	if err != nil {
+		return err
+	}
+	requiredCount := len(missing)
+	err = runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
+		firing.IsRequired, firing.Exemption = true, ""
+		delete(missing, firing)
+	}))
+	for firing := range missing {
+		return fmt.Errorf("%s: %d of %d required firings are lost, such as %+v", scenario.Name, len(missing), requiredCount, firing)
+	}
+	return err
+}
+
+func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference, scenario *plan.Scenario)) {
+	t.Parallel()
+	var errs []error
+	for seed := range *voteSeedCount {
+		reference, scenario := buildScenarios(seed)
+		err := compareFirings(reference, scenario)
+		if errs = append(errs, err); err != nil && *printsVotePlans {
+			document, _ := scenario.Marshal()
+			t.Logf("the plan is:\n%s", document)
+		}
+	}
+	reportError(t, errors.Join(errs...))
+}
+
+func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
+	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+		scenario, faults := newVoteScenario(t, seed, 2)
+		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
+		addFaults(scenario, 1, faults...)
+		return reference, scenario
+	})
+}
+
+// In the references below, a latency fault of 1 ms selects the settling time that applies while an upstream has a fault.
+
+func TestOneHealthyUpstreamIsEnough(t *testing.T) {
+	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
+		// An upstream that lags by 16 slots is 8 slots behind only on a chain without long gaps.
+		scenario.Chain.EmptySlotProbability, scenario.FirstSlot = 0.03, max(scenario.FirstSlot, 32)
+		scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool { return fault.Kind == plan.FaultSparseBlocks })
+		healthy := random.IntN(scenario.Upstreams.Count)
+		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
+		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
+		faults := []plan.FaultConfig{
+			newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0), newUpstreamFault(beacontest.FaultOptimisticFork, 0),
+			newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration), newUpstreamFault(beacontest.FaultOtherChain, 0),
+		}
+		for upstream := range scenario.Upstreams.Count {
+			if upstream != healthy {
+				addFaults(scenario, upstream, faults[random.IntN(len(faults))])
+			}
+		}
+		return reference, scenario
+	})
+}
+
+func TestHealthyMajorityOverridesAnyMinority(t *testing.T) {
+	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		scenario, faults := newVoteScenario(t, seed, 3+random.IntN(2))
+		faulty := random.IntN(scenario.Upstreams.Count)
+		reference = keepUpstreams(scenario, slices.Delete(slices.Clone(scenario.Upstreams.Nodes), faulty, faulty+1)...)
+		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
+		addFaults(scenario, faulty, faults...)
+		return reference, scenario
+	})
+}
