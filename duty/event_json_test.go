@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	eth2 "github.com/attestantio/go-eth2-client/api/v1"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -105,22 +103,6 @@ func TestResultJSONRoundTrips(t *testing.T) {
 		t.Errorf("decoded %+v, expected %+v", actual, expected)
 	}
 	expectRoundTrip(t, result)
-}
-
-func expectBeaconAPIType[T any](t *testing.T, expected duty.Definition) {
-	t.Helper()
-	received := convertThroughJSON[struct{ Definitions []*T }](t, duty.Event{Definitions: []duty.Definition{expected}})
-	if actual := convertThroughJSON[duty.Definition](t, received.Definitions[0]); !reflect.DeepEqual(actual, expected) {
-		t.Errorf("%T holds %+v, expected %+v", received.Definitions[0], actual, expected)
-	}
-}
-
-func TestDefinitionsDecodeWithGoEth2Client(t *testing.T) {
-	publicKey := duty.PublicKey{0xab}
-	expectBeaconAPIType[eth2.AttesterDuty](t, newAttesterDefinition())
-	expectBeaconAPIType[eth2.ProposerDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, Slot: 100})
-	expectBeaconAPIType[eth2.PTCDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, Slot: 100})
-	expectBeaconAPIType[eth2.SyncCommitteeDuty](t, duty.Definition{PublicKey: publicKey, ValidatorIndex: 7, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0, 511}})
 }
 
 type jsonCodec[T any] interface {

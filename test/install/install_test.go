@@ -77,6 +77,7 @@ func TestSeparateModuleReceivesDuties(t *testing.T) {
 	harness.RunCommand(t, module, "go", "mod", "init", "example.com/host")
 	harness.RunCommand(t, module, "go", "mod", "edit", "-require=bifrost.internal/dutyd@v0.0.0", "-replace=bifrost.internal/dutyd="+cloneRepository(t))
 	harness.RunCommand(t, module, "go", "build", "-mod=mod", ".")
+	harness.AssertContains(t, harness.RunCommand(t, module, "go", "test", "-mod=mod", "-v", "."), "--- PASS: TestValidatorAttestsOncePerEpochBesideAHungNode")
 
 	node := harness.NewBeaconNode(t)
 	output := harness.RunCommand(t, module, "./host", harness.ServeHandler(t, node))

@@ -73,11 +73,20 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 	if err := command.Start(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil {
+	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil && !s.isListingErrorInjected(errorOutput.String(), readAt) {
 		return fmt.Errorf("dutyd records --data-dir %s: %w: %s", directory, err, errorOutput.Bytes())
 	}
 	s.shard.Recorder.Append(&listing)
 	return nil
+}
+
+// isListingErrorInjected reports whether a fault before readAt explains the message of `dutyd records`. A daemon that
+// starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
+func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
+	return slices.ContainsFunc(s.shard.Plan.ListFaults(plan.TargetOperator, s.index), func(fault plan.Fault) bool {
+		emptiesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
+		return fault.Start < readAt && (emptiesDisk && strings.Contains(message, "has no store") || fault.Kind == plan.FaultCorrupt && strings.Contains(message, "corrupt"))
+	})
 }
 
 func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {

@@ -1,4 +1,4 @@
-package beacontest_test
+package conformance_test
 
 import (
 	"net/http/httptest"
@@ -16,11 +16,19 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+const slotDuration = 12 * time.Second
+
+// newConfig returns a chain of 64 validators whose slot 100 (epoch 3) starts in the current second.
+func newConfig() beacontest.Config {
+	return beacontest.Config{Chain: beacontest.NewChainConfig(1, time.Now().Truncate(time.Second).Add(-100*slotDuration), 64)}
+}
+
 // connectEth2Client serves a Gloas chain of 64 validators on a socket and connects go-eth2-client to it.
 func connectEth2Client(t *testing.T) (*beacontest.Node, *eth2http.Service) {
 	config := newConfig()
-	config.Chain.GloasEpoch, config.Chain.ValidatorCount = 0, 64
-	node := newNode(t, config)
+	config.Chain.GloasEpoch = 0
+	node, err := beacontest.New(config)
+	require.NoError(t, err)
 	server := httptest.NewServer(node)
 	t.Cleanup(server.Close)
 	service, err := eth2http.New(t.Context(), eth2http.WithAddress(server.URL), eth2http.WithTimeout(time.Minute), eth2http.WithLogLevel(zerolog.Disabled))
