@@ -20,23 +20,23 @@ linters:
             - "!${config-path}/{bench,cmd/dutysim,experiments,internal/sim,test}/**"
           deny:
             - {pkg: bifrost.internal/dutyd/internal/sim, desc: the simulator is for tests}
+            - {pkg: bifrost.internal/dutyd/beacontest, desc: the simulated node is for tests}
             - {pkg: bifrost.internal/dutyd/test, desc: the test harness imports the simulator}
             - {pkg: bifrost.internal/dutyd/internal/eventlog/eventlogtest, desc: eventlogtest is for tests}
             - {pkg: bifrost.internal/dutyd/internal/dutyset/dutysettest, desc: dutysettest is for tests}
             - {pkg: bifrost.internal/dutyd/internal/store/vfs/memfs, desc: memfs is for tests}
             - {pkg: testing, desc: testing is for tests}
         checker-imports-no-scheduler-logic:
-          files: ["${config-path}/internal/sim/{chain,checker,history,plan,report,scenario}/**", "${config-path}/scenarios/**"]
+          files: ["${config-path}/internal/sim/{checker,history,plan,report}/**", "${config-path}/scenarios/**", "${config-path}/beacontest/*.go", "!**/beacontest/*_test.go"]
           list-mode: lax
           allow:
             - bifrost.internal/dutyd/duty$
-            - bifrost.internal/dutyd/internal/sim/chain$
             - bifrost.internal/dutyd/internal/sim/checker$
             - bifrost.internal/dutyd/internal/sim/history$
             - bifrost.internal/dutyd/beacontest$
             - bifrost.internal/dutyd/internal/sim/plan$
             - bifrost.internal/dutyd/internal/sim/report$
-            - bifrost.internal/dutyd/internal/sim/scenario$
+            - bifrost.internal/dutyd/upstream$
             - bifrost.internal/dutyd/scenarios$
             - bifrost.internal/dutyd/test/require$
           deny:

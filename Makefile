@@ -1,4 +1,4 @@
-.PHONY: build dist demo lint test test-race test-experiments test-mutation simulate
+.PHONY: build dist demo lint test test-race test-scenarios test-experiments test-mutation simulate
 .PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-install bench bench-smoke
 
 build:
@@ -22,14 +22,19 @@ demo: build
 lint:
 	go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	cd experiments && go mod tidy -diff && go vet ./... && golangci-lint run ./...
+	cd test/conformance && go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	go test -tags lint -count 1 ./test/lint
 
 test:
 	go test ./...
+	cd test/conformance && go test ./...
 
-# Needs a C compiler.
+# Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race.
 test-race:
-	go test -race -timeout 40m ./...
+	go test -race -timeout 40m $$(go list ./... | grep -vE '/internal/sim/(deterministic|seeds)')
+
+test-scenarios: build
+	set -e; for name in fallback restarts chaos; do bin/dutysim run $$name; done
 
 test-experiments:
 	cd experiments && go test ./...

@@ -33,8 +33,8 @@ type violation struct{ directory, importPath, identifier, expectedRule string }
 
 func listViolations() []violation {
 	return []violation{
-		{"scheduler", module + "/internal/sim/chain", "", productionRule},
-		{"cmd/dutyd", module + "/internal/sim/beaconnode", "", productionRule},
+		{"scheduler", module + "/beacontest", "", productionRule},
+		{"cmd/dutyd", module + "/internal/sim/plan", "", productionRule},
 		{"client", module + "/test/harness", "", productionRule},
 		{"internal/httpapi", module + "/internal/eventlog/eventlogtest", "", productionRule},
 		{"internal/beaconhttp", module + "/internal/dutyset/dutysettest", "", productionRule},
@@ -42,7 +42,7 @@ func listViolations() []violation {
 		{"internal/beaconhttp", "testing", "", productionRule},
 		{"internal/sim/checker", module + "/internal/core", "", checkerRule},
 		{"internal/sim/checker", module + "/internal/sim/deterministic", "", checkerRule},
-		{"internal/sim/chain", module + "/internal/dutyset", "", checkerRule},
+		{"beacontest", module + "/internal/dutyset", "", checkerRule},
 		{"internal/sim/report", module + "/scheduler", "", checkerRule},
 		{"internal/core", "os", "", coreRule},
 		{"internal/core", "sync", "", coreRule},
