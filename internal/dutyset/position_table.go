@@ -3,48 +3,70 @@ package dutyset
 import (
 	"hash/maphash"
 	"math/bits"
+
+	"bifrost.internal/dutyd/duty"
 )
 
-// positionTable finds confirmed validators during one reload. It is an open-addressing hash table, which costs two
-// cache misses per name. A binary search by public key costs about 30, and took longer than parsing the list.
-type positionTable struct {
-	members *members
-	seed    maphash.Seed
-	// byKey and byIndex hold positions plus 1, or 0 in an empty bucket. Each is built when it is first needed.
-	byKey, byIndex []uint32
+// findPositions returns the position plus 1 of each validator that is confirmed, and 0 for the others.
+func (m *members) findPositions(validators []duty.Validator) []uint32 {
+	positions := make([]uint32, len(validators))
+	findInColumn(m.publicKeys, positions, func(listIndex int) (*duty.PublicKey, bool) {
+		return &validators[listIndex].PublicKey, !validators[listIndex].PublicKey.IsZero()
+	})
+	findInColumn(m.indices, positions, func(listIndex int) (*duty.ValidatorIndex, bool) {
+		return &validators[listIndex].Index, validators[listIndex].PublicKey.IsZero()
+	})
+	return positions
 }
 
-func newPositionTable(m *members) *positionTable {
-	return &positionTable{members: m, seed: maphash.MakeSeed()}
-}
-
-func (t *positionTable) findPosition(name *validatorName) (int, bool) {
-	if name.publicKey.IsZero() {
-		return findInColumn(&t.byIndex, t.seed, t.members.indices, name.index)
-	}
-	return findInColumn(&t.byKey, t.seed, t.members.publicKeys, name.publicKey)
-}
-
-// findInColumn builds table if it is nil. The values of column are unique.
-func findInColumn[T comparable](table *[]uint32, seed maphash.Seed, column []T, value T) (int, bool) {
+// findInColumn sets the elements of positions for which getName returns true. The values of column are unique.
+//
+// It joins through an open-addressing hash table, whose buckets hold the upper half of a hash and a position plus 1.
+// Hashing, probing and comparing are separate passes, so that the processor overlaps each pass's cache misses.
+// A binary search per public key took twice as long as parsing the list. See journal/list-changes.md.
+func findInColumn[T comparable](column []T, positions []uint32, getName func(listIndex int) (*T, bool)) {
 	if len(column) == 0 {
-		return 0, false
+		return
 	}
-	mask := uint64(1)<<bits.Len(uint(2*len(column))) - 1
-	if *table == nil {
-		*table = make([]uint32, mask+1)
-		for position := range column {
-			hash := maphash.Comparable(seed, column[position])
-			for (*table)[hash&mask] != 0 {
-				hash++
+	seed, entries := maphash.MakeSeed(), []uint64(nil)
+	newEntry := func(name *T, number int) uint64 { return maphash.Comparable(seed, *name)<<32 | uint64(number) }
+	for listIndex := range positions {
+		if name, isSelected := getName(listIndex); isSelected {
+			if entries == nil {
+				entries = make([]uint64, 0, len(positions)-listIndex)
 			}
-			(*table)[hash&mask] = uint32(position + 1)
+			entries = append(entries, newEntry(name, listIndex))
 		}
 	}
-	for hash := maphash.Comparable(seed, value); (*table)[hash&mask] != 0; hash++ {
-		if position := int((*table)[hash&mask] - 1); column[position] == value {
-			return position, true
+	if len(entries) == 0 {
+		return
+	}
+	table := make([]uint64, 1<<bits.Len(uint(len(column)+len(column)/4)))
+	mask := uint64(len(table) - 1)
+	for position := range column {
+		entry := newEntry(&column[position], position+1)
+		bucket := entry >> 32
+		for table[bucket&mask] != 0 {
+			bucket++
+		}
+		table[bucket&mask] = entry
+	}
+	// findBucket returns the first bucket from start that is empty or has the hash of entry.
+	findBucket := func(entry, start uint64) uint64 {
+		for table[start&mask] != 0 && table[start&mask]>>32 != entry>>32 {
+			start++
+		}
+		return start & mask
+	}
+	for _, entry := range entries {
+		positions[uint32(entry)] = uint32(table[findBucket(entry, entry>>32)])
+	}
+	for _, entry := range entries {
+		name, _ := getName(int(uint32(entry)))
+		// The body runs only if two values have the same hash.
+		for position, bucket := &positions[uint32(entry)], entry>>32; *position != 0 && column[*position-1] != *name; bucket++ {
+			bucket = findBucket(entry, bucket)
+			*position = uint32(table[bucket])
 		}
 	}
-	return 0, false
 }

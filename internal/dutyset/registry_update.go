@@ -32,7 +32,7 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	next := &Registry{notFound: r.notFound, clusterNames: make(map[record.ClusterKey]string, len(r.clusterNames)), conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	keptNames, keptClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
-	positions := newPositionTable(r.members)
+	positions := r.findPositions(validators)
 	var entry listEntry
 	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
@@ -44,8 +44,8 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 			entry.cluster = record.NewClusterKey(validator.Cluster)
 			next.clusterNames[entry.cluster] = validator.Cluster
 		}
-		switch position, isConfirmed := positions.findPosition(&entry.validatorName); {
-		case !isConfirmed:
+		switch position := int(positions[listIndex]) - 1; {
+		case position < 0:
 			next.unconfirmed = append(next.unconfirmed, entry)
 		case keptNames[position] != 0 && keptClusters[position] != entry.cluster:
 			if !next.keepConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
