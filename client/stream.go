@@ -74,6 +74,9 @@ func (c *Client) requestEvents(ctx context.Context, target string, cursor duty.E
 	if err != nil {
 		return nil, err
 	}
+	if response.StatusCode == http.StatusNoContent { // Nothing is left up to to_slot.
+		return io.NopCloser(strings.NewReader(": end\n")), response.Body.Close()
+	}
 	err = checkStatus(response)
 	if contentType := response.Header.Get("Content-Type"); err == nil && !strings.HasPrefix(contentType, "text/event-stream") {
 		err = fmt.Errorf("%w: Content-Type is %.100q, expected text/event-stream", ErrProtocol, contentType)

@@ -79,6 +79,16 @@ paths:
           description: A name for the status and logs. The default is the client's address.
           example: signer
           schema: {type: string, maxLength: 128}
+        - name: notices
+          in: query
+          description: Sends each heartbeat as an event instead of a comment.
+          example: heartbeat
+          schema: {type: string, enum: [heartbeat]}
+        - name: lastEventId
+          in: query
+          description: The same as the header `Last-Event-ID`, which takes precedence.
+          example: 96-1-0
+          schema: {type: string}
         - name: Last-Event-ID
           in: header
           description: Resumes after this event, and overrides `from_slot`.
@@ -86,10 +96,12 @@ paths:
           schema: {type: string}
       responses:
         "200":
-          description: Server-sent events. The data of a `slot` event is a SlotEvent, that of a `duty` event a DutyEvent.
+          description: Server-sent events. The schema describes one of them, with its data decoded as JSON.
           content:
             text/event-stream:
-              schema: {type: string}
+              schema: {$ref: "#/components/schemas/StreamMessage"}
+        "204":
+          description: No event is left between the cursor and `to_slot`.
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -214,6 +226,45 @@ components:
         reason: {$ref: "#/components/schemas/QueryReason"}
         dependent_root: {$ref: "#/components/schemas/Root"}
         definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
+    StreamMessage:
+      oneOf:
+        - $ref: "#/components/schemas/SlotMessage"
+        - $ref: "#/components/schemas/DutyMessage"
+        - $ref: "#/components/schemas/HeartbeatMessage"
+        - $ref: "#/components/schemas/ReadErrorMessage"
+      discriminator:
+        propertyName: event
+        mapping:
+          slot: "#/components/schemas/SlotMessage"
+          duty: "#/components/schemas/DutyMessage"
+          heartbeat: "#/components/schemas/HeartbeatMessage"
+          read_error: "#/components/schemas/ReadErrorMessage"
+    SlotMessage:
+      type: object
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [slot]}
+        id: {type: string}
+        data: {$ref: "#/components/schemas/SlotEvent"}
+    DutyMessage:
+      type: object
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [duty]}
+        id: {type: string}
+        data: {$ref: "#/components/schemas/DutyEvent"}
+    HeartbeatMessage:
+      type: object
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [heartbeat]}
+        data: {$ref: "#/components/schemas/SubscriberStatus"}
+    ReadErrorMessage:
+      type: object
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [read_error]}
+        data: {$ref: "#/components/schemas/Error"}
     SlotEvent:
       type: object
       required: [id, slot, epoch, status, slot_start, slot_end, deadline]

@@ -24,17 +24,17 @@ type Cursor struct {
 	name     string
 	filter   filter
 	lastSlot duty.Slot
-	position position
-	wait     waitState
-	replay   replayState
+	// position is a slot of chain. In another chain it is reset to requested.
+	position, requested position
+	chain               *chain
+	wait                waitState
+	replay              replayState
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot atomic.Uint64
-	// startsWithLog is true if the cursor was opened with no first slot, before the log had one.
-	startsWithLog bool
-	encoded       atomic.Bool
-	closed        chan struct{}
-	closeOnce     sync.Once
+	encoded      atomic.Bool
+	closed       chan struct{}
+	closeOnce    sync.Once
 }
 
 // Subscribe opens a cursor, also before Start. The caller must close it.
@@ -54,8 +54,11 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 		cursor.lastSlot = *options.ToSlot
 	}
 	cursor.wait.wakeup, cursor.replay.granted, cursor.closed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
-	cursor.position = l.getStartPosition(&options)
-	cursor.startsWithLog = cursor.position.awaitsFirstSlot
+	cursor.requested = getRequestedPosition(&options)
+	cursor.position = cursor.requested
+	if current := l.snapshot.Load(); current != nil && cursor.requested.awaitsFirstSlot {
+		cursor.chain, cursor.position = current.chain, position{slot: l.getSlotInProgress(current)}
+	}
 	if selection.cluster != allClusters {
 		l.clusterCursorCount.Add(1)
 	}
@@ -91,7 +94,7 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 	if current == nil {
 		return duty.SubscriberStatus{Name: c.name}
 	}
-	if c.startsWithLog && slot > current.headSlot {
+	if c.requested.awaitsFirstSlot && slot == math.MaxUint64 {
 		slot = current.firstSlot
 	}
 	commonSlot := min(slot, current.headSlot)
@@ -100,7 +103,9 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 
 // IsFinished reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
 func (c *Cursor) IsFinished(ctx context.Context) bool {
-	current, start := c.log.snapshot.Load(), c.position
+	current := c.log.snapshot.Load()
+	c.followChain(current)
+	start := c.position
 	switch {
 	case start.awaitsFirstSlot || start.slot < c.lastSlot:
 		return false
@@ -162,7 +167,7 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
-	if current == nil || c.position.slot >= current.getOldestSlot() {
+	if c.followChain(current); current == nil || c.position.slot >= current.getOldestSlot() {
 		return c.readBatch(current, math.MaxUint64, consume)
 	}
 	group := getReplayGroup(c.position.slot, current.headSlot)
@@ -171,6 +176,12 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	}
 	defer c.log.replays.releaseLock()
 	return c.readBatch(c.log.snapshot.Load(), group, consume)
+}
+
+func (c *Cursor) followChain(current *snapshot) {
+	if current != nil && current.chain != c.chain {
+		c.chain, c.position = current.chain, c.requested
+	}
 }
 
 func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {

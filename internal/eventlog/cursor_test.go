@@ -333,3 +333,23 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorsStartAgainWhenTheChainIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newNode()
+		defer node.Log.Close()
+		publishSlots(node, 5000, 5000)
+		live, ranged := openCursor(t, node, duty.SubscribeOptions{}), openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(6))})
+		expectEvent(t, live, duty.SlotEvent, 5000, duty.OnTime, "")
+		expectEvent(t, live, duty.DutyEvent, 5000, duty.Fired, "")
+		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
+		time.AfterFunc(time.Second, func() {
+			node.Log.Start(&node.Spec, &eventlogtest.Archive{})
+			node.PublishSlot(7)
+		})
+		if event, err := live.Next(t.Context()); err != nil || event.Slot != 7 {
+			t.Fatalf("Next() = %s, %v; expected slot 7", event.ID, err)
+		}
+		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
+	})
+}

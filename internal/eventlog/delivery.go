@@ -9,6 +9,8 @@ import (
 // Delivery is an event as one subscriber receives it.
 type Delivery struct {
 	Event duty.Event
+	// IsReplayed is true if the event's slot has left memory, so that its delivery is not urgent.
+	IsReplayed bool
 	// sharedRows is set if Event has all of its validators and definitions.
 	sharedRows *record.Rows
 }

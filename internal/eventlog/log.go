@@ -20,12 +20,11 @@ var (
 	ErrClosed  = errors.New("subscription closed")
 )
 
-// Log is the event log. One goroutine calls Start and Publish, and one calls MarkStored. Any can call the rest.
+// Log is the event log. One goroutine calls Start and Publish. The other methods are safe for concurrent use.
 type Log struct {
 	readClock func() clock.Reading
-	// spec and cache.archive are set before the first snapshot is stored, and read only after one is loaded.
-	spec  *duty.ChainSpec
-	cache slotCache
+	// chain is that of the next Publish.
+	chain *chain
 
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
@@ -43,22 +42,31 @@ type Log struct {
 	closeOnce sync.Once
 }
 
+// chain is what one call of Start supplies.
+type chain struct {
+	spec  *duty.ChainSpec
+	cache slotCache
+}
+
 // New returns an empty log. readClock must be safe for concurrent use, and is not called before the first Publish.
 func New(readClock func() clock.Reading) *Log {
 	l := &Log{
 		readClock: readClock,
-		cache:     slotCache{elements: map[duty.Slot]*list.Element{}},
 		replays:   replayQueue{groups: map[duty.Slot]*list.List{}},
 		batches:   sync.Pool{New: func() any { return &batch{} }},
 		closed:    make(chan struct{}),
 	}
 	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
-	l.storedID.Store(&duty.EventID{})
 	return l
 }
 
-// Start supplies the chain and the archive. Call it once, before the first Publish.
-func (l *Log) Start(spec *duty.ChainSpec, archive Archive) { l.spec, l.cache.archive = spec, archive }
+// Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the log
+// becomes empty, and each open cursor starts again as if it had been opened before the first Publish.
+func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
+	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}}}
+	l.storedID.Store(&duty.EventID{})
+	l.snapshot.Store(nil)
+}
 
 // Publish appends records. It stores a pointer and signals: its cost depends on neither rows nor cursors.
 // IDs must increase, slot events must be consecutive, and a duty event must belong to the last slot event's slot.
@@ -67,7 +75,7 @@ func (l *Log) Publish(records []record.Record) {
 	if len(records) == 0 {
 		return
 	}
-	next := newSnapshot(records[0].Header.ID)
+	next := newSnapshot(l.chain, records[0].Header.ID)
 	if previous := l.snapshot.Load(); previous != nil {
 		next = *previous
 	}
@@ -80,11 +88,7 @@ func (l *Log) Publish(records []record.Record) {
 }
 
 // MarkStored declares that the outcomes up to id are readable from the archive. The next Publish frees their memory.
-func (l *Log) MarkStored(id duty.EventID) {
-	if id.Compare(*l.storedID.Load()) > 0 {
-		l.storedID.Store(&id)
-	}
-}
+func (l *Log) MarkStored(id duty.EventID) { l.storedID.Store(&id) }
 
 // PrepareRows encodes and indexes rows ahead of their due time, as far as the open cursors need it. It is optional,
 // and takes time in proportion to the rows, so the actor must not call it.

@@ -118,12 +118,12 @@ func (n *notifier) dispatchEvents() bool {
 		return false
 	}
 	current, start := n.snapshot.Load(), n.dispatched
-	if n.dispatched = current.getEnd(); n.dispatched == start {
+	if n.dispatched = current.getEnd(); n.dispatched == start || current == nil {
 		return true
 	}
 	n.enqueueCluster(allClusters)
 	n.wakeBatch()
-	if start.slotCount != n.dispatched.slotCount {
+	if start.chain != current.chain || start.slot != current.headSlot {
 		n.broadcastCount, start.recordCount = len(n.cursors), 0
 	}
 	if unfiltered := n.byCluster[allClusters]; unfiltered == nil || unfiltered.Len() < len(n.cursors) {

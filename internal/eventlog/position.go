@@ -19,20 +19,22 @@ type position struct {
 	isLossReported bool
 }
 
-func (l *Log) getStartPosition(options *duty.SubscribeOptions) position {
-	current := l.snapshot.Load()
+func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
 	case !options.Cursor.IsZero():
 		return position{slot: options.Cursor.Slot, lastID: options.Cursor}
 	case options.FromSlot != nil:
 		return position{slot: *options.FromSlot}
-	case current == nil:
-		return position{slot: math.MaxUint64, awaitsFirstSlot: true}
 	}
+	return position{slot: math.MaxUint64, awaitsFirstSlot: true}
+}
+
+// getSlotInProgress can be after the head slot: by this clock, the next slot may have started before it is due.
+func (l *Log) getSlotInProgress(current *snapshot) duty.Slot {
 	if reading := l.readClock(); reading.Confirmed {
-		return position{slot: max(current.headSlot, l.spec.SlotAt(reading.Estimate))}
+		return max(current.headSlot, current.spec.SlotAt(reading.Estimate))
 	}
-	return position{slot: current.headSlot}
+	return current.headSlot
 }
 
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another

@@ -44,6 +44,7 @@ func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*
 	if current == nil {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
+	c.followChain(current)
 	b := c.log.batches.Get().(*batch)
 	defer func() {
 		*b = batch{rows: b.rows}
@@ -72,7 +73,7 @@ func (b *batch) readEvent() error {
 	if err := cmp.Or(b.checkOpen(), findErr); err != nil {
 		return err
 	}
-	b.position.lastID = b.delivery.Event.ID
+	b.position.lastID, b.delivery.IsReplayed = b.delivery.Event.ID, b.position.slot < b.current.getOldestSlot()
 	b.reportedSlot.Store(uint64(b.position.slot))
 	return nil
 }
@@ -114,7 +115,7 @@ func (b *batch) loadSlot() error {
 	case slot > b.groupEnd:
 		return errGroupEnded
 	default:
-		b.events = b.log.cache.readSlot(slot)
+		b.events = b.current.cache.readSlot(slot)
 		if b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
 			b.events.err = errNotStored
 		}
@@ -133,7 +134,7 @@ func (b *batch) recordFailedRead() {
 }
 
 func (b *batch) generateSlotEvent() {
-	slot, spec, reason := b.position.slot, b.log.spec, duty.ReasonDeadline
+	slot, spec, reason := b.position.slot, b.current.spec, duty.ReasonDeadline
 	switch {
 	case b.events.err != nil:
 		reason, b.position.isLossReported = duty.ReasonStoreError, true

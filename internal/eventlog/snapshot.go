@@ -21,6 +21,7 @@ const (
 // snapshot is the part of the log that is in memory. It holds duty events only: slot events follow from the chain
 // spec. A stored snapshot is immutable. Its successor shares the backing arrays and writes only beyond their lengths.
 type snapshot struct {
+	*chain
 	incarnation uint64
 	// firstSlot and headSlot are the slots of this process's first and last slot events.
 	firstSlot, headSlot duty.Slot
@@ -32,19 +33,23 @@ type snapshot struct {
 	droppedStart, droppedEnd duty.Slot
 }
 
-func newSnapshot(firstID duty.EventID) snapshot {
-	return snapshot{incarnation: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot}
+func newSnapshot(started *chain, firstID duty.EventID) snapshot {
+	return snapshot{chain: started, incarnation: firstID.Incarnation, firstSlot: firstID.Slot, headSlot: firstID.Slot}
 }
 
 // logEnd differs between any two snapshots of one log that hold different events.
-type logEnd struct{ slotCount, recordCount int }
+type logEnd struct {
+	chain       *chain
+	slot        duty.Slot
+	recordCount int
+}
 
 // getEnd is valid on a nil receiver.
 func (s *snapshot) getEnd() logEnd {
 	if s == nil {
 		return logEnd{}
 	}
-	return logEnd{int(s.headSlot-s.firstSlot) + 1, len(s.headRecords)}
+	return logEnd{s.chain, s.headSlot, len(s.headRecords)}
 }
 
 func (s *snapshot) getOldestSlot() duty.Slot { return s.headSlot - duty.Slot(len(s.endedSlots)) }

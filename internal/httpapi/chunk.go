@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"encoding/json"
 	"net"
 	"strconv"
 	"sync"
@@ -29,6 +30,12 @@ type chunk struct {
 
 func newTextChunk(text string) *chunk {
 	return &chunk{buffer: append(make([]byte, sizeLineBytes), text...)}
+}
+
+// newNoticeChunk returns an event without an ID, which does not move the subscriber's cursor.
+func newNoticeChunk(name string, data any) *chunk {
+	body, _ := json.Marshal(data) // Integers and strings always encode.
+	return newTextChunk("event: " + name + "\ndata: " + string(body) + "\n\n")
 }
 
 // chunkPool shares buffers among streams, so that an idle stream holds none and a delivery allocates nothing.

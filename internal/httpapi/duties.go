@@ -12,6 +12,8 @@ const (
 	resultBytes = 448
 	// maxIndexDigits is the length of the largest 64-bit integer.
 	maxIndexDigits = 20
+	// maxInlineRowCount is the size of a set that is encoded for each request, in about 20 µs.
+	maxInlineRowCount = 64
 )
 
 func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) error {
@@ -66,6 +68,25 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	} else {
 		result = s.Scheduler.QueryClusterDuties(dutyType, slot, cluster)
 	}
-	writeBody(writer, http.StatusOK, result.AppendJSON(nil))
+	if result.Definitions.Len() <= maxInlineRowCount {
+		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
+	} else {
+		s.writePages(writer, &result)
+	}
 	return nil
+}
+
+// writePages writes what SetResult.AppendJSON would, from pages that all clients share. A client that does not read
+// keeps one page in memory.
+func (s *server) writePages(writer http.ResponseWriter, result *duty.SetResult) {
+	pageCount, length := (result.Definitions.Len()+pageRowCount-1)/pageRowCount, 0
+	for index := range pageCount {
+		length += len(s.pages.getPage(pageKey{*result, index}, s.bulkWork))
+	}
+	writeHeader(writer, http.StatusOK, length)
+	for index := range pageCount {
+		if _, err := writer.Write(s.pages.getPage(pageKey{*result, index}, s.bulkWork)); err != nil {
+			return // The client has disconnected.
+		}
+	}
 }

@@ -4,45 +4,45 @@ import (
 	"errors"
 	"net/http"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/scheduler"
 )
 
 // handleEvents returns as soon as the stream has its own goroutine, which frees net/http's buffers and stack.
 func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request) error {
-	options, err := parseSubscribeOptions(request)
+	options, err := parseStreamOptions(request)
 	if err != nil {
 		return err
 	}
-	stream, err := s.streams.addStream(s.limits.maxSubscribers, func() (*stream, error) { return s.openStream(writer, request, options) })
-	if err != nil {
+	subscription, err := s.Scheduler.Subscribe(options.SubscribeOptions)
+	if errors.Is(err, scheduler.ErrStopped) {
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	} else if err != nil {
 		return err
 	}
+	cursor := (*eventlog.Cursor)(subscription)
+	if cursor.IsFinished(request.Context()) {
+		cursor.Close()
+		writer.WriteHeader(http.StatusNoContent) // Any other status makes an EventSource reconnect or fail.
+		return nil
+	}
+	opened := &stream{server: s, connection: getConnection(request), cursor: cursor, options: options, isChunked: request.ProtoAtLeast(1, 1)}
+	if err := s.streams.addStream(s.limits.maxSubscribers, opened); err != nil {
+		cursor.Close()
+		return err
+	}
+	if _, _, err := http.NewResponseController(writer).Hijack(); err != nil {
+		cursor.Close()
+		s.streams.removeStream(opened)
+		return newError(http.StatusInternalServerError, "hijack connection: %v", err)
+	}
+	limitRetransmissionBackoff(opened.connection.Conn)
+	cursor.EnableEncoding()
 	go func() {
-		defer s.streams.removeStream(stream)
-		defer s.connectionCount.Add(-1)
+		defer s.streams.removeStream(opened)
 		s.Logger.Debug("subscriber connected", "subscriber", options.Name)
-		cause := stream.serveSubscriber()
+		cause := opened.serveSubscriber()
 		s.Logger.Debug("subscriber disconnected", "subscriber", options.Name, "cause", cause)
 	}()
 	return nil
-}
-
-func (s *server) openStream(writer http.ResponseWriter, request *http.Request, options duty.SubscribeOptions) (*stream, error) {
-	subscription, err := s.Scheduler.Subscribe(options)
-	if errors.Is(err, scheduler.ErrStopped) {
-		return nil, newError(http.StatusServiceUnavailable, "%v", err)
-	} else if err != nil {
-		return nil, err
-	}
-	connection, _, err := http.NewResponseController(writer).Hijack()
-	if err != nil {
-		subscription.Close()
-		return nil, newError(http.StatusInternalServerError, "hijack connection: %v", err)
-	}
-	limitRetransmissionBackoff(connection)
-	cursor := (*eventlog.Cursor)(subscription)
-	cursor.EnableEncoding()
-	return &stream{connection: connection, cursor: cursor, chunks: &s.chunks, isChunked: request.ProtoAtLeast(1, 1)}, nil
 }

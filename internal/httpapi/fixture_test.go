@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,12 +29,23 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 type fakeScheduler struct {
 	*eventlogtest.Node
 	notReadyReasons []string
+	// rowCount is the size of each set, and readRowCount counts the rows that the server has read from them.
+	rowCount     int
+	readRowCount atomic.Int64
 }
 
-type definitionSlice []duty.Definition
+type generatedSet struct {
+	slot         duty.Slot
+	rowCount     int
+	readRowCount *atomic.Int64
+}
 
-func (s definitionSlice) Len() int                     { return len(s) }
-func (s definitionSlice) At(index int) duty.Definition { return s[index] }
+func (s generatedSet) Len() int { return s.rowCount }
+
+func (s generatedSet) At(index int) duty.Definition {
+	s.readRowCount.Add(1)
+	return duty.Definition{Slot: s.slot, ValidatorIndex: duty.ValidatorIndex(index), CommitteeLength: 500, CommitteesAtSlot: 64}
+}
 
 func (*fakeScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
 	definition := duty.Definition{Slot: slot, ValidatorIndex: index, CommitteeLength: 500, CommitteesAtSlot: 64}
@@ -50,11 +62,10 @@ func (f *fakeScheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.Set
 	return f.QueryClusterDuties(dutyType, slot, "every cluster")
 }
 
-func (*fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
+func (f *fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult {
 	root := duty.Root{byte(dutyType)}
 	copy(root[1:], cluster)
-	definitions := definitionSlice(eventlogtest.NewRows(slot, 2, 1).Definitions)
-	return duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.NewDefinitionList(definitions)}
+	return duty.SetResult{Status: duty.Assigned, DependentRoot: root, Definitions: duty.NewDefinitionList(generatedSet{slot, f.rowCount, &f.readRowCount})}
 }
 
 func (f *fakeScheduler) GetStatus() duty.NodeStatus {
@@ -79,7 +90,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	archive := &eventlogtest.Archive{}
-	node := &fakeScheduler{Node: eventlogtest.NewNode(1, archive)}
+	node := &fakeScheduler{Node: eventlogtest.NewNode(1, archive), rowCount: 2}
 	node.Spec.GenesisTime = time.Now().UTC() // Slot 100 stays open on the client's clock for 20 minutes.
 	node.PublishSlot(100)
 	options := Options{

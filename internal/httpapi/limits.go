@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"syscall"
 )
@@ -40,20 +39,8 @@ func computeLimits(fileLimit uint64) limits {
 	return limits{maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount}
 }
 
-// trackConnection counts open connections. A hijacked one is subtracted when its stream ends.
-func (s *server) trackConnection(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if s.connectionCount.Add(1) > s.limits.maxConnections+s.limits.refusalConnections {
-			connection.Close()
-		}
-	case http.StateClosed:
-		s.connectionCount.Add(-1)
-	}
-}
-
 func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) error {
-	if s.connectionCount.Load() > s.limits.maxConnections {
+	if getConnection(request).isRefused {
 		writer.Header().Set("Connection", "close")
 		return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
 	}

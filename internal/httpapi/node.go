@@ -1,12 +1,22 @@
 package httpapi
 
 import (
+	"bytes"
+	"encoding/json"
 	"net/http"
 	"strings"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) error {
-	return writeJSON(writer, s.Scheduler.GetStatus())
+	var body []byte
+	var err error
+	if s.statusWork.runTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) }); err != nil {
+		return newError(http.StatusInternalServerError, "encode status: %v", err)
+	}
+	writeBody(writer, http.StatusOK, body)
+	return nil
 }
 
 func handleLiveness(writer http.ResponseWriter, _ *http.Request) error {
@@ -14,8 +24,8 @@ func handleLiveness(writer http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
-	status := s.Scheduler.GetStatus()
-	if status.Ready {
+	var status duty.NodeStatus
+	if s.statusWork.runTask(func() { status = s.Scheduler.GetStatus() }); status.Ready {
 		return writeJSON(writer, map[string]bool{"ready": true})
 	}
 	err := newError(http.StatusServiceUnavailable, "not ready: %s", strings.Join(status.NotReadyReasons, "; "))
@@ -24,9 +34,19 @@ func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) er
 }
 
 func (s *server) handleMetrics(writer http.ResponseWriter, request *http.Request) error {
-	s.Metrics.ServeHTTP(writer, request)
+	response := bufferedResponse{ResponseWriter: writer}
+	s.statusWork.runTask(func() { s.Metrics.ServeHTTP(&response, request) })
+	_, _ = response.body.WriteTo(writer) // An error means that the client has disconnected.
 	return nil
 }
+
+// bufferedResponse keeps a handler from waiting for the client.
+type bufferedResponse struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
 
 func (s *server) handleReload(writer http.ResponseWriter, _ *http.Request) error {
 	changes, err := s.Reload()

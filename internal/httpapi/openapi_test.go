@@ -1,10 +1,12 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/url"
@@ -27,7 +29,9 @@ func (f *fixture) loadDocument() *openapi3.T {
 	require.NoError(f.t, err)
 	require.NoError(f.t, document.Validate(f.t.Context()))
 	for _, schema := range document.Components.Schemas {
-		schema.Value.WithoutAdditionalProperties()
+		if schema.Value.OneOf == nil {
+			schema.Value.WithoutAdditionalProperties()
+		}
 	}
 	return document
 }
@@ -92,7 +96,7 @@ func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 // The stream is parsed by go-sse, which implements the WHATWG specification independently of the client package.
 func TestOpenAPIDescribesEvents(t *testing.T) {
 	f := newFixture(t).startServer()
-	schemas := f.loadDocument().Components.Schemas
+	document := f.loadDocument()
 	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 2, 1))
 	f.node.PublishSlot(101)
 	f.node.PublishDuty(duty.Proposer, nil)
@@ -100,13 +104,42 @@ func TestOpenAPIDescribesEvents(t *testing.T) {
 	var ids []string
 	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100").body, nil) {
 		require.NoError(f.t, err)
-		f.expectSchema(schemas[map[string]string{"slot": "SlotEvent", "duty": "DutyEvent"}[event.Type]], event.Data)
+		f.expectStreamEvent(document, event)
 		if ids = append(ids, event.LastEventID); event.LastEventID == lastID.String() {
 			break
 		}
 	}
 	if expected := []string{"100-1-0", "100-1-1", "101-1-0", "101-1-1", "101-1-2"}; !slices.Equal(ids, expected) {
 		t.Errorf("event IDs %v, expected %v", ids, expected)
+	}
+}
+
+func (f *fixture) expectStreamEvent(document *openapi3.T, event sse.Event) {
+	f.t.Helper()
+	schema := document.Paths.Find("/v1/events").Get.Responses.Status(http.StatusOK).Value.Content.Get("text/event-stream").Schema
+	f.expectSchema(schema, fmt.Sprintf(`{"event":%q,"data":%s}`, event.Type, event.Data))
+}
+
+func TestCursorInTheFutureIsReportedByHeartbeatStatusAndLog(t *testing.T) {
+	t.Parallel() // The heartbeat takes real time, because the connection is a socket.
+	f := newFixture(t)
+	var logs bytes.Buffer
+	f.Logger = slog.New(slog.NewTextHandler(&logs, nil))
+	response := f.startServer().sendRequest(http.MethodGet, "/v1/events?notices=heartbeat&subscriber=signer&lastEventId=5100-1-0")
+	for event, err := range sse.Read(response.body, nil) {
+		require.NoError(t, err)
+		f.expectStreamEvent(f.loadDocument(), event)
+		if event.Type != "heartbeat" || event.LastEventID != "" || !strings.Contains(event.Data, `"ahead_slots":5000`) {
+			t.Errorf("received %+v, expected a heartbeat without an ID that is 5000 slots ahead", event)
+		}
+		break
+	}
+	status, err := f.newClient().GetStatus(t.Context())
+	if expected := []duty.SubscriberStatus{{Name: "signer", Slot: 5100, AheadSlots: 5000}}; err != nil || !slices.Equal(status.Subscribers, expected) {
+		t.Errorf("subscribers %+v with error %v, expected %+v", status.Subscribers, err, expected)
+	}
+	if f.stopServer(); !strings.Contains(logs.String(), "subscriber=signer slot=5100 ahead_slots=5000") {
+		t.Errorf("logs %q, expected a warning about the subscriber", logs.String())
 	}
 }
 

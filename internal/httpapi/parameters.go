@@ -43,19 +43,28 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	return query, nil
 }
 
-func parseSubscribeOptions(request *http.Request) (options duty.SubscribeOptions, err error) {
-	query, err := parseQuery(request, "from_slot", "to_slot", "types", "cluster", "definitions", "subscriber")
+// streamOptions holds the parameters of an event stream.
+type streamOptions struct {
+	duty.SubscribeOptions
+	// hasHeartbeatEvents turns the heartbeat comment into an event. EventSource hides comments from its caller. It is
+	// off by default because a client can take every event for a slot or a duty. See journal/cursor-log.md.
+	hasHeartbeatEvents bool
+}
+
+func parseStreamOptions(request *http.Request) (options streamOptions, err error) {
+	query, err := parseQuery(request, "from_slot", "to_slot", "types", "cluster", "definitions", "subscriber", "lastEventId", "notices")
 	if err != nil {
 		return options, err
 	}
-	var errs [7]error
+	var errs [8]error
 	options.FromSlot, errs[0] = parseSlot(query, "from_slot")
 	options.ToSlot, errs[1] = parseSlot(query, "to_slot")
 	options.Types, errs[2] = parseTypes(query["types"])
 	options.Cluster, errs[3] = parseCluster(query)
 	options.OmitDefinitions, errs[4] = parseOmitDefinitions(query)
 	options.Name, errs[5] = parseName(query)
-	options.Cursor, errs[6] = parseCursor(request.Header.Get("Last-Event-ID"))
+	options.Cursor, errs[6] = parseCursor(request.Header, query)
+	options.hasHeartbeatEvents, errs[7] = parseNotices(query)
 	options.Name = cmp.Or(options.Name, request.RemoteAddr)
 	return options, cmp.Or(errs[:]...)
 }
@@ -120,12 +129,24 @@ func parseText(query url.Values, name string, maxBytes int) (string, error) {
 	return value, nil
 }
 
-func parseCursor(text string) (cursor duty.EventID, err error) {
+// parseCursor prefers the header: an EventSource reconnects to its first URL, whose parameter is then out of date.
+func parseCursor(header http.Header, query url.Values) (cursor duty.EventID, err error) {
+	source, text := "header Last-Event-ID", header.Get("Last-Event-ID")
+	if text == "" {
+		source, text = "parameter lastEventId", query.Get("lastEventId")
+	}
 	if text == "" {
 		return cursor, nil
 	}
 	if err := cursor.UnmarshalText([]byte(text)); err != nil {
-		return cursor, fmt.Errorf("header Last-Event-ID: %w", err)
+		return cursor, fmt.Errorf("%s: %w", source, err)
 	}
 	return cursor, nil
+}
+
+func parseNotices(query url.Values) (hasHeartbeatEvents bool, err error) {
+	if value := query.Get("notices"); query.Has("notices") && value != "heartbeat" {
+		return false, fmt.Errorf("parameter notices is %.40q, expected heartbeat", value)
+	}
+	return query.Has("notices"), nil
 }

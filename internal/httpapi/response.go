@@ -41,12 +41,15 @@ func writeJSON(writer http.ResponseWriter, value any) error {
 	return nil
 }
 
-// writeBody forbids caching, because a reorg can make any answer stale.
 func writeBody(writer http.ResponseWriter, code int, body []byte) {
-	body = append(body, '\n')
+	writeHeader(writer, code, len(body)+1)
+	_, _ = writer.Write(append(body, '\n')) // An error means that the client has disconnected.
+}
+
+// writeHeader forbids caching, because a reorg can make any answer stale.
+func writeHeader(writer http.ResponseWriter, code, contentLength int) {
 	header := writer.Header()
-	values := []string{"application/json", strconv.Itoa(len(body)), "no-store"} // One allocation for all three.
+	values := []string{"application/json", strconv.Itoa(contentLength), "no-store"} // One allocation for all three.
 	header["Content-Type"], header["Content-Length"], header["Cache-Control"] = values[0:1:1], values[1:2:2], values[2:3:3]
 	writer.WriteHeader(code)
-	_, _ = writer.Write(body) // An error means that the client has disconnected.
 }

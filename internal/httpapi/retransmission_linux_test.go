@@ -19,7 +19,7 @@ func TestStreamRetransmitsAtLeastOncePerSecond(t *testing.T) {
 	}
 	for opened := range f.streams.streams {
 		var milliseconds int
-		err := controlSocket(opened.connection.(*net.TCPConn), func(descriptor int) (err error) {
+		err := controlSocket(opened.connection.Conn.(*net.TCPConn), func(descriptor int) (err error) {
 			milliseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
 			return err
 		})

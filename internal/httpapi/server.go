@@ -9,9 +9,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
@@ -23,6 +26,10 @@ const (
 	writeTimeout = 2 * time.Minute
 	idleTimeout  = 2 * time.Minute
 )
+
+// shutdownTimeout bounds the wait for connections to close. The process exits next, which closes thousands of them
+// faster, and does not wait for a replay whose disk read hangs.
+const shutdownTimeout = 30 * time.Millisecond
 
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
 type Scheduler interface {
@@ -48,15 +55,23 @@ type Options struct {
 
 type server struct {
 	Options
-	limits          limits
-	connectionCount atomic.Int64
-	streams         streamGroup
-	chunks          chunkPool
+	limits limits
+	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
+	connectionCount, refusalCount atomic.Int64
+	// bulkWork admits the work whose cost grows with the validators or the subscribers. statusWork admits the status
+	// and the metrics, so that a health check does not queue behind that. replayWork admits replays.
+	bulkWork, statusWork, replayWork backgroundQueue
+	pages                            pageCache
+	// aheadWarning limits the warnings about cursors that are ahead of the node.
+	aheadWarning rate.Sometimes
+	streams      streamGroup
+	chunks       chunkPool
 	// resultBuffers holds *[resultBytes]byte.
 	resultBuffers sync.Pool
 }
 
 // Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
+// It does not wait for longer than shutdownTimeout.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
 	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.AuthToken == "" {
@@ -75,13 +90,27 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	var growth sync.WaitGroup
 	growth.Go(growDescriptorTable)
 	defer growth.Wait()
-	return newServer(options, processLimits).serveListener(ctx, listener)
+	result := make(chan error, 1)
+	go func() { result <- newServer(options, processLimits).serveListener(ctx, listener) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		return nil
+	}
 }
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}},
+		bulkWork: newBackgroundQueue(runtime.GOMAXPROCS(0)), statusWork: newBackgroundQueue(1), replayWork: newBackgroundQueue(1),
+		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
 }
@@ -90,7 +119,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
 		Handler:        s.newHandler(),
-		ConnState:      s.trackConnection,
+		ConnContext:    attachConnection,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   writeTimeout,
 		IdleTimeout:    idleTimeout,
@@ -102,10 +131,11 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 		defer close(closed)
 		httpServer.Close()
 	})
-	err := httpServer.Serve(listener)
+	err := httpServer.Serve(limitingListener{listener, s})
 	cancel()
 	<-closed
 	s.streams.closeAndWait()
+	s.pages.clearPages()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}

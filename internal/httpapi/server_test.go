@@ -74,6 +74,8 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 		"/v1/events?cluster=a&cluster=b":                               "cluster occurs 2 times",
 		"/v1/events?cluster=%zz":                                       "invalid URL escape",
 		"/v1/events?cluster=" + strings.Repeat("a", 257):               "the limit is 256",
+		"/v1/events?lastEventId=12":                                    "parameter lastEventId",
+		"/v1/events?notices=all":                                       "expected heartbeat",
 		"/v1/events?from_slot=x":                                       "from_slot",
 		"/v1/events?to_slot=":                                          "to_slot",
 		"/v1/events?from_slot=2&to_slot=1":                             "from_slot 2 is greater than to_slot 1",
@@ -169,10 +171,22 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 func FuzzParseSubscribeOptions(f *testing.F) {
 	f.Add("from_slot=1&to_slot=2&types=attester,proposer&cluster=a&definitions=false&subscriber=b", "1-a-2")
 	f.Fuzz(func(t *testing.T, query, cursor string) {
-		options, err := parseSubscribeOptions(&http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Last-Event-Id": {cursor}}})
+		options, err := parseStreamOptions(&http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Last-Event-Id": {cursor}}})
 		if err == nil && (len(options.Name) > maxNameBytes || strings.ContainsFunc(options.Name, unicode.IsControl) ||
-			options.Cursor.IsZero() != (cursor == "")) {
+			options.Cursor.IsZero() && cursor != "") {
 			t.Fatalf("query %q and cursor %q were accepted as %+v", query, cursor, options)
 		}
 	})
+}
+
+func TestConnectionOverTheLimitAffectsNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.limits.maxConnections, f.limits.refusalConnections = 1, 2
+	f.startServer().expectSuccess("/livez")
+	f.openConnection("")
+	if response := f.readText(f.openConnection("GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
+		t.Errorf("the third connection received %q, expected a refusal", response)
+	}
+	f.expectSuccess("/livez")
+	f.expectSuccess("/v1/duties/attester/1/1")
 }

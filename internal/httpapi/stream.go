@@ -2,11 +2,9 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -34,9 +32,10 @@ const (
 // stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
 // encoding without a copy. Writes have no timeout: a subscriber is live while it is connected.
 type stream struct {
-	connection net.Conn
+	server     *server
+	connection *connection
 	cursor     *eventlog.Cursor
-	chunks     *chunkPool
+	options    streamOptions
 	isChunked  bool
 
 	writeMutex sync.Mutex
@@ -57,7 +56,7 @@ func (s *stream) serveSubscriber() error {
 	}
 	// The subscriber closes first. Linux aborts a closed socket whose peer does not read, and discards its unsent events.
 	s.cursor.Close()
-	if connection, canCloseWrite := s.connection.(interface{ CloseWrite() error }); canCloseWrite {
+	if connection, canCloseWrite := s.connection.Conn.(interface{ CloseWrite() error }); canCloseWrite {
 		if err := connection.CloseWrite(); err != nil {
 			return err
 		}
@@ -89,7 +88,10 @@ func (s *stream) writeEvents() error {
 		// closeStream ends this wait. A context shared by all streams would make them contend for its channel's lock.
 		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
 			if events == nil {
-				events = s.chunks.acquireChunk()
+				if delivery.IsReplayed {
+					s.server.replayWork.runTask(func() {}) // The event log admits one replay at a time, so the others wait too.
+				}
+				events = s.server.chunks.acquireChunk()
 			}
 			return events.appendEvent(delivery)
 		})
@@ -100,10 +102,9 @@ func (s *stream) writeEvents() error {
 		}
 		if err == nil {
 			err = s.writeChunk(events)
-			s.chunks.releaseChunk(events)
+			s.server.chunks.releaseChunk(events)
 		} else if errors.Is(err, duty.ErrStoreRead) {
-			body, _ := json.Marshal(newError(http.StatusInternalServerError, "%v", err)) // Integers and strings always encode.
-			err = s.writeChunk(newTextChunk("event: read_error\ndata: " + string(body) + "\n\n"))
+			err = s.writeChunk(newNoticeChunk("read_error", newError(http.StatusInternalServerError, "%v", err)))
 			time.Sleep(readRetryDelay)
 		}
 		if err != nil {
@@ -118,7 +119,7 @@ func (s *stream) writeChunk(chunk *chunk) error {
 	if s.hasEnded {
 		return s.connection.SetReadDeadline(time.Time{}) // No heartbeat follows the end. TCP keep-alive detects a dead peer.
 	}
-	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection); err != nil {
+	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn); err != nil {
 		return fmt.Errorf("write events: %w", err)
 	}
 	s.hasEnded = chunk.isLast
@@ -127,15 +128,31 @@ func (s *stream) writeChunk(chunk *chunk) error {
 
 // monitorConnection ends the stream when the client disconnects. The read deadline is the heartbeat timer.
 func (s *stream) monitorConnection() {
-	defer s.closeStream()
+	defer s.server.bulkWork.runTask(s.closeStream) // Thousands of subscribers can disconnect at once.
 	discarded := make([]byte, 64)
 	for {
 		_, err := s.connection.Read(discarded)
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = s.writeChunk(newTextChunk(heartbeatComment))
+			err = s.writeHeartbeat()
 		}
 		if err != nil {
 			return
 		}
 	}
+}
+
+// writeHeartbeat also reports a cursor that is ahead of the node, because its stream otherwise looks healthy.
+func (s *stream) writeHeartbeat() error {
+	status := s.cursor.GetStatus()
+	// After a restart, this process's clock can be behind the previous one's by part of a slot.
+	if status.AheadSlots > 1 && !s.options.Cursor.IsZero() {
+		s.server.aheadWarning.Do(func() {
+			s.server.Logger.Warn("subscriber resumes after a future event and receives nothing until then",
+				"subscriber", status.Name, "slot", status.Slot, "ahead_slots", status.AheadSlots)
+		})
+	}
+	if s.options.hasHeartbeatEvents {
+		return s.writeChunk(newNoticeChunk("heartbeat", status))
+	}
+	return s.writeChunk(newTextChunk(heartbeatComment))
 }

@@ -15,22 +15,19 @@ type streamGroup struct {
 	waitGroup sync.WaitGroup
 }
 
-// addStream calls open, which must not block after a cancellation, unless the group is closed or has maxCount streams.
-func (g *streamGroup) addStream(maxCount int64, open func() (*stream, error)) (*stream, error) {
+// addStream fails if the group is closed or has maxCount streams.
+func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
 	case g.closed:
-		return nil, newError(http.StatusServiceUnavailable, "the server is stopping")
+		return newError(http.StatusServiceUnavailable, "the server is stopping")
 	case int64(len(g.streams)) == maxCount:
-		return nil, newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", maxCount)
+		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", maxCount)
 	}
-	opened, err := open()
-	if err == nil {
-		g.streams[opened] = struct{}{}
-		g.waitGroup.Add(1)
-	}
-	return opened, err
+	g.streams[opened] = struct{}{}
+	g.waitGroup.Add(1)
+	return nil
 }
 
 func (g *streamGroup) removeStream(ended *stream) {

@@ -105,7 +105,7 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		serverConnection, clientConnection := net.Pipe()
 		result := make(chan error, 1)
 		go func() {
-			result <- (&stream{connection: serverConnection, cursor: cursor, chunks: &chunkPool{}, isChunked: true}).serveSubscriber()
+			result <- (&stream{server: f.server, connection: f.admitConnection(serverConnection), cursor: cursor, isChunked: true}).serveSubscriber()
 		}()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
 		require.NoError(f.t, err)
@@ -152,4 +152,37 @@ func TestClientReceivesAReadErrorAndThenTheRestOfTheSlot(t *testing.T) {
 	}
 	f.expectEvent(subscription, 100, duty.Expired)
 	f.expectEvent(subscription, 101, duty.Missed)
+}
+
+func TestStreamResumesAfterTheParameterUnlessTheHeaderIsSet(t *testing.T) {
+	f := newFixture(t).startServer()
+	const target = "/v1/events?from_slot=0&to_slot=99&lastEventId=97-1-0"
+	for header, expected := range map[string]string{"": "id: 98-1-0\n", "98-1-0": "id: 99-1-0\n"} {
+		if body := f.readText(f.sendRequest(http.MethodGet, target, "Last-Event-ID", header).body); !strings.HasPrefix(body, retryField+expected) {
+			t.Errorf("header %q: body %.60q, expected it to start with %q", header, body, expected)
+		}
+	}
+}
+
+func TestFinishedRangeIsAnsweredWithNoContent(t *testing.T) {
+	f := newFixture(t).startServer()
+	attesterID := f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 1, 1))
+	aggregatorID := f.node.PublishDuty(duty.Aggregator, eventlogtest.NewRows(100, 1, 1))
+	expectCode := func(expected int, query string, cursor duty.EventID) {
+		t.Helper()
+		if code := f.sendRequest(http.MethodGet, "/v1/events?"+query, "Last-Event-ID", cursor.String()).code; code != expected {
+			t.Errorf("head slot %d, query %s, cursor %s: status %d, expected %d", f.node.HeadSlot, query, cursor, code, expected)
+		}
+	}
+	expectCode(http.StatusOK, "to_slot=100", aggregatorID) // The slot in progress can have more events.
+	expectCode(http.StatusNoContent, "to_slot=99", attesterID)
+	for slot := duty.Slot(101); slot < 106; slot++ { // Slot 100 moves from memory to the archive.
+		f.node.PublishSlot(slot)
+		expectCode(http.StatusNoContent, "to_slot=100", aggregatorID)
+		expectCode(http.StatusNoContent, "to_slot=100&types=attester", attesterID)
+		f.expectEvent(f.openSubscription(duty.SubscribeOptions{Cursor: attesterID, ToSlot: &attesterID.Slot}), 100, duty.Expired)
+	}
+	if _, err := f.openSubscription(duty.SubscribeOptions{Cursor: aggregatorID, ToSlot: &aggregatorID.Slot}).Next(t.Context()); !errors.Is(err, io.EOF) {
+		t.Errorf("Next() error = %v, expected io.EOF", err)
+	}
 }

@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"os"
+	"time"
+)
+
+// pollInterval is how long consecutive tasks run before they yield, which costs up to 40 µs.
+const pollInterval = 250 * time.Microsecond
+
+// backgroundQueue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
+//
+// The Go scheduler has no priorities. But a processor polls the network only when it has no goroutine to run, so a
+// goroutine that waits for a readable pipe resumes after the runnable ones, and together with the queries and timers
+// that became ready meanwhile. A plain semaphore hands the processor from task to task, and the network is then polled
+// every 10 ms. See journal/expensive-requests.md.
+type backgroundQueue chan *pollerPipe
+
+// pollerPipe is opened by its first use, and closed by the garbage collector.
+type pollerPipe struct {
+	reader, writer *os.File
+	buffer         [1]byte
+	polledAt       time.Time
+}
+
+func newBackgroundQueue(concurrency int) backgroundQueue {
+	queue := make(backgroundQueue, concurrency)
+	for range concurrency {
+		queue <- &pollerPipe{}
+	}
+	return queue
+}
+
+// runTask calls task, which must be short and must not wait for a client.
+func (q backgroundQueue) runTask(task func()) {
+	pipe := <-q
+	defer func() { q <- pipe }()
+	if time.Since(pipe.polledAt) >= pollInterval {
+		_ = pipe.waitForPoll() // Without free descriptors, the task only loses its lower priority.
+		pipe.polledAt = time.Now()
+	}
+	task()
+}
+
+func (p *pollerPipe) waitForPoll() (err error) {
+	if p.reader == nil {
+		if p.reader, p.writer, err = os.Pipe(); err != nil {
+			return err
+		}
+	}
+	rawReader, err := p.reader.SyscallConn()
+	if err != nil {
+		return err
+	}
+	// The callback's first call returns false although the pipe is readable, which parks this goroutine in the poller.
+	isWritten := false
+	if err := rawReader.Read(func(uintptr) (isDone bool) {
+		if isWritten {
+			return true
+		}
+		_, err = p.writer.Write(p.buffer[:])
+		isWritten = true
+		return err != nil
+	}); err != nil {
+		return err
+	}
+	if err == nil {
+		_, err = p.reader.Read(p.buffer[:])
+	}
+	return err
+}

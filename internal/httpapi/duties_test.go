@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"bufio"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
+	for _, rowCount := range []int{maxInlineRowCount + 1, pageRowCount, pageRowCount + 1, largeRowCount} {
+		f := newFixture(t)
+		f.node.rowCount = rowCount
+		result := f.node.QueryDuties(duty.Attester, 5)
+		expected := string(result.AppendJSON(nil)) + "\n"
+		f.node.readRowCount.Store(0)
+		f.startServer()
+		for range 3 {
+			if actual := f.readText(f.sendRequest(http.MethodGet, "/v1/duties/attester/5").body); actual != expected {
+				t.Fatalf("%d rows: the body of %d bytes differs from the expected %d bytes", rowCount, len(actual), len(expected))
+			}
+		}
+		if count := f.node.readRowCount.Load(); count != int64(rowCount) {
+			t.Errorf("three requests encoded %d rows, expected %d", count, rowCount)
+		}
+	}
+}
+
+// Each response exceeds the socket buffers, and there are more clients than the bulk queue admits.
+func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
+	f := newFixture(t)
+	f.node.rowCount, f.bulkWork = 2*largeRowCount, newBackgroundQueue(2)
+	f.startServer()
+	for slot := range 4 {
+		connection := f.openConnection(fmt.Sprintf("GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))
+		if line, err := bufio.NewReader(connection).ReadString('\n'); line != "HTTP/1.1 200 OK\r\n" {
+			t.Fatalf("status line %q with error %v, expected 200", line, err)
+		}
+	}
+	if result, err := f.newClient().QueryDuties(t.Context(), duty.Attester, 9); err != nil || result.Definitions.Len() != f.node.rowCount {
+		t.Fatalf("QueryDuties() = %d rows, %v; expected %d", result.Definitions.Len(), err, f.node.rowCount)
+	}
+	f.pages.mutex.Lock()
+	defer f.pages.mutex.Unlock()
+	if limit := 2 * f.node.rowCount * definitionBytes; f.pages.sizeBytes > limit {
+		t.Errorf("the cache holds %d bytes after five sets, expected at most %d", f.pages.sizeBytes, limit)
+	}
+}
