@@ -39,3 +39,17 @@ func listBurstCases() []benchmarkCase {
 		{"cli", 40_000, 1, measureCommands},
 	}
 }
+
+// listExclusiveCases returns the cases that saturate processors, which run one at a time.
+func listExclusiveCases() []benchmarkCase {
+	return []benchmarkCase{
+		{"overload-40k", 40_000, 1, measureOverload},
+		{"overload-400k", 400_000, 1, measureOverload},
+		{"overload-1m", 1_000_000, 1, measureOverload},
+		{"sets-40k", 40_000, 1, measureSetThroughput},
+		{"sets-400k", 400_000, 1, measureSetThroughput},
+		{"sets-1m", 1_000_000, 1, measureSetThroughput},
+		{"burst", 40_000, 1, measureBursts},
+		{"reload-400k", 400_000, 1, measureReloads},
+	}
+}

@@ -45,7 +45,7 @@ func measureCommands(w *worker) {
 
 func (w *worker) timeCommand(metric string, arguments ...string) []byte {
 	start := time.Now()
-	output := requireValue(newNodeCommand(w.Binary, arguments...).Output())
+	output := requireValue(w.newNodeCommand(arguments...).Output())
 	w.addDuration(metric, time.Since(start))
 	return output
 }

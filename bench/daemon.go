@@ -33,7 +33,8 @@ const (
 
 // daemon is a dutyd process that can be restarted.
 type daemon struct {
-	binary            string
+	instance          *instance
+	listPath          string
 	arguments         []string
 	command           *exec.Cmd
 	address           string
@@ -57,7 +58,7 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 	}
 	dataFlag, runtimeFlag := "--data-dir="+config.DataDir+"-"+string(format), "--runtime-dir="+config.RuntimeDir
 	exitOnError(newCommand(w.Binary, "init", dataFlag, runtimeFlag).Run())
-	return &daemon{binary: w.Binary, arguments: []string{
+	return &daemon{instance: &w.instance, listPath: listPath, arguments: []string{
 		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen", "127.0.0.1:0",
 		"--max-drift", config.MaxDrift.String(), "--duty-offsets", strings.Join(offsets, ","),
 	}}
@@ -79,18 +80,18 @@ func (d *daemon) newClient() *client.Client {
 	return requireValue(client.New(d.getURL(), client.Options{}))
 }
 
-func newNodeCommand(binary string, arguments ...string) *exec.Cmd {
-	command := newCommand(binary, arguments...)
-	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", nodeProcessorCount))
-	return command
+func (i *instance) newNodeCommand(arguments ...string) *exec.Cmd {
+	return i.restrictProcessors(newCommand(i.Binary, arguments...))
 }
+
+func (d *daemon) getProcessID() int { return d.command.Process.Pid }
 
 // startProcess returns a channel that receives the address that the daemon logs, and is closed when it exits.
 func (d *daemon) startProcess() <-chan string {
 	logReader, logWriter, err := os.Pipe()
 	exitOnError(err)
 	defer logWriter.Close()
-	d.command = newNodeCommand(d.binary, d.arguments...)
+	d.command = d.instance.newNodeCommand(d.arguments...)
 	d.command.Stderr = logWriter
 	exitOnError(d.command.Start())
 	go d.trackPeakMemory(requireValue(procfs.NewProc(d.command.Process.Pid)))

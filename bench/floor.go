@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
+	"strconv"
 	"sync"
 	"time"
 
@@ -33,6 +33,12 @@ type floorFiring struct {
 type floorConfig struct {
 	Directory string
 	Firings   []floorFiring
+	// Body is the answer to every query. The default is one short result.
+	Body []byte
+}
+
+func (w *worker) startFloorServer(config floorConfig) (address string) {
+	return startServer(w.restrictProcessors(newRoleCommand(floorRole, config)))
 }
 
 func (w *worker) getRowsPerSlot() int {
@@ -50,7 +56,7 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 			config.Firings = append(config.Firings, floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
 		}
 	}
-	lines := openDataLines("http://"+startServer(floorRole, config)+"/firings", w.getStreamBufferSize())
+	lines := openDataLines("http://"+w.startFloorServer(config)+"/firings", w.getStreamBufferSize())
 	var group sync.WaitGroup
 	group.Go(func() {
 		for line := range timestampValues(lines, checkDelay) {
@@ -65,16 +71,18 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 }
 
 func newFloorHandler() http.Handler {
-	runtime.GOMAXPROCS(nodeProcessorCount)
 	config := readConfig[floorConfig]()
-	body := append((&duty.Result{Status: duty.NotAssigned}).AppendJSON(nil), '\n')
+	if config.Body == nil {
+		config.Body = append((&duty.Result{Status: duty.NotAssigned}).AppendJSON(nil), '\n')
+	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/firings" {
 			config.serveFirings(writer)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
-		requireValue(writer.Write(body))
+		writer.Header().Set("Content-Length", strconv.Itoa(len(config.Body)))
+		requireValue(writer.Write(config.Body))
 	})
 }
 

@@ -40,7 +40,10 @@ func main() {
 	flag.IntVar(&o.template.SlotCount, "slots", 128, "number of measured slots; use whole epochs of 32 for CPU figures")
 	flag.StringVar(&o.template.Binary, "dutyd", "bin/dutyd", "`path` of the daemon")
 	flag.StringVar(&o.template.Directory, "directory", os.TempDir(), "`path` of a directory on the disk to measure")
+	flag.StringVar(&o.template.NodeCPUs, "node-cpus", "", "`list` of processors to which taskset pins each daemon and floor; use it with one case at a time")
+	flag.StringVar(&o.template.PhasePattern, "phases", "", "regular `expression` that selects the phases of the overload cases")
 	flag.Parse()
+	o.template.ProcessorCount = nodeProcessorCount
 	if o.template.Divisor = 1; o.isSmoke {
 		o.template.Divisor, o.template.SlotCount = smokeDivisor, minSlotCount
 	}
@@ -49,15 +52,24 @@ func main() {
 	}
 	results := &sampleSet{}
 	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
-	err := errors.Join(o.runCases(listSteadyCases(), results), o.runCases(listBurstCases(), results))
+	err := errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results), o.runCases(listBurstCases(), o.parallelCount, results),
+		o.runCases(listExclusiveCases(), o.getExclusiveParallelCount(), results))
 	if err == nil && len(results.series) == 0 {
 		log.Fatalf("-cases %q selects no case", o.casePattern)
 	}
 	exitOnError(errors.Join(results.printTable(os.Stdout), err))
 }
 
+// getExclusiveParallelCount lets the cases of a smoke run, which measures nothing, run side by side.
+func (o *options) getExclusiveParallelCount() int {
+	if o.isSmoke {
+		return o.parallelCount
+	}
+	return 1
+}
+
 // runCases runs all instances of the selected cases, and returns the errors of those that failed.
-func (o *options) runCases(cases []benchmarkCase, results *sampleSet) error {
+func (o *options) runCases(cases []benchmarkCase, parallelCount int, results *sampleSet) error {
 	var instances []instance
 	for _, c := range cases {
 		for index := range c.instanceCount {
@@ -69,7 +81,7 @@ func (o *options) runCases(cases []benchmarkCase, results *sampleSet) error {
 		}
 	}
 	var group errgroup.Group
-	group.SetLimit(max(1, o.parallelCount))
+	group.SetLimit(max(1, parallelCount))
 	errs := make([]error, len(instances))
 	for index, next := range instances {
 		next.Index, next.Phase = index, (firingSpacing * time.Duration(index) / time.Duration(len(instances))).Truncate(time.Millisecond)

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,52 +75,59 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 			sendAt = start.Add(time.Duration(sequence) * time.Second / time.Duration(q.queriesPerSecond))
 			time.Sleep(time.Until(sendAt))
 		}
-		slot, index := q.getCurrentSlot()+rand.N[duty.Slot](slotsPerEpoch), duty.ValidatorIndex(keys.Uint64())
-		requireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
-		var line []byte
-		for !bytes.HasPrefix(line, []byte("{")) {
-			line = requireValue(reader.ReadSlice('\n'))
+		if latency := q.sendQuery(connection, reader, duty.ValidatorIndex(keys.Uint64()), sendAt); q.queriesPerSecond > 0 {
+			latencies = append(latencies, float64(latency.Microseconds())/1000)
 		}
-		if q.queriesPerSecond > 0 {
-			latencies = append(latencies, float64(time.Since(sendAt).Microseconds())/1000)
-		}
-		var result duty.Result
-		if exitOnError(json.Unmarshal(line, &result)); !q.isFloor {
-			exitOnError(checkResult(q.chain, slot, index, &result, sendAt))
-		}
-		q.countStatus(result.Status)
 	}
 	if len(latencies) > 0 {
 		q.addValues("query_ms", latencies...)
 	}
 }
 
+// sendQuery checks the answer, and returns the time from scheduledAt until it arrived.
+func (q *queryLoad) sendQuery(connection net.Conn, reader *bufio.Reader, index duty.ValidatorIndex, scheduledAt time.Time) time.Duration {
+	slot := q.getCurrentSlot() + rand.N[duty.Slot](slotsPerEpoch)
+	requireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
+	var line []byte
+	for !bytes.HasPrefix(line, []byte("{")) {
+		line = requireValue(reader.ReadSlice('\n'))
+	}
+	latency := time.Since(scheduledAt)
+	var result duty.Result
+	if exitOnError(json.Unmarshal(line, &result)); !q.isFloor {
+		exitOnError(checkResult(q.chain, slot, index, &result, scheduledAt))
+	}
+	q.countStatus(result.Status)
+	return latency
+}
+
 // openLoopConfig is the configuration of a process that only sends queries, so that their latency excludes the time
 // that the worker spends decoding events and collecting their garbage.
 type openLoopConfig struct {
-	Instance instance
-	Chain    beacontest.ChainConfig
-	Address  string
-	IsFloor  bool
-	EndTime  time.Time
+	Instance         instance
+	Chain            beacontest.ChainConfig
+	Address          string
+	IsFloor          bool
+	EndTime          time.Time
+	QueriesPerSecond int
 }
 
 func runOpenLoop(config openLoopConfig) {
-	w := &worker{instance: config.Instance, chain: requireValue(beacontest.NewChain(config.Chain))}
-	load := queryLoad{worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: loadedQueriesPerSecond / w.Divisor}
+	w := newLoadWorker(config.Instance, config.Chain)
+	load := queryLoad{worker: w, address: config.Address, isFloor: config.IsFloor, queriesPerSecond: config.QueriesPerSecond}
 	ctx, cancel := context.WithDeadline(context.Background(), config.EndTime)
 	defer cancel()
 	w.addValues("queries_per_s", load.sendQueries(ctx))
 	if !config.IsFloor {
 		w.addValues("unresolved_percent", load.getUnresolvedPercent())
 	}
-	exitOnError(json.NewEncoder(os.Stdout).Encode(w.series))
+	w.printSamples()
 }
 
 // measureThroughput saturates the daemon and a trivial handler alternately, for one second each.
 func measureThroughput(w *worker) {
 	node := &queryLoad{worker: w, address: w.startDaemon(noLatency).address}
-	floor := &queryLoad{worker: w, address: startServer(floorRole, floorConfig{}), isFloor: true}
+	floor := &queryLoad{worker: w, address: w.startFloorServer(floorConfig{}), isFloor: true}
 	measureRate := func(load *queryLoad) float64 {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"log"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ const (
 	upstreamRole = "upstream"
 	floorRole    = "floor"
 	queryRole    = "query"
+	loadRole     = "load"
 
 	nodeProcessorCount = 2
 	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
@@ -36,6 +38,8 @@ func runRole(role string) {
 		serveInheritedListener(newFloorHandler())
 	case queryRole:
 		runOpenLoop(readConfig[openLoopConfig]())
+	case loadRole:
+		runLoad(readConfig[loadConfig]())
 	default:
 		log.Fatalf("%s is %q, which is not a role", roleVariable, role)
 	}
@@ -67,9 +71,7 @@ func (s *sampleSet) collectSamples(prefix, role string, config any) error {
 	}
 	var series map[string][]float64
 	exitOnError(json.Unmarshal(output, &series))
-	for name, values := range series {
-		s.addValues(prefix+name, values...)
-	}
+	s.addSeries(prefix, series)
 	return nil
 }
 
@@ -77,13 +79,23 @@ func listenOnLoopback() *net.TCPListener {
 	return requireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 }
 
-// startServer runs a role that serves HTTP, and returns its address.
-func startServer(role string, config any) string {
+// restrictProcessors gives command the processors of a node.
+func (i *instance) restrictProcessors(command *exec.Cmd) *exec.Cmd {
+	if i.ProcessorCount > 0 {
+		command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", i.ProcessorCount))
+	}
+	if i.NodeCPUs != "" {
+		command.Path, command.Args = requireValue(exec.LookPath("taskset")), append([]string{"taskset", "--cpu-list", i.NodeCPUs}, command.Args...)
+	}
+	return command
+}
+
+// startServer runs a role command that serves HTTP, and returns its address.
+func startServer(command *exec.Cmd) string {
 	listener := listenOnLoopback()
 	defer listener.Close()
 	file := requireValue(listener.File())
 	defer file.Close()
-	command := newRoleCommand(role, config)
 	command.ExtraFiles = []*os.File{file}
 	exitOnError(command.Start())
 	return listener.Addr().String()

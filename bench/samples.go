@@ -3,10 +3,12 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,6 +30,15 @@ func (s *sampleSet) addValues(name string, values ...float64) {
 	}
 	s.series[name] = append(s.series[name], values...)
 }
+
+func (s *sampleSet) addSeries(prefix string, series map[string][]float64) {
+	for name, values := range series {
+		s.addValues(prefix+name, values...)
+	}
+}
+
+// printSamples hands a child process's samples to collectSamples.
+func (s *sampleSet) printSamples() { exitOnError(json.NewEncoder(os.Stdout).Encode(s.series)) }
 
 func (s *sampleSet) addDuration(name string, duration time.Duration) {
 	s.addValues(name+"_ms", duration.Seconds()*1000)

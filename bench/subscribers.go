@@ -34,8 +34,9 @@ func measureLoadedStream(w *worker) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	node := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: w.chain.GetSpec().SlotStart(*options.ToSlot + 1)}
+	node.QueriesPerSecond = loadedQueriesPerSecond / w.Divisor
 	floor := node
-	floor.Address, floor.IsFloor = startServer(floorRole, floorConfig{}), true
+	floor.Address, floor.IsFloor = w.startFloorServer(floorConfig{}), true
 	group.Go(func() { exitOnError(w.collectSamples("", queryRole, node)) })
 	group.Go(func() { exitOnError(w.collectSamples("floor_", queryRole, floor)) })
 	group.Go(func() { w.repeatReplays(ctx, d, *options.FromSlot) })

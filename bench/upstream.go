@@ -33,7 +33,7 @@ func (w *worker) startUpstream(latency latencyModel) {
 	if latency == tailLatency {
 		config.LatencyP50, config.LatencyP99 = 150*time.Millisecond, 3*time.Second
 	}
-	w.upstreamAddress = startServer(upstreamRole, config)
+	w.upstreamAddress = startServer(newRoleCommand(upstreamRole, config))
 }
 
 // scheduleReorgs adds a reorg at a random time of every third slot, which changes the attesters of the epoch that

@@ -3,11 +3,9 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -40,6 +38,9 @@ type instance struct {
 	Index, ValidatorCount, SlotCount, Divisor int
 	// Phase is subtracted from max-drift and from each duty offset.
 	Phase time.Duration
+	// ProcessorCount is the GOMAXPROCS of a daemon or a floor, or 0 for the default. NodeCPUs pins them unless empty.
+	ProcessorCount         int
+	NodeCPUs, PhasePattern string
 }
 
 // worker runs one instance of a case on a chain with a new seed. The node manages every validator of that chain.
@@ -57,9 +58,14 @@ func runInstance(i instance) {
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
 	w := &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
-	cases := slices.Concat(listSteadyCases(), listBurstCases())
+	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
-	exitOnError(json.NewEncoder(os.Stdout).Encode(w.series))
+	w.printSamples()
+}
+
+// newLoadWorker returns the worker of a child process that shares its parent's chain.
+func newLoadWorker(i instance, config beacontest.ChainConfig) *worker {
+	return &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
 }
 
 func getClusterID(index int) string { return fmt.Sprint("cluster-", index) }
