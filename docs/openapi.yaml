@@ -114,6 +114,19 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/NodeStatus"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/validators:
+    get:
+      operationId: listValidators
+      summary: List the managed validators with their states.
+      parameters:
+        - $ref: "#/components/parameters/cluster"
+      responses:
+        "200":
+          description: Those that the chain knows, in increasing index, then the others.
+          content:
+            application/json:
+              schema: {type: array, items: {$ref: "#/components/schemas/ValidatorStatus"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reload:
     post:
       operationId: reloadValidators
@@ -309,6 +322,16 @@ components:
           index: {$ref: "#/components/schemas/Decimal"}
           pubkey: {$ref: "#/components/schemas/PublicKey"}
           cluster: {type: string}
+    ValidatorStatus:
+      type: object
+      required: [state]
+      properties:
+        index: {$ref: "#/components/schemas/Decimal"}
+        pubkey: {$ref: "#/components/schemas/PublicKey"}
+        cluster: {type: string}
+        state: {type: string, enum: [active, pending, exited, unknown]}
+        activation_epoch: {$ref: "#/components/schemas/Decimal"}
+        exit_epoch: {$ref: "#/components/schemas/Decimal"}
     ValidatorChanges:
       type: object
       required: [added, removed, pending]

@@ -53,6 +53,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 		d.workers.Go(func() { d.runTasks(d.queues[queue]) })
 	}
 	if err = s.actor.Start(ctx, d); err == nil {
+		close(s.started)
 		d.workers.Go(d.reportObservations)
 		d.workers.Go(func() {
 			timesource.Run(ctx, s.timeSources, s.clock, func(measurement clock.Measurement) { d.sendInput(measurement) })

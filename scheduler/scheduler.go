@@ -44,6 +44,7 @@ type Scheduler struct {
 	mutex      sync.Mutex
 	hasStarted bool
 	inputs     chan core.Input
+	started    chan struct{}
 	stopped    chan struct{}
 }
 
@@ -61,7 +62,7 @@ func New(config Config) (*Scheduler, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Scheduler{config: config, inputs: make(chan core.Input), stopped: make(chan struct{})}
+	s := &Scheduler{config: config, inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
 	var err error
 	if config.LoadValidators != nil {
 		if s.config.Validators, _, err = config.LoadValidators([32]byte{}); err != nil {
@@ -110,6 +111,10 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	s.log.StopOn(ctx.Done())
 	return runDriver(ctx, s)
 }
+
+// Started returns a channel that is closed once Run has opened the store and loaded the validator list. It does not
+// wait for an upstream, and stays open if Run fails before that.
+func (s *Scheduler) Started() <-chan struct{} { return s.started }
 
 // ReloadFaults reads Config.FaultFile again. After an error the previous faults stay in effect.
 func (s *Scheduler) ReloadFaults() error {

@@ -30,7 +30,7 @@ func (s *clientSession) bindCommand(command *cobra.Command, run func(*cobra.Comm
 	var url, tokenFile string
 	command.Flags().StringVar(&url, urlFlag, deriveURL(defaultListenAddress), "`URL` of the daemon; the default follows the listen setting")
 	addAuthTokenFlag(command.Flags(), &tokenFile)
-	command.Flags().BoolVar(&s.isJSON, "json", false, "print the HTTP API's JSON")
+	addJSONFlag(command.Flags(), &s.isJSON)
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		s.output = command.OutOrStdout()
 		s.options.HTTPClient = &http.Client{Timeout: requestTimeout}

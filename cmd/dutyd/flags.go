@@ -21,15 +21,19 @@ func addDataDirFlag(flags *pflag.FlagSet, dataDir *string) {
 }
 
 func addAuthTokenFlag(flags *pflag.FlagSet, path *string) {
-	flags.StringVar(path, "auth-token-file", "", "`FILE` that holds the bearer token of the HTTP API")
+	flags.StringVar(path, authTokenFlag, "", "`FILE` that holds the bearer token of the HTTP API")
 }
 
 func addMaxDriftFlag(flags *pflag.FlagSet, maxDrift *time.Duration) {
 	flags.Var(settings.NewDurationValue(maxDrift, scheduler.DefaultMaxDrift), "max-drift", "`DURATION` that bounds the error of this host's wall clock")
 }
 
+func addJSONFlag(flags *pflag.FlagSet, isJSON *bool) {
+	flags.BoolVar(isJSON, "json", false, "print JSON")
+}
+
 func addClusterFlag(flags *pflag.FlagSet, cluster *string) {
-	flags.StringVar(cluster, "cluster", "", "only the duties of the cluster with this `ID`")
+	flags.StringVar(cluster, "cluster", "", "only the cluster with this `ID`")
 }
 
 func parseSlot(text string) (slot duty.Slot, err error) {

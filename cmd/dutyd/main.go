@@ -8,12 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"bifrost.internal/dutyd/internal/daemon"
 )
 
 func main() {
 	if err := newRootCommand().Execute(); err != nil {
 		fmt.Fprintln(os.Stderr, "dutyd:", err)
-		os.Exit(1)
+		os.Exit(daemon.GetExitStatus(err))
 	}
 }
 
@@ -35,7 +37,7 @@ of the YAML file in --config, in that order of precedence.`,
 	root.PersistentFlags().String(configFlag, "", "YAML `FILE` whose keys are flag names; one file serves all commands")
 	root.SetFlagErrorFunc(describeFlagError)
 	root.AddCommand(newInitCommand(), newRunCommand(), newRecordsCommand(), newVersionCommand(),
-		newStatusCommand(), newQueryCommand(), newWatchCommand(), newReloadCommand())
+		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand())
 	return root
 }
 

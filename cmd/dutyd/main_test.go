@@ -81,9 +81,14 @@ func TestReload(t *testing.T) {
 		t.Errorf("%d validators after an invalid list, expected 4", total)
 	}
 
+	_, metrics := harness.FetchURL(url + "/metrics")
+	harness.AssertContains(t, metrics, "dutyd_reload_failed 1")
+
 	n.writeFile("validators.txt", "0,alpha\n")
 	daemon.SendSignal(syscall.SIGHUP)
 	daemon.WaitForOutput("total=1 added=0 removed=3")
+	_, metrics = harness.FetchURL(url + "/metrics")
+	harness.AssertContains(t, metrics, "dutyd_reload_failed 0")
 	daemon.Stop(syscall.SIGINT)
 }
 
@@ -186,32 +191,37 @@ func TestInvalidInputIsNamed(t *testing.T) {
 	n.writeFile("empty", "")
 	n.writeFile("typo.yaml", "max-drfit: 1s\n")
 	for arguments, expected := range map[string]string{
-		"run --config empty":                    `"beacon-nodes", "validators" not set`,
-		"init --config typo.yaml":               `typo.yaml:1: unknown key "max-drfit"`,
-		"run --config absent.yaml":              "absent.yaml",
-		"run --max-drift 500":                   "--max-drift",
-		"run --retention -1h":                   "--retention",
-		"run --log-format xml":                  "--log-format",
-		"run --log-level loud":                  "--log-level",
-		"run --duty-offsets attester=-1s":       "duty-offsets",
-		"run --time-sources gps":                "time-sources",
-		"run --fault-file absent":               "fault-file",
-		"run --validators absent":               "--validators",
-		"run --listen 0.0.0.0:0":                "needs --auth-token-file",
-		"run --listen 3700":                     "--listen",
-		"run --auth-token-file empty":           "--auth-token-file",
-		"run --beacon-headers-file typo.yaml":   "--beacon-headers-file: typo.yaml:1:",
-		"run --beacon-nodes " + secretURL + "x": "beacon",
-		"run --beacon-nodes a, " + secretURL:    "takes only flags",
-		"run -beacon-nodes=" + secretURL:        "two dashes",
-		"run ---beacon-nodes=" + secretURL:      "two dashes",
-		"run --beacon-node=" + secretURL:        "unknown flag: --beacon-node",
-		"records --data-dir absent":             "absent",
-		"records --type block":                  `unknown duty type "block"`,
-		"query proposer":                        "TYPE SLOT [VALIDATOR]",
-		"query proposer soon":                   `slot "soon"`,
-		"query proposer 1 2 --cluster a":        "either VALIDATOR or --cluster",
-		"status --url " + secretURL:             "--url",
+		"run --config empty":                                    `"beacon-nodes", "validators" not set`,
+		"init --config typo.yaml":                               `typo.yaml:1: unknown key "max-drfit"`,
+		"run --config absent.yaml":                              "absent.yaml",
+		"run --max-drift 500":                                   "--max-drift",
+		"run --retention -1h":                                   "--retention",
+		"run --log-format xml":                                  "--log-format",
+		"run --log-level loud":                                  "--log-level",
+		"run --duty-offsets attester=-1s":                       "duty-offsets",
+		"run --time-sources gps":                                "time-sources",
+		"run --fault-file absent":                               "fault-file",
+		"run --validators absent":                               "--validators",
+		"run --listen 0.0.0.0:0":                                "needs --auth-token-file",
+		"run --listen 3700":                                     "--listen",
+		"run --auth-token-file empty":                           "--auth-token-file",
+		"run --beacon-headers-file typo.yaml":                   "--beacon-headers-file: typo.yaml:1:",
+		"run --beacon-nodes " + secretURL + "x":                 "beacon",
+		"run --beacon-nodes a, " + secretURL:                    "takes only flags",
+		"run -beacon-nodes=" + secretURL:                        "two dashes",
+		"run ---beacon-nodes=" + secretURL:                      "two dashes",
+		"run --beacon-node=" + secretURL:                        "unknown flag: --beacon-node",
+		"records --data-dir absent":                             "absent",
+		"records --type block":                                  `unknown duty type "block"`,
+		"query proposer":                                        "TYPE SLOT [VALIDATOR]",
+		"query proposer soon":                                   `slot "soon"`,
+		"query proposer 1 2 --cluster a":                        "either VALIDATOR or --cluster",
+		"quorum":                                                "one URL per operator",
+		"quorum " + secretURL:                                   "URL 1",
+		"quorum --threshold 0 " + secretURL:                     "--threshold",
+		"quorum --auth-token-files a,b " + secretURL:            "2 files for 1 URLs",
+		"quorum http://" + address + " http://" + address + "/": "URL 2 is repeated",
+		"status --url " + secretURL:                             "--url",
 	} {
 		output := n.runFailingCommand(arguments)
 		harness.AssertContains(t, output, expected)

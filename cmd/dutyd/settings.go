@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	configFlag = "config"
-	listenFlag = "listen"
-	urlFlag    = "url"
+	authTokenFlag = "auth-token-file"
+	configFlag    = "config"
+	listenFlag    = "listen"
+	urlFlag       = "url"
 
 	defaultListenAddress = "127.0.0.1:3700"
 )

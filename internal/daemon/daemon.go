@@ -41,13 +41,15 @@ func Run(ctx context.Context, options Options) error {
 	logs := startLogWriter(options.LogOutput)
 	defer logs.flushAndStop()
 	group, groupContext := errgroup.WithContext(ctx)
-	d := &daemon{options: options, logger: newLogger(logs, &options), registry: newMetricsRegistry(options.Version, logs)}
+	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
 	d.reloader = &reloader{scheduler: d.scheduler, logger: d.logger}
+	d.reloads, d.registry = newReloadQueue(d.reloader.reloadValidators), newMetricsRegistry(options.Version, logs, d.reloader)
+	lockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err
 	}
-	group.Go(func() error { return httpapi.Serve(groupContext, d.listener, d.api) })
+	group.Go(func() error { return markTransient(httpapi.Serve(groupContext, d.listener, d.api)) })
 	group.Go(func() error { return d.runScheduler(groupContext, signals) })
 	if err := group.Wait(); err != nil {
 		return err
@@ -63,6 +65,7 @@ type daemon struct {
 
 	scheduler *startingScheduler
 	reloader  *reloader
+	reloads   *reloadQueue
 	listener  net.Listener
 	api       httpapi.Options
 }
@@ -88,7 +91,7 @@ func (d *daemon) openAPI() error {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	d.api = httpapi.Options{
-		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(d.registry), Reload: d.reloader.reloadValidators, Logger: d.logger,
+		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(d.registry, newClusterCollector(d.scheduler)), Reload: d.reloads.requestReload, Logger: d.logger,
 	}
 	return nil
 }
@@ -116,7 +119,8 @@ func openListener(hostPort string, hasToken bool) (net.Listener, error) {
 	if !address.IP.IsLoopback() && !hasToken {
 		return nil, fmt.Errorf("%q is not a loopback address and needs --auth-token-file", hostPort)
 	}
-	return net.ListenTCP("tcp", address)
+	listener, err := net.ListenTCP("tcp", address)
+	return listener, markTransient(err)
 }
 
 func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error {
@@ -125,7 +129,18 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	}
 	d.logger.Info("dutyd started", "version", d.options.Version, "pid", os.Getpid(), "url", "http://"+d.listener.Addr().String(),
 		"data_dir", d.options.Scheduler.DataDir)
-	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloader.reloadValidators() }) // The result is logged.
+	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
-	return d.scheduler.current.Load().Run(ctx)
+	go d.reportStart()
+	return markTransient(d.scheduler.current.Load().Run(ctx))
+}
+
+// reportStart does not wait for an upstream, whose outage must not fail the service's start.
+func (d *daemon) reportStart() {
+	if _, err := d.scheduler.waitForStart(); err != nil {
+		return
+	}
+	if err := notifyReady(); err != nil {
+		d.logger.Error("notify the service manager", "error", err)
+	}
 }

@@ -11,19 +11,25 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/telemetry"
+	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMetricReference(t *testing.T) {
-	registry := newMetricsRegistry("version", &logWriter{})
+	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
+	created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, Validators: []duty.Validator{{Index: 1, Cluster: "alpha"}}})
+	require.NoError(t, err)
+	starting := &startingScheduler{created: make(chan struct{})}
+	starting.setScheduler(created)
+	registry.MustRegister(newClusterCollector(starting))
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{
 			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{}},
 			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
 		}
 	})
-	_, err := observer.Register(registry)
+	_, err = observer.Register(registry)
 	require.NoError(t, err)
 	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
 	families, err := registry.Gather()

@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -10,6 +12,8 @@ import (
 type reloader struct {
 	scheduler *startingScheduler
 	logger    *slog.Logger
+	// hasFailed is true from a failed reload until a successful one.
+	hasFailed atomic.Bool
 }
 
 func (r *reloader) reloadValidators() (changes duty.ValidatorChanges, err error) {
@@ -17,7 +21,8 @@ func (r *reloader) reloadValidators() (changes duty.ValidatorChanges, err error)
 	if err != nil {
 		return changes, err
 	}
-	if changes, err = current.ReloadValidators(); err != nil {
+	changes, err = current.ReloadValidators()
+	if r.hasFailed.Store(err != nil); err != nil {
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
 		return changes, err
 	}
@@ -29,4 +34,43 @@ func (r *reloader) reloadFaults() {
 	if err := r.scheduler.current.Load().ReloadFaults(); err != nil {
 		r.logger.Error("reload of the fault file failed", "error", err)
 	}
+}
+
+// reloadQueue runs one reload at a time. All requests that arrive during a reload share the next one. They cannot
+// share the one in progress, which can have read the files before their edit.
+type reloadQueue struct {
+	reload    func() (duty.ValidatorChanges, error)
+	semaphore chan struct{}
+	// next is the reload that has not started yet.
+	next atomic.Pointer[reloadResult]
+}
+
+// reloadResult is guarded by reloadQueue.semaphore.
+type reloadResult struct {
+	changes duty.ValidatorChanges
+	err     error
+}
+
+func newReloadQueue(reload func() (duty.ValidatorChanges, error)) *reloadQueue {
+	queue := &reloadQueue{reload: reload, semaphore: make(chan struct{}, 1)}
+	queue.next.Store(&reloadResult{})
+	return queue
+}
+
+// requestReload returns the result of a reload that starts after the call. A request whose ctx ends before that
+// starts none.
+func (q *reloadQueue) requestReload(ctx context.Context) (duty.ValidatorChanges, error) {
+	result := q.next.Load()
+	select {
+	case q.semaphore <- struct{}{}:
+		defer func() { <-q.semaphore }()
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return duty.ValidatorChanges{}, err
+	}
+	if q.next.CompareAndSwap(result, &reloadResult{}) {
+		result.changes, result.err = q.reload()
+	}
+	return result.changes, result.err
 }

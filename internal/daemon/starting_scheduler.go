@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"iter"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -24,6 +25,20 @@ func (s *startingScheduler) waitForScheduler() (*scheduler.Scheduler, error) {
 	select {
 	case <-s.created:
 		return s.current.Load(), nil
+	case <-s.ctx.Done():
+		return nil, scheduler.ErrStopped
+	}
+}
+
+// waitForStart waits until the scheduler has opened its store and loaded the validator list.
+func (s *startingScheduler) waitForStart() (*scheduler.Scheduler, error) {
+	current, err := s.waitForScheduler()
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-current.Started():
+		return current, nil
 	case <-s.ctx.Done():
 		return nil, scheduler.ErrStopped
 	}
@@ -59,6 +74,15 @@ func (s *startingScheduler) GetStatus() duty.NodeStatus {
 		return current.GetStatus()
 	}
 	return duty.NodeStatus{NotReadyReasons: []string{"starting: the validator list is being read"}, Subscribers: []duty.SubscriberStatus{}}
+}
+
+// ListValidators waits until the list is loaded, because an empty result would be wrong.
+func (s *startingScheduler) ListValidators() (iter.Seq[duty.ValidatorStatus], error) {
+	current, err := s.waitForStart()
+	if err != nil {
+		return nil, err
+	}
+	return current.ListValidators(), nil
 }
 
 // Subscribe waits for the scheduler, because an error status would end a stock EventSource for good.

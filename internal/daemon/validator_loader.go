@@ -1,12 +1,15 @@
 package daemon
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/validatorfile"
 )
+
+var errInvalidList = errors.New("--validators")
 
 // validatorLoader reads --validators for the scheduler.
 type validatorLoader struct {
@@ -23,7 +26,7 @@ func (l validatorLoader) loadValidators(storedDigest [32]byte) ([]duty.Validator
 	}
 	validators, err := validatorfile.Load(l.path, l.logger)
 	if err != nil {
-		return nil, digest, fmt.Errorf("--validators: %w", err)
+		return nil, digest, fmt.Errorf("%w: %w", errInvalidList, err)
 	}
 	if validatorfile.ComputeDigest(l.path, l.release) != digest { // A file was edited meanwhile, so the next start parses it.
 		digest = [32]byte{}

@@ -29,6 +29,32 @@ func formatTable(rows [][]string) string {
 	return text.String()
 }
 
+// formatTables separates tables by blank lines, and omits each that has only its header.
+func formatTables(tables ...[][]string) string {
+	var sections []string
+	for _, rows := range tables {
+		if len(rows) > 1 {
+			sections = append(sections, formatTable(rows))
+		}
+	}
+	return strings.Join(sections, "\n")
+}
+
+// limitRows replaces the rows after the first maxCount by one that counts them.
+func limitRows(rows [][]string, maxCount int) [][]string {
+	if len(rows) <= maxCount {
+		return rows
+	}
+	return append(rows[:maxCount], []string{fmt.Sprintf("and %d more", len(rows)-maxCount)})
+}
+
+func formatBool(value bool) string {
+	if value {
+		return "yes"
+	}
+	return "no"
+}
+
 // escapeControls quotes text from subscribers and upstreams if a terminal would interpret it.
 func escapeControls(text string) string {
 	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {

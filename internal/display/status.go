@@ -15,15 +15,8 @@ const maxSubscriberRows = 10
 
 // FormatStatus returns a summary, followed by tables of upstreams, time sources, duty sets and subscribers.
 func FormatStatus(status duty.NodeStatus) string {
-	sections := []string{formatTable(listSummaryRows(&status))}
-	for _, rows := range [][][]string{
-		listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources), listEpochRows(status.Epochs), listSubscriberRows(status.Subscribers),
-	} {
-		if len(rows) > 1 {
-			sections = append(sections, formatTable(rows))
-		}
-	}
-	return strings.Join(sections, "\n")
+	return formatTables(listSummaryRows(&status), listUpstreamRows(status.Upstreams), listTimeSourceRows(status.Clock.Sources),
+		listEpochRows(status.Epochs), listSubscriberRows(status.Subscribers))
 }
 
 func listSummaryRows(status *duty.NodeStatus) [][]string {
@@ -113,12 +106,9 @@ func listSubscriberRows(subscribers []duty.SubscriberStatus) [][]string {
 	sorted := slices.SortedFunc(slices.Values(subscribers), func(a, b duty.SubscriberStatus) int {
 		return cmp.Or(cmp.Compare(b.LagSlots, a.LagSlots), cmp.Compare(a.Name, b.Name))
 	})
-	rows := [][]string{{"SUBSCRIBER", "SLOT", "LAG IN SLOTS"}}
-	for _, subscriber := range sorted[:min(len(sorted), maxSubscriberRows)] {
+	var rows [][]string
+	for _, subscriber := range sorted {
 		rows = append(rows, []string{cmp.Or(subscriber.Name, "-"), fmt.Sprint(subscriber.Slot), fmt.Sprint(subscriber.LagSlots)})
 	}
-	if len(sorted) > maxSubscriberRows {
-		rows = append(rows, []string{fmt.Sprintf("and %d more", len(sorted)-maxSubscriberRows)})
-	}
-	return rows
+	return append([][]string{{"SUBSCRIBER", "SLOT", "LAG IN SLOTS"}}, limitRows(rows, maxSubscriberRows)...)
 }

@@ -48,8 +48,8 @@ type bufferedResponse struct {
 
 func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
 
-func (s *server) handleReload(writer http.ResponseWriter, _ *http.Request) error {
-	changes, err := s.Reload()
+func (s *server) handleReload(writer http.ResponseWriter, request *http.Request) error {
+	changes, err := s.Reload(request.Context())
 	if err != nil {
 		return newError(http.StatusUnprocessableEntity, "%v; the previous validator list stays in use", err)
 	}

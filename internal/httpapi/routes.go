@@ -25,6 +25,7 @@ func (s *server) listRoutes() []route {
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties},
 		{methods: []string{http.MethodGet}, pattern: "/v1/events", handle: s.handleEvents},
 		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
+		{methods: readMethods, pattern: "/v1/validators", handle: s.handleValidators},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
 	}

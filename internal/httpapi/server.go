@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -38,6 +39,7 @@ type Scheduler interface {
 	QueryDuties(duty.Type, duty.Slot) duty.SetResult
 	QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult
 	GetStatus() duty.NodeStatus
+	ListValidators() (iter.Seq[duty.ValidatorStatus], error)
 	Subscribe(duty.SubscribeOptions) (*scheduler.Subscription, error)
 }
 
@@ -49,7 +51,7 @@ type Options struct {
 	// Metrics serves GET /metrics.
 	Metrics http.Handler
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
-	Reload func() (duty.ValidatorChanges, error)
+	Reload func(context.Context) (duty.ValidatorChanges, error)
 	Logger *slog.Logger
 }
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net"
@@ -56,7 +57,7 @@ func TestClientReceivesSchedulerResults(t *testing.T) {
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryDuties(ctx, duty.Aggregator, 8))
 	expectResult(f.node.QueryClusterDuties(duty.SyncMessage, 9, "a&b=é #;"))(apiClient.QueryClusterDuties(ctx, duty.SyncMessage, 9, "a&b=é #;"))
 	expectResult(f.node.GetStatus())(apiClient.GetStatus(ctx))
-	changes, _ := f.Reload()
+	changes, _ := f.Reload(t.Context())
 	expectResult(changes)(apiClient.Reload(ctx))
 }
 
@@ -99,7 +100,9 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 func TestFailuresReportTheirCause(t *testing.T) {
 	f := newFixture(t)
 	f.node.notReadyReasons = []string{"no upstream", "disk full"}
-	f.Reload = func() (duty.ValidatorChanges, error) { return duty.ValidatorChanges{}, errors.New("list.csv:3") }
+	f.Reload = func(context.Context) (duty.ValidatorChanges, error) {
+		return duty.ValidatorChanges{}, errors.New("list.csv:3")
+	}
 	f.startServer().expectSuccess("/livez")
 	f.expectError(f.sendRequest(http.MethodGet, "/readyz"), http.StatusServiceUnavailable, "no upstream; disk full")
 	_, err := f.newClient().Reload(t.Context())

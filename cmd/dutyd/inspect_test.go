@@ -1,0 +1,82 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/inspect"
+	"bifrost.internal/dutyd/test/harness"
+)
+
+func TestValidatorsAndUpcomingDuties(t *testing.T) {
+	t.Parallel()
+	n, depositKey := newNodeWithUpstream(t), "0x"+strings.Repeat("ab", 48)
+	n.writeFile("validators.txt", harness.ValidatorList+depositKey+",gamma\n")
+	n.runCommand("init")
+	_, url := n.startDaemon("")
+	harness.WaitForOK(t, url+"/readyz")
+
+	var states []duty.ValidatorState
+	for _, validator := range decodeJSON[[]duty.ValidatorStatus](t, n.runCommand("validators --json")) {
+		states = append(states, validator.State)
+	}
+	if expected := append(slices.Repeat([]duty.ValidatorState{duty.ValidatorActive}, 4), duty.ValidatorUnknown); !slices.Equal(states, expected) {
+		t.Errorf("states are %v, expected %v", states, expected)
+	}
+	harness.AssertContains(t, n.runCommand("validators --cluster gamma"), "-      unknown  gamma", depositKey, "deposit")
+	_, metrics := harness.FetchURL(url + "/metrics?clusters=true")
+	harness.AssertContains(t, metrics, `dutyd_cluster_active_validators{cluster_id="alpha"} 2`, `dutyd_cluster_active_validators{cluster_id="gamma"} 0`, "dutyd_ready 1")
+	if _, metrics := harness.FetchURL(url + "/metrics"); strings.Contains(metrics, "alpha") {
+		t.Error("the metrics name a cluster without clusters=true")
+	}
+
+	// The list has every validator of the chain, so each slot has a proposal. Cluster gamma has none.
+	all := decodeJSON[inspect.Upcoming](t, n.runCommand("duties --json"))
+	if len(all.Slots) < 5 || len(all.Slots[0].Proposers) != 1 || all.NextGap != nil {
+		t.Errorf("duties are %+v, expected over an epoch of slots, a proposer and no gap", all)
+	}
+	harness.AssertContains(t, n.runCommand("duties"), "PROPOSER", "validator ", "none is known")
+	harness.AssertContains(t, n.runCommand("duties --cluster gamma"), "Next gap without a proposal  slots ", "later proposers are not known yet")
+	for _, command := range []string{"duties", "validators", "quorum " + url} {
+		harness.AssertContains(t, n.runFailingCommand(command+" --cluster delta"), `no listed validator has cluster ID "delta"`)
+	}
+}
+
+func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	var daemons []*harness.Process
+	observer, quorum := newNode(t, beaconURL), "quorum --threshold 1 --auth-token-files a,b"
+	for _, name := range []string{"a", "b"} {
+		n := newNode(t, beaconURL)
+		n.writeFile("token", "secret-"+name)
+		observer.writeFile(name, "secret-"+name)
+		n.runCommand("init")
+		daemon, url := n.startDaemon("--auth-token-file token")
+		daemons, quorum = append(daemons, daemon), quorum+" "+url
+		harness.WaitForOK(t, url+"/readyz")
+	}
+	output := observer.runCommand(quorum)
+	harness.AssertContains(t, output, "alpha    healthy  1       #1 #2", "beta     healthy", "0x")
+	assertNoCredential(t, output)
+	daemons[1].Stop(syscall.SIGTERM)
+	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused", "2 have no margin")
+	daemons[0].Stop(syscall.SIGTERM)
+	harness.AssertContains(t, observer.runFailingCommand(quorum+" --json"), `"up":false`, "none of the 2 operators")
+}
+
+func TestQuorumDoesNotSendTheConfiguredToken(t *testing.T) {
+	t.Parallel()
+	url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		http.Error(writer, `{"message":"received [`+request.Header.Get("Authorization")+`]"}`, http.StatusUnauthorized)
+	}))
+	n := newNode(t, url)
+	n.writeFile("token", "abc")
+	n.writeFile("dutyd.yaml", "auth-token-file: token\n")
+	harness.AssertContains(t, n.runFailingCommand("quorum "+url), "received []")
+	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-file token "+url), "received [Bearer abc]")
+}

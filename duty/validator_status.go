@@ -1,0 +1,23 @@
+package duty
+
+// ValidatorState is a managed validator's state on the chain.
+type ValidatorState string
+
+// The states of a validator.
+const (
+	ValidatorActive  ValidatorState = "active"
+	ValidatorPending ValidatorState = "pending" // The chain knows it, and its activation epoch has not come.
+	ValidatorExited  ValidatorState = "exited"
+	ValidatorUnknown ValidatorState = "unknown" // No lookup has found it: its deposit is not processed, or its name is wrong.
+)
+
+// ValidatorStatus describes one managed validator. An unknown one has only the name by which it is listed.
+type ValidatorStatus struct {
+	Index     *ValidatorIndex `json:"index,omitempty"`
+	PublicKey PublicKey       `json:"pubkey,omitzero"`
+	Cluster   string          `json:"cluster,omitempty"`
+	State     ValidatorState  `json:"state"`
+	// ActivationEpoch and ExitEpoch are nil unless a lookup has shown them scheduled.
+	ActivationEpoch *Epoch `json:"activation_epoch,omitempty"`
+	ExitEpoch       *Epoch `json:"exit_epoch,omitempty"`
+}

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"errors"
+	"net"
+	"os"
+)
+
+const (
+	notifySocketVariable = "NOTIFY_SOCKET"
+	// exitInvalidSettings is EX_CONFIG of sysexits.h, which the unit names in RestartPreventExitStatus.
+	exitInvalidSettings = 78
+)
+
+// notifyReady completes the start of a systemd service of Type=notify. It does nothing in any other process.
+func notifyReady() error {
+	address := os.Getenv(notifySocketVariable)
+	if address == "" {
+		return nil
+	}
+	connection, err := net.Dial("unixgram", address)
+	if err != nil {
+		return err
+	}
+	_, err = connection.Write([]byte("READY=1"))
+	return errors.Join(err, connection.Close())
+}
+
+// transientError is a failure that can end without a change of the settings, such as a port or a store in use.
+type transientError struct{ error }
+
+func (e transientError) Unwrap() error { return e.error }
+
+func markTransient(err error) error {
+	if err == nil || errors.Is(err, errInvalidList) {
+		return err
+	}
+	return transientError{err}
+}
+
+// GetExitStatus returns the exit status for an error of a command. It is 1, except that a service of Type=notify
+// tells systemd not to restart it with the same invalid settings.
+func GetExitStatus(err error) int {
+	if _, isTransient := errors.AsType[transientError](err); isTransient || os.Getenv(notifySocketVariable) == "" {
+		return 1
+	}
+	return exitInvalidSettings
+}

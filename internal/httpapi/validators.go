@@ -1,0 +1,45 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"iter"
+	"net/http"
+)
+
+// handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
+func (s *server) handleValidators(writer http.ResponseWriter, request *http.Request) error {
+	query, err := parseQuery(request, "cluster")
+	if err != nil {
+		return err
+	}
+	cluster, err := parseCluster(query)
+	if err != nil {
+		return err
+	}
+	validators, err := s.Scheduler.ListValidators()
+	if err != nil {
+		return newError(http.StatusServiceUnavailable, "%v", err)
+	}
+	next, stop := iter.Pull(validators)
+	defer stop()
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	separator := ""
+	for page, isDone := []byte("["), false; !isDone && err == nil; page = page[:0] {
+		s.bulkWork.runTask(func() {
+			for range pageRowCount {
+				validator, found := next()
+				if isDone = !found; isDone {
+					page = append(page, "]\n"...)
+					return
+				}
+				if cluster == "" || validator.Cluster == cluster {
+					row, _ := json.Marshal(validator) // Integers and strings always encode.
+					page, separator = append(append(page, separator...), row...), ","
+				}
+			}
+		})
+		_, err = writer.Write(page)
+	}
+	return nil // An error means that the client has disconnected.
+}

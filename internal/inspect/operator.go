@@ -1,0 +1,90 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+)
+
+// Operator describes one node of a quorum report.
+type Operator struct {
+	URL string `json:"url"`
+	// Up is true if the node has sent its status and its validators. Error is why it has not, or why its events are unread.
+	Up              bool     `json:"up"`
+	Error           string   `json:"error,omitempty"`
+	Ready           bool     `json:"ready"`
+	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
+	// Fenced is true while the node bars duties of any validator, such as one that has just been added.
+	Fenced      bool      `json:"fenced"`
+	FencedUntil time.Time `json:"fenced_until,omitzero"`
+	// DependentRoot is that of the attestations of the report's epoch. It is zero if the node has not confirmed it.
+	DependentRoot duty.Root `json:"dependent_root,omitzero"`
+	// ClockOffsetSeconds is the node's wall clock minus this host's, to within half of the request's duration.
+	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+}
+
+// nodeState is what one node has answered.
+type nodeState struct {
+	Operator
+	client     *client.Client
+	status     duty.NodeStatus
+	validators []duty.ValidatorStatus
+	// events holds the duty events of the report's slots. hasEvents is false if they could not be read.
+	events    []duty.Event
+	hasEvents bool
+}
+
+func (n *nodeState) fetchState(ctx context.Context, cluster string) (err error) {
+	// The validators come first, so that the status request is timed on an open connection.
+	if n.validators, err = n.client.ListValidators(ctx, cluster); err != nil {
+		return err
+	}
+	sentAt := time.Now()
+	if n.status, err = n.client.GetStatus(ctx); err != nil {
+		n.validators = nil
+		return err
+	}
+	n.Up, n.Ready, n.NotReadyReasons = true, n.status.Ready, n.status.NotReadyReasons
+	n.Fenced, n.FencedUntil = !n.status.Store.FencedUntil.IsZero(), n.status.Store.FencedUntil
+	if wall := n.status.Clock.Wall; !wall.IsZero() {
+		n.ClockOffsetSeconds = wall.Sub(sentAt.Add(time.Since(sentAt) / 2)).Seconds()
+	}
+	return nil
+}
+
+func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, lastSlot duty.Slot) error {
+	subscription, err := n.client.Subscribe(ctx, duty.SubscribeOptions{
+		Name: "dutyd quorum", FromSlot: &firstSlot, ToSlot: &lastSlot, Cluster: cluster, OmitDefinitions: true,
+	})
+	if err != nil {
+		return err
+	}
+	defer subscription.Close()
+	var events []duty.Event
+	for {
+		event, err := subscription.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			n.events, n.hasEvents = events, true
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if event.Kind == duty.DutyEvent {
+			events = append(events, event)
+		}
+	}
+}
+
+// findRoot returns the root on which the node's attestations of epoch depend, or zero.
+func (n *nodeState) findRoot(epoch duty.Epoch) duty.Root {
+	for _, set := range n.status.Epochs {
+		if set.Epoch == epoch && set.Type == duty.Attester {
+			return set.DependentRoot
+		}
+	}
+	return duty.Root{}
+}

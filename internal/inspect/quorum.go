@@ -1,0 +1,177 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+)
+
+// Target is one operator's API.
+type Target struct {
+	URL    string
+	Client *client.Client
+}
+
+// QuorumOptions configures FetchQuorum.
+type QuorumOptions struct {
+	// Threshold is the number of operators that must fire a duty.
+	Threshold int
+	// Cluster restricts the report to one cluster, unless it is empty.
+	Cluster string
+	// SlotCount is the number of past slots whose duties are checked.
+	SlotCount uint64
+	// Timeout applies to reading a node's state, and again to reading its events.
+	Timeout time.Duration
+}
+
+// Quorum is the state of the clusters that a set of operators serves.
+type Quorum struct {
+	Threshold int `json:"threshold"`
+	// Slot and Epoch are the median of the operators', or zero if none knows the chain.
+	Slot      duty.Slot  `json:"slot"`
+	Epoch     duty.Epoch `json:"epoch"`
+	Operators []Operator `json:"operators"`
+	Clusters  []Cluster  `json:"clusters"`
+	// DutiesWithoutQuorum is ordered by slot.
+	DutiesWithoutQuorum []Shortfall `json:"duties_without_quorum"`
+}
+
+// ClusterState says whether a cluster can sign.
+type ClusterState string
+
+// The states of a cluster.
+const (
+	ClusterHealthy    ClusterState = "healthy"     // It can lose another operator.
+	ClusterNoMargin   ClusterState = "no_margin"   // It needs every operator that is left.
+	ClusterQuorumLost ClusterState = "quorum_lost" // Fewer operators than the threshold can fire the same duties.
+	ClusterIdle       ClusterState = "idle"        // The operators that have looked up its validators show none active.
+)
+
+// Cluster describes the validators with one cluster ID. Those without an ID form the cluster "".
+type Cluster struct {
+	ID    string       `json:"id"`
+	State ClusterState `json:"state"`
+	// Margin is the number of Available operators minus the threshold.
+	Margin int `json:"margin"`
+	// Operators holds the URLs of the nodes that are up and list the cluster. A node that is down cannot say which
+	// clusters it serves, and counts for none.
+	Operators []string `json:"operators"`
+	// Available holds those of Operators that are ready, and not on another root than most of the ready ones.
+	Available []string `json:"available"`
+}
+
+// FetchQuorum reads all targets concurrently. A target that does not answer is reported as down.
+func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (Quorum, error) {
+	nodes := make([]*nodeState, len(targets))
+	for index, target := range targets {
+		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client}
+	}
+	readNodes(ctx, nodes, options.Timeout, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, options.Cluster) })
+	quorum := Quorum{Threshold: options.Threshold}
+	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.status.Chain == nil })
+	if len(started) > 0 {
+		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
+		median := &started[(len(started)-1)/2].status
+		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
+	}
+	if slotCount := min(duty.Slot(options.SlotCount), quorum.Slot); slotCount > 0 {
+		readNodes(ctx, started, options.Timeout, func(ctx context.Context, node *nodeState) error {
+			return node.fetchEvents(ctx, options.Cluster, quorum.Slot-slotCount, quorum.Slot-1)
+		})
+	}
+	quorum.addNodes(nodes)
+	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(started) == len(nodes) {
+		return Quorum{}, NewUnknownClusterError(options.Cluster)
+	}
+	return quorum, nil
+}
+
+func readNodes(ctx context.Context, nodes []*nodeState, timeout time.Duration, read func(context.Context, *nodeState) error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var readers sync.WaitGroup
+	for _, node := range nodes {
+		readers.Go(func() {
+			if err := read(ctx, node); err != nil {
+				node.Error = err.Error()
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func (q *Quorum) addNodes(nodes []*nodeState) {
+	members, hasActive := map[string][]*nodeState{}, map[string]bool{}
+	for _, node := range nodes {
+		node.DependentRoot = node.findRoot(q.Epoch)
+		q.Operators = append(q.Operators, node.Operator)
+		for _, validator := range node.validators {
+			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
+				members[validator.Cluster] = append(listed, node)
+			}
+			hasActive[validator.Cluster] = hasActive[validator.Cluster] || validator.State == duty.ValidatorActive
+		}
+	}
+	q.Clusters = []Cluster{}
+	for _, id := range slices.Sorted(maps.Keys(members)) {
+		q.Clusters = append(q.Clusters, newCluster(id, members[id], hasActive[id], q.Threshold))
+	}
+	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
+}
+
+func newCluster(id string, members []*nodeState, hasActiveValidator bool, threshold int) Cluster {
+	cluster, root := Cluster{ID: id, Available: []string{}}, findLeadingRoot(members)
+	for _, node := range members {
+		cluster.Operators = append(cluster.Operators, node.URL)
+		// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
+		if node.Ready && (node.DependentRoot == root || node.DependentRoot.IsZero()) {
+			cluster.Available = append(cluster.Available, node.URL)
+		}
+	}
+	switch cluster.Margin = len(cluster.Available) - threshold; {
+	case !hasActiveValidator && len(cluster.Available) > 0:
+		cluster.State = ClusterIdle
+	case cluster.Margin > 0:
+		cluster.State = ClusterHealthy
+	case cluster.Margin == 0:
+		cluster.State = ClusterNoMargin
+	default:
+		cluster.State = ClusterQuorumLost
+	}
+	return cluster
+}
+
+// findLeadingRoot returns the root that most ready members hold.
+func findLeadingRoot(members []*nodeState) (leader duty.Root) {
+	counts := map[duty.Root]int{}
+	for _, node := range members {
+		if root := node.DependentRoot; node.Ready && !root.IsZero() {
+			if counts[root]++; counts[root] > counts[leader] {
+				leader = root
+			}
+		}
+	}
+	return leader
+}
+
+// CheckMargins returns an error if a cluster with duties cannot lose another operator.
+func (q *Quorum) CheckMargins() error {
+	counts := map[ClusterState]int{}
+	for _, cluster := range q.Clusters {
+		counts[cluster.State]++
+	}
+	if counts[ClusterQuorumLost]+counts[ClusterNoMargin] > 0 {
+		return fmt.Errorf("of %d clusters, %d have no quorum and %d have no margin", len(q.Clusters), counts[ClusterQuorumLost], counts[ClusterNoMargin])
+	}
+	if len(q.Clusters) == 0 {
+		return fmt.Errorf("none of the %d operators has answered with a validator", len(q.Operators))
+	}
+	return nil
+}
