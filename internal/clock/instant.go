@@ -22,3 +22,13 @@ func (i Instant) Add(duration time.Duration) Instant {
 
 // Sub returns the duration from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
+
+// GetNext returns the earliest of i and of those candidates that are after now.
+func (i Instant) GetNext(now Instant, candidates ...Instant) Instant {
+	for _, candidate := range candidates {
+		if candidate > now {
+			i = min(i, candidate)
+		}
+	}
+	return i
+}

@@ -1,0 +1,241 @@
+package chainview
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// origin is the kind of message that names a root.
+type origin uint8
+
+const (
+	// fromDuties confirms a root or ends its lease. It does not show the head that the root belongs to.
+	fromDuties origin = iota
+	fromProbe
+	fromEvent
+)
+
+// ApplyHeadEvent applies a head event. age is the time since its slot ended, or zero: a proxy can buffer a stream, so
+// the event confirms nothing about that time.
+func (s *Views) ApplyHeadEvent(event *exchange.Event, age time.Duration) {
+	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
+	s.addHead(head)
+	datedAt := max(s.now.Add(-age), 1)
+	if v.reorg.block == head.Block {
+		datedAt = max(datedAt, v.reorg.at)
+	}
+	if datedAt >= v.headDatedAt {
+		// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
+		epoch := s.spec.EpochOf(v.head.Slot)
+		isChild := v.reorg.block != head.Block && head.Slot > v.head.Slot && head.getRoot(s.spec, epoch) == v.head.getRoot(s.spec, epoch)
+		s.moveHead(v, head, true, datedAt, isChild)
+		v.setOptimistic(event.IsOptimistic, 0)
+		if head.Block != v.regressedHead {
+			v.regressedHead = duty.Root{}
+		}
+	}
+	s.applyHeadRoots(v, &head, datedAt, fromEvent)
+}
+
+// ApplyReorgEvent withdraws the roots that a chain_reorg can reach. Its head event precedes it, follows it, or never comes.
+func (s *Views) ApplyReorgEvent(event *exchange.Event) {
+	v := &s.views[event.Upstream]
+	head, _ := s.resolveHead(event.Slot, event.Block, duty.Root{})
+	formerSlot := v.head.Slot
+	if v.head.Block == head.Block {
+		formerSlot = v.formerSlot
+	}
+	// Servers measure the depth from either head, so the lower one bounds the common ancestor.
+	lowerSlot := min(event.Slot, cmp.Or(formerSlot, event.Slot))
+	ancestorSlot := lowerSlot - min(duty.Slot(event.Depth), lowerSlot)
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		firstSlot := s.spec.FirstSlot(e.boundary)
+		if ancestorSlot+1 >= firstSlot {
+			continue
+		}
+		e.isReorged = e.isReorged || formerSlot >= firstSlot
+		// A probe can have shown the new head and its root before this event arrives.
+		if isCurrent := v.head.Block == head.Block && e.answeredAt >= v.headerReceivedAt && !v.isNamed; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
+			s.leaveRoot(v, e, fromEvent)
+			s.endLease(v, e, s.now)
+		}
+	}
+	for index := range s.views {
+		if other := &s.views[index]; other.missedBlock.block == head.Block {
+			other.missedBlock = datedBlock{}
+		}
+	}
+	v.reorg = datedBlock{head.Block, s.now}
+	s.moveHead(v, head, true, s.now, false)
+	v.setOptimistic(event.IsOptimistic, 0)
+	s.applyHeadRoots(v, &head, s.now, fromEvent)
+}
+
+// ApplyHeader applies the first response of a probe that was sent at sentAt.
+func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
+	v := &s.views[upstream]
+	if v.isFailing = false; sentAt < v.headDatedAt {
+		return
+	}
+	head, isKnown := s.resolveHead(header.Slot, header.Block, header.Parent)
+	if header.Slot < v.head.Slot {
+		v.regressedHead = header.Block
+	} else if header.Parent == v.regressedHead {
+		v.regressedHead = duty.Root{}
+	}
+	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
+	if sentAt >= v.headerReceivedAt || head != v.head {
+		v.headerReceivedAt = s.now
+	}
+	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block)
+	v.setOptimistic(header.IsOptimistic, s.now)
+	s.applyHeadRoots(v, &head, sentAt, fromProbe)
+}
+
+// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. It completes a
+// probe that awaits this root. Any other response only confirms the view's root, or ends its lease.
+func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant) {
+	v := &s.views[upstream]
+	e := v.findEvidence(boundary)
+	if e == nil {
+		return
+	}
+	from := fromDuties
+	if v.headerReceivedAt != 0 && sentAt >= v.headerReceivedAt && s.getHeadRoot(v, boundary).IsZero() {
+		from, e.answeredAt, v.isFailing = fromProbe, max(e.answeredAt, sentAt), false
+	}
+	s.applyRoot(v, e, root, from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary), sentAt, from)
+}
+
+// getHeadRoot returns R(boundary) by the view's head, or zero.
+func (s *Views) getHeadRoot(v *view, boundary duty.Epoch) duty.Root {
+	if !v.isNamed {
+		return duty.Root{}
+	}
+	return v.head.getRoot(s.spec, boundary)
+}
+
+// moveHead sets the view's head. If that is a child of its last one, other views that stay there have missed a block.
+func (s *Views) moveHead(v *view, head Head, isNamed bool, datedAt clock.Instant, isChild bool) {
+	if head.Block != v.head.Block || head.Slot != v.head.Slot {
+		for index := range s.views {
+			if other := &s.views[index]; isChild && !v.head.Block.IsZero() && other.head.Block == v.head.Block && other.missedBlock.at == 0 {
+				other.missedBlock = datedBlock{head.Block, s.now}
+			}
+		}
+		v.formerSlot, v.missedBlock = v.head.Slot, datedBlock{}
+	}
+	v.head, v.isNamed, v.headDatedAt = head, isNamed, datedAt
+}
+
+// setOptimistic applies the flag of a probe that arrived at probedAt, or of an event if that is zero.
+func (v *view) setOptimistic(isOptimistic bool, probedAt clock.Instant) {
+	if !isOptimistic {
+		v.optimism, v.optimisticSince = Validated, 0
+		return
+	}
+	v.optimism, v.optimisticSince = max(v.optimism, Flagged), cmp.Or(v.optimisticSince, probedAt)
+	if probedAt != 0 && probedAt >= v.optimisticSince.Add(AnswerTimeout) {
+		v.optimism = Optimistic
+	}
+}
+
+func (s *Views) applyHeadRoots(v *view, head *Head, datedAt clock.Instant, from origin) {
+	for index := range v.evidence {
+		s.applyHeadRoot(v, &v.evidence[index], head, datedAt, from)
+	}
+}
+
+func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, datedAt clock.Instant, from origin) {
+	if root := head.getRoot(s.spec, e.boundary); !root.IsZero() && (v.isNamed || from == fromEvent) {
+		s.applyRoot(v, e, root, head.Slot >= s.spec.FirstSlot(e.boundary), datedAt, from)
+	}
+}
+
+// applyRoot applies evidence that the upstream held root at datedAt. It is the only place that grants a lease.
+func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, datedAt clock.Instant, from origin) {
+	isWithdrawn := func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root && datedAt < w.until }
+	switch {
+	case from != fromEvent && (root == v.regressedHead || slices.ContainsFunc(v.withdrawn, isWithdrawn)):
+		return
+	case root != e.root && (datedAt < e.datedAt || from == fromDuties):
+		if e.leaseEnd > s.now {
+			s.endLeases(v, s.now)
+		}
+		return
+	case datedAt < e.datedAt:
+		e.isFinal = e.isFinal || isFinal
+		return
+	case root != e.root:
+		if !e.root.IsZero() {
+			s.leaveRoot(v, e, from)
+			s.endLeases(v, datedAt) // The view's other roots can be of the branch that it has left.
+		}
+		e.root, e.isFinal, e.adoptedSlot = root, false, s.slot
+	}
+	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
+	e.isFinal = e.isFinal || isFinal
+	e.isReorged = e.isReorged && !e.isFinal
+	e.datedAt, e.leaseEnd = datedAt, datedAt.Add(s.GetLeaseDuration())
+	if e.leaseEnd > s.now {
+		e.awaitedUntil = clock.Never
+		s.limitPendingVotes(e.boundary, datedAt)
+	}
+}
+
+// leaveRoot ends the other views' leases on the view's root, since they may be about to follow.
+func (s *Views) leaveRoot(v *view, e *evidence, from origin) {
+	if from == fromEvent {
+		v.withdrawn = append(v.withdrawn, withdrawnRoot{e.boundary, e.root, s.now.Add(s.GetLeaseDuration())})
+	}
+	for index := range s.views {
+		other := &s.views[index]
+		if held := other.findEvidence(e.boundary); other != v && held.root == e.root && held.leaseEnd > s.now {
+			s.endLease(other, held, s.now)
+		}
+	}
+}
+
+// limitPendingVotes gives each view that had no lease at answeredAt, when another answered, AnswerTimeout to answer too.
+func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant) {
+	for index := range s.views {
+		v := &s.views[index]
+		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
+			if e.awaitedUntil = s.now.Add(AnswerTimeout); v.isFailing {
+				v.doubtedAt = s.now // The vote waits for its next attempt.
+			}
+		}
+	}
+}
+
+// endLease ends a lease, so that only evidence from since or later renews it.
+func (s *Views) endLease(v *view, e *evidence, since clock.Instant) {
+	e.leaseEnd, e.datedAt, v.doubtedAt = 0, since, max(v.doubtedAt, since)
+}
+
+// endLeases ends the view's leases that rest on evidence from before since.
+func (s *Views) endLeases(v *view, since clock.Instant) {
+	for index := range v.evidence {
+		if e := &v.evidence[index]; e.datedAt < since {
+			s.endLease(v, e, since)
+		}
+	}
+}
+
+// EndLeases ends the upstream's leases, because it may have changed unobserved.
+func (s *Views) EndLeases(upstream int) { s.endLeases(&s.views[upstream], s.now) }
+
+// RemoveView forgets the head and the roots of an upstream that serves another chain.
+func (s *Views) RemoveView(upstream int) {
+	v := &s.views[upstream]
+	*v = view{evidence: v.evidence, probeLead: v.probeLead, isFailing: true}
+	for index, e := range v.evidence {
+		v.evidence[index] = evidence{boundary: e.boundary, datedAt: s.now}
+	}
+}

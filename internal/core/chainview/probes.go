@@ -1,0 +1,64 @@
+package chainview
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+// Probe describes the probe that one view needs.
+type Probe struct {
+	// IsNeeded is true if a lease has ended or is about to, or if the stream may have lost events.
+	IsNeeded bool
+	// Since changes when the requests in flight have become too old to serve.
+	Since clock.Instant
+	// DueAt is when the first lease ends.
+	DueAt clock.Instant
+	// Boundaries holds those whose roots the last header did not determine. A one-index request completes each.
+	Boundaries []duty.Epoch
+	// IsHeaderNeeded is true if the probe is at its first request.
+	IsHeaderNeeded bool
+}
+
+// GetProbe returns the probe that the upstream needs. If isLate is true, its leases are renewed only once they end.
+func (s *Views) GetProbe(upstream int, isLate bool) Probe {
+	v := &s.views[upstream]
+	lead := v.probeLead
+	if isLate {
+		lead = 0
+	}
+	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.doubtedAt, DueAt: clock.Never}
+	isHeaderCurrent := v.headerReceivedAt >= v.doubtedAt && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		if probe.DueAt = min(probe.DueAt, e.leaseEnd); e.leaseEnd > s.now.Add(lead) && e.datedAt >= v.doubtedAt {
+			continue
+		}
+		probe.IsNeeded = true
+		if isHeaderCurrent && e.answeredAt < v.headerReceivedAt && s.getHeadRoot(v, e.boundary).IsZero() {
+			probe.Boundaries = append(probe.Boundaries, e.boundary)
+		}
+	}
+	// An event of the same burst can make the probe unnecessary.
+	probe.IsHeaderNeeded = probe.IsNeeded && probe.Boundaries == nil && s.now >= v.doubtedAt.Add(BurstDuration)
+	return probe
+}
+
+// IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts.
+func (s *Views) IsFlagProbed(upstream int) bool {
+	return s.views[upstream].optimism == Flagged && s.views[upstream].optimisticSince != 0
+}
+
+// RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
+func (s *Views) RequestProbe(upstream int) { s.views[upstream].doubtedAt = s.now }
+
+// FailProbe ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
+// from an outage of all would otherwise decide alone.
+func (s *Views) FailProbe(upstream int) {
+	v := &s.views[upstream]
+	v.isFailing = true
+	for index := range v.evidence {
+		if e := &v.evidence[index]; e.awaitedUntil != clock.Never {
+			e.awaitedUntil = 0
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package chainview
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+// Standing says how a view takes part in the vote on one boundary.
+type Standing uint8
+
+// The standings. Awaited and Lapsed views are pending: they vote for the root in use.
+const (
+	// Absent means that the view has no lease, and that its probe has failed or timed out while another answered.
+	Absent Standing = iota
+	// Awaited means that the lease has ended for a reason, such as a start, a pause or a reorg, and an answer is expected.
+	Awaited
+	// Lapsed means that the lease has expired, and that no upstream has answered since.
+	Lapsed
+	// Leased means that evidence of the last lease duration confirms the view's root.
+	Leased
+)
+
+// Optimism says whether an upstream's execution client has validated its head.
+type Optimism uint8
+
+// The states of the optimistic flag.
+const (
+	// Validated means that the last event or probe had no optimistic flag.
+	Validated Optimism = iota
+	// Flagged means that it had. Some servers import every block as optimistic.
+	Flagged
+	// Optimistic means that probes have shown the flag for AnswerTimeout.
+	Optimistic
+)
+
+// Report is one view's part in the vote on one boundary.
+type Report struct {
+	Standing Standing
+	// Root is the last root that the view held, or zero.
+	Root duty.Root
+	// IsFinal is true if a head has passed the boundary on the branch of Root.
+	IsFinal bool
+	// IsReorged is true if a chain_reorg has taken the view from a final root back to before the boundary.
+	IsReorged bool
+	// AdoptedSlot is the slot in which the view moved to Root.
+	AdoptedSlot duty.Slot
+	LeaseEnd    clock.Instant
+
+	HeadSlot duty.Slot
+	// IsStalled is true if the view has missed a block of its own branch.
+	IsStalled bool
+	Optimism  Optimism
+}
+
+// evidence is what is known about one upstream's root of one boundary.
+type evidence struct {
+	boundary    duty.Epoch
+	root        duty.Root
+	isFinal     bool
+	isReorged   bool
+	adoptedSlot duty.Slot
+	// datedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
+	datedAt clock.Instant
+	// leaseEnd is zero if the lease was ended, or never began.
+	leaseEnd clock.Instant
+	// awaitedUntil ends the vote without a lease. It is clock.Never until another upstream answers.
+	awaitedUntil clock.Instant
+	// answeredAt is when the last answered one-index request was sent.
+	answeredAt clock.Instant
+}
+
+func (e *evidence) getStanding(now clock.Instant, isFailing bool) Standing {
+	switch {
+	case e.leaseEnd > now:
+		return Leased
+	case e.awaitedUntil <= now:
+		return Absent
+	case e.awaitedUntil == clock.Never && (e.leaseEnd != 0 || isFailing):
+		return Lapsed
+	default:
+		return Awaited
+	}
+}

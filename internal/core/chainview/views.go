@@ -1,0 +1,178 @@
+// Package chainview holds each upstream's view of the chain: its head, and its root of each epoch boundary under a lease.
+//
+// R(e), the root of the last block before epoch e, is the root of boundary e. Events and probes are evidence for it.
+// A probe reads the head's header, and then one validator's attester duties if no event has named that block's roots.
+//
+// Invariant: only evidence that is newer than a view's own changes or confirms its root, and a lease ends at most one
+// lease duration after that evidence.
+package chainview
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+const (
+	// AnswerTimeout is the time in which a healthy upstream answers a probe. A lease lasts one slot plus this.
+	AnswerTimeout = 3 * time.Second
+	// BurstDuration is the time in which the events arrive that an upstream has sent together, such as a chain_reorg
+	// and its head event, or those that were buffered during a pause.
+	BurstDuration = 20 * time.Millisecond
+	// propagationTime is how much later than another a healthy upstream may import a block.
+	propagationTime = time.Second
+)
+
+// Views holds the views of all upstreams, for the boundaries of the current and the previous epoch.
+type Views struct {
+	Blocks
+	views []view
+	now   clock.Instant
+	slot  duty.Slot
+}
+
+type view struct {
+	head Head
+	// isNamed is false if only a header has shown head. Nothing then shows that the block is of this chain.
+	isNamed bool
+	// headDatedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
+	headDatedAt, headerReceivedAt clock.Instant
+	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
+	formerSlot duty.Slot
+	// reorg is the last chain_reorg. It dates the head event of the same block.
+	reorg datedBlock
+	// missedBlock is a child of head that another view has moved to, or zero.
+	missedBlock datedBlock
+	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
+	regressedHead duty.Root
+
+	optimism Optimism
+	// optimisticSince is when a probe first showed the flag, or zero.
+	optimisticSince clock.Instant
+
+	evidence  []evidence
+	withdrawn []withdrawnRoot
+
+	// probeLead is how long before its end a lease is renewed.
+	probeLead time.Duration
+	// doubtedAt is when a lease last ended early, or the stream opened or closed. A later probe is needed.
+	doubtedAt clock.Instant
+	// isFailing is true if the last probe has failed.
+	isFailing bool
+}
+
+type datedBlock struct {
+	block duty.Root
+	at    clock.Instant
+}
+
+// withdrawnRoot is a root that the stream has left. The upstream's other endpoints can still serve it.
+type withdrawnRoot struct {
+	boundary duty.Epoch
+	root     duty.Root
+	until    clock.Instant
+}
+
+// New returns views without a head or a boundary. Only the slot duration and the slots per epoch of spec are used.
+func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
+	s := &Views{Blocks: Blocks{spec: spec}, views: make([]view, upstreamCount)}
+	for index := range s.views {
+		// The lead is random, so that processes that share an upstream do not probe it together.
+		s.views[index].probeLead = AnswerTimeout - time.Duration(random.Int64N(int64(time.Second)))
+	}
+	return s
+}
+
+// GetLeaseDuration returns how long evidence confirms a root.
+func (s *Views) GetLeaseDuration() time.Duration { return s.spec.SlotDuration + AnswerTimeout }
+
+// SetTime sets the instant and the slot that later calls refer to.
+func (s *Views) SetTime(now clock.Instant, slot duty.Slot) { s.now, s.slot = now, slot }
+
+// SetEpoch moves the boundaries forward to those of epoch and the one before. A view's head supplies its new roots.
+func (s *Views) SetEpoch(epoch duty.Epoch) {
+	for index := range s.views {
+		v := &s.views[index]
+		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
+		inherited := evidence{awaitedUntil: clock.Never}
+		if len(v.evidence) > 0 {
+			last := &v.evidence[len(v.evidence)-1]
+			if inherited.awaitedUntil = last.awaitedUntil; last.leaseEnd == 0 {
+				inherited.datedAt = last.datedAt
+			}
+		}
+		v.evidence = slices.DeleteFunc(v.evidence, func(e evidence) bool { return e.boundary+1 < epoch })
+		for inherited.boundary = max(epoch, 1) - 1; inherited.boundary <= epoch; inherited.boundary++ {
+			if v.findEvidence(inherited.boundary) == nil {
+				v.evidence = append(v.evidence, inherited)
+			}
+		}
+	}
+	for index := range s.views {
+		v := &s.views[index]
+		for evidenceIndex := range v.evidence {
+			if e := &v.evidence[evidenceIndex]; e.root.IsZero() {
+				s.applyHeadRoot(v, e, &v.head, v.headDatedAt, fromProbe)
+			}
+		}
+	}
+}
+
+func (v *view) findEvidence(boundary duty.Epoch) *evidence {
+	for index := range v.evidence {
+		if v.evidence[index].boundary == boundary {
+			return &v.evidence[index]
+		}
+	}
+	return nil
+}
+
+// GetReport returns the upstream's report on boundary. It is Absent if the views do not hold that boundary.
+func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
+	v := &s.views[upstream]
+	e := v.findEvidence(boundary)
+	if e == nil {
+		return Report{}
+	}
+	return Report{
+		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
+		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: v.head.Slot, Optimism: v.optimism,
+		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
+	}
+}
+
+// GetHeadSlot returns the slot of the upstream's head. ok is false if it has reported none.
+func (s *Views) GetHeadSlot(upstream int) (slot duty.Slot, ok bool) {
+	return s.views[upstream].head.Slot, s.views[upstream].headDatedAt != 0
+}
+
+// NextDeadline returns the next instant at which a report or a needed probe changes without an input.
+func (s *Views) NextDeadline() clock.Instant {
+	next := clock.Never
+	for index := range s.views {
+		v := &s.views[index]
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime), v.doubtedAt.Add(BurstDuration))
+		for evidenceIndex := range v.evidence {
+			e := &v.evidence[evidenceIndex]
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd, e.awaitedUntil)
+		}
+	}
+	return next
+}
+
+// CheckInvariants returns an error if a lease is not backed by evidence.
+func (s *Views) CheckInvariants() error {
+	for index := range s.views {
+		for _, e := range s.views[index].evidence {
+			if e.leaseEnd != 0 && (e.root.IsZero() || e.datedAt > s.now || e.leaseEnd != e.datedAt.Add(s.GetLeaseDuration())) {
+				return fmt.Errorf("chainview: upstream %d holds root %s of boundary %d until %d, by evidence dated %d, at %d",
+					index, e.root, e.boundary, e.leaseEnd, e.datedAt, s.now)
+			}
+		}
+	}
+	return nil
+}

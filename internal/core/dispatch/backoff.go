@@ -1,0 +1,33 @@
+package dispatch
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+const (
+	// MinBackoff is the limit of the first delay.
+	MinBackoff = 100 * time.Millisecond
+	// maxBackoff keeps the time in which a recovered upstream is noticed below the time that a pending vote lasts.
+	maxBackoff = 2 * time.Second
+	// maxRetryAfter bounds the delay that an upstream can ask for.
+	maxRetryAfter = 2 * time.Minute
+)
+
+// Backoff is exponential backoff with full jitter. The zero value allows an attempt at once.
+type Backoff struct {
+	failureCount int
+	retryAt      clock.Instant
+}
+
+// AddFailure delays the next attempt by retryAfter plus a random time below a limit that doubles up to maxDelay.
+func (b *Backoff) AddFailure(now clock.Instant, random *rand.Rand, retryAfter, maxDelay time.Duration) {
+	limit := min(MinBackoff<<min(b.failureCount, 16), maxDelay)
+	b.failureCount++
+	b.retryAt = now.Add(min(retryAfter, maxRetryAfter) + 1 + time.Duration(random.Int64N(int64(limit))))
+}
+
+// GetRetryTime returns the earliest time of the next attempt.
+func (b *Backoff) GetRetryTime() clock.Instant { return b.retryAt }

@@ -1,0 +1,71 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+const (
+	// latencySampleCount is the number of recent responses whose median latency is used.
+	latencySampleCount = 32
+	// minHedgeDelay applies to a fast upstream, and twice that to one that has not answered yet.
+	minHedgeDelay = 100 * time.Millisecond
+	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only be slow.
+	minTimeout = 3 * time.Second
+	// costPerValidator is how much longer a server takes for each validator that a request names.
+	costPerValidator = 2 * time.Microsecond
+
+	// The retry budget starts with initialTokens. A success adds tokensPerSuccess, and a hedge or a rejection takes one.
+	initialTokens, maxTokens, tokensPerSuccess = 4.0, 16.0, 0.5
+	// maxConcurrency is the highest limit on the attempts in flight. A rejection halves the limit, and a success adds one.
+	maxConcurrency = 16
+)
+
+// controller derives one upstream's hedge delay, retry budget and concurrency limit from its responses.
+type controller struct {
+	negotiation exchange.Negotiation
+
+	// latencies is a ring buffer.
+	latencies     [latencySampleCount]time.Duration
+	successCount  int
+	medianLatency time.Duration
+
+	tokens     float64
+	hedgeCount int
+	limit      int
+	// isUnresponsive is true from a request without a response until the next response.
+	isUnresponsive bool
+	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty types.
+	retryAfter [exchange.RequestKindCount][dutyset.EndpointCount]clock.Instant
+}
+
+func newController() controller {
+	return controller{tokens: initialTokens, limit: maxConcurrency, medianLatency: 2 * minHedgeDelay}
+}
+
+func (c *controller) addSuccess(latency time.Duration) {
+	c.latencies[c.successCount%latencySampleCount] = latency
+	c.successCount++
+	sorted := c.latencies
+	count := min(c.successCount, latencySampleCount)
+	slices.Sort(sorted[:count])
+	c.medianLatency = sorted[count/2]
+	c.tokens, c.limit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.limit+1, maxConcurrency)
+}
+
+func (c *controller) addRejection() { c.tokens, c.limit = max(c.tokens-1, 0), max(c.limit/2, 1) }
+
+// getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
+// with a constant latency gets no hedge.
+func (c *controller) getHedgeDelay(cost time.Duration) time.Duration {
+	return max(c.medianLatency*5/4, minHedgeDelay) + cost
+}
+
+// getTimeout returns the age at which a request counts as lost.
+func (c *controller) getTimeout(cost time.Duration) time.Duration {
+	return max(4*c.medianLatency, minTimeout) + 10*cost
+}

@@ -1,0 +1,260 @@
+// Package dispatch turns the list of what is needed from the upstreams into requests: it selects an upstream, hedges,
+// retries and cancels, by the latencies and rejections that it observes.
+//
+// Invariant: an upstream's hedges are a bounded fraction of its successes, and a need has a bounded number of attempts
+// in flight. The need with the earliest due time goes first.
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+const (
+	maxAttemptsPerNeed = 4
+	// hedgeHorizon is how long before its due time a need is hedged. A request with more time left can wait for its answer.
+	hedgeHorizon = minTimeout / 2
+)
+
+// Need is something that is needed from an upstream. The caller lists it in every step until it is satisfied.
+type Need struct {
+	// Request has the arguments. Its Kind, Endpoint and Epoch, with Scope, identify the need.
+	Request exchange.Request
+	Scope   Scope
+	// Sources holds the upstreams that can be asked now, in order of preference. It can be empty.
+	Sources []int
+	DueAt   clock.Instant
+}
+
+// Scope tells needs with the same arguments apart. A need with another scope starts without attempts or backoff.
+type Scope struct {
+	// Upstream is the subject of a probe or of an identity request.
+	Upstream int
+	// Root is the root that a duty set must have.
+	Root duty.Root
+	// Since is when the need arose, if an earlier request cannot satisfy it.
+	Since clock.Instant
+}
+
+type needKey struct {
+	kind     exchange.RequestKind
+	endpoint dutyset.Endpoint
+	epoch    duty.Epoch
+	scope    Scope
+}
+
+// job holds the attempts at one need.
+type job struct {
+	key needKey
+	// backoffs has an element per upstream.
+	backoffs []Backoff
+	// listedAt is when the need was last listed.
+	listedAt clock.Instant
+}
+
+// Attempt is a request in flight.
+type Attempt struct {
+	exchange.Request
+	SentAt clock.Instant
+
+	job *job
+	// lostAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
+	lostAt clock.Instant
+	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
+	hasStarted bool
+}
+
+// Dispatcher holds the attempts in flight and a controller per upstream.
+type Dispatcher struct {
+	random      *rand.Rand
+	controllers []controller
+	jobs        []*job
+	// attempts is in the order of sending.
+	attempts []*Attempt
+	lastID   uint64
+	deadline clock.Instant
+}
+
+// Effects lists the requests to send and the IDs of those to cancel.
+type Effects struct {
+	Requests       []exchange.Request
+	CancelRequests []uint64
+}
+
+// New returns a dispatcher that has observed nothing.
+func New(upstreamCount int, random *rand.Rand) *Dispatcher {
+	return &Dispatcher{random: random, controllers: slices.Repeat([]controller{newController()}, upstreamCount), deadline: clock.Never}
+}
+
+// Dispatch adds the attempts that are due to effects, and cancels those that are no longer needed. It reorders needs.
+func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, effects *Effects) {
+	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	for index := range needs {
+		d.getJob(&needs[index]).listedAt = now
+	}
+	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
+	d.cancelAttempts(effects, func(a *Attempt) bool {
+		// A probe's answer is newer evidence than the one that has overtaken it, and cancelling it would save nothing.
+		isProbe := a.Kind == exchange.FetchHead || a.Kind == exchange.ProbeRoot
+		return a.job.listedAt != now && (!isProbe || a.lostAt <= now)
+	})
+	d.deadline = clock.Never
+	for _, isRepeat := range [...]bool{false, true} { // No hedge takes the place of a first attempt.
+		for index := range needs {
+			if j := d.getJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
+				d.sendAttempt(now, &needs[index], j, effects)
+			}
+		}
+	}
+	for index := range needs {
+		for _, upstream := range needs[index].Sources {
+			dueAt, _ := d.getAttemptTime(now, &needs[index], d.getJob(&needs[index]), upstream)
+			d.deadline = d.deadline.GetNext(now, dueAt)
+		}
+	}
+}
+
+func (d *Dispatcher) getJob(need *Need) *job {
+	key := needKey{need.Request.Kind, need.Request.Endpoint, need.Request.Epoch, need.Scope}
+	for _, j := range d.jobs {
+		if j.key == key {
+			return j
+		}
+	}
+	d.jobs = append(d.jobs, &job{key: key, backoffs: make([]Backoff, len(d.controllers))})
+	return d.jobs[len(d.jobs)-1]
+}
+
+const anyUpstream = -1
+
+func (d *Dispatcher) countAttempts(j *job, upstream int) (count int) {
+	for _, a := range d.attempts {
+		if a.job == j && (upstream == anyUpstream || a.Upstream == upstream) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
+	for _, a := range slices.Backward(d.attempts) {
+		if a.job == j {
+			return a
+		}
+	}
+	return nil
+}
+
+// getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
+func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
+	c := &d.controllers[upstream]
+	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getVacancyTime(now, upstream))
+	last := d.findLastAttempt(j)
+	if last == nil || last.lostAt <= max(now, dueAt) {
+		return dueAt, false
+	}
+	// A PTC request blocks some servers for as long as it runs.
+	isBlocking := j.key.endpoint == dutyset.PTCEndpoint && d.countAttempts(j, upstream) > 0
+	if c.tokens < 1 || isBlocking || last.hasStarted || d.countAttempts(j, anyUpstream) >= maxAttemptsPerNeed {
+		return last.lostAt, false
+	}
+	cost := getCost(&need.Request)
+	hedgeAt := last.SentAt.Add(min(c.getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost)))
+	dueAt = max(dueAt, hedgeAt, need.DueAt.Add(-hedgeHorizon))
+	return min(dueAt, last.lostAt), dueAt < last.lostAt
+}
+
+// getVacancyTime returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
+func (d *Dispatcher) getVacancyTime(now clock.Instant, upstream int) clock.Instant {
+	count, nextLostAt := 0, clock.Never
+	for _, a := range d.attempts {
+		if a.Upstream == upstream && a.lostAt > now {
+			count, nextLostAt = count+1, min(nextLostAt, a.lostAt)
+		}
+	}
+	if count < d.controllers[upstream].limit {
+		return 0
+	}
+	return nextLostAt
+}
+
+// getCost returns the part of a request's latency that is due to its size.
+func getCost(request *exchange.Request) time.Duration {
+	switch {
+	case request.Indices != nil:
+		return time.Duration(len(request.Indices)) * costPerValidator
+	case request.Kind == exchange.LookUpValidators, request.Kind == exchange.FetchDuties && request.Endpoint != dutyset.ProposerEndpoint:
+		return time.Duration(request.Registry.GetValidatorCount()) * costPerValidator
+	default:
+		return 0
+	}
+}
+
+// sendAttempt sends the need's next attempt, if one is due. It prefers the sources with the fewest attempts in flight.
+func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, effects *Effects) {
+	best, bestLoad, isBestHedge := anyUpstream, 0, false
+	for _, upstream := range need.Sources {
+		load := d.countAttempts(j, upstream)
+		if d.controllers[upstream].isUnresponsive {
+			load += maxAttemptsPerNeed
+		}
+		if dueAt, isHedge := d.getAttemptTime(now, need, j, upstream); dueAt <= now && (best == anyUpstream || load < bestLoad) {
+			best, bestLoad, isBestHedge = upstream, load, isHedge
+		}
+	}
+	if best == anyUpstream {
+		return
+	}
+	c, last := &d.controllers[best], d.findLastAttempt(j)
+	if isBestHedge {
+		c.tokens, c.hedgeCount = c.tokens-1, c.hedgeCount+1
+	} else if last != nil {
+		d.controllers[last.Upstream].isUnresponsive = true
+	}
+	if d.countAttempts(j, anyUpstream) == maxAttemptsPerNeed {
+		// The older attempts stay, because they finish first on an upstream that is merely slow.
+		d.cancelAttempts(effects, func(a *Attempt) bool { return a == last })
+	}
+	d.lastID++
+	attempt := &Attempt{Request: need.Request, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
+	attempt.ID, attempt.Upstream = d.lastID, best
+	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
+	d.attempts, effects.Requests = append(d.attempts, attempt), append(effects.Requests, attempt.Request)
+}
+
+func (d *Dispatcher) cancelAttempts(effects *Effects, isCancelled func(*Attempt) bool) {
+	d.attempts = slices.DeleteFunc(d.attempts, func(a *Attempt) bool {
+		if !isCancelled(a) {
+			return false
+		}
+		effects.CancelRequests = append(effects.CancelRequests, a.ID)
+		return true
+	})
+}
+
+// NextDeadline returns when the next attempt at the last Dispatch's needs is due.
+func (d *Dispatcher) NextDeadline() clock.Instant { return d.deadline }
+
+// CheckInvariants returns an error if an upstream has had more hedges than its successes pay for, or a need has too
+// many attempts.
+func (d *Dispatcher) CheckInvariants() error {
+	for upstream := range d.controllers {
+		if c := &d.controllers[upstream]; float64(c.hedgeCount) > initialTokens+tokensPerSuccess*float64(c.successCount) {
+			return fmt.Errorf("dispatch: upstream %d has had %d hedges for %d successes", upstream, c.hedgeCount, c.successCount)
+		}
+	}
+	for _, j := range d.jobs {
+		if count := d.countAttempts(j, anyUpstream); count > maxAttemptsPerNeed {
+			return fmt.Errorf("dispatch: a %s request has %d attempts in flight, the limit is %d", j.key.kind, count, maxAttemptsPerNeed)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// FindAttempt returns the attempt in flight with requestID, or nil if it was cancelled.
+func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
+	if index := slices.IndexFunc(d.attempts, func(a *Attempt) bool { return a.ID == requestID }); index >= 0 {
+		return d.attempts[index]
+	}
+	return nil
+}
+
+// MarkStarted records that the rows of a response, or of its next batch, are arriving.
+func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
+	if a := d.FindAttempt(requestID); a != nil {
+		a.hasStarted, a.lostAt = true, now.Add(d.controllers[a.Upstream].getTimeout(getCost(&a.Request)))
+	}
+}
+
+// Complete ends an attempt with its response, and says how to follow up a failure. If the need is listed again, even
+// after a success, its next attempt at that upstream backs off.
+func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
+	d.removeAttempt(attempt)
+	c := &d.controllers[attempt.Upstream]
+	c.isUnresponsive = response.Err != nil && response.StatusCode == 0
+	switch {
+	case response.Err == nil:
+		c.addSuccess(max(now.Sub(attempt.SentAt)-getCost(&attempt.Request), 0))
+	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
+		c.addRejection()
+	}
+	if response.RetryAfter > 0 {
+		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
+	}
+	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response, now.Sub(0))
+	if advice == exchange.Continue {
+		*backoff = Backoff{}
+	} else {
+		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
+	}
+	return advice
+}
+
+// Postpone ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so the
+// backoff does not grow. An answer is possible from readyAt.
+func (d *Dispatcher) Postpone(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {
+	d.removeAttempt(attempt)
+	backoff := &attempt.job.backoffs[attempt.Upstream]
+	*backoff = Backoff{}
+	backoff.AddFailure(now, d.random, min(max(readyAt.Sub(now), MinBackoff/2), maxBackoff), MinBackoff)
+}
+
+func (d *Dispatcher) removeAttempt(attempt *Attempt) {
+	d.attempts = slices.DeleteFunc(d.attempts, func(a *Attempt) bool { return a == attempt })
+}

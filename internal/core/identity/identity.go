@@ -1,0 +1,179 @@
+// Package identity decides which chain the process follows and which spec it uses, and knows which upstreams serve it.
+//
+// Invariant: an upstream counts as having shown this chain only while its own genesis and slot parameters match the
+// spec in use. Data from any other is held or dropped.
+package identity
+
+import (
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// Config holds what is known about the chain before any upstream has answered.
+type Config struct {
+	UpstreamCount int
+	MaxDrift      time.Duration
+	DutyOffsets   map[duty.Type]time.Duration
+	// Required is the chain of the configuration or of the store. Its zero fields match any value.
+	Required Chain
+	// StoredSpec is the spec of the previous process, or nil. IsStoredSpecConfirmed is its GetReportedSpec result.
+	StoredSpec            *duty.ChainSpec
+	IsStoredSpecConfirmed bool
+}
+
+// State says whether an upstream serves this chain.
+type State uint8
+
+// The states of an upstream.
+const (
+	// Unknown means that its genesis or spec is missing, or that no chain is in use yet.
+	Unknown State = iota
+	Matching
+	Foreign
+)
+
+// Tracker holds the upstreams' identities and the spec in use.
+type Tracker struct {
+	config Config
+	nodes  []node
+	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first.
+	reported, spec *duty.ChainSpec
+	isConfirmed    bool
+	// selectionDeadline is when the wait for a majority ends.
+	selectionDeadline clock.Instant
+	err               error
+}
+
+type node struct {
+	genesis    exchange.Genesis
+	parameters *exchange.Parameters
+	// spec is nil until both parts are known.
+	spec *duty.ChainSpec
+	// genesisSentAt and specSentAt are when the last answered requests were sent.
+	genesisSentAt, specSentAt clock.Instant
+	// shownAt is the latest time at which the address is known to have led to genesis.
+	shownAt clock.Instant
+	// specNeededSince is when the node may last have been upgraded.
+	specNeededSince clock.Instant
+	hasFailed       bool
+}
+
+// New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.
+func New(config Config, startedAt clock.Instant) *Tracker {
+	t := &Tracker{config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout)}
+	if config.StoredSpec != nil {
+		t.isConfirmed, t.err = config.IsStoredSpecConfirmed, t.adoptSpec(config.StoredSpec)
+	}
+	return t
+}
+
+// GetSpec returns the spec in use, or nil. The pointer changes only when the spec does.
+func (t *Tracker) GetSpec() *duty.ChainSpec { return t.spec }
+
+// GetReportedSpec returns the spec without the host's offsets, and whether the configuration or a majority named its chain.
+func (t *Tracker) GetReportedSpec() (spec *duty.ChainSpec, isConfirmed bool) {
+	return t.reported, t.isConfirmed
+}
+
+// GetUpstreamSpec returns the spec that the upstream reports, or nil.
+func (t *Tracker) GetUpstreamSpec(upstream int) *duty.ChainSpec { return t.nodes[upstream].spec }
+
+// GetState says whether the upstream serves this chain.
+func (t *Tracker) GetState(upstream int) State {
+	switch n := &t.nodes[upstream]; {
+	case t.spec == nil || n.genesisSentAt == 0:
+		return Unknown
+	case n.genesis.ValidatorsRoot != t.spec.GenesisValidatorsRoot || !n.genesis.Time.Equal(t.spec.GenesisTime):
+		return Foreign
+	case n.spec == nil:
+		return Unknown
+	case NewChain(n.spec) != NewChain(t.spec):
+		return Foreign
+	default:
+		return Matching
+	}
+}
+
+// HasShownChain reports whether the upstream serves this chain, and has shown that at since or later. An address can
+// start to lead to another node at any time, so data that does not name its chain needs a later proof.
+func (t *Tracker) HasShownChain(upstream int, since clock.Instant) bool {
+	return t.GetState(upstream) == Matching && t.nodes[upstream].shownAt >= since
+}
+
+// MarkShown records that a request or a connection that began at shownAt has named a block of this chain.
+func (t *Tracker) MarkShown(upstream int, shownAt clock.Instant) {
+	t.nodes[upstream].shownAt = max(t.nodes[upstream].shownAt, shownAt)
+}
+
+// ApplyGenesis applies the response to a request that was sent at sentAt.
+func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt clock.Instant) {
+	n := &t.nodes[upstream]
+	if sentAt < n.genesisSentAt {
+		return
+	}
+	if n.genesisSentAt != 0 && (genesis.ValidatorsRoot != n.genesis.ValidatorsRoot || !genesis.Time.Equal(n.genesis.Time)) {
+		*n = node{specNeededSince: sentAt, specSentAt: sentAt} // The address leads to another node.
+	}
+	n.genesis, n.genesisSentAt, n.shownAt = genesis, sentAt, max(n.shownAt, sentAt)
+	n.combineSpec()
+}
+
+// ApplyParameters applies the response to a spec request that was sent at sentAt.
+func (t *Tracker) ApplyParameters(upstream int, parameters *exchange.Parameters, sentAt clock.Instant) {
+	if n := &t.nodes[upstream]; sentAt >= n.specSentAt {
+		n.parameters, n.specSentAt = parameters, sentAt
+		n.combineSpec()
+	}
+}
+
+func (n *node) combineSpec() {
+	if n.genesisSentAt != 0 && n.parameters != nil {
+		n.spec = exchange.CombineSpec(n.genesis, n.parameters)
+	}
+}
+
+// FailRequest records that a request for the upstream's genesis or spec has failed.
+func (t *Tracker) FailRequest(upstream int) { t.nodes[upstream].hasFailed = true }
+
+// RequestSpec has the upstream's spec read again, because it has restarted and may have been upgraded.
+func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {
+	if n := &t.nodes[upstream]; n.specSentAt >= n.specNeededSince {
+		n.specNeededSince = now
+	}
+}
+
+// GetNeeds reports which parts of the upstream's identity must be requested. Those that differ are polled.
+func (t *Tracker) GetNeeds(upstream int) (needsGenesis, needsSpec bool) {
+	n := &t.nodes[upstream]
+	needsGenesis, needsSpec = n.genesisSentAt == 0, n.parameters == nil || n.specSentAt < n.specNeededSince
+	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.Required.matches(n.spec)) {
+		return true, needsSpec || t.spec == nil || n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot
+	}
+	return needsGenesis, needsSpec
+}
+
+// NextDeadline returns the end of the wait for a majority.
+func (t *Tracker) NextDeadline() clock.Instant {
+	if t.spec == nil {
+		return t.selectionDeadline
+	}
+	return clock.Never
+}
+
+// CheckInvariants returns an error if the spec in use is not of the required chain, or an upstream of another chain
+// counts as having shown this one.
+func (t *Tracker) CheckInvariants() error {
+	if t.spec != nil && !t.config.Required.matches(t.spec) {
+		return fmt.Errorf("identity: the spec in use is of %s, expected %s", NewChain(t.spec), t.config.Required)
+	}
+	for upstream := range t.nodes {
+		if t.HasShownChain(upstream, 0) && NewChain(t.nodes[upstream].spec) != NewChain(t.spec) {
+			return fmt.Errorf("identity: upstream %d counts as matching, but serves %s", upstream, NewChain(t.nodes[upstream].spec))
+		}
+	}
+	return nil
+}

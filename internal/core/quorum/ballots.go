@@ -1,0 +1,108 @@
+package quorum
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
+)
+
+// rank orders the views. Only those of the highest rank that occurs vote.
+type rank uint8
+
+const (
+	absent rank = iota
+	lagging
+	optimistic
+	current
+)
+
+// ballot is one view's vote.
+type ballot struct {
+	root duty.Root
+	rank rank
+	// isLeased is false if the view is pending, and so votes for the root in use.
+	isLeased bool
+	// isCounted is true if no view has a higher rank.
+	isCounted bool
+}
+
+// IsSuspect reports whether an upstream has left rootInUse under the optimistic flag. It is pending until probes show
+// whether the flag lasts.
+func IsSuspect(r *chainview.Report, rootInUse duty.Root) bool {
+	return r.Standing == chainview.Leased && r.Optimism == chainview.Flagged && r.Root != rootInUse
+}
+
+func isPending(r *chainview.Report) bool {
+	return r.Standing == chainview.Awaited || r.Standing == chainview.Lapsed
+}
+
+// castBallots appends a ballot for each report.
+func (e *Election) castBallots(ballots []ballot) []ballot {
+	topRank := lagging
+	for index := range e.Reports {
+		var b ballot
+		switch r := &e.Reports[index]; {
+		case isPending(r) || IsSuspect(r, e.Previous.Root):
+			b = ballot{root: e.Previous.Root, rank: current}
+		case r.Standing == chainview.Leased:
+			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
+		}
+		ballots, topRank = append(ballots, b), max(topRank, b.rank)
+	}
+	for index := range ballots {
+		ballots[index].isCounted = ballots[index].rank == topRank
+	}
+	return ballots
+}
+
+func (e *Election) getRank(upstream int) rank {
+	r := &e.Reports[upstream]
+	switch {
+	case e.isBehind(r) && !hasFinalMajority(e.Reports, r) && !e.extendsFinalMajority(upstream):
+		return lagging
+	case r.Optimism == chainview.Optimistic:
+		return optimistic
+	default:
+		return current
+	}
+}
+
+// isBehind reports whether another view is LagLimit slots ahead of r. A pending view can be at the current slot.
+func (e *Election) isBehind(r *chainview.Report) bool {
+	for index := range e.Reports {
+		if other := &e.Reports[index]; isAhead(other, r) || (isPending(other) && r.HeadSlot+LagLimit <= e.Slot) {
+			return true
+		}
+	}
+	return false
+}
+
+func isAhead(other, r *chainview.Report) bool {
+	return other.Standing == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot
+}
+
+// hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not
+// count against them, because the canonical chain can be sparse beside a dense fork.
+func hasFinalMajority(reports []chainview.Report, r *chainview.Report) bool {
+	count := 0
+	for index := range reports {
+		other := &reports[index]
+		if other.Root == r.Root && other.IsFinal && (other.Standing == chainview.Leased || other.Standing == chainview.Awaited) {
+			count++
+		}
+	}
+	return r.IsFinal && 2*count > len(reports)
+}
+
+// extendsFinalMajority reports whether the upstream's previous root has a final majority, and no view ahead holds it.
+func (e *Election) extendsFinalMajority(upstream int) bool {
+	if e.EarlierReports == nil {
+		return false
+	}
+	earlier := &e.EarlierReports[upstream]
+	for index := range e.Reports {
+		if isAhead(&e.Reports[index], &e.Reports[upstream]) && e.EarlierReports[index].Root == earlier.Root {
+			return false
+		}
+	}
+	return hasFinalMajority(e.EarlierReports, earlier)
+}

@@ -1,0 +1,158 @@
+// Package quorum chooses the root in use for one epoch boundary, by a pure function of the upstreams' reports, the
+// time and the previous choice.
+//
+// Invariant: the root in use changes only to one that a leased view holds.
+package quorum
+
+import (
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+// LagLimit is the number of slots by which a view must be behind another to lose its vote. No rule can do without
+// such a limit, because empty slots beside a fork look like a frozen upstream beside a reorg.
+const LagLimit = 8
+
+// State says how well the views confirm the root in use.
+type State uint8
+
+// The states of a choice. Queries are answered only in Verified. Duties fire in all of them but Orphaned.
+const (
+	// Unverified means that no view confirms the root, as in an outage.
+	Unverified State = iota
+	// Awaiting means that only pending views hold the root, and that an answer is expected.
+	Awaiting
+	// Disputed means that a view has moved to another root, and that no winning view has had a block since.
+	Disputed
+	// Orphaned means that the root descends from one that the vote has replaced.
+	Orphaned
+	// Verified means that leased views have won the vote for the root.
+	Verified
+)
+
+// Choice is the outcome of the vote on one boundary.
+type Choice struct {
+	State State
+	// Root is the root in use, or zero.
+	Root duty.Root
+	// IsFinal is true if a winning view's head has passed the boundary.
+	IsFinal bool
+	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
+	Ancestor duty.Root
+	// PendingSince is when the state became Awaiting or Disputed, and zero in the others.
+	PendingSince clock.Instant
+	// LeaseEnd is when the last lease of a supporter ends.
+	LeaseEnd clock.Instant
+	// Supporters holds the leased views that vote for Root, and Voters all that vote.
+	Supporters, Voters UpstreamSet
+}
+
+// UpstreamSet is a set of upstream indices.
+type UpstreamSet uint32
+
+// Contains reports whether upstream is in the set.
+func (s UpstreamSet) Contains(upstream int) bool { return s>>upstream&1 != 0 }
+
+// Election holds the inputs of the vote on one boundary.
+type Election struct {
+	// Reports has an element for each configured upstream, in order of preference.
+	Reports []chainview.Report
+	// EarlierReports and EarlierRoot describe the previous boundary. They are empty for the first one.
+	EarlierReports []chainview.Report
+	EarlierRoot    duty.Root
+	Previous       Choice
+	Now            clock.Instant
+	Slot           duty.Slot
+}
+
+// Choose returns the next choice.
+func (e *Election) Choose() Choice {
+	var buffer [32]ballot
+	ballots := e.castBallots(buffer[:0])
+	next := Choice{Root: e.selectWinner(ballots)}
+	if next.Root == e.Previous.Root {
+		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
+	}
+	var supportedSlot duty.Slot
+	isAwaiting, isReorged := false, false
+	for index, b := range ballots {
+		r := &e.Reports[index]
+		if b.isCounted {
+			next.Voters |= 1 << index
+		}
+		if b.isCounted && b.isLeased && b.root == next.Root {
+			next.Supporters |= 1 << index
+			next.IsFinal, next.LeaseEnd, isReorged = next.IsFinal || r.IsFinal, max(next.LeaseEnd, r.LeaseEnd), isReorged || r.IsReorged
+			supportedSlot = max(supportedSlot, r.HeadSlot)
+		}
+		isAwaiting = isAwaiting || (b.rank == current && !b.isLeased && r.Standing != chainview.Lapsed)
+	}
+	switch {
+	case e.Previous.IsFinal && !next.IsFinal && !isReorged:
+		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
+		next = Choice{Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
+	case e.isDisputed(ballots, &next, supportedSlot):
+		next.State = Disputed
+	case next.Supporters != 0:
+		next.State = Verified
+	case isAwaiting:
+		next.State = Awaiting
+	}
+	if next.Supporters != 0 {
+		next.Ancestor = e.EarlierRoot
+	}
+	if isOrphaned := !next.Ancestor.IsZero() && !e.EarlierRoot.IsZero() && next.Ancestor != e.EarlierRoot; isOrphaned {
+		next.State = Orphaned
+	} else if next.State == Awaiting || next.State == Disputed {
+		if next.PendingSince = e.Previous.PendingSince; next.PendingSince == 0 {
+			next.PendingSince = e.Now
+		}
+	}
+	return next
+}
+
+// selectWinner returns the root with the most votes. A tie goes to the earliest upstream that is not stalled.
+func (e *Election) selectWinner(ballots []ballot) duty.Root {
+	winner, winnerCount, isWinnerStalled := e.Previous.Root, 0, false
+	for index, b := range ballots {
+		count := 0
+		for _, other := range ballots {
+			if b.isCounted && other.isCounted && other.root == b.root {
+				count++
+			}
+		}
+		if isStalled := e.Reports[index].IsStalled; count > winnerCount || (count == winnerCount && isWinnerStalled && !isStalled) {
+			winner, winnerCount, isWinnerStalled = b.root, count, isStalled
+		}
+	}
+	return winner
+}
+
+// isDisputed reports whether a view has moved to a losing root, and no supporter has had a block since. Until then
+// the supporters may only be slower to follow a reorg. A provisional root behind their head is merely an old one.
+func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
+	for index, b := range ballots {
+		r := &e.Reports[index]
+		isDissenting := b.rank != absent && !r.Root.IsZero() && r.Root != next.Root
+		if isDissenting && (r.IsFinal || r.HeadSlot >= supportedSlot) && supportedSlot <= r.AdoptedSlot {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckInvariants returns an error if next, the outcome of this election, has a new root that no leased view holds.
+func (e *Election) CheckInvariants(next *Choice) error {
+	for _, r := range e.Reports {
+		if r.Standing == chainview.Leased && r.Root == next.Root {
+			return nil
+		}
+	}
+	if next.Root != e.Previous.Root || next.State == Verified {
+		return fmt.Errorf("quorum: root %s follows %s in state %d, and no leased view holds it", next.Root, e.Previous.Root, next.State)
+	}
+	return nil
+}
