@@ -24,8 +24,9 @@ type Subscription eventlog.Cursor
 
 // Next waits for the next event and computes its status as of now. Act on a duty only if that is [duty.Fired].
 //
-// Next returns [io.EOF] after ToSlot, [ErrStopped], [ErrSubscriptionClosed], or the error of ctx. An error consumes
-// no event, so Next can be called again after a timeout. It must not be called concurrently with itself.
+// Next returns [io.EOF] after ToSlot, [ErrStopped], [ErrSubscriptionClosed], [duty.ErrStoreRead], or the error of
+// ctx. An error consumes no event, so Next can be called again after the last two. It must not be called concurrently
+// with itself.
 func (s *Subscription) Next(ctx context.Context) (duty.Event, error) {
 	return (*eventlog.Cursor)(s).Next(ctx)
 }
@@ -37,7 +38,7 @@ func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
 // A Cluster that is not in the validator list is logged but accepted, since a later list can add it.
 func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	cursor, err := s.log.Subscribe(options)
-	if err == nil && options.Cluster != "" && !s.snapshot.Load().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
+	if err == nil && options.Cluster != "" && !s.actor.GetSnapshot().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
 		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
 	}
 	return (*Subscription)(cursor), err

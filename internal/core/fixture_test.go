@@ -8,6 +8,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -37,6 +38,7 @@ type fixture struct {
 	clockHistory   clock.History
 
 	closedStreamCount int
+	incarnation       uint64
 	firedRoots        []duty.Root
 	missed            []record.Record
 }
@@ -100,6 +102,7 @@ func (f *fixture) sendInput(input Input) {
 		}
 		f.wakeAt, f.closedStreamCount = f.sample.Monotonic+effects.WakeAfter, f.closedStreamCount+len(effects.CloseStreams)
 		for _, published := range effects.Publish {
+			f.incarnation = published.Header.ID.Incarnation
 			switch published.Header.Status {
 			case duty.Fired:
 				f.firedRoots = append(f.firedRoots, published.Header.DependentRoot)
@@ -148,14 +151,16 @@ func (f *fixture) announceHead(index int, node testNode) {
 
 func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 	response, node := exchange.Response{RequestID: request.ID}, f.nodes[request.Upstream]
-	if request.Kind != exchange.FetchSpec && f.sample.Wall.Before(f.spec.GenesisTime) {
+	if !isIdentityRequest(request) && f.sample.Wall.Before(f.spec.GenesisTime) {
 		return exchange.Response{RequestID: request.ID, Err: errors.New("before genesis"), StatusCode: statusServiceUnavailable}
 	}
 	switch request.Kind {
-	case exchange.FetchSpec:
-		if response.Spec = new(f.spec); node.editSpec != nil {
-			node.editSpec(response.Spec)
+	case exchange.FetchSpec, exchange.FetchGenesis:
+		spec := f.spec
+		if node.editSpec != nil {
+			node.editSpec(&spec)
 		}
+		response.Genesis, response.Parameters = exchange.Genesis{Time: spec.GenesisTime, ValidatorsRoot: spec.GenesisValidatorsRoot}, (*exchange.Parameters)(&spec)
 	case exchange.FetchHealth:
 		response.Health = exchange.Health{HeadSlot: node.headSlot, CurrentSlot: f.spec.SlotAt(f.sample.Wall), Syncing: node.isSyncing, ExecutionOffline: node.isExecutionOffline}
 	case exchange.ProbeRoot:
@@ -163,7 +168,7 @@ func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 	case exchange.LookUpValidators:
 		response.Registry = dutysettest.ApplyLookup(request.Registry, []dutyset.LookupRow{{Index: 1, PublicKey: duty.PublicKey{1}, ExitEpoch: duty.FarFutureEpoch}})
 	case exchange.FetchDuties:
-		response.Set = f.buildSet(request, node.getRoot(getDependency(&f.spec, request.Endpoint, request.Epoch).boundary))
+		response.Set = f.buildSet(request, node.getRoot(dutytable.GetDependency(&f.spec, request.Endpoint, request.Epoch).Boundary))
 	}
 	return response
 }
@@ -171,7 +176,7 @@ func (f *fixture) buildResponse(request exchange.Request) exchange.Response {
 // buildSet lets validator 1 propose in every slot and attest in the first.
 func (f *fixture) buildSet(request exchange.Request, root duty.Root) *dutyset.Set {
 	builder, firstSlot := dutyset.NewBuilder(&f.spec, request.Registry, request.Endpoint, request.Epoch), f.spec.FirstSlot(request.Epoch)
-	for slot := firstSlot; slot == firstSlot || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
+	for slot := firstSlot; (slot == firstSlot && request.Endpoint != dutyset.SyncEndpoint) || (slot < firstSlot+32 && request.Endpoint == dutyset.ProposerEndpoint); slot++ {
 		if err := builder.AddDuty(&duty.Definition{PublicKey: duty.PublicKey{1}, ValidatorIndex: 1, Slot: slot, CommitteeLength: 1, CommitteesAtSlot: 1}); err != nil {
 			f.t.Fatal(err)
 		}
@@ -181,6 +186,10 @@ func (f *fixture) buildSet(request exchange.Request, root duty.Root) *dutyset.Se
 		f.t.Fatal(err)
 	}
 	return set
+}
+
+func isIdentityRequest(r exchange.Request) bool {
+	return r.Kind == exchange.FetchSpec || r.Kind == exchange.FetchGenesis
 }
 
 func selectFetches(endpoint dutyset.Endpoint, epoch duty.Epoch) func(exchange.Request) bool {

@@ -17,7 +17,7 @@ func TestRootFromAnotherChainIsDiscardedAfterAReconnect(t *testing.T) {
 		f := newFixture(t, 1, 0)
 		f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = duty.Root{2}, branch
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
+		f.isHeld = isIdentityRequest
 		f.advanceTo(testSlot, 4*time.Second)
 		f.isHeld, f.firedRoots = nil, nil
 		f.advanceTo(testSlot+1, time.Second)
@@ -33,7 +33,7 @@ func TestRootWithoutAStreamIsUsedOnlyOnceItsChainIsKnown(t *testing.T) {
 		f.advanceTo(testSlot, 5*time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9})
 		f.spec.GenesisValidatorsRoot, f.nodes[0].branch = genesisRoot, 1
-		f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchSpec }
+		f.isHeld = isIdentityRequest
 		f.advanceTo(testSlot+2, time.Second)
 		f.assertVerifiedRoot(duty.Attester, testEpoch, unresolvedRoot)
 		f.isHeld = nil
@@ -170,8 +170,8 @@ func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T
 		return lookupCount > 10 // This ends a loop of lookups.
 	}
 	f.startMachine()
-	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.cursor.isStarted {
-		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.cursor.isStarted)
+	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.hasCursor() {
+		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.hasCursor())
 	}
 }
 

@@ -15,20 +15,20 @@ type replacement struct{ path, original, modified string }
 
 const waitForFetch = `
 	for {
-		snapshot := s.snapshot.Load()
-		reason := snapshot.QueryDuties(s.readClock().Elapsed, dutyType, slot, "").Reason
+		snapshot := s.actor.GetSnapshot()
+		reason := snapshot.QueryDuties(s.actor.ReadClock().Elapsed, dutyType, slot, "").Reason
 		if reason != duty.ReasonFetching && reason != duty.ReasonReorg {
 			break
 		}
-		<-snapshot.superseded
+		<-snapshot.Superseded
 	}`
 
 func listMutants() []mutant {
 	ignoreStreamCancellation := replacement{
-		"scheduler/upstreams.go", "context.WithCancel(a.ctx)\n\t\ta.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\t\ta.cancelStream",
+		"scheduler/upstreams.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
-	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.isRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
-	ignoreEarliestBound := replacement{"internal/core/slots.go", "SlotStart(slot).Sub(m.now.Earliest)", "SlotStart(slot).Sub(m.now.Estimate)"}
+	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.IsRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
+	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
 	return []mutant{
 		{
 			name:         "no wait for the earliest bound",
@@ -37,27 +37,27 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "early wake-up counts as the due time",
-			replacements: []replacement{{"internal/core/machine.go", "return delay <= 0", "return delay <= 3*time.Millisecond"}},
+			replacements: []replacement{{"internal/core/firing/slots.go", "f.getStartDelay(f.cursor.slot) <= 0", "f.getStartDelay(f.cursor.slot) <= 3*time.Millisecond"}},
 			test:         "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
 		},
 		{
 			name: "subscriber 100 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot+100 < current.headSlot { return ErrClosed } else if c.position.slot > current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot+100 < b.current.headSlot { return ErrClosed } else if b.position.slot > b.current.headSlot {",
 			}},
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
 		{
 			name: "subscriber 3 slots behind is dropped",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.slot > current.headSlot {", "if c.position.slot > current.headSlot || c.position.slot+2 < current.headSlot {",
+				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot > b.current.headSlot || b.position.slot+2 < b.current.headSlot {",
 			}},
 			scenario: "timing", rule: "P1 stream_ended",
 		},
 		{
 			name: "slots of a downtime are not reported",
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if c.position.lastID.IsZero() {", "if c.position.lastID.IsZero() && c.position.archivedReason != duty.ReasonNoRecord {",
+				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && (len(b.events.records) > 0 || b.position.slot >= b.current.firstSlot) {",
 			}},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},
@@ -74,32 +74,32 @@ func listMutants() []mutant {
 
 		{
 			name:         "attestations are keyed by slot",
-			replacements: []replacement{{"internal/core/duty_table.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
+			replacements: []replacement{{"internal/core/dutytable/dutytable.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
 			scenario:     "reorg", rule: "P2 fired_twice",
 		},
 		{
 			name:         "restart ignores the stored records",
-			replacements: []replacement{{"internal/core/recovery.go", "if r.Rows != nil {", "if false {"}},
+			replacements: []replacement{{"internal/core/firing/recovery.go", "if r.Rows != nil {", "if false {"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
 			name:         "wiped store is not fenced",
-			replacements: []replacement{{"internal/core/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
+			replacements: []replacement{{"internal/core/firing/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
 			name:         "record is published before its sync",
-			replacements: []replacement{{"internal/core/firing.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
+			replacements: []replacement{{"internal/core/firing/write.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
 			name:         "deadline ignores the clock error",
-			replacements: []replacement{{"internal/core/slots.go", "(m.cursor.slot + 1).Sub(m.now.Latest)", "(m.cursor.slot + 1).Sub(m.now.Estimate)"}},
+			replacements: []replacement{{"internal/core/firing/slots.go", "(f.cursor.slot + 1).Sub(f.now.Latest)", "(f.cursor.slot + 1).Sub(f.now.Estimate)"}},
 			scenario:     "timing", rule: "P2 fired_after_deadline",
 		},
 		{
 			name:         "orphaned set keeps firing",
-			replacements: []replacement{keepOrphanedSet, {"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "false"}},
+			replacements: []replacement{keepOrphanedSet, {"internal/core/firing/write.go", "header.DependentRoot) != RootInUse", "header.DependentRoot) == RootUnknown"}},
 			scenario:     "reorg", rule: "P2 orphaned_definition",
 		},
 
@@ -118,7 +118,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "response for an orphaned root is installed",
-			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot, sent.ID", "= set, root, sent.ID"}},
+			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot", "= set, root"}},
 			test:         "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
@@ -141,12 +141,12 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "shutdown waits for a goroutine that ignores cancellation",
-			replacements: []replacement{ignoreStreamCancellation, {"scheduler/actor.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
+			replacements: []replacement{ignoreStreamCancellation, {"scheduler/driver.go", "time.After(joinTimeout)", "time.After(3 * joinTimeout)"}},
 			scenario:     "outage", rule: "P4 exit_slow",
 		},
 		{
 			name: "actor notices cancellation one second late",
-			replacements: []replacement{{"scheduler/actor.go", "ctx, cancel := context.WithCancel(ctx)", `parent := ctx
+			replacements: []replacement{{"scheduler/driver.go", "ctx, cancel := context.WithCancel(ctx)", `parent := ctx
 				ctx, cancel := context.WithCancel(context.Background())
 				context.AfterFunc(parent, func() { time.AfterFunc(time.Second, cancel) })`}},
 			scenario: "restart", rule: "P4 fired_after_cancellation",
@@ -165,15 +165,15 @@ func listMutants() []mutant {
 		{
 			name: "unverified set does not fire",
 			replacements: []replacement{{
-				"internal/core/firing.go", "!b.canFire(header.DependentRoot)", "(!b.canFire(header.DependentRoot) || !m.isVerified(b))",
+				"internal/core/firing/write.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},
 		{
 			name: "intact store is fenced after a restart",
-			replacements: []replacement{{"internal/core/recovery.go", "m.storage.isHistoryLoaded = true", `m.storage.isHistoryLoaded = true
+			replacements: []replacement{{"internal/core/firing/recovery.go", "f.storage.isHistoryLoaded = true", `f.storage.isHistoryLoaded = true
 				if len(result.History.Records) > 0 {
-					m.requestFence(record.Fence{})
+					f.requestFence(record.Fence{})
 				}`}},
 			scenario: "restart", rule: "P5 not_fired",
 		},

@@ -1,0 +1,38 @@
+package actor
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
+)
+
+// Snapshot is the immutable state that answers queries.
+type Snapshot struct {
+	*core.Snapshot
+	// Superseded is closed once a snapshot with another Version has replaced this one.
+	Superseded chan struct{}
+}
+
+// GetSnapshot returns the snapshot of the last step.
+func (a *Actor) GetSnapshot() *Snapshot { return a.snapshot.Load() }
+
+func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
+	previous := a.snapshot.Load()
+	if previous != nil && previous.Version == snapshot.Version {
+		a.snapshot.Store(&Snapshot{snapshot, previous.Superseded})
+		return
+	}
+	a.snapshot.Store(&Snapshot{snapshot, make(chan struct{})})
+	if previous != nil {
+		close(previous.Superseded)
+	}
+}
+
+// QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
+func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	return a.GetSnapshot().QueryDuty(a.ReadClock().Elapsed, dutyType, slot, validator)
+}
+
+// QueryDuties is QueryDuty for the validators of one cluster, or for all if clusterID is empty.
+func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	return a.GetSnapshot().QueryDuties(a.ReadClock().Elapsed, dutyType, slot, clusterID)
+}
