@@ -156,3 +156,8 @@ func (e *Election) CheckInvariants(next *Choice) error {
 	}
 	return nil
 }
+
+// CanFire reports whether duties that depend on root fire.
+func (c *Choice) CanFire(root duty.Root) bool {
+	return root == c.Root && !root.IsZero() && c.State != Orphaned
+}

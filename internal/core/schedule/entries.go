@@ -1,0 +1,92 @@
+package schedule
+
+import (
+	"iter"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+// Entry describes one endpoint's duties of one epoch.
+type Entry struct {
+	Endpoint dutyset.Endpoint
+	Epoch    duty.Epoch
+	// Set is the set in use, or nil.
+	Set *dutyset.Set
+	// Reason says why queries are unresolved. It is empty while Set is verified, which it is until LeaseEnd.
+	Reason   duty.Reason
+	LeaseEnd clock.Instant
+	// UsableSince is when a set last came into use after none was.
+	UsableSince clock.Instant
+}
+
+// FindEntry returns the entry of an endpoint and epoch. It is pruned if there is no track.
+func (s *Schedule) FindEntry(endpoint dutyset.Endpoint, epoch duty.Epoch) Entry {
+	if t := s.findTrack(endpoint, epoch); t != nil {
+		return s.getEntry(t)
+	}
+	return Entry{Endpoint: endpoint, Epoch: epoch, Reason: duty.ReasonPruned}
+}
+
+// ListEntries yields the entry of each track.
+func (s *Schedule) ListEntries() iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for _, t := range s.tracks {
+			if !yield(s.getEntry(t)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Schedule) getEntry(t *track) Entry {
+	entry := Entry{Endpoint: t.endpoint, Epoch: t.epoch, UsableSince: t.usableSince}
+	switch {
+	case t.inUse != nil:
+		if entry.Set, entry.LeaseEnd = t.inUse.Set, s.getLeaseEnd(t); entry.LeaseEnd == 0 {
+			entry.Reason = duty.ReasonUnverified
+		}
+	case t.epoch < s.epoch:
+		entry.Reason = duty.ReasonPruned
+	case t.usableSince != 0:
+		entry.Reason = duty.ReasonReorg
+	default:
+		entry.Reason = duty.ReasonFetching
+	}
+	return entry
+}
+
+// getLeaseEnd returns until when the track's set in use is verified, or zero. A sync committee needs any current view.
+func (s *Schedule) getLeaseEnd(t *track) clock.Instant {
+	boundary := t.Boundary
+	if t.IsRootless {
+		boundary = dutytable.GetPreviousEpoch(s.epoch)
+	}
+	choice := s.chain.GetChoice(boundary)
+	if choice == nil {
+		if choice = s.chain.GetChoice(boundary + 1); choice == nil || choice.Root != t.inUse.descendant {
+			return 0
+		}
+	}
+	if choice.State != quorum.Verified {
+		return 0
+	}
+	return choice.LeaseEnd
+}
+
+// AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch.
+func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
+	for _, t := range s.tracks {
+		for _, k := range t.sets {
+			if t.epoch >= s.epoch && !k.isUnkeyed {
+				isFinal := k == t.inUse && !t.IsRootless && s.chain.GetChoice(t.Boundary).IsFinal
+				sets = append(sets, stored.Set{Endpoint: t.endpoint, Epoch: t.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: k != t.inUse, Duties: k.Set})
+			}
+		}
+	}
+	return sets
+}

@@ -1,0 +1,65 @@
+package schedule
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+)
+
+// lookupValidityEpochs is how long a validator that a lookup did not find certainly has no duty. An activation is
+// scheduled at least five epochs ahead, and duties are known one epoch ahead.
+const lookupValidityEpochs = 3
+
+// validatorState is the validator list and its lookups. Active validators are not looked up again: an exit shows as
+// an omitted attestation, and only those validators are then rechecked.
+type validatorState struct {
+	registry   *dutyset.Registry
+	replacedAt clock.Instant
+	// recheck is sorted.
+	recheck []duty.ValidatorIndex
+	// lookupEpoch is the epoch of the last lookup, and sourceEpoch that of its upstream's head. hasLookup is false
+	// until this process has had one.
+	lookupEpoch, sourceEpoch duty.Epoch
+	hasLookup                bool
+}
+
+// GetRegistry returns the validator list with its lookup results.
+func (s *Schedule) GetRegistry() *dutyset.Registry { return s.validators.registry }
+
+// ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same.
+func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant) {
+	if v := &s.validators; registry != v.registry {
+		v.registry, v.replacedAt = registry, now
+	}
+}
+
+// ApplyLookup installs the result of a lookup of base, unless the list has changed since. It was answered in epoch by
+// an upstream whose head was in sourceEpoch.
+func (s *Schedule) ApplyLookup(base, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant) {
+	if base == s.validators.registry {
+		s.validators = validatorState{registry: result, replacedAt: now, lookupEpoch: epoch, sourceEpoch: sourceEpoch, hasLookup: true}
+	}
+}
+
+// RecheckValidators has these confirmed validators looked up again, because they may have exited. indices is sorted.
+func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) {
+	if len(indices) > len(s.validators.recheck) {
+		s.validators.recheck = indices
+	}
+}
+
+// IsLookupCurrent reports whether every validator is either confirmed or certainly without duties.
+func (s *Schedule) IsLookupCurrent() bool {
+	registry := s.validators.registry
+	return registry.GetValidatorCount() == len(registry.GetIndices()) || (!registry.IsLookupPending() && s.IsLookupRecent())
+}
+
+// IsLookupRecent reports whether the validators that the last lookup did not find certainly have no duties. The state
+// of a head that was over an epoch behind the canonical one can lack validators that have.
+func (s *Schedule) IsLookupRecent() bool {
+	v := &s.validators
+	if !v.hasLookup || s.spec == nil {
+		return v.hasLookup
+	}
+	return s.epoch <= v.lookupEpoch+lookupValidityEpochs && v.sourceEpoch+1 >= min(v.lookupEpoch, s.spec.EpochOf(s.chain.GetHeadSlot()))
+}

@@ -1,0 +1,47 @@
+package dutyset
+
+import (
+	"maps"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Merge returns a set of all confirmed validators of registry. addition has the duties of ListUncovered(registry)
+// under the same dependent root, and s has those of the others. It takes time per row, so call it outside the actor.
+func (s *Set) Merge(addition *Set, registry *Registry) *Set {
+	merged := &Set{Epoch: s.Epoch, DependentRoot: s.DependentRoot, endpoint: s.endpoint, firstSlot: s.firstSlot, members: registry.members}
+	merged.slots, merged.syncIndices = make([]View, len(s.slots)), maps.Clone(s.syncIndices)
+	clear(merged.syncIndices)
+	for _, source := range [...]*Set{s, addition} {
+		// findPosition returns the merged position of a validator that source decides.
+		findPosition := func(from int, index duty.ValidatorIndex) (position int, isDecided bool) {
+			position = registry.seekIndex(from, index)
+			_, isAdded := slices.BinarySearch(addition.members.indices, index)
+			return position, position < len(registry.indices) && registry.indices[position] == index && isAdded == (source == addition)
+		}
+		for _, index := range source.omitted {
+			if _, isDecided := findPosition(0, index); isDecided {
+				merged.omitted = append(merged.omitted, index)
+			}
+		}
+		for offset := range source.slots {
+			view, position, isDecided := &merged.slots[offset], 0, false
+			view.set, view.slot = merged, s.slots[offset].slot
+			view.rows = slices.Grow(view.rows, len(source.slots[offset].rows)+len(addition.slots[offset].rows))
+			for _, r := range source.slots[offset].rows {
+				if position, isDecided = findPosition(position, source.members.indices[r.position]); !isDecided {
+					continue
+				}
+				if s.endpoint == SyncEndpoint {
+					merged.syncIndices[uint32(position)] = source.syncIndices[r.position]
+				}
+				r.position = uint32(position)
+				view.rows = append(view.rows, r)
+			}
+		}
+	}
+	slices.Sort(merged.omitted)
+	merged.sortRows()
+	return merged
+}
