@@ -7,6 +7,8 @@ type NodeStatus struct {
 	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
+	// Warnings lists what endangers duties but does not stop their firing.
+	Warnings []Warning `json:"warnings,omitempty"`
 	// SnapshotVersion increases when duties resolve or are invalidated.
 	SnapshotVersion uint64     `json:"snapshot_version,string"`
 	Slot            Slot       `json:"slot"`
@@ -24,6 +26,23 @@ type NodeStatus struct {
 	Subscribers []SubscriberStatus `json:"subscribers"`
 	Store       StoreStatus        `json:"store"`
 }
+
+// Warning is a condition that needs an operator's attention.
+type Warning struct {
+	Kind    WarningKind `json:"kind"`
+	Message string      `json:"message"`
+}
+
+// WarningKind is a kind of Warning.
+type WarningKind string
+
+// The kinds of warnings.
+const (
+	WarningSplit        WarningKind = "split"         // The upstreams hold different dependent roots.
+	WarningOldHead      WarningKind = "old_head"      // The newest head is 8 or more slots old.
+	WarningStreamClosed WarningKind = "stream_closed" // An upstream that answers has no event stream.
+	WarningClockSuspect WarningKind = "clock_suspect" // The upstreams or the time sources contradict the wall clock.
+)
 
 // ValidatorCounts counts the managed validators by their state on the chain.
 type ValidatorCounts struct {
@@ -43,6 +62,7 @@ const (
 	UpstreamVoting      UpstreamState = "voting"
 	UpstreamConnecting  UpstreamState = "connecting"
 	UpstreamUnreachable UpstreamState = "unreachable"
+	UpstreamSlow        UpstreamState = "slow"
 	UpstreamSyncing     UpstreamState = "syncing"
 	UpstreamOtherChain  UpstreamState = "other_chain"
 	UpstreamFrozen      UpstreamState = "frozen"
@@ -55,7 +75,9 @@ type UpstreamStatus struct {
 	State      UpstreamState `json:"state"`
 	StreamOpen bool          `json:"stream_open"`
 	HeadSlot   Slot          `json:"head_slot"`
-	LastError  string        `json:"last_error,omitempty"`
+	// DependentRoot is the root on which the current epoch's attestations depend, as this upstream last held it.
+	DependentRoot Root   `json:"dependent_root,omitzero"`
+	LastError     string `json:"last_error,omitempty"`
 }
 
 // EpochStatus says whether queries for one duty type and epoch are answered.

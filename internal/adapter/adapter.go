@@ -32,7 +32,6 @@ func Execute(ctx context.Context, client upstream.Client, request exchange.Reque
 		exchange.FetchGenesis:     (*attempt).fetchGenesis,
 		exchange.FetchSpec:        (*attempt).fetchSpec,
 		exchange.FetchHead:        (*attempt).fetchHead,
-		exchange.FetchHealth:      (*attempt).fetchHealth,
 		exchange.FetchFinality:    (*attempt).fetchFinality,
 		exchange.ProbeRoot:        (*attempt).probeRoot,
 		exchange.LookUpValidators: (*attempt).lookUpValidators,

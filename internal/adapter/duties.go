@@ -17,16 +17,7 @@ var (
 	errZeroRoot = markInvalid(errors.New("dependent_root is zero"))
 )
 
-func (a *attempt) fetchDuties(ctx context.Context) error {
-	request := &a.request
-	// In epoch 0, R(e) and R(e-1) are both the genesis block root.
-	if request.ProbesForkRoot && request.Endpoint == dutyset.PTCEndpoint && request.Epoch == request.Spec.GloasForkEpoch && request.Epoch > 0 {
-		return a.fetchForkPTCSet(ctx)
-	}
-	return a.fetchSet(ctx)
-}
-
-func (a *attempt) fetchSet(ctx context.Context) (err error) {
+func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	request, progress := &a.request, a.getProgress()
 	registry := request.Registry
 	if request.Indices != nil {
@@ -51,8 +42,16 @@ func (a *attempt) fetchSet(ctx context.Context) (err error) {
 		return err
 	}
 	a.response.ProposerV1 = request.IsProposerV1()
-	a.response.Set, err = progress.Duties.BuildSet(progress.Root)
-	return markInvalid(err)
+	set, err := progress.Duties.BuildSet(progress.Root)
+	if err != nil {
+		return markInvalid(err)
+	}
+	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
+		set = request.Base.Merge(set, request.Registry)
+	}
+	set.Prepare(request.Registry)
+	a.response.Set = set
+	return nil
 }
 
 // partitionIndices separates the validators that cannot have a duty at the request's endpoint. If that is all of them,
@@ -124,22 +123,16 @@ func (a *attempt) callEndpoint(ctx context.Context, indices []duty.ValidatorInde
 	}
 }
 
+// probeRoot names an active validator if there is one, because some servers fail a request for an exited one. Before
+// the first lookup it names validator 0, which every chain has.
 func (a *attempt) probeRoot(ctx context.Context) (err error) {
-	a.response.Root, err = a.fetchAttesterRoot(ctx, a.request.Epoch)
+	registry, epoch, indices := a.request.Registry, a.request.Epoch, []duty.ValidatorIndex{0}
+	if confirmed := registry.GetIndices(); len(confirmed) > 0 {
+		indices[0] = confirmed[max(slices.IndexFunc(confirmed, func(index duty.ValidatorIndex) bool { return registry.IsActive(index, epoch) }), 0)]
+	}
+	a.response.Root, err = a.client.GetAttesterDuties(ctx, epoch, indices, func(*duty.Definition) error { return nil })
+	if err == nil && a.response.Root.IsZero() {
+		return errZeroRoot
+	}
 	return err
-}
-
-// fetchAttesterRoot names an active validator if there is one, because some servers fail a request for an exited one.
-func (a *attempt) fetchAttesterRoot(ctx context.Context, epoch duty.Epoch) (duty.Root, error) {
-	registry := a.request.Registry
-	indices := registry.GetIndices()
-	if len(indices) == 0 {
-		return duty.Root{}, errNoIndex
-	}
-	position := max(slices.IndexFunc(indices, func(index duty.ValidatorIndex) bool { return registry.IsActive(index, epoch) }), 0)
-	root, err := a.client.GetAttesterDuties(ctx, epoch, indices[position:position+1], func(*duty.Definition) error { return nil })
-	if err == nil && root.IsZero() {
-		err = errZeroRoot
-	}
-	return root, err
 }

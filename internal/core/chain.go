@@ -1,76 +1,123 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// chainSelectionTimeout is how long a node with an unbound store waits for a majority of its upstreams.
-const chainSelectionTimeout = 3 * time.Second
+// startIdentity starts from the saved spec. Without one, the store's chain binds the upstreams like a named network.
+func (m *Machine) startIdentity() {
+	required, bound := m.config.Network, m.config.Start.Chain
+	if m.saved.Spec == nil && bound != (record.ChainID{}) {
+		required.GenesisValidatorsRoot, required.GenesisUnixSeconds = bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds
+	}
+	m.identity = identity.New(identity.Config{
+		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
+		Required: required, StoredSpec: m.saved.Spec, IsStoredSpecConfirmed: m.saved.IsSpecConfirmed,
+	}, m.now.Elapsed)
+}
 
-// selectChain adopts the store's chain, or else the chain of most upstreams, with ties decided by preference.
-func (m *Machine) selectChain() {
-	if m.spec != nil {
+// updateChain brings the spec, the views and the tracks to the present.
+func (m *Machine) updateChain() {
+	if replacement := m.identity.SelectChain(m.now.Elapsed); replacement != nil {
+		m.replaceChain(replacement)
+	}
+	if len(m.votes) > 0 {
+		m.identity.UpdateParameters(m.getEpoch(), m.hasVoteOnParameters)
+	}
+	if spec := m.identity.GetSpec(); spec != m.spec {
+		m.spec = spec
+		m.clock.SetChain(spec, m.saved.HeadSlot, m.config.Start.LastEarliest)
+		m.rereadClock()
+	}
+	if m.spec == nil {
 		return
 	}
-	isBound := m.config.StoreChain != record.ChainID{}
-	var best *duty.ChainSpec
-	var bestCount, answerCount, failureCount int
-	for _, node := range m.upstreams {
-		if node.spec == nil {
-			failureCount += min(node.specJob.failureCount+node.genesisJob.failureCount, 1)
-			continue
-		}
-		answerCount++
-		if count := m.countUpstreamsOnChain(node.spec); count > bestCount && (!isBound || record.NewChainID(node.spec) == m.config.StoreChain) {
-			best, bestCount = node.spec, count
+	if m.views == nil {
+		m.views = chainview.New(m.spec, len(m.upstreams), m.random)
+	}
+	m.views.SetTime(m.now.Elapsed, m.getSlot())
+	if m.now.Confirmed {
+		m.advanceEpoch(m.spec.EpochOf(m.getSlot()))
+	}
+}
+
+// replaceChain starts again on the chain of a majority, as after a lost disk.
+func (m *Machine) replaceChain(spec *duty.ChainSpec) {
+	m.saved, m.config.Start.LastEarliest = stored.State{Spec: spec, IsSpecConfirmed: true}, time.Time{}
+	m.effects.State = new(m.saved)
+	m.startIdentity()
+	m.schedule = schedule.New(chainState{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
+	m.views, m.votes, m.held, m.justification = nil, nil, nil, justification{}
+	for index := range m.upstreams {
+		m.closeStream(index)
+	}
+	m.firer.ReplaceChain()
+}
+
+// advanceEpoch moves the boundaries and the tracks forward to epoch. The first call loads the saved sets.
+func (m *Machine) advanceEpoch(epoch duty.Epoch) {
+	isFirstCall := len(m.votes) == 0
+	if isFirstCall || epoch > m.getEpoch() {
+		m.views.SetEpoch(epoch)
+		m.votes = slices.DeleteFunc(m.votes, func(v vote) bool { return v.boundary+1 < epoch })
+		for boundary := dutytable.GetPreviousEpoch(epoch) + duty.Epoch(len(m.votes)); boundary <= epoch; boundary++ {
+			m.votes = append(m.votes, newVote(boundary, len(m.upstreams)))
 		}
 	}
-	if best == nil {
-		if answerCount == len(m.upstreams) {
-			stored, reported := m.config.StoreChain, record.NewChainID(m.upstreams[0].spec)
-			m.effects.Fatal = fmt.Errorf("data-dir belongs to the chain with genesis validators root %s and genesis time %d, but the beacon nodes report %s and %d",
-				stored.GenesisValidatorsRoot, stored.GenesisUnixSeconds, reported.GenesisValidatorsRoot, reported.GenesisUnixSeconds)
-		}
+	// After a pause the cursor reports the duties of the epochs that it has yet to pass.
+	firstEpoch := m.getAttesterBoundary()
+	if slot, ok := m.firer.GetSlot(); ok {
+		firstEpoch = min(firstEpoch, m.spec.EpochOf(slot))
+	}
+	if m.schedule.SetEpoch(m.spec, m.getEpoch(), firstEpoch); !isFirstCall {
 		return
 	}
-	if m.chainDeadline == 0 {
-		m.chainDeadline = m.now.Monotonic + chainSelectionTimeout
-	}
-	if isBound || 2*bestCount > len(m.upstreams) || answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
-		m.spec = m.applyOffsetOverrides(best)
-		m.adoptParameters()
-		if err := dutytable.CheckWindows(m.spec, m.config.MaxDrift); err != nil {
-			// The upstreams that have yet to answer can outvote an offset.
-			if m.spec = nil; answerCount+failureCount == len(m.upstreams) || m.waitUntil(m.chainDeadline) {
-				m.effects.Fatal = err
-			}
+	for _, set := range m.saved.Sets {
+		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
+		dependency := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch)
+		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !dependency.IsRootless {
+			v.choice.Root, v.choice.IsFinal = set.Root, set.IsFinal
 		}
 	}
-}
-
-func (m *Machine) countUpstreamsOnChain(spec *duty.ChainSpec) int {
-	count := 0
-	for _, node := range m.upstreams {
-		if isSameChain(node.spec, spec) {
-			count++
-		}
+	if first, last := &m.votes[0], &m.votes[len(m.votes)-1]; first != last && !last.choice.Root.IsZero() {
+		last.choice.Ancestor = first.choice.Root
 	}
-	return count
 }
 
-func isSameChain(a, b *duty.ChainSpec) bool {
-	return a != nil && b != nil && record.NewChainID(a) == record.NewChainID(b) && a.SlotDuration == b.SlotDuration && a.SlotsPerEpoch == b.SlotsPerEpoch
-}
-
-func (m *Machine) applyOffsetOverrides(reported *duty.ChainSpec) *duty.ChainSpec {
-	spec := *reported
-	for dutyType, offset := range m.config.DutyOffsets {
-		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
+// saveState emits what the next start needs, if that has changed.
+func (m *Machine) saveState() {
+	if len(m.votes) == 0 {
+		return
 	}
-	return &spec
+	var buffer [16]stored.Set
+	sets := m.schedule.AppendStoredSets(buffer[:0])
+	next := stored.State{HeadSlot: max(m.saved.HeadSlot, chainState{m}.GetHeadSlot())}
+	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
+	if next.Spec != m.saved.Spec || next.IsSpecConfirmed != m.saved.IsSpecConfirmed || next.HeadSlot != m.saved.HeadSlot || !slices.Equal(sets, m.saved.Sets) {
+		next.Sets = append([]stored.Set(nil), sets...)
+		m.saved, m.effects.State = next, new(next)
+	}
+}
+
+// findFatalError returns why the configuration cannot work, or nil. Upstreams of another chain are such a reason only
+// until one has served this chain, and only if no stored duties are left to fire.
+func (m *Machine) findFatalError() error {
+	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; cmp.Or(network, bound) != cmp.Or(bound, network) {
+		return fmt.Errorf("%w: data-dir belongs to the chain with genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
+	}
+	if required, served, hasConflict := m.identity.FindConflict(); hasConflict && len(m.saved.Sets) == 0 {
+		return fmt.Errorf("%w: data-dir or network names %s, but the beacon nodes serve %s", duty.ErrWrongChain, required, served)
+	}
+	return m.identity.GetError()
 }

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, exchange.Response, exchange.Event,
@@ -36,10 +38,10 @@ type Effects struct {
 	// Snapshot replaces the snapshot that answers queries, unless it is nil.
 	Snapshot *Snapshot
 	firing.Effects
-	// Requests are sent, and their responses are inputs.
-	Requests []exchange.Request
-	// CancelRequests holds the IDs of requests whose responses will be ignored.
-	CancelRequests []uint64
+	// State replaces what the store holds for the next start, unless it is nil. Its List is zero.
+	State *stored.State
+	// Changes holds the requests to send and to cancel. Their responses are inputs.
+	dispatch.Changes
 	// OpenStreams are opened. Each must end with a StreamClosed input.
 	OpenStreams []exchange.Subscription
 	// CloseStreams holds upstream indices.

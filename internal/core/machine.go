@@ -1,126 +1,145 @@
 // Package core is the scheduler's state machine. Step takes a clock sample and an input and returns effects.
 // It has no I/O, lock, goroutine or clock of its own, so a seeded simulation can drive the production logic.
 //
-// R(e), the root of the last block before epoch e, is called the root of boundary e. Upstreams report boundary
-// roots (reports.go) by events (head_events.go) and probes (probes.go), votes choose the canonical ones (votes.go),
-// and tracks hold the duty sets that depend on them (tracks.go), which package firing turns into events.
+// The machine only connects its subpackages, which cannot see each other's state:
+//
+//	identity   which upstreams serve this chain, and its spec
+//	chainview  each upstream's head and dependent roots
+//	quorum     the root in use, from those views
+//	schedule   the duty sets under those roots
+//	firing     the events for those sets
+//	dispatch   the requests for whatever the others lack
 package core
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-const (
-	// maxSleep bounds the time between two steps.
-	maxSleep = time.Second
-	// pauseThreshold is the wake-up delay from which the process counts as having been paused.
-	pauseThreshold = 500 * time.Millisecond
-)
+// pauseThreshold is the wake-up delay from which the process counts as having been paused.
+const pauseThreshold = 500 * time.Millisecond
 
-// Config holds the state that a process starts with.
+// Config holds the settings, and the state that a process starts with.
 type Config struct {
 	UpstreamNames   []string
 	TimeSourceNames []string
 	MaxDrift        time.Duration
 	DutyOffsets     map[duty.Type]time.Duration
 	Retention       time.Duration
-	Registry        *dutyset.Registry
-	// StoreChain is the chain that the store is bound to, if any.
-	StoreChain record.ChainID
+	// Network is the chain that the host has named. Its zero fields match any value.
+	Network  identity.Chain
+	Registry *dutyset.Registry
+	// Start is what the store holds. Its list is not used.
+	Start       stored.Start
+	ClockRecord clock.Record
 	// Firing holds the stored state that firing starts with. New adds the settings above.
 	Firing firing.Config
-	// ClockHistory describes the clock before this process started.
-	ClockHistory clock.History
 	// Seed determines all jitter.
 	Seed uint64
 }
 
 // Machine holds all scheduler state. It is not safe for concurrent use.
 type Machine struct {
-	config  Config
-	random  *rand.Rand
-	clock   *clock.Estimator
+	config Config
+	random *rand.Rand
+	// now.Elapsed increases with every step, so it also orders the inputs and the requests.
 	now     clock.Reading
+	wakeAt  clock.Instant
 	effects Effects
-	// order is a logical clock. It numbers requests and stream events in the order in which the machine saw them.
-	order uint64
-	// wakeAt is the requested time of the next step, on the Elapsed clock.
-	wakeAt    time.Duration
+
+	clock      *clock.Estimator
+	identity   *identity.Tracker
+	dispatcher *dispatch.Dispatcher
+	schedule   *schedule.Schedule
+	firer      *firing.Firer
+	// spec and views are nil until a chain is in use.
+	spec  *duty.ChainSpec
+	views *chainview.Views
+	// votes holds those of the previous and the current epoch's boundary. It is empty until a clock is in use.
+	votes []vote
+
+	upstreams     []upstreamState
+	held          []heldInput
+	needs         needList
+	justification justification
+	// saved is the last State effect, or else what the store held at the start.
+	saved     stored.State
+	snapshot  *Snapshot
 	isStopped bool
-
-	spec          *duty.ChainSpec
-	chainDeadline time.Duration
-	upstreams     []*upstreamNode
-	requests      map[uint64]*request
-	hedgeBudget   tokenBucket
-	boundaries    []*boundary
-	tracks        []*track
-	// areParametersDisputed is true while upstreams of this chain report different specs.
-	areParametersDisputed bool
-	// prefetchPhase is the fraction of each epoch after which this process fetches the next one.
-	prefetchPhase float64
-	validators    validatorState
-
-	firer *firing.Firer
-	// startEpoch is the epoch in which the slot cursor started.
-	startEpoch duty.Epoch
-
-	snapshot *Snapshot
 }
 
 // New returns a machine whose first step starts its requests.
 func New(config Config) *Machine {
-	m := &Machine{
-		config:     config,
-		random:     rand.New(rand.NewPCG(config.Seed, 0)),
-		requests:   map[uint64]*request{},
-		validators: validatorState{registry: config.Registry},
-		snapshot:   NewSnapshot(config.Registry),
-	}
-	m.config.Registry = nil // The first lookup replaces the registry, whose memory must then be released.
+	m := &Machine{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), snapshot: NewSnapshot(config.Registry)}
+	// The machine must not keep the first registry and the stored sets alive.
+	m.saved, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
+	m.saved.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, LastEarliest: config.Start.LastEarliest}
+	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
+	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
+	m.schedule = schedule.New(chainState{m}, config.Registry, m.random.Float64())
 	m.clock = clock.NewEstimator(clock.Config{
-		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames), CheckPhase: m.random.Float64(),
-		History: config.ClockHistory,
+		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), DutyOffsets: config.DutyOffsets, Record: config.ClockRecord,
 	})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
-	m.prefetchPhase = 0.03 + 0.42*m.random.Float64()
-	for index := range config.UpstreamNames {
-		m.upstreams = append(m.upstreams, &upstreamNode{index: index, needsSpec: true, probePhase: m.random.Float64()})
-	}
 	return m
 }
 
 // Step applies input at the time of sample and does whatever is due. The effects are valid until the next step.
 func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
-	m.effects = Effects{WakeAfter: maxSleep}
-	if m.isStopped {
+	if m.effects = (Effects{WakeAfter: time.Second}); m.isStopped {
 		return &m.effects
 	}
-	m.now = m.clock.Read(sample)
+	m.readClock(sample, m.now.Elapsed+1)
 	m.firer.BeginStep(m.now)
-	if m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold {
-		m.requireNewProbes()
-		m.startElection() // Buffered events arrive one upstream at a time, before any response.
-		m.firer.NotePause()
+	if m.identity == nil {
+		m.startIdentity()
+	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold) {
+		m.notePause()
 	}
-	m.applyInput(input)
-	if !m.isStopped {
+	m.updateChain()
+	if m.applyInput(input); !m.isStopped {
 		m.reconcileState()
 	}
 	m.updateSnapshot()
 	m.effects.Reading, m.effects.Effects = m.now, m.firer.GetEffects()
-	m.wakeAt = m.now.Elapsed + m.effects.WakeAfter
+	m.wakeAt = max(m.getNextDeadline(), m.now.Elapsed)
+	m.effects.WakeAfter = m.wakeAt.Sub(m.now.Elapsed)
 	return &m.effects
+}
+
+func (m *Machine) readClock(sample clock.Sample, minElapsed clock.Instant) {
+	m.now = m.clock.Read(sample)
+	m.now.Elapsed = max(m.now.Elapsed, minElapsed)
+}
+
+// rereadClock reflects new evidence about the clock in the reading of this step.
+func (m *Machine) rereadClock() {
+	m.readClock(m.now.Sample, m.now.Elapsed)
+	m.firer.SetReading(m.now)
+}
+
+func (m *Machine) notePause() {
+	if m.firer.NotePause(); m.views != nil {
+		m.views.SetTime(m.now.Elapsed, m.getSlot())
+		m.views.NotePause()
+	}
 }
 
 func (m *Machine) applyInput(input Input) {
@@ -129,16 +148,17 @@ func (m *Machine) applyInput(input Input) {
 	case record.Result:
 		m.firer.CompleteOperation(input)
 	case exchange.Event:
-		m.applyStreamEvent(input)
+		m.applyStreamEvent(&input)
 	case exchange.Response:
-		m.applyResponse(input)
+		m.applyResponse(&input)
 	case ResponseStarted:
-		m.markResponseStarted(input.RequestID)
+		m.dispatcher.MarkStarted(m.now.Elapsed, input.RequestID)
 	case clock.Measurement:
 		m.clock.AddMeasurement(input)
-		m.now = m.clock.Read(m.now.Sample)
+		m.rereadClock()
 	case ReplaceValidators:
-		m.replaceValidators(input)
+		m.schedule.ReplaceRegistry(input.Registry, m.now.Elapsed)
+		m.firer.ChangeList(input.Change)
 	case Cancel:
 		m.isStopped = true
 		m.firer.Cancel()
@@ -150,46 +170,47 @@ func (m *Machine) applyInput(input Input) {
 // reconcileState compares what is needed now with what is held, and emits the effects that close the gap.
 // Nothing depends on why the step happened, so a wake-up is only a hint.
 func (m *Machine) reconcileState() {
-	m.selectChain()
-	if m.areParametersDisputed {
-		m.adoptParameters()
-	}
-	m.applyEarlyEvents()
-	m.startCursor()
-	if m.hasCursor() {
-		m.updateEpochRange()
+	m.updateChain()
+	m.tallyVotes()
+	if m.releaseHeldInputs() {
+		m.updateChain()
 		m.tallyVotes()
-		m.updateTracks()
-		if isCurrent := m.advanceCursor(); isCurrent {
-			m.sendProbes()
-			m.fetchDuties()
-			m.checkHeldSets()
-		}
 	}
-	m.connectUpstreams()
-	m.lookUpValidators()
+	m.schedule.Update(m.now.Elapsed)
+	m.firer.StartCursor()
+	m.firer.Advance()
+	m.maintainStreams()
+	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)
+	m.saveState()
+	m.effects.Fatal = m.findFatalError()
 }
 
-// waitFor reports whether delay is over. If it is not, the machine is woken when it is.
-func (m *Machine) waitFor(delay time.Duration) bool {
-	if delay > 0 {
-		m.effects.WakeAfter = min(m.effects.WakeAfter, delay)
+// getSlot returns the slot that may have started. It requires a spec.
+func (m *Machine) getSlot() duty.Slot { return m.spec.SlotAt(m.now.Latest) }
+
+// getEpoch returns the epoch of the newest boundary. It requires a vote.
+func (m *Machine) getEpoch() duty.Epoch { return m.votes[len(m.votes)-1].boundary }
+
+// getAttesterBoundary returns the boundary on which the current epoch's attestations depend. It requires a vote.
+func (m *Machine) getAttesterBoundary() duty.Epoch { return dutytable.GetPreviousEpoch(m.getEpoch()) }
+
+func (m *Machine) getNextDeadline() clock.Instant {
+	next := min(m.clock.NextDeadline(), m.firer.NextDeadline(), m.dispatcher.NextDeadline())
+	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.getStreamDeadline())
+	if m.views != nil {
+		next = min(next, m.views.NextDeadline())
 	}
-	return delay <= 0
+	return next
 }
 
-// waitUntil is waitFor for an instant on the monotonic clock.
-func (m *Machine) waitUntil(instant time.Duration) bool { return m.waitFor(instant - m.now.Monotonic) }
-
-func (m *Machine) advanceOrder() uint64 {
-	m.order++
-	return m.order
+// CheckInvariants returns an error if the last step has broken the invariant of a package.
+func (m *Machine) CheckInvariants() error {
+	if m.isStopped {
+		return nil
+	}
+	err := errors.Join(m.clock.CheckInvariants(), m.identity.CheckInvariants(), m.dispatcher.CheckInvariants(), m.schedule.CheckInvariants(), m.firer.CheckInvariants())
+	for index := range m.votes {
+		err = cmp.Or(err, m.views.CheckInvariants(), m.votes[index].election.CheckInvariants(&m.votes[index].choice))
+	}
+	return err
 }
-
-// addJitter returns a random duration between duration and 1.5 times duration.
-func (m *Machine) addJitter(duration time.Duration) time.Duration {
-	return duration + time.Duration(m.random.Float64()*float64(duration)/2)
-}
-
-// CheckInvariants returns an error if the last step has left the machine in an invalid state.
-func (m *Machine) CheckInvariants() error { return m.firer.CheckInvariants() }

@@ -1,17 +1,18 @@
 package core
 
 import (
-	"time"
-
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/schedule"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 // QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
-func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
 	index, isConfirmed := s.Registry.FindIndex(validator)
-	if !isConfirmed && !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent || !s.Registry.MayBeUnconfirmed(validator)) {
+	if !isConfirmed && !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent() || !s.Registry.MayBeUnconfirmed(validator)) {
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
 	entry := s.findEntry(elapsed, dutyType, slot)
@@ -20,7 +21,7 @@ func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot dut
 		return duty.Result{Status: duty.Unresolved, Reason: entry.reason}
 	case entry.set == nil:
 		return duty.Result{Status: duty.NotAssigned}
-	case !isConfirmed && !s.isLookupCurrent, isConfirmed && !entry.isComplete && !entry.set.CoversValidator(s.Registry, index):
+	case !isConfirmed && !s.isKnownAbsent(validator), isConfirmed && !entry.set.CoversValidator(s.Registry, index):
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
 	result := duty.Result{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
@@ -31,23 +32,21 @@ func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot dut
 }
 
 // QueryDuties answers for all validators, or for one cluster's if clusterID is not empty.
-func (s *Snapshot) QueryDuties(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+func (s *Snapshot) QueryDuties(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
 	entry := s.findEntry(elapsed, dutyType, slot)
 	switch {
 	case entry.reason != "":
 		return duty.SetResult{Status: duty.Unresolved, Reason: entry.reason}
 	case entry.set == nil:
 		return duty.SetResult{Status: duty.NotAssigned}
-	case !entry.isComplete || !s.isLookupCurrent:
-		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
-	view := entry.set.GetView(s.Registry, slot)
-	if clusterID != "" {
-		all, cluster := view, record.NewClusterKey(clusterID)
-		if !s.Registry.HasCluster(cluster) {
-			return duty.SetResult{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
-		}
-		view = all.Filter(func(rowIndex int) bool { return all.GetCluster(s.Registry, rowIndex) == cluster })
+	cluster := record.NewClusterKey(clusterID)
+	if clusterID != "" && !s.Registry.HasCluster(cluster) {
+		return duty.SetResult{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
+	}
+	view := s.findView(entry.set, slot, cluster)
+	if view == nil {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
 	if view.Len() == 0 {
 		return duty.SetResult{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
@@ -55,9 +54,33 @@ func (s *Snapshot) QueryDuties(elapsed time.Duration, dutyType duty.Type, slot d
 	return duty.SetResult{Status: duty.Assigned, DependentRoot: entry.set.DependentRoot, Definitions: duty.NewDefinitionList(view)}
 }
 
+// findView returns the duties in slot of a cluster, or of all validators for key 0. It is nil while any is unknown.
+func (s *Snapshot) findView(set *dutyset.Set, slot duty.Slot, cluster record.ClusterKey) *dutyset.View {
+	if cluster == 0 {
+		if !s.isLookupCurrent() || !set.CoversRegistry(s.Registry) {
+			return nil
+		}
+		return set.GetView(s.Registry, slot)
+	}
+	hasUnconfirmed, isLookupPending := s.Registry.GetClusterLookupState(cluster)
+	if isLookupPending || (hasUnconfirmed && !s.isLookupRecent) || !set.CoversCluster(s.Registry, cluster) {
+		return nil
+	}
+	return set.GetClusterView(s.Registry, slot, cluster)
+}
+
+func (s *Snapshot) isLookupCurrent() bool {
+	return schedule.IsLookupCurrent(s.Registry, s.isLookupRecent)
+}
+
+// isKnownAbsent reports whether a recent lookup has not found a validator that is not confirmed.
+func (s *Snapshot) isKnownAbsent(validator duty.Validator) bool {
+	return s.isLookupRecent && s.Registry.IsUnconfirmed(validator) && !s.Registry.IsValidatorLookupPending(validator)
+}
+
 // findEntry returns the verified set of a type and slot, or the reason why there is none. It returns neither if
 // there certainly are no such duties.
-func (s *Snapshot) findEntry(elapsed time.Duration, dutyType duty.Type, slot duty.Slot) snapshotEntry {
+func (s *Snapshot) findEntry(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot) snapshotEntry {
 	if dutyType >= duty.TypeCount {
 		return snapshotEntry{}
 	}
@@ -71,7 +94,7 @@ func (s *Snapshot) findEntry(elapsed time.Duration, dutyType duty.Type, slot dut
 		return snapshotEntry{reason: duty.ReasonPruned}
 	case d.Boundary > s.epoch:
 		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
-	case !d.Exists, s.isLookupCurrent && len(s.Registry.GetIndices()) == 0:
+	case !d.Exists, s.isLookupCurrent() && len(s.Registry.GetIndices()) == 0:
 		return snapshotEntry{}
 	}
 	switch entry := s.entries[epoch-firstEpoch][endpoint]; {

@@ -2,9 +2,16 @@ package core
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // GetStatus describes the machine as of its last step. The caller adds what the machine does not know: the
@@ -12,59 +19,137 @@ import (
 func (m *Machine) GetStatus() duty.NodeStatus {
 	storeStatus, storeReasons := m.firer.GetStatus()
 	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus(), Store: storeStatus}
-	for _, node := range m.upstreams {
-		status.Upstreams = append(status.Upstreams, m.getUpstreamStatus(node))
+	for index := range m.upstreams {
+		status.Upstreams = append(status.Upstreams, m.getUpstreamStatus(index))
 	}
-	if m.hasCursor() {
-		status.Epochs = m.listEpochStatuses()
+	if status.Clock.Suspect != "" {
+		status.Warnings = append(status.Warnings, duty.Warning{Kind: duty.WarningClockSuspect, Message: status.Clock.Suspect})
+	}
+	if len(m.votes) > 0 {
+		status.Epochs, status.Warnings = m.listEpochStatuses(), m.appendUpstreamWarnings(status.Warnings)
 		for dutyType := range duty.TypeCount {
-			if m.findDutyTrack(dutyType, m.getSlot()) != nil && !dutytable.HasWindow(m.spec, dutyType, m.getEpoch(), m.config.MaxDrift) {
+			exists := dutytable.GetDependency(m.spec, dutytable.GetEndpoint(dutyType), m.getEpoch()).Exists
+			if exists && !dutytable.HasWindow(m.spec, dutyType, m.getEpoch(), m.config.MaxDrift) {
 				status.DisabledTypes = append(status.DisabledTypes, dutyType)
 			}
 		}
 	}
-	status.NotReadyReasons = append(m.listNotReadyReasons(), storeReasons...)
+	if status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}; m.spec != nil {
+		status.NotReadyReasons = append(m.listNotReadyReasons(), storeReasons...)
+	}
 	status.Ready = len(status.NotReadyReasons) == 0
 	return status
 }
 
-func (m *Machine) getUpstreamStatus(node *upstreamNode) duty.UpstreamStatus {
-	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[node.index], StreamOpen: node.stream.phase == streamOpen, HeadSlot: node.head.slot}
-	if node.lastError != nil {
-		status.LastError = node.lastError.Error()
-	} else if isSameChain(node.spec, m.spec) && (node.spec.FuluForkEpoch != m.spec.FuluForkEpoch || node.spec.GloasForkEpoch != m.spec.GloasForkEpoch) {
-		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
-			node.spec.FuluForkEpoch, node.spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
+func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
+	u := &m.upstreams[index]
+	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen}
+	if m.views != nil {
+		status.HeadSlot, _ = m.views.GetHeadSlot(index)
 	}
-	switch {
-	case m.spec != nil && node.spec != nil && (!isSameChain(node.spec, m.spec) || m.isOnOtherFork(node)):
-		status.State = duty.UpstreamOtherChain
-	case m.isVoter(node):
-		status.State = duty.UpstreamVoting
-	case node.isSyncing && !node.needsSpec:
-		status.State = duty.UpstreamSyncing
-	case node.head.isFrozen && !node.needsSpec:
-		status.State = duty.UpstreamFrozen
-	case node.lastError != nil || node.lease.end != 0:
-		status.State = duty.UpstreamUnreachable
-	default:
-		status.State = duty.UpstreamConnecting
+	if len(m.votes) > 0 {
+		status.DependentRoot = m.views.GetReport(index, m.getAttesterBoundary()).Root
+	}
+	// A request that has failed is repeated for as long as it is needed, so an old failure is over.
+	isRecent := m.now.Elapsed < u.lastFailure.at.Add(exchange.RequestTimeout/4)
+	switch spec := m.identity.GetUpstreamSpec(index); {
+	case u.lastFailure.err != nil && (isRecent || status.State != duty.UpstreamVoting):
+		status.LastError = u.lastFailure.err.Error()
+	case spec == nil || m.spec == nil:
+	case m.identity.GetState(index) == identity.Foreign:
+		status.LastError = fmt.Sprintf("the node serves %s, expected %s", identity.NewChain(spec), identity.NewChain(m.spec))
+	case spec.FuluForkEpoch != m.spec.FuluForkEpoch || spec.GloasForkEpoch != m.spec.GloasForkEpoch:
+		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
+			spec.FuluForkEpoch, spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
 	}
 	return status
 }
 
+func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
+	u, report := &m.upstreams[index], chainview.Report{}
+	if len(m.votes) > 0 {
+		report = m.views.GetReport(index, m.getAttesterBoundary())
+	}
+	isLeased := report.Standing == chainview.Leased
+	switch {
+	case m.identity.GetState(index) == identity.Foreign || (len(m.votes) > 0 && m.identity.IsOnOtherFork(index, m.getEpoch())):
+		return duty.UpstreamOtherChain
+	case !isLeased && (u.isDisconnected || (u.lastFailure.err != nil && (report.Root.IsZero() || report.IsFailing))):
+		return duty.UpstreamUnreachable
+	case report.Root.IsZero():
+		return duty.UpstreamConnecting
+	case report.Standing == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.DoubtedAt).Add(chainview.AnswerTimeout)):
+		return duty.UpstreamSlow
+	case report.Optimism == chainview.Optimistic:
+		return duty.UpstreamSyncing
+	case report.HeadSlot+quorum.LagLimit <= m.getSlot():
+		return duty.UpstreamFrozen
+	default:
+		return duty.UpstreamVoting
+	}
+}
+
+func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning {
+	if split := m.describeSplit(); split != "" {
+		warnings = append(warnings, duty.Warning{Kind: duty.WarningSplit, Message: split})
+	}
+	if age := m.getHeadAge(); age >= quorum.LagLimit {
+		warnings = append(warnings, duty.Warning{Kind: duty.WarningOldHead, Message: fmt.Sprintf("the head of the chain in use is %d slots old", age)})
+	}
+	for index, name := range m.config.UpstreamNames {
+		s := &m.upstreams[index].stream
+		if m.votes[0].election.Reports[index].Standing != chainview.Leased {
+			continue
+		}
+		if s.silentSince != 0 && m.now.Elapsed >= s.silentSince.Add(m.spec.SlotDuration) {
+			warnings = append(warnings, duty.Warning{Kind: duty.WarningStreamClosed, Message: name + ": the event stream does not announce new blocks"})
+		} else if s.err != nil {
+			warnings = append(warnings, duty.Warning{Kind: duty.WarningStreamClosed, Message: fmt.Sprintf("%s: no event since the stream closed: %v", name, s.err)})
+		}
+	}
+	return warnings
+}
+
+// describeSplit lists each upstream's root of the first boundary on which one with a lease holds another as final.
+func (m *Machine) describeSplit() string {
+	for index := range m.votes {
+		v := &m.votes[index]
+		isDissenting := func(r chainview.Report) bool {
+			return r.Standing == chainview.Leased && r.IsFinal && r.Root != v.choice.Root && !v.choice.Root.IsZero()
+		}
+		if !slices.ContainsFunc(v.election.Reports, isDissenting) {
+			continue
+		}
+		var roots []string
+		for upstream, report := range v.election.Reports {
+			if !report.Root.IsZero() {
+				roots = append(roots, fmt.Sprintf("%s has %s", m.config.UpstreamNames[upstream], report.Root))
+			}
+		}
+		return fmt.Sprintf("the last block before epoch %d is taken to be %s; %s", v.boundary, v.choice.Root, strings.Join(roots, ", "))
+	}
+	return ""
+}
+
+// getHeadAge returns the age in slots of the supporters' newest head, or zero if there is no supporter.
+func (m *Machine) getHeadAge() duty.Slot {
+	if supporters := m.getSupporters(); supporters != 0 {
+		return m.getSlot() - min(m.getNewestHeadSlot(supporters), m.getSlot())
+	}
+	return 0
+}
+
 func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	statuses := make([]duty.EpochStatus, 0, 2*duty.TypeCount)
-	for _, t := range m.tracks {
+	for entry := range m.schedule.ListEntries() {
 		for dutyType := range duty.TypeCount {
-			if dutytable.GetEndpoint(dutyType) != t.endpoint || t.epoch < m.snapshot.epoch {
+			if dutytable.GetEndpoint(dutyType) != entry.Endpoint || entry.Epoch < m.getEpoch() {
 				continue
 			}
-			entry := m.snapshot.findEntry(m.now.Elapsed, dutyType, m.spec.FirstSlot(t.epoch))
-			status := duty.EpochStatus{Epoch: t.epoch, Type: dutyType, Reason: entry.reason}
-			if entry.set != nil {
-				status.DependentRoot, status.DutyCount = entry.set.DependentRoot, entry.set.GetDutyCount()
-				if !m.isResolved(t) {
+			answer := m.snapshot.findEntry(m.now.Elapsed, dutyType, m.spec.FirstSlot(entry.Epoch))
+			status := duty.EpochStatus{Epoch: entry.Epoch, Type: dutyType, Reason: answer.reason}
+			if answer.set != nil {
+				if status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount(); !m.isComplete(answer.set) {
 					status.Reason = duty.ReasonFetching
 				}
 			}
@@ -75,23 +160,25 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	return statuses
 }
 
-func (m *Machine) listNotReadyReasons() []string {
-	if m.spec == nil {
-		return []string{"starting: no beacon node has provided the chain's genesis and spec"}
-	}
-	var reasons []string
+func (m *Machine) listNotReadyReasons() (reasons []string) {
 	if !m.now.Confirmed {
-		reasons = append(reasons, "clock: the beacon nodes' current slot has not confirmed this host's clock")
+		reasons = append(reasons, "clock: the beacon nodes' heads do not agree with this host's clock")
 	}
-	switch registry := m.validators.registry; {
-	case !m.isLookupCurrent():
-		reasons = append(reasons, "validators: the lookup has not finished")
+	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {
+		reasons = append(reasons, fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))
+	}
+	switch registry := m.schedule.GetRegistry(); {
 	case len(registry.GetIndices()) > 0:
-		for _, t := range m.tracks {
-			if t.epoch == m.getEpoch() && (!m.isResolved(t) || m.findBoundary(t.Boundary).verifiedRoot.IsZero()) {
-				reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", t.endpoint, t.epoch))
+		// An added validator does not count: it is fenced for longer than its lookup and its duties take.
+		for endpoint := range dutyset.EndpointCount {
+			if len(m.votes) > 0 && dutytable.GetDependency(m.spec, endpoint, m.getEpoch()).Exists {
+				if entry := m.schedule.FindEntry(endpoint, m.getEpoch()); entry.Reason != "" || len(entry.Set.ListOmitted(registry)) > 0 {
+					reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", endpoint, entry.Epoch))
+				}
 			}
 		}
+	case !m.schedule.IsLookupCurrent():
+		reasons = append(reasons, "validators: the lookup has not finished")
 	case registry.GetValidatorCount() > 0:
 		reasons = append(reasons, fmt.Sprintf("validators: the chain knows none of the %d listed validators; list validator public keys, not key shares", registry.GetValidatorCount()))
 	}

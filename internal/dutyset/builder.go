@@ -123,12 +123,7 @@ func (b *Builder) BuildSet(dependentRoot duty.Root) (*Set, error) {
 			return nil, fmt.Errorf("slot %d has no proposer", slot)
 		}
 	}
-	for offset := range set.slots {
-		view := &set.slots[offset]
-		slices.SortFunc(view.rows, func(a, b row) int { return cmp.Compare(a.position, b.position) })
-		view.rows = slices.Compact(view.rows)
-		set.dutyCount += len(view.rows)
-	}
+	set.sortRows()
 	if set.endpoint == AttesterEndpoint {
 		if err := b.checkAttesters(); err != nil {
 			return nil, err
@@ -156,4 +151,14 @@ func (b *Builder) checkAttesters() error {
 	}
 	slices.Sort(set.omitted)
 	return nil
+}
+
+// sortRows sorts each slot's rows by validator, drops repeated ones and counts the others.
+func (s *Set) sortRows() {
+	for offset := range s.slots {
+		view := &s.slots[offset]
+		slices.SortFunc(view.rows, func(a, b row) int { return cmp.Compare(a.position, b.position) })
+		view.rows = slices.Compact(view.rows)
+		s.dutyCount += len(view.rows)
+	}
 }

@@ -20,8 +20,6 @@ type RequestKind uint8
 const (
 	// FetchSpec fetches Response.Parameters.
 	FetchSpec RequestKind = iota
-	// FetchHealth fetches the sync status into Response.Health.
-	FetchHealth
 	// ProbeRoot requests the attester duties of Epoch for one validator of Registry, and returns only Response.Root.
 	ProbeRoot
 	// LookUpValidators looks up Registry.GetLookupIDs(Recheck), and returns the result in Response.Registry.
@@ -40,7 +38,7 @@ const (
 )
 
 func (k RequestKind) String() string {
-	return [...]string{"spec", "health", "probe", "validators", "duties", "genesis", "head", "finality"}[k]
+	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality"}[k]
 }
 
 // Request is one attempt at one upstream. The state machine decides on retries and hedges. An attempt is one call of
@@ -59,8 +57,8 @@ type Request struct {
 	// Indices restricts FetchDuties to these confirmed validators of Registry, and the set then covers only them. It is
 	// sorted. Nil selects all.
 	Indices []duty.ValidatorIndex
-	// ProbesForkRoot lets the adapter key the PTC set of the Gloas fork epoch e by R(e), at the cost of three probes.
-	ProbesForkRoot bool
+	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
+	Base *dutyset.Set
 
 	// Negotiation.PrepareRequest sets the remaining fields.
 

@@ -41,7 +41,6 @@ type Response struct {
 	Parameters *Parameters
 	Head       HeadHeader
 	Finality   Finality
-	Health     Health
 	Root       duty.Root
 	Registry   *dutyset.Registry
 	Set        *dutyset.Set
@@ -92,17 +91,4 @@ type Finality struct {
 	// JustifiedEpoch is the epoch of the current justified checkpoint.
 	JustifiedEpoch duty.Epoch
 	IsOptimistic   bool
-}
-
-// Health is an upstream's sync status.
-type Health struct {
-	HeadSlot duty.Slot
-	// CurrentSlot is the head slot plus the sync distance.
-	CurrentSlot duty.Slot
-	// Syncing is true if the upstream is syncing or its head is optimistic.
-	Syncing bool
-	// ExecutionOffline is true if the upstream has lost its execution client.
-	ExecutionOffline bool
-	// Date is the response's Date header, or zero if that is missing or malformed.
-	Date time.Time
 }

@@ -98,16 +98,16 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
 }
 
-// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. It completes a
-// probe that awaits this root. Any other response only confirms the view's root, or ends its lease.
-func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant) {
+// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
+// for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
+func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant, isProbe bool) {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
 	if e == nil {
 		return
 	}
 	from := fromDuties
-	if v.headerReceivedAt != 0 && sentAt >= v.headerReceivedAt && s.getHeadRoot(v, boundary).IsZero() {
+	if isProbe || (e.answeredAt < v.headerReceivedAt && v.headerReceivedAt <= sentAt && s.getHeadRoot(v, boundary).IsZero()) {
 		from, e.answeredAt, v.isFailing = fromProbe, max(e.answeredAt, sentAt), false
 	}
 	s.applyRoot(v, e, root, from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary), sentAt, from)
@@ -228,8 +228,23 @@ func (s *Views) endLeases(v *view, since clock.Instant) {
 	}
 }
 
-// EndLeases ends the upstream's leases, because it may have changed unobserved.
-func (s *Views) EndLeases(upstream int) { s.endLeases(&s.views[upstream], s.now) }
+// EndLeases ends the upstream's leases, because evidence from since contradicts them and cannot be applied yet.
+func (s *Views) EndLeases(upstream int, since clock.Instant) {
+	if v := &s.views[upstream]; slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.leaseEnd > s.now }) {
+		s.endLeases(v, since)
+	}
+}
+
+// NotePause ends all leases, because events have been waiting unread. They still count, by their dates.
+func (s *Views) NotePause() {
+	for index := range s.views {
+		v := &s.views[index]
+		for evidenceIndex := range v.evidence {
+			v.evidence[evidenceIndex].leaseEnd = 0
+		}
+		v.doubtedAt = s.now
+	}
+}
 
 // RemoveView forgets the head and the roots of an upstream that serves another chain.
 func (s *Views) RemoveView(upstream int) {

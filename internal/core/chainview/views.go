@@ -141,6 +141,7 @@ func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
 	return Report{
 		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
 		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: v.head.Slot, Optimism: v.optimism,
+		IsFailing: v.isFailing, DoubtedAt: v.doubtedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
 }

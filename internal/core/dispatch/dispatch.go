@@ -63,6 +63,7 @@ type job struct {
 // Attempt is a request in flight.
 type Attempt struct {
 	exchange.Request
+	Scope  Scope
 	SentAt clock.Instant
 
 	job *job
@@ -83,8 +84,8 @@ type Dispatcher struct {
 	deadline clock.Instant
 }
 
-// Effects lists the requests to send and the IDs of those to cancel.
-type Effects struct {
+// Changes lists the requests to send and the IDs of those to cancel.
+type Changes struct {
 	Requests       []exchange.Request
 	CancelRequests []uint64
 }
@@ -94,14 +95,14 @@ func New(upstreamCount int, random *rand.Rand) *Dispatcher {
 	return &Dispatcher{random: random, controllers: slices.Repeat([]controller{newController()}, upstreamCount), deadline: clock.Never}
 }
 
-// Dispatch adds the attempts that are due to effects, and cancels those that are no longer needed. It reorders needs.
-func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, effects *Effects) {
+// Dispatch adds the attempts that are due to changes, and cancels those that are no longer needed. It reorders needs.
+func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes) {
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
 		d.getJob(&needs[index]).listedAt = now
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
-	d.cancelAttempts(effects, func(a *Attempt) bool {
+	d.cancelAttempts(changes, func(a *Attempt) bool {
 		// A probe's answer is newer evidence than the one that has overtaken it, and cancelling it would save nothing.
 		isProbe := a.Kind == exchange.FetchHead || a.Kind == exchange.ProbeRoot
 		return a.job.listedAt != now && (!isProbe || a.lostAt <= now)
@@ -110,7 +111,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, effects *Effects)
 	for _, isRepeat := range [...]bool{false, true} { // No hedge takes the place of a first attempt.
 		for index := range needs {
 			if j := d.getJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
-				d.sendAttempt(now, &needs[index], j, effects)
+				d.sendAttempt(now, &needs[index], j, changes)
 			}
 		}
 	}
@@ -199,7 +200,7 @@ func getCost(request *exchange.Request) time.Duration {
 }
 
 // sendAttempt sends the need's next attempt, if one is due. It prefers the sources with the fewest attempts in flight.
-func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, effects *Effects) {
+func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes *Changes) {
 	best, bestLoad, isBestHedge := anyUpstream, 0, false
 	for _, upstream := range need.Sources {
 		load := d.countAttempts(j, upstream)
@@ -221,21 +222,21 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, effects 
 	}
 	if d.countAttempts(j, anyUpstream) == maxAttemptsPerNeed {
 		// The older attempts stay, because they finish first on an upstream that is merely slow.
-		d.cancelAttempts(effects, func(a *Attempt) bool { return a == last })
+		d.cancelAttempts(changes, func(a *Attempt) bool { return a == last })
 	}
 	d.lastID++
-	attempt := &Attempt{Request: need.Request, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
+	attempt := &Attempt{Request: need.Request, Scope: need.Scope, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
 	attempt.ID, attempt.Upstream = d.lastID, best
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
-	d.attempts, effects.Requests = append(d.attempts, attempt), append(effects.Requests, attempt.Request)
+	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)
 }
 
-func (d *Dispatcher) cancelAttempts(effects *Effects, isCancelled func(*Attempt) bool) {
+func (d *Dispatcher) cancelAttempts(changes *Changes, isCancelled func(*Attempt) bool) {
 	d.attempts = slices.DeleteFunc(d.attempts, func(a *Attempt) bool {
 		if !isCancelled(a) {
 			return false
 		}
-		effects.CancelRequests = append(effects.CancelRequests, a.ID)
+		changes.CancelRequests = append(changes.CancelRequests, a.ID)
 		return true
 	})
 }

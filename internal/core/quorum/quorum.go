@@ -8,8 +8,8 @@ import (
 	"fmt"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
 )
 
 // LagLimit is the number of slots by which a view must be behind another to lose its vote. No rule can do without
@@ -52,6 +52,9 @@ type Choice struct {
 
 // UpstreamSet is a set of upstream indices.
 type UpstreamSet uint32
+
+// AllUpstreams contains every index.
+const AllUpstreams = ^UpstreamSet(0)
 
 // Contains reports whether upstream is in the set.
 func (s UpstreamSet) Contains(upstream int) bool { return s>>upstream&1 != 0 }

@@ -22,6 +22,8 @@ type Entry struct {
 	LeaseEnd clock.Instant
 	// UsableSince is when a set last came into use after none was.
 	UsableSince clock.Instant
+	// Choice is the vote on the dependent root. It is nil if there is no such root, or the vote has ended.
+	Choice *quorum.Choice
 }
 
 // FindEntry returns the entry of an endpoint and epoch. It is pruned if there is no track.
@@ -45,6 +47,9 @@ func (s *Schedule) ListEntries() iter.Seq[Entry] {
 
 func (s *Schedule) getEntry(t *track) Entry {
 	entry := Entry{Endpoint: t.endpoint, Epoch: t.epoch, UsableSince: t.usableSince}
+	if !t.IsRootless {
+		entry.Choice = s.chain.GetChoice(t.Boundary)
+	}
 	switch {
 	case t.inUse != nil:
 		if entry.Set, entry.LeaseEnd = t.inUse.Set, s.getLeaseEnd(t); entry.LeaseEnd == 0 {

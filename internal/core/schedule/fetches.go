@@ -24,8 +24,8 @@ type Fetch struct {
 	Since clock.Instant
 }
 
-// ListFetches calls add for each request that is needed now, and returns when that list next grows without an input.
-func (s *Schedule) ListFetches(now *clock.Reading, maxDrift time.Duration, add func(*Fetch)) (nextDeadline clock.Instant) {
+// AppendFetches appends the requests that are needed now, and returns when that list next grows without an input.
+func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift time.Duration) (_ []Fetch, nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
 	isReached := func(instant time.Time) bool {
 		at := getInstant(now, instant)
@@ -35,17 +35,17 @@ func (s *Schedule) ListFetches(now *clock.Reading, maxDrift time.Duration, add f
 	v := &s.validators
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
 	if !s.IsLookupCurrent() || len(v.recheck) > 0 {
-		add(&lookup)
+		fetches = append(fetches, lookup)
 	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch && isReached(s.getEpochTime(s.prefetchPhase)) {
 		lookup.DueAt = getInstant(now, s.getEpochTime(1))
-		add(&lookup)
+		fetches = append(fetches, lookup)
 	}
 	for _, t := range s.tracks {
 		if s.isSetNeeded(t) && isReached(s.getFetchTime(t, maxDrift)) {
-			add(s.newFetch(t, now))
+			fetches = append(fetches, s.newFetch(t, now))
 		}
 	}
-	return nextDeadline
+	return fetches, nextDeadline
 }
 
 // isSetNeeded reports whether the track lacks duties that a request can supply.
@@ -86,9 +86,9 @@ func (s *Schedule) getFetchTime(t *track, maxDrift time.Duration) (fetchTime tim
 	return fetchTime
 }
 
-func (s *Schedule) newFetch(t *track, now *clock.Reading) *Fetch {
+func (s *Schedule) newFetch(t *track, now *clock.Reading) Fetch {
 	registry := s.validators.registry
-	fetch := &Fetch{Request: exchange.Request{Kind: exchange.FetchDuties, Spec: s.spec, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}}
+	fetch := Fetch{Request: exchange.Request{Kind: exchange.FetchDuties, Spec: s.spec, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}}
 	switch {
 	case t.epoch == s.epoch:
 		fetch.DueAt = dueInThisEpoch

@@ -35,9 +35,9 @@ func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant
 
 // ApplyLookup installs the result of a lookup of base, unless the list has changed since. It was answered in epoch by
 // an upstream whose head was in sourceEpoch.
-func (s *Schedule) ApplyLookup(base, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant) {
-	if base == s.validators.registry {
-		s.validators = validatorState{registry: result, replacedAt: now, lookupEpoch: epoch, sourceEpoch: sourceEpoch, hasLookup: true}
+func (s *Schedule) ApplyLookup(base, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch) {
+	if v := &s.validators; base == v.registry {
+		*v = validatorState{registry: result, replacedAt: v.replacedAt, lookupEpoch: epoch, sourceEpoch: sourceEpoch, hasLookup: true}
 	}
 }
 
@@ -48,10 +48,15 @@ func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) {
 	}
 }
 
-// IsLookupCurrent reports whether every validator is either confirmed or certainly without duties.
+// IsLookupCurrent reports whether every validator of registry is either confirmed or certainly without duties.
+func IsLookupCurrent(registry *dutyset.Registry, isLookupRecent bool) bool {
+	return registry.GetValidatorCount() == len(registry.GetIndices()) || (!registry.IsLookupPending() && isLookupRecent)
+}
+
+// IsLookupCurrent is the function of that name for the schedule's registry.
 func (s *Schedule) IsLookupCurrent() bool {
 	registry := s.validators.registry
-	return registry.GetValidatorCount() == len(registry.GetIndices()) || (!registry.IsLookupPending() && s.IsLookupRecent())
+	return !registry.NeedsRefresh() || IsLookupCurrent(registry, s.IsLookupRecent())
 }
 
 // IsLookupRecent reports whether the validators that the last lookup did not find certainly have no duties. The state

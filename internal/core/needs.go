@@ -1,0 +1,178 @@
+package core
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/core/quorum"
+	"bifrost.internal/dutyd/internal/core/schedule"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// needList holds what the last step needed from the upstreams. Its slices are reused.
+type needList struct {
+	needs   []dispatch.Need
+	fetches []schedule.Fetch
+	// deadline is when the list next changes without an input, apart from the deadlines of the views.
+	deadline clock.Instant
+}
+
+// justification is the last answer on whether the epoch before epoch is justified.
+type justification struct {
+	epoch       duty.Epoch
+	isJustified bool
+	// retrySlot is the head slot from which a negative answer is requested again.
+	retrySlot duty.Slot
+}
+
+// listNeeds returns everything that is needed from the upstreams now.
+func (m *Machine) listNeeds() []dispatch.Need {
+	list := &m.needs
+	clear(list.needs)
+	clear(list.fetches)
+	list.needs = list.needs[:0]
+	list.fetches, list.deadline = m.schedule.AppendFetches(list.fetches[:0], &m.now, m.config.MaxDrift)
+	for upstream := range m.upstreams {
+		m.addIdentityNeeds(upstream)
+		if m.identity.GetState(upstream) != identity.Foreign {
+			m.addProbeNeeds(upstream)
+		}
+	}
+	for index := range list.fetches {
+		m.addFetchNeed(&list.fetches[index])
+	}
+	m.addFinalityNeed()
+	return list.needs
+}
+
+func (m *Machine) addNeed(need dispatch.Need) {
+	m.needs.deadline = min(m.needs.deadline, m.excludeHeldSources(&need))
+	m.needs.needs = append(m.needs.needs, need)
+}
+
+// addUpstreamNeed adds a need that only upstream can satisfy. It keeps its backoff while canSend is false.
+func (m *Machine) addUpstreamNeed(upstream int, request exchange.Request, since, dueAt clock.Instant, canSend bool) {
+	need := dispatch.Need{Request: request, Scope: dispatch.Scope{Upstream: upstream, Since: since}, DueAt: dueAt}
+	if canSend {
+		need.Sources = []int{upstream}
+	}
+	m.addNeed(need)
+}
+
+func (m *Machine) addIdentityNeeds(upstream int) {
+	needsGenesis, needsSpec := m.identity.GetNeeds(upstream)
+	if needsGenesis {
+		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true)
+	} else if since := m.findProofNeed(upstream); since != 0 {
+		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, since, 0, true)
+	}
+	if needsSpec {
+		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchSpec}, 0, 0, true)
+	}
+}
+
+func (m *Machine) addProbeNeeds(upstream int) {
+	probe := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}
+	if m.views != nil {
+		probe = m.views.GetProbe(upstream, m.isRedundant(upstream))
+		if m.clock.NeedsProbe(upstream) || m.isFlagInDoubt(upstream) {
+			probe.IsNeeded, probe.IsHeaderNeeded, probe.DueAt = true, true, 0
+		}
+	}
+	if !probe.IsNeeded {
+		return
+	}
+	m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.Since, probe.DueAt, probe.IsHeaderNeeded)
+	for _, boundary := range probe.Boundaries {
+		// An upstream refuses the request until the boundary's epoch starts on its clock.
+		startAt := m.now.Elapsed.Add(m.spec.SlotStart(m.spec.FirstSlot(boundary)).Sub(m.now.Estimate))
+		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, startAt)
+		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
+		m.addUpstreamNeed(upstream, request, probe.Since, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0)
+	}
+}
+
+// isRedundant reports whether upstream is the second of two, and the first confirms every root in use. A fallback is
+// often shared by many processes, and its vote cannot change the outcome then.
+func (m *Machine) isRedundant(upstream int) bool {
+	for index := range m.votes {
+		if !m.votes[index].choice.Supporters.Contains(0) {
+			return false
+		}
+	}
+	return upstream == 1 && len(m.upstreams) == 2
+}
+
+// isFlagInDoubt reports whether the vote needs to know if the upstream's optimistic flag lasts.
+func (m *Machine) isFlagInDoubt(upstream int) bool {
+	for index := range m.votes {
+		if v := &m.votes[index]; quorum.IsSuspect(&v.election.Reports[upstream], v.choice.Root) {
+			return true
+		}
+	}
+	return m.views.IsFlagProbed(upstream)
+}
+
+// addFetchNeed asks the upstreams that confirm the root of the data, or while none does, those that may.
+func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
+	need := dispatch.Need{Request: fetch.Request, Scope: dispatch.Scope{Since: fetch.Since}, DueAt: fetch.DueAt}
+	var v *vote
+	if len(m.votes) > 0 {
+		v = &m.votes[0]
+	}
+	if request := &fetch.Request; request.Kind == exchange.FetchDuties {
+		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
+			v = m.findVote(dependency.Boundary)
+			need.Scope.Root = v.choice.Root
+		}
+	}
+	for upstream := range m.upstreams {
+		if m.isSource(upstream, v) {
+			need.Sources = append(need.Sources, upstream)
+		}
+	}
+	m.addNeed(need)
+}
+
+// isSource reports whether the upstream can be asked for data that must be of the branch of v, which can be nil.
+func (m *Machine) isSource(upstream int, v *vote) bool {
+	if v == nil {
+		return m.identity.GetState(upstream) != identity.Foreign
+	}
+	if report := &v.election.Reports[upstream]; v.choice.Supporters == 0 || report.Standing != chainview.Leased {
+		isCandidate := report.Root == v.choice.Root || (v.choice.Supporters == 0 && (report.Root.IsZero() || v.choice.Root.IsZero()))
+		return isCandidate && m.identity.GetState(upstream) == identity.Matching && !m.identity.IsOnOtherFork(upstream, m.getEpoch())
+	}
+	return v.choice.Supporters.Contains(upstream)
+}
+
+// addFinalityNeed asks the upstreams that have a block of the epoch whether the previous one is justified.
+func (m *Machine) addFinalityNeed() {
+	if len(m.votes) == 0 || !m.firer.NeedsJustification(m.getEpoch()) {
+		return
+	}
+	v := &m.votes[len(m.votes)-1]
+	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: v.boundary}}
+	for upstream := range m.upstreams {
+		if headSlot := v.election.Reports[upstream].HeadSlot; v.choice.Supporters.Contains(upstream) && headSlot >= max(m.spec.FirstSlot(v.boundary), m.justification.retrySlot) {
+			need.Sources = append(need.Sources, upstream)
+		}
+	}
+	if need.Sources != nil && !(firingSchedule{m}).IsPreviousEpochJustified(v.boundary) {
+		m.addNeed(need)
+	}
+}
+
+// applyFinality records the answer. A node's state endpoints can lag behind its head event, so a negative one is
+// repeated at doubling distances from the epoch's start.
+func (m *Machine) applyFinality(attempt *dispatch.Attempt, finality exchange.Finality) {
+	headSlot, _ := m.views.GetHeadSlot(attempt.Upstream)
+	firstSlot := m.spec.FirstSlot(attempt.Epoch)
+	m.justification = justification{
+		epoch: attempt.Epoch, isJustified: finality.JustifiedEpoch+1 >= attempt.Epoch && !finality.IsOptimistic,
+		retrySlot: min(2*max(headSlot, firstSlot)-firstSlot+1, m.spec.FirstSlot(attempt.Epoch+1)),
+	}
+}

@@ -1,0 +1,145 @@
+package core
+
+import (
+	"cmp"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// silentSlotCount is how long a stream stays open without an event after a probe has shown a block that it has omitted.
+const silentSlotCount = 3
+
+type streamState uint8
+
+const (
+	streamClosed streamState = iota
+	streamConnecting
+	streamOpen
+	// streamClosing lasts from the CloseStreams effect until the StreamClosed input.
+	streamClosing
+)
+
+// stream is the connection to an upstream's events. It only saves probes, so nothing waits for it.
+type stream struct {
+	state   streamState
+	topics  exchange.TopicNegotiation
+	backoff dispatch.Backoff
+	// startedAt is when the connection was requested, and openedAt when the last one opened.
+	startedAt, openedAt clock.Instant
+	// expectedSlot is the first slot whose block the connection must announce, or zero until a head is known.
+	expectedSlot duty.Slot
+	// silentSince is when a probe showed such a block, or zero if an event has come since.
+	silentSince clock.Instant
+	// err is why the last connection closed. It is nil if an event has come since.
+	err error
+}
+
+// maintainStreams reconnects closed streams, and closes those that are silent or lead to another chain.
+func (m *Machine) maintainStreams() {
+	for index := range m.upstreams {
+		switch s := &m.upstreams[index].stream; {
+		case m.identity.GetState(index) == identity.Foreign:
+			m.closeStream(index)
+		case m.now.Elapsed < m.getStreamChangeTime(s):
+		case s.state == streamClosed:
+			s.state, s.startedAt, s.expectedSlot, s.silentSince = streamConnecting, m.now.Elapsed, 0, 0
+			m.effects.OpenStreams = append(m.effects.OpenStreams, s.topics.GetSubscription(index))
+		default:
+			s.topics.ObserveSilence()
+			m.closeStream(index)
+		}
+	}
+}
+
+// getStreamChangeTime returns when the stream is to be opened or closed.
+func (m *Machine) getStreamChangeTime(s *stream) clock.Instant {
+	switch {
+	case s.state == streamClosed:
+		return s.backoff.GetRetryTime()
+	case s.state == streamClosing || s.silentSince == 0:
+		return clock.Never
+	default:
+		return s.silentSince.Add(silentSlotCount * m.spec.SlotDuration)
+	}
+}
+
+func (m *Machine) getStreamDeadline() clock.Instant {
+	next := clock.Never
+	for index := range m.upstreams {
+		next = next.GetNext(m.now.Elapsed, m.getStreamChangeTime(&m.upstreams[index].stream))
+	}
+	return next
+}
+
+func (m *Machine) closeStream(index int) {
+	if s := &m.upstreams[index].stream; s.state == streamConnecting || s.state == streamOpen {
+		s.state, m.effects.CloseStreams = streamClosing, append(m.effects.CloseStreams, index)
+	}
+}
+
+// compareHeader notes a block that a probe, sent at sentAt, shows and the stream has not announced.
+func (s *stream) compareHeader(slot duty.Slot, sentAt, now clock.Instant) {
+	if s.expectedSlot != 0 && slot >= s.expectedSlot {
+		s.silentSince = cmp.Or(s.silentSince, now)
+	} else if s.expectedSlot == 0 && sentAt >= s.startedAt {
+		s.expectedSlot = slot + 1
+	}
+}
+
+func (m *Machine) applyStreamEvent(event *exchange.Event) {
+	s := &m.upstreams[event.Upstream].stream
+	s.topics.ObserveEvent(event)
+	switch {
+	case event.Kind == exchange.StreamClosed:
+		if s.state == streamOpen {
+			m.requestProbe(event.Upstream)
+		}
+		// Probes stand in for the stream meanwhile, so a proxy that refuses it for good gets few attempts.
+		maxDelay := chainview.AnswerTimeout
+		if m.views != nil {
+			maxDelay = m.views.GetLeaseDuration()
+		}
+		s.backoff.AddFailure(m.now.Elapsed, m.random, event.RetryAfter, maxDelay)
+		s.state, s.err = streamClosed, event.Err
+	case s.state == streamClosing:
+	case event.Kind == exchange.StreamOpened:
+		if s.openedAt != 0 {
+			m.requestProbe(event.Upstream)
+			m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
+		}
+		s.state, s.openedAt = streamOpen, m.now.Elapsed
+	default:
+		s.backoff, s.expectedSlot, s.silentSince, s.err = dispatch.Backoff{}, event.Slot+1, 0, nil
+		m.admitEvent(event, s.openedAt)
+	}
+}
+
+func (m *Machine) requestProbe(upstream int) {
+	if m.views != nil {
+		m.views.RequestProbe(upstream)
+	}
+}
+
+// applyHeadEvent applies a head or chain_reorg event of this chain that arrived at receivedAt.
+func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant) {
+	switch {
+	case m.isHeadEarly(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}):
+	case event.Kind == exchange.ChainReorg:
+		m.views.ApplyReorgEvent(event)
+	default:
+		age := max(m.now.Latest.Sub(m.spec.SlotStart(event.Slot+1)), m.now.Elapsed.Sub(receivedAt))
+		m.views.ApplyHeadEvent(event, age)
+	}
+}
+
+// isHeadEarly gives the clock a head as evidence, and reports whether its slot has not started.
+func (m *Machine) isHeadEarly(report clock.HeadReport) bool {
+	isEarly := m.clock.AddHead(report)
+	m.rereadClock()
+	return isEarly
+}
