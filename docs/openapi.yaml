@@ -305,6 +305,9 @@ components:
         latest: {$ref: "#/components/schemas/Time"}
         offset_seconds: {type: number}
         uncertainty_seconds: {type: number}
+        margin_seconds: {type: number}
+        state: {type: string, enum: [provisional, accepted, spanning, wall_selected, kept_selected, wall_returned]}
+        suspect: {type: string}
         confirmed: {type: boolean}
         synchronized: {type: boolean}
         sources: {type: array, items: {$ref: "#/components/schemas/TimeSourceStatus"}}

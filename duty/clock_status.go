@@ -12,12 +12,18 @@ type ClockStatus struct {
 	OffsetSeconds float64 `json:"offset_seconds"`
 	// UncertaintySeconds is the largest possible error of Estimate.
 	UncertaintySeconds float64 `json:"uncertainty_seconds"`
-	// Confirmed is true if the upstreams' current slot agrees with the interval.
+	// MarginSeconds is Estimate minus Earliest, which is how long a proposal waits.
+	MarginSeconds float64 `json:"margin_seconds"`
+	// State names the clock in use: provisional, accepted, spanning, wall_selected, kept_selected or wall_returned.
+	State string `json:"state,omitempty"`
+	// Confirmed is true while a clock is in use. Nothing fires otherwise.
 	Confirmed bool `json:"confirmed"`
 	// Synchronized is true if a majority of the time sources narrows the interval.
 	Synchronized bool               `json:"synchronized"`
 	Sources      []TimeSourceStatus `json:"sources,omitempty"`
-	// Problem describes a clock fault that needs an operator's attention.
+	// Suspect is the reason to doubt the wall clock. Firing goes on while Confirmed is true.
+	Suspect string `json:"suspect,omitempty"`
+	// Problem describes a clock fault that needs an operator's attention: Suspect, or a failure of the time sources.
 	Problem string `json:"problem,omitempty"`
 }
 
@@ -44,7 +50,7 @@ type TimeSourceStatus struct {
 	OffsetSeconds float64 `json:"offset_seconds"`
 	// UncertaintySeconds is the largest possible error of OffsetSeconds if the source is correct.
 	UncertaintySeconds float64 `json:"uncertainty_seconds"`
-	// AgeSeconds is the time since the last successful poll.
+	// AgeSeconds is the time since the last successful poll, or since the time daemon's last update.
 	AgeSeconds float64 `json:"age_seconds"`
 	// Error is set if the last poll failed.
 	Error string `json:"error,omitempty"`

@@ -17,11 +17,6 @@ import (
 // joinTimeout bounds the wait for goroutines that cancellation cannot interrupt.
 const joinTimeout = 70 * time.Millisecond
 
-// hostClock implements actor.Clock.
-type hostClock struct{ *host.Clock }
-
-func (hostClock) ReadUptime() time.Duration { return host.ReadUptime() }
-
 // driver implements actor.Driver with goroutines. The goroutine of Run steps the actor, and blocks only while it
 // waits for an input.
 type driver struct {

@@ -49,7 +49,7 @@ type Scheduler struct {
 // and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
 // the directory as a lost disk and fires no attestation until the next epoch.
 func InitStore(config Config) error {
-	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir}, hostClock{host.New(nil)})
+	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir})
 }
 
 // New validates config and returns a scheduler. It starts no goroutine and does not open the store.
@@ -116,7 +116,7 @@ func (s *Scheduler) newActorConfig() actor.Config {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, source.GetName())
 	}
 	return actor.Config{
-		Machine: machine, Validators: c.Validators, Clock: hostClock{s.clock}, Logger: c.Logger,
+		Machine: machine, Validators: c.Validators, Clock: s.clock, Logger: c.Logger,
 		Store: store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, TrustStore: c.TrustStore, Faults: s.faults},
 	}
 }

@@ -52,12 +52,6 @@ type Actor struct {
 	clockRecord     clockRecord
 }
 
-// InitStore creates an empty store and declares a first start.
-func InitStore(options store.Options, hostClock Clock) error {
-	options.ClockRecord = newInitialClockRecord(hostClock)
-	return store.Init(options)
-}
-
 // New validates the validator list and returns an actor that answers queries as unresolved.
 func New(config Config) (*Actor, error) {
 	validators := config.Validators
@@ -87,7 +81,7 @@ func (a *Actor) Start(ctx context.Context, driver Driver) (err error) {
 	}
 	a.loadLookupCache()
 	config := a.config.Machine
-	config.Registry, config.ClockHistory = a.GetSnapshot().Registry, a.loadClockHistory()
+	config.Registry, config.ClockRecord = a.GetSnapshot().Registry, a.store.ReadClockRecord()
 	config.StoreChain, config.Firing.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
 	a.machine = core.New(config)
 	return a.stepMachine(core.ReplaceValidators{Registry: config.Registry, Change: firing.ListChange{Added: addedFence}})

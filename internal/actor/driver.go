@@ -12,8 +12,8 @@ import (
 // Clock reads the host's clocks. It is safe for concurrent use.
 type Clock interface {
 	Now() clock.Sample
-	// ReadUptime returns the time since the host's boot, suspends included.
-	ReadUptime() time.Duration
+	// NowWithKernel also reads Sample.Kernel. It is called only with the kernel time source.
+	NowWithKernel() clock.Sample
 }
 
 // Driver runs what an actor cannot. No method blocks or calls Step before it returns.

@@ -8,7 +8,7 @@ import (
 
 // stepMachine applies input and executes the effects.
 func (a *Actor) stepMachine(input core.Input) error {
-	effects := a.machine.Step(a.config.Clock.Now(), input)
+	effects := a.machine.Step(a.sampleClock(), input)
 	a.reading.Store(new(effects.Reading))
 	if snapshot := effects.Snapshot; snapshot != nil {
 		if snapshot.Spec != nil && a.GetSnapshot().Spec == nil {

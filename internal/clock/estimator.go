@@ -1,10 +1,45 @@
 package clock
 
-import "time"
+import (
+	"fmt"
+	"time"
 
-// holdoverRate is how fast the interval returns to the plain one after the sources lose their majority or the wall
-// clock steps within the drift bound. A jump would advance Latest by up to twice MaxDrift, past a duty's window.
-const holdoverRate = 0.05
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	// maxReadInterval bounds how long a step or a change of the kernel's state goes unnoticed.
+	maxReadInterval = time.Second
+	// selectionDuration is how long slower upstreams can change the first selection after a step.
+	selectionDuration = 3 * time.Second
+	// minWindow is the shortest firing window that is enough for a commit.
+	minWindow = 100 * time.Millisecond
+	// catchUpRate limits how fast Latest gains on the counter where a jump could skip a firing window.
+	catchUpRate = 0.05
+)
+
+// state says which clock is in use. Its values are those of duty.ClockStatus.State.
+//
+//	provisional --current head--> accepted --large step--> spanning --probes--> wallSelected --3 s--> accepted
+//	                                                                 '--------> keptSelected <--> wallReturned
+//
+// A further large step leads from the last four to accepted if it ends near the kept clock, and otherwise to spanning.
+type state string
+
+const (
+	// provisional uses the wall clock, which no head has accepted, while the store and the heads make it plausible.
+	provisional state = "provisional"
+	// accepted uses the wall clock.
+	accepted state = "accepted"
+	// spanning uses the span of the wall clock and the kept clock, which is the accepted one from before a step.
+	spanning state = "spanning"
+	// wallSelected uses the wall clock until the selection is final.
+	wallSelected state = "wall_selected"
+	// keptSelected uses the kept clock.
+	keptSelected state = "kept_selected"
+	// wallReturned uses a rejected wall clock while it is inside the kept interval. A time daemon's slew can overshoot.
+	wallReturned state = "wall_returned"
+)
 
 // Config configures an Estimator.
 type Config struct {
@@ -12,204 +47,281 @@ type Config struct {
 	MaxDrift time.Duration
 	// SourceNames lists the time sources in the order of Measurement.Source.
 	SourceNames []string
-	// UpstreamCount is the exclusive upper limit of SlotCheck.Upstream.
+	// UpstreamCount is the exclusive upper limit of HeadReport.Upstream.
 	UpstreamCount int
-	// CheckPhase is in [0, 1). It lengthens the period of routine slot checks by that fraction, so that processes
-	// that start together do not check together.
-	CheckPhase float64
-	// History describes the clock before this process started.
-	History History
+	// DutyOffsets overrides the spec's offsets.
+	DutyOffsets map[duty.Type]time.Duration
+	// Record is the last Reading.Record of an earlier process of this boot, or zero.
+	Record Record
 }
 
-// Estimator combines clock samples, slot checks and time source measurements into readings.
-// It is deterministic and not safe for concurrent use.
+// Estimator combines clock samples, heads and time source measurements into readings. Each other method must follow a
+// Read, and the next Read reflects it. It is deterministic and not safe for concurrent use.
+//
+// Invariant: a confirmed interval is shorter than a slot and lies inside a clock that a head has accepted, in this
+// process or an earlier one, or else it ends before the end of the epoch after the newest head.
 type Estimator struct {
-	set        candidateSet
-	votes      slotVotes
-	schedule   checkSchedule
-	sources    sourceSet
-	checkPhase float64
-	history    History
-	// hasStepped is true once the wall clock has stepped further than drift explains, also before the start.
-	hasStepped bool
-	// synchronized is true if the sources narrowed the last reading.
-	synchronized bool
-	// holdover is the last interval from the sources or from before a small forward step. It is initially empty.
-	holdover timedBounds
-	// lastBounds is the interval of reading.
-	lastBounds timedBounds
-	reading    Reading
+	config Config
+	state  state
+	// wall is the wall clock's current setting, and wallOffset its offset at the last Read.
+	wall       Record
+	wallOffset time.Duration
+	// kept is the last accepted clock. It is unused in the states provisional and accepted.
+	kept Record
+	// selectionEnd is when the selection between wall and kept becomes final.
+	selectionEnd Instant
+	heads        headSet
+	sources      sourceSet
+
+	reading Reading
+	// bounds is the interval of reading, and boundsState the state that it was computed in.
+	bounds      timedBounds
+	boundsState state
 }
 
-// NewEstimator returns an estimator whose readings are unconfirmed until a slot check agrees with the wall clock.
+// NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
 func NewEstimator(config Config) *Estimator {
-	return &Estimator{
-		set: candidateSet{maxDrift: config.MaxDrift, candidates: make([]candidate, 1, maxCandidateCount)},
-		votes: slotVotes{
-			upstreamDrift: max(config.MaxDrift, minUpstreamDrift),
-			upstreams:     make([]upstreamClock, config.UpstreamCount),
-			buffer:        make([]interval, config.UpstreamCount),
-		},
-		sources:    newSourceSet(config.SourceNames),
-		holdover:   timedBounds{interval: newEmptyInterval()},
-		checkPhase: config.CheckPhase,
-		history:    config.History,
+	e := &Estimator{config: config, state: provisional, wall: config.Record, sources: newSourceSet(config.SourceNames)}
+	e.heads = newHeadSet(config.UpstreamCount, config.MaxDrift)
+	if config.Record.IsAccepted {
+		e.state = accepted
 	}
+	return e
 }
 
 // Read returns the reading for sample, which must not precede that of the last call. It does not allocate.
 func (e *Estimator) Read(sample Sample) Reading {
-	beforeStep := sample.removeKnownSteps(e.reading.Sample)
-	if !e.reading.Wall.IsZero() && beforeStep.GetForwardStep(e.reading.Sample) > 0 {
-		e.updateReading(beforeStep) // A suspend and a step in one sample are two events.
+	wallOffset := computeOffset(sample.Wall, sample.Counter)
+	if e.reading.Elapsed == 0 {
+		e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
+	} else if sample.HasSteppedSince(e.reading.Sample) {
+		e.sources.observeStep(wallOffset-e.wallOffset, sample.Counter)
 	}
-	e.updateReading(sample)
+	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
+	e.sources.observeKernel(sample, wallOffset)
+	if e.wall.ID == 0 || !e.canExplainWall(e.wall) {
+		e.applyLargeStep()
+	}
+	e.updateState()
+	e.updateReading()
 	return e.reading
 }
 
-func (e *Estimator) updateReading(sample Sample) {
-	e.observeSample(sample)
-	if e.set.countAccepted() > 1 {
-		e.votes.updateCandidates(&e.set, sample.Monotonic) // voteTimeout may have expired.
+// canExplainWall reports whether the wall clock and the recorded clock can both be within MaxDrift of true time.
+func (e *Estimator) canExplainWall(record Record) bool {
+	return record.getBounds(e.reading.Counter, 2*e.config.MaxDrift+minStep).contains(e.wallOffset)
+}
+
+func (e *Estimator) applyLargeStep() {
+	if e.state == accepted {
+		e.kept = e.wall
 	}
-	bounds, estimate := e.computeBounds(sample.Monotonic)
-	e.lastBounds = timedBounds{bounds, sample.Monotonic}
-	wallOffset := e.set.getWall().offset
-	e.reading.Estimate = sample.Wall.Add(estimate - wallOffset)
-	e.reading.Earliest = sample.Wall.Add(bounds.lower - wallOffset)
-	e.reading.Latest = sample.Wall.Add(bounds.upper - wallOffset)
-	// An interval that spans a slot leaves no firing window and does not identify the current slot.
-	acceptedCount := e.set.countAccepted()
-	e.reading.Confirmed = acceptedCount > 0 && bounds.getWidth() < e.votes.slotDuration
-	e.reading.Ambiguous = acceptedCount > 1 && bounds.getWidth() > 2*e.set.maxDrift
-	e.reading.Contradicted = acceptedCount == 0 && e.votes.isContradicted(&e.set, sample.Monotonic)
-	if acceptedCount == 0 && !e.reading.Contradicted {
-		e.reading.Confirmed = e.isExemptUntilSlotOne()
+	e.wall = newRecord(e.wallOffset, e.reading.Counter)
+	e.heads.requestProbes(e.reading.Elapsed)
+	switch {
+	case e.state == provisional:
+	case e.canExplainWall(e.kept):
+		e.state, e.wall = accepted, e.kept
+	default:
+		e.state, e.selectionEnd = spanning, Never
 	}
 }
 
-// isExemptUntilSlotOne reports whether the wall clock is used although no check has accepted it. Upstreams also report
-// slot 0 before genesis, so only a date can reveal a fast clock until slot 1.
-func (e *Estimator) isExemptUntilSlotOne() bool {
-	return !e.hasStepped && e.reading.Earliest.Before(e.votes.slotZeroEnd)
-}
-
-// observeSample advances the reading to sample and handles a step of the wall clock.
-func (e *Estimator) observeSample(sample Sample) {
-	current := timedOffset{computeOffset(sample.Wall, sample.Monotonic), sample.Monotonic}
-	if e.reading.Wall.IsZero() {
-		e.reading = Reading{Sample: sample, Elapsed: sample.Monotonic}
-		e.set.resetWall(current)
-		e.schedule.restart(sample.Monotonic, 0)
-		previous := e.history.Previous
-		e.hasStepped = !previous.Wall.IsZero() && e.set.addPrevious(computeOffset(previous.Wall, previous.Monotonic), e.history.Age)
-		if e.hasStepped || e.history.IsLost {
-			e.votes.setNeedsBoundary(true)
-			e.votes.validFrom = sample.Monotonic
-		} else if e.history.IsConfirmed {
-			e.votes.allowLateHeads()
+// updateState makes the transitions that need no new head.
+func (e *Estimator) updateState() {
+	now := e.reading.Counter
+	e.wall = e.wall.follow(e.wallOffset, now)
+	switch keptBounds := e.kept.getBounds(now, e.config.MaxDrift); e.state {
+	case provisional:
+		if e.heads.hasCurrentHead(e.getWallBounds()) {
+			e.state, e.wall.IsAccepted = accepted, true
+		}
+	case wallSelected:
+		if e.reading.Elapsed >= e.selectionEnd {
+			e.state, e.wall.IsAccepted = accepted, true
+		}
+	case spanning:
+		e.wall.Offset = e.wallOffset // A slew of a doubtful clock is no new step.
+	case keptSelected, wallReturned:
+		e.wall.Offset, e.state = e.wallOffset, keptSelected
+		if keptBounds.contains(e.wallOffset) {
+			e.state = wallReturned
+		}
+		// At twice its width, the kept interval detects nothing that the rule for steps does not.
+		if e.state == wallReturned && keptBounds.getWidth() >= 4*e.config.MaxDrift {
+			e.state, e.wall.ID, e.wall.IsAccepted = accepted, e.kept.ID, true
 		}
 	}
-	forwardStep, knownStep := sample.GetForwardStep(e.reading.Sample), sample.StepTotal-e.reading.StepTotal
-	e.reading = e.reading.Advance(sample)
-	if forwardStep > 0 {
-		e.allowSuspend(forwardStep, knownStep)
-	}
-	if e.set.updateWall(current, knownStep) {
-		e.hasStepped = true
-		e.votes.discardBounds()
-		e.schedule.restart(sample.Monotonic, e.set.countAccepted())
-		e.discardChecksInFlight()
-	}
 }
 
-// allowSuspend raises the bounds that are kept on the monotonic clock by as long as it may have stopped.
-// knownStep is the part of forwardStep that is not a suspend.
-func (e *Estimator) allowSuspend(forwardStep, knownStep time.Duration) {
-	now, duration := e.reading.Monotonic, max(forwardStep-knownStep, 0)
-	if forwardStep > e.set.getMaxExplainedStep() {
-		// A paused virtual machine records no suspend, and its wall clock is then set anywhere within the drift bound.
-		duration = addSaturating(max(forwardStep, duration), e.set.getMaxExplainedStep())
-	} else if knownStep > 0 && e.reading.Confirmed {
-		e.holdover = timedBounds{e.lastBounds.widenByAge(now, maxRateError).widen(stepTolerance), now}
-	}
-	duration = addSaturating(duration, scaleDuration(duration, maxRateError))
-	e.sources.allowSuspend(duration)
-	e.votes.allowSuspend(max(duration, forwardStep))
-	if !e.holdover.isEmpty() {
-		e.holdover.upper = addSaturating(e.holdover.upper, duration)
-	}
-	e.discardChecksInFlight()
-}
-
-func (e *Estimator) discardChecksInFlight() {
-	// A check with the current monotonic time as its send time may have been sent before a suspend.
-	e.votes.validFrom = e.reading.Monotonic + 1
-	e.schedule.nextCheckAt = max(e.schedule.nextCheckAt, e.votes.validFrom)
-}
-
-// computeBounds returns the bounds on the true offset at now and its estimate.
-func (e *Estimator) computeBounds(now time.Duration) (bounds interval, estimate time.Duration) {
-	reference := e.set.getReference()
-	bounds, estimate = e.set.spanAccepted(), reference.offset
-	// Sources never select a stepped wall clock: the host's time daemon may have followed the same wrong servers.
-	referenceBounds, agreed := e.set.getBounds(reference), e.sources.intersectBounds(now, (*source).getBounds)
-	if e.synchronized = agreed.overlaps(referenceBounds); e.synchronized {
-		e.holdover = timedBounds{agreed, now}
-		if nominal := e.sources.intersectBounds(now, (*source).getNominalBounds); !nominal.isEmpty() {
-			estimate = nominal.getMidpoint()
-		}
-	}
-	if limit := e.holdover.widenByAge(now, holdoverRate); limit.overlaps(referenceBounds) {
-		if bounds = bounds.intersect(limit); reference.accepted {
-			bounds = e.set.spanAcceptedWithin(bounds)
-		}
-	}
-
-	// At most MaxDrift before Latest, the estimate keeps every firing window as long as it is without sources. At most
-	// MaxDrift after Earliest, it makes no duty due earlier than drift explains. In a wider interval the second rule wins.
-	return bounds, bounds.clamp(min(max(estimate, bounds.upper-e.set.maxDrift), bounds.lower+e.set.maxDrift))
-}
-
-// AddSlotCheck records an upstream's answer. It must follow the first Read, and the next Read reflects it.
-func (e *Estimator) AddSlotCheck(check SlotCheck) {
-	if check.SentAt < e.votes.validFrom {
+// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old, unless the
+// heads stop the kept clock.
+func (e *Estimator) selectClock() {
+	keptBounds := e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
+	if e.state == provisional || e.state == accepted || (e.reading.Elapsed >= e.selectionEnd && !e.heads.areMostEarly(keptBounds)) {
 		return
 	}
-	e.votes.addCheck(check, &e.set)
-	e.votes.updateCandidates(&e.set, check.ReceivedAt)
-	e.scheduleCheck(check)
-}
-
-// AddHead records that upstream had the block of the slot that begins at slotStart by the time of the last Read.
-// The next Read reflects it. It has an effect only while no clock is accepted.
-func (e *Estimator) AddHead(upstream int, slotStart time.Time) {
-	if now := e.reading.Monotonic; e.set.countAccepted() == 0 {
-		e.votes.upstreams[upstream].addHead(computeOffset(slotStart, now))
-		e.votes.updateCandidates(&e.set, now)
-	}
-}
-
-// GetNextCheckTime returns the monotonic time at or after which each upstream is to be sent a slot check.
-// The time moves on when one such check has been answered. ok is false before the first Read.
-func (e *Estimator) GetNextCheckTime() (monotonic time.Duration, ok bool) {
-	return e.schedule.nextCheckAt, !e.reading.Wall.IsZero()
-}
-
-// AddMeasurement records the result of a poll. It must follow the first Read, and the next Read reflects it.
-// After a failed poll the source's earlier measurements stay in use, widened by their age. A measurement that
-// precedes a forward step is discarded, because the step triggers another poll.
-func (e *Estimator) AddMeasurement(measurement Measurement) {
-	source := &e.sources.members[measurement.Source]
-	source.lastError = measurement.Err
-	measuredAt := measurement.Sample.Monotonic
-	precedesStep := measuredAt <= e.reading.Monotonic && e.reading.MayFollowSuspend(measurement.Sample)
-	if measurement.Err != nil || precedesStep {
+	wallRank, keptRank := e.heads.rankClock(e.getWallBounds(), false), e.heads.rankClock(keptBounds, true)
+	switch {
+	case keptRank.exceeds(wallRank):
+		e.state = keptSelected
+	case wallRank.isSupported():
+		e.state = wallSelected
+	default:
 		return
 	}
-	if measurement.Filtered {
-		source.history = source.history[:0]
+	e.selectionEnd = min(e.selectionEnd, e.reading.Elapsed.Add(selectionDuration))
+}
+
+func (e *Estimator) getWallBounds() interval { return newInterval(e.wallOffset, e.config.MaxDrift) }
+
+// getClockInUse returns the bounds and the identity of the clock in use, and the record for the next process.
+func (e *Estimator) getClockInUse() (interval, ID, Record) {
+	switch keptBounds := e.kept.getBounds(e.reading.Counter, e.config.MaxDrift); e.state {
+	case spanning:
+		return keptBounds.span(e.getWallBounds()), e.kept.ID, e.kept
+	case keptSelected:
+		return keptBounds, e.kept.ID, e.kept
+	case wallReturned:
+		return e.getWallBounds(), e.kept.ID, e.kept
+	case wallSelected:
+		return e.getWallBounds(), e.wall.ID, e.kept
 	}
-	bounds := interval{computeOffset(measurement.Earliest, measuredAt), computeOffset(measurement.Latest, measuredAt)}
-	source.addBounds(timedBounds{bounds.widen(scaleDuration(measurement.Duration, maxRateError)), measuredAt})
+	return e.getWallBounds(), e.wall.ID, e.wall
+}
+
+func (e *Estimator) updateReading() {
+	r := &e.reading
+	clockBounds, id, record := e.getClockInUse()
+	bounds, estimate := e.narrowBounds(clockBounds)
+	e.bounds, e.boundsState = timedBounds{bounds, r.Counter}, e.state
+	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(bounds.lower), e.getTime(bounds.upper)
+	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
+	r.Ambiguous = e.state == spanning
+	// An interval of a whole slot leaves no firing window and does not identify the current slot.
+	r.Confirmed = e.heads.spec != nil && bounds.getWidth() < e.heads.spec.SlotDuration && !e.heads.areMostEarly(clockBounds) &&
+		(e.state != provisional || e.heads.isPlausible(clockBounds, r.Counter))
+}
+
+func (e *Estimator) getTime(offset time.Duration) time.Time {
+	return e.reading.Wall.Add(offset - e.wallOffset)
+}
+
+// narrowBounds applies the time sources to the bounds of the clock in use.
+func (e *Estimator) narrowBounds(bounds interval) (_ interval, estimate time.Duration) {
+	now, maxDrift, slack := e.reading.Counter, e.config.MaxDrift, e.getWindowSlack()
+	estimate = bounds.getMidpoint()
+	if agreed := e.getAgreedBounds(bounds); !agreed.isEmpty() {
+		bounds.lower, estimate = max(bounds.lower, agreed.lower), agreed.getMidpoint()
+		// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes
+		// the last duty's window, the sources either move the deadline too or do not delay the duty.
+		if slack < 2*maxDrift {
+			if deadlineBounds := e.sources.intersectMajority(now, (*source).canMoveDeadline); !deadlineBounds.isEmpty() {
+				bounds.upper = min(bounds.upper, deadlineBounds.upper)
+			}
+		}
+	}
+	// The last interval contained true time, so Latest need not jump when the wall clock steps forward by up to
+	// 2 × MaxDrift or the sources fail.
+	if slack < 3*maxDrift && e.state == e.boundsState && e.state != spanning && e.reading.Accepted.ID == e.getID() {
+		bounds.upper = bounds.clamp(e.bounds.extrapolate(now, 0, catchUpRate).upper)
+	}
+	if slack < 2*maxDrift {
+		estimate = max(estimate, bounds.upper-maxDrift)
+	}
+	// In a wider interval, no duty is due earlier than drift explains.
+	return bounds, bounds.clamp(min(estimate, bounds.lower+maxDrift))
+}
+
+func (e *Estimator) getID() ID {
+	_, id, _ := e.getClockInUse()
+	return id
+}
+
+// getAgreedBounds returns the bounds of the sources' majority if they overlap clockBounds. Sources never select a clock
+// after a step: the host's time daemon may have followed the same wrong servers.
+func (e *Estimator) getAgreedBounds(clockBounds interval) interval {
+	agreed := e.sources.intersectMajority(e.reading.Counter, func(*source) bool { return true })
+	if e.state == spanning || !agreed.overlaps(clockBounds) {
+		return newEmptyInterval()
+	}
+	return agreed
+}
+
+// getWindowSlack returns how far Latest can be after Estimate before the last duty of a slot has less than minWindow.
+func (e *Estimator) getWindowSlack() time.Duration {
+	spec := e.heads.spec
+	if spec == nil {
+		return maxUnixTime
+	}
+	var lastOffset time.Duration
+	epoch := spec.EpochOf(spec.SlotAt(e.reading.Latest))
+	for dutyType := range duty.TypeCount {
+		offset, isOverridden := e.config.DutyOffsets[dutyType]
+		if !isOverridden {
+			offset = spec.Offset(dutyType, epoch)
+		}
+		if dutyType != duty.PayloadAttester || epoch >= spec.GloasForkEpoch {
+			lastOffset = max(lastOffset, offset)
+		}
+	}
+	return spec.SlotDuration - lastOffset - minWindow
+}
+
+// SetChain sets the chain and what its store holds: the newest head, and Accepted.Earliest at the last commit.
+// Both are zero if unknown.
+func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
+	e.heads.setChain(spec, storedHead, lastCommitEarliest)
+}
+
+// AddHead records a head of an upstream of this chain, and reports whether it first arrived too long before its slot.
+// Such a head must not be stored.
+func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
+	clockBounds, _, _ := e.getClockInUse()
+	isEarly = e.heads.addReport(report, &e.reading, clockBounds)
+	e.selectClock()
+	if report.SentAt == 0 && (isEarly || e.state == spanning) {
+		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
+	}
+	return isEarly
+}
+
+// RemoveUpstream discards the reports of an upstream that has failed or left the chain.
+func (e *Estimator) RemoveUpstream(upstream int) { e.heads.upstreams[upstream].reset() }
+
+// NeedsProbe reports whether the clock waits for a probe of upstream. It is true until AddHead gets one that was sent
+// since it became true.
+func (e *Estimator) NeedsProbe(upstream int) bool {
+	return e.heads.upstreams[upstream].probeAt <= e.reading.Elapsed
+}
+
+// AddMeasurement records the result of a poll of an NTP source. After a failed poll the source's earlier measurements
+// stay in use, widened by their age.
+func (e *Estimator) AddMeasurement(measurement Measurement) { e.sources.addMeasurement(measurement) }
+
+// NextDeadline returns when Read is to be called next.
+func (e *Estimator) NextDeadline() Instant {
+	deadline := e.reading.Elapsed.Add(maxReadInterval)
+	for index := range e.heads.upstreams {
+		if !e.NeedsProbe(index) {
+			deadline = min(deadline, e.heads.upstreams[index].probeAt)
+		}
+	}
+	return deadline
+}
+
+// CheckInvariants returns an error if the last reading breaks the Estimator's invariant.
+func (e *Estimator) CheckInvariants() error {
+	r := &e.reading
+	switch {
+	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate) || r.Accepted.Latest.Before(r.Latest):
+		return fmt.Errorf("clock: estimate %s and interval [%s, %s] are not nested in the accepted clock %+v", r.Estimate, r.Earliest, r.Latest, r.Accepted)
+	case !r.Confirmed:
+		return nil
+	case r.Latest.Sub(r.Earliest) >= e.heads.spec.SlotDuration:
+		return fmt.Errorf("clock: confirmed interval [%s, %s] spans a slot", r.Earliest, r.Latest)
+	case !r.Record.IsAccepted && !r.Latest.Before(e.heads.getProvisionalEnd()):
+		return fmt.Errorf("clock: latest %s of an unaccepted clock is after the epoch after head %d", r.Latest, e.heads.newestSlot)
+	}
+	return nil
 }

@@ -2,14 +2,14 @@ package clock
 
 import "time"
 
-// maxRateError bounds the frequency error of a monotonic clock: twice that of a 100 ppm oscillator.
+// maxRateError bounds the frequency error of the counter: twice that of a 100 ppm oscillator.
 const maxRateError = 200e-6
 
-// unboundedOffset exceeds every result of computeOffset and leaves room for margins.
-const unboundedOffset = 260 * 365 * 24 * time.Hour
+// maxUnixTime limits the times that upstreams and sources report, so that arithmetic on offsets cannot overflow.
+const maxUnixTime = 200 * 365 * 24 * time.Hour
 
-// interval is a closed range of offsets. An offset is a time since the Unix epoch minus the monotonic clock, so the
-// offset of a correct clock is constant except for rate error. The interval is empty if lower > upper.
+// interval is a closed range of offsets. An offset is a time since the Unix epoch minus the counter, so the offset of a
+// correct clock is constant except for rate error. The interval is empty if lower > upper.
 type interval struct {
 	lower, upper time.Duration
 }
@@ -17,7 +17,7 @@ type interval struct {
 func newEmptyInterval() interval { return interval{lower: 1} }
 
 func newInterval(center, radius time.Duration) interval {
-	return interval{center - radius, center + radius}
+	return interval{center, center}.widen(radius)
 }
 
 func (i interval) isEmpty() bool { return i.lower > i.upper }
@@ -30,6 +30,8 @@ func (i interval) clamp(offset time.Duration) time.Duration {
 	return min(max(offset, i.lower), i.upper)
 }
 
+func (i interval) contains(offset time.Duration) bool { return i.lower <= offset && offset <= i.upper }
+
 func (i interval) widen(margin time.Duration) interval {
 	return interval{i.lower - margin, i.upper + margin}
 }
@@ -40,62 +42,41 @@ func (i interval) intersect(other interval) interval {
 
 func (i interval) overlaps(other interval) bool { return !i.intersect(other).isEmpty() }
 
-// span returns the smallest interval that contains both intervals.
+// span returns the smallest interval that contains i and other, which is not empty.
 func (i interval) span(other interval) interval {
-	switch {
-	case i.isEmpty():
+	if i.isEmpty() {
 		return other
-	case other.isEmpty():
-		return i
 	}
 	return interval{min(i.lower, other.lower), max(i.upper, other.upper)}
 }
 
-// intersectMajority returns an interval that contains the true offset unless half of the intervals are wrong
-// (Marzullo). A voter whose interval is empty may be a correct one, so it counts for every offset.
-// The result is empty unless a majority agrees on some offset without such voters.
-func intersectMajority(intervals []interval) interval {
-	voterCount := len(intervals)
-	absentCount := voterCount - countOverlaps(newInterval(0, unboundedOffset), intervals)
-	result, agreed := newEmptyInterval(), false
-	for _, vote := range intervals {
-		for _, point := range [...]interval{newInterval(vote.lower, 0), newInterval(vote.upper, 0)} {
-			voteCount := countOverlaps(point, intervals)
-			agreed = agreed || isMajority(voteCount, voterCount)
-			if isMajority(voteCount+absentCount, voterCount) {
-				result = result.span(point)
-			}
-		}
-	}
-	if !agreed {
-		return newEmptyInterval()
-	}
-	return result
+// timedBounds bounds an offset at one value of the counter.
+type timedBounds struct {
+	interval
+	measuredAt Counter
 }
 
-func countOverlaps(bounds interval, intervals []interval) (overlapCount int) {
-	for _, other := range intervals {
-		if other.overlaps(bounds) {
-			overlapCount++
-		}
+// extrapolate returns the bounds at now for an offset whose rate of change is from minRate to maxRate.
+func (b timedBounds) extrapolate(now Counter, minRate, maxRate float64) interval {
+	if b.isEmpty() {
+		return b.interval
 	}
-	return overlapCount
+	age := max(now.Sub(b.measuredAt), 0)
+	return interval{b.lower + scaleDuration(age, minRate), b.upper + scaleDuration(age, maxRate)}
 }
 
-func isMajority(voteCount, voterCount int) bool { return 2*voteCount > voterCount }
+// widenByAge returns the bounds at now for any rate error.
+func (b timedBounds) widenByAge(now Counter) interval {
+	return b.extrapolate(now, -maxRateError, maxRateError)
+}
 
-// computeOffset returns instant minus monotonic. It clamps instant to the years 1970 to 2220, so that arithmetic on
-// offsets cannot overflow whatever an upstream or a time source reports.
-func computeOffset(instant time.Time, monotonic time.Duration) time.Duration {
-	const maxSinceEpoch = 250 * 365 * 24 * time.Hour
-	return interval{0, maxSinceEpoch}.clamp(instant.Sub(time.Unix(0, 0))) - monotonic
+// computeOffset returns the offset of a clock that shows instant at the counter value now.
+func computeOffset(instant time.Time, now Counter) time.Duration {
+	return interval{0, maxUnixTime}.clamp(instant.Sub(time.Unix(0, 0))) - time.Duration(now)
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// addSaturating returns offset + increment, limited to unboundedOffset.
-func addSaturating(offset, increment time.Duration) time.Duration {
-	return offset + min(increment, unboundedOffset-offset)
-}
+func isMajority(voteCount, voterCount int) bool { return 2*voteCount > voterCount }

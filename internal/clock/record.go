@@ -2,41 +2,38 @@ package clock
 
 import "time"
 
-// Record passes a clock on to the next process of the same boot. The zero value describes no clock.
+// recordInterval is the period at which the record is rewritten. Its interval widens by 12 ms in that time.
+const recordInterval = time.Minute
+
+// ID identifies a clock among the processes of one boot. Zero identifies none.
+type ID int64
+
+// Record is one setting of the wall clock, continued on the counter. The zero value describes no clock.
 type Record struct {
-	// BootTime is the time of the host's boot according to the clock.
-	BootTime time.Time
-	// ValidAt is the uptime at which the clock was within MaxDrift of true time.
-	ValidAt time.Duration
-	// IsConfirmed is false if no upstream has checked the clock.
-	IsConfirmed bool
+	ID ID
+	// Offset is the clock's time since the Unix epoch minus the counter. It was within MaxDrift of true time at ValidAt.
+	Offset  time.Duration
+	ValidAt Counter
+	// IsAccepted is false until a head has accepted the clock.
+	IsAccepted bool
 }
 
-// History decides what confirms the first clock. One agreeing slot check can miss an error of almost a slot, so checks
-// on both sides of a slot boundary are required if IsLost is true or the wall clock has stepped away from Previous.
-type History struct {
-	// Previous is a sample of the recorded clock, or zero.
-	Previous Sample
-	// Age is the time since Previous was within MaxDrift of true time.
-	Age time.Duration
-	// IsConfirmed is true if an earlier process confirmed Previous.
-	IsConfirmed bool
-	// IsLost is true if a step since the last confirmed clock cannot be detected, as after a reboot.
-	IsLost bool
+func newRecord(offset time.Duration, now Counter) Record {
+	return Record{ID: ID(offset | 1), Offset: offset, ValidAt: now}
 }
 
-// NewRecord returns the record of a confirmed reading that was taken at uptime. It holds the interval's midpoint, which
-// has the least possible error.
-func NewRecord(reading Reading, maxDrift, uptime time.Duration) Record {
-	radius := reading.Latest.Sub(reading.Earliest) / 2
-	age := scaleDuration(max(radius-maxDrift, 0), 1/maxRateError)
-	return Record{BootTime: reading.Earliest.Add(radius - uptime), ValidAt: uptime - age, IsConfirmed: true}
+// Supersedes reports whether r is to be written over the record that was last written.
+func (r Record) Supersedes(written Record) bool {
+	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
-// GetHistory continues the recorded clock to the instant at which monotonic and uptime were read.
-func (r Record) GetHistory(monotonic, uptime time.Duration) History {
-	if r.BootTime.IsZero() {
-		return History{IsLost: true}
-	}
-	return History{Previous: Sample{Wall: r.BootTime.Add(uptime), Monotonic: monotonic}, Age: uptime - r.ValidAt, IsConfirmed: r.IsConfirmed}
+func (r Record) getBounds(now Counter, radius time.Duration) interval {
+	return timedBounds{newInterval(r.Offset, radius), r.ValidAt}.widenByAge(now)
+}
+
+// follow moves the record towards the wall clock's offset, but no faster than rate error explains. A slew or a series
+// of small steps therefore leaves it behind, and is detected like one large step.
+func (r Record) follow(wallOffset time.Duration, now Counter) Record {
+	r.Offset, r.ValidAt = r.getBounds(now, 0).clamp(wallOffset), now
+	return r
 }

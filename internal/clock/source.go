@@ -1,20 +1,43 @@
 package clock
 
 import (
+	"errors"
 	"slices"
 	"time"
 )
 
+// KernelSourceName names the source that takes its bound from Sample.Kernel.
+const KernelSourceName = "kernel"
+
+// MaxSourceCount bounds the cost of a reading, which is quadratic in the number of sources.
+const MaxSourceCount = 16
+
 const (
-	// maxRateWander bounds the change of the monotonic clock's rate within a source's history (PHI in RFC 5905).
+	// maxRateWander bounds the change of an oscillator's rate between measurements (PHI in RFC 5905).
 	maxRateWander = 15e-6
+	// kernelErrorRate is how fast the kernel raises maxerror between a time daemon's updates, once a second.
+	kernelErrorRate = 500e-6
+	// kernelErrorTolerance is how far maxerror can be from that trend without an update: two of those increments.
+	kernelErrorTolerance = time.Millisecond
+	// minLeapStep is a second, less what a time daemon can slew between two readings.
+	minLeapStep = 900 * time.Millisecond
 	// maxHistoryLength is the number of measurements that are kept for each source.
 	maxHistoryLength = 16
 	// maxMeasurementAge is the age at which a measurement is no longer used.
 	maxMeasurementAge = time.Hour
 )
 
-// Measurement is the result of one poll of a time source.
+// KernelState is what the host's time daemon has told the kernel about the wall clock.
+type KernelState struct {
+	// MaxError is the daemon's root distance at its last update, plus 500 ppm of the time since.
+	MaxError time.Duration
+	// PendingCorrection is the offset that the kernel has yet to slew away.
+	PendingCorrection time.Duration
+	// Err is the reason why the clock does not count as synchronized.
+	Err error
+}
+
+// Measurement is the result of one poll of an NTP source.
 type Measurement struct {
 	// Source is an index into Config.SourceNames.
 	Source int
@@ -24,110 +47,153 @@ type Measurement struct {
 	Earliest, Latest time.Time
 	// Duration is the time from Sample to the end of the poll.
 	Duration time.Duration
-	// Filtered marks a source that combines measurements itself, so that each result supersedes the earlier ones.
-	Filtered bool
 	// Err is the reason why the poll failed. If it is set, only Source is used.
 	Err error
 }
 
 // ComputePollInterval returns the time until the next poll of a source that has been polled for historyDuration.
 // The uncertainty of the measured rate is the round trip divided by historyDuration, so a poll interval of a sixth
-// of it adds at most a sixth of the round trip. Shorter histories double their interval up to the minimum of
-// RFC 5905.
+// of it adds at most a sixth of the round trip.
 func ComputePollInterval(historyDuration time.Duration) time.Duration {
 	return max(min(historyDuration, 16*time.Second), historyDuration/6)
 }
 
-// timedBounds bounds the true offset at one monotonic time.
-type timedBounds struct {
-	interval
-	measuredAt time.Duration
-}
-
-// rateBounds bounds the change of the true offset per unit of monotonic time.
-type rateBounds struct {
-	lower, upper float64
-}
-
-// extrapolate returns the bounds at now.
-func (b timedBounds) extrapolate(now time.Duration, rate rateBounds) interval {
-	age := now - b.measuredAt
-	first, second := scaleDuration(age, rate.lower), scaleDuration(age, rate.upper)
-	return interval{b.lower + min(first, second), b.upper + max(first, second)}
-}
-
-// widenByAge returns the bounds at now for a rate of at most maxRate in either direction. Empty bounds stay empty.
-func (b timedBounds) widenByAge(now time.Duration, maxRate float64) interval {
-	if b.isEmpty() {
-		return b.interval
-	}
-	return b.extrapolate(now, rateBounds{-maxRate, maxRate})
-}
-
-// source bounds the true offset and its rate of change by one time source's recent measurements.
+// source bounds the true offset by one time source.
 type source struct {
-	name    string
+	name      string
+	lastError error
+	// combined is empty without a usable measurement. minRate and maxRate bound its rate of change.
+	combined         timedBounds
+	minRate, maxRate float64
+	// history holds an NTP source's measurements since the last step.
 	history []timedBounds
-	rate    rateBounds
-	// combined is the intersection of history at the time of its last entry.
-	combined timedBounds
-	// suspendMargin is the sum of the forward steps since the last measurement, each of which may be a suspend.
-	// history and combined do not include it.
-	suspendMargin time.Duration
-	lastError     error
+	// update is the sample in which the kernel source first saw the daemon's last update. Its Kernel can be nil.
+	update Sample
 }
+
+func (s *source) getBounds(now Counter) interval {
+	if now.Sub(s.combined.measuredAt) > maxMeasurementAge {
+		return newEmptyInterval()
+	}
+	return s.combined.extrapolate(now, s.minRate, s.maxRate)
+}
+
+// canMoveDeadline is false for the kernel, whose daemon may follow one wrong server, and for measurements from before a
+// step, which may have ended a pause of the counter.
+func (s *source) canMoveDeadline() bool { return len(s.history) > 0 }
 
 // addBounds appends a measurement. One that contradicts the history replaces it.
 func (s *source) addBounds(bounds timedBounds) {
-	for index := range s.history {
-		s.history[index].upper = addSaturating(s.history[index].upper, s.suspendMargin)
-	}
-	s.suspendMargin = 0
 	s.history = slices.DeleteFunc(s.history, func(earlier timedBounds) bool {
-		age := bounds.measuredAt - earlier.measuredAt
+		age := bounds.measuredAt.Sub(earlier.measuredAt)
 		return age <= 0 || age > maxMeasurementAge
 	})
-	if len(s.history) == maxHistoryLength {
-		s.history = slices.Delete(s.history, 0, 1)
-	}
-	s.history = append(s.history, bounds)
-	if !s.combineHistory() {
-		s.history = append(s.history[:0], bounds)
-		s.combineHistory()
-	}
-}
-
-// combineHistory computes rate and combined, and reports whether the history is consistent.
-func (s *source) combineHistory() (consistent bool) {
-	s.rate = rateBounds{-maxRateError, maxRateError}
+	s.history = append(slices.Delete(s.history, 0, max(len(s.history)+1-maxHistoryLength, 0)), bounds)
+	s.combined, s.minRate, s.maxRate = bounds, -maxRateError, maxRateError
 	for index, later := range s.history {
 		for _, earlier := range s.history[:index] {
-			elapsed := float64(later.measuredAt - earlier.measuredAt)
-			s.rate.lower = max(s.rate.lower, float64(later.lower-earlier.upper)/elapsed-maxRateWander)
-			s.rate.upper = min(s.rate.upper, float64(later.upper-earlier.lower)/elapsed+maxRateWander)
+			elapsed := float64(later.measuredAt.Sub(earlier.measuredAt))
+			s.minRate = max(s.minRate, float64(later.lower-earlier.upper)/elapsed-maxRateWander)
+			s.maxRate = min(s.maxRate, float64(later.upper-earlier.lower)/elapsed+maxRateWander)
 		}
 	}
-	s.combined = s.history[len(s.history)-1]
 	for _, earlier := range s.history {
-		s.combined.interval = s.combined.intersect(earlier.extrapolate(s.combined.measuredAt, s.rate))
+		s.combined.interval = s.combined.intersect(earlier.extrapolate(bounds.measuredAt, s.minRate, s.maxRate))
 	}
-	return s.rate.lower <= s.rate.upper && !s.combined.isEmpty()
+	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
+		s.history = s.history[:0]
+		s.addBounds(bounds)
+	}
 }
 
-// getNominalBounds returns the bounds on the true offset at now if no suspend followed the last measurement.
-// They are empty without a usable measurement.
-func (s *source) getNominalBounds(now time.Duration) interval {
-	if len(s.history) == 0 || now-s.combined.measuredAt > maxMeasurementAge {
+// observeKernel ages the daemon's root distance at maxRateWander instead of kernelErrorRate, which adds 512 ms over
+// chrony's longest poll interval. The kernel does not date an update, so it is recognized by leaving that trend.
+func (s *source) observeKernel(sample Sample, wallOffset time.Duration) {
+	if s.lastError = errKernelNotRead; sample.Kernel != nil {
+		s.lastError = sample.Kernel.Err
+	}
+	if s.lastError != nil {
+		s.combined.interval, s.update = newEmptyInterval(), Sample{}
+		return
+	}
+	age := sample.Monotonic - s.update.Monotonic
+	if s.update.Kernel == nil || (sample.Kernel.MaxError-s.update.Kernel.MaxError-scaleDuration(age, kernelErrorRate)).Abs() > kernelErrorTolerance {
+		s.update, age = sample, 0
+	}
+	margin := s.update.Kernel.MaxError + scaleDuration(age, maxRateWander) + sample.Kernel.PendingCorrection.Abs()
+	s.combined = timedBounds{newInterval(wallOffset, margin), sample.Counter}
+}
+
+var errKernelNotRead = errors.New("the clock sample has no kernel state")
+
+// sourceSet holds the configured time sources.
+type sourceSet struct {
+	members   []source
+	steppedAt Counter
+}
+
+func newSourceSet(names []string) sourceSet {
+	set := sourceSet{steppedAt: -Counter(maxUnixTime)}
+	for _, name := range names {
+		set.members = append(set.members, source{name: name, combined: timedBounds{interval: newEmptyInterval()}})
+	}
+	return set
+}
+
+func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
+	for index := range s.members {
+		if s.members[index].name == KernelSourceName {
+			s.members[index].observeKernel(sample, wallOffset)
+		}
+	}
+}
+
+// observeStep ends the histories after a step or a suspend. A backward step of a second can be a leap second, which
+// moves true time too, so the earlier measurements would make every duty a second early.
+func (s *sourceSet) observeStep(step time.Duration, now Counter) {
+	s.steppedAt = now
+	for index := range s.members {
+		s.members[index].history = s.members[index].history[:0]
+		if step < -minLeapStep {
+			s.members[index].combined.interval = newEmptyInterval()
+		}
+	}
+}
+
+func (s *sourceSet) addMeasurement(measurement Measurement) {
+	member, measuredAt := &s.members[measurement.Source], measurement.Sample.Counter
+	if member.lastError = measurement.Err; measurement.Err == nil && measuredAt > s.steppedAt {
+		bounds := interval{computeOffset(measurement.Earliest, measuredAt), computeOffset(measurement.Latest, measuredAt)}
+		member.addBounds(timedBounds{bounds.widen(scaleDuration(measurement.Duration, maxRateError)), measuredAt})
+	}
+}
+
+// intersectMajority returns an interval that contains the true offset unless half of the sources are wrong (Marzullo).
+// A source that has no bounds or cannot vote may be a correct one, so it counts for every offset. The result is empty
+// unless a strict majority agrees on some offset without such sources.
+func (s *sourceSet) intersectMajority(now Counter, canVote func(*source) bool) interval {
+	votes := make([]interval, 0, MaxSourceCount)
+	for index := range s.members {
+		if bounds := s.members[index].getBounds(now); !bounds.isEmpty() && canVote(&s.members[index]) {
+			votes = append(votes, bounds)
+		}
+	}
+	result, maxVoteCount := newEmptyInterval(), 0
+	for _, vote := range votes {
+		for _, offset := range [...]time.Duration{vote.lower, vote.upper} {
+			voteCount := 0
+			for _, other := range votes {
+				if other.contains(offset) {
+					voteCount++
+				}
+			}
+			if maxVoteCount = max(maxVoteCount, voteCount); isMajority(voteCount+len(s.members)-len(votes), len(s.members)) {
+				result = result.span(interval{offset, offset})
+			}
+		}
+	}
+	if !isMajority(maxVoteCount, len(s.members)) {
 		return newEmptyInterval()
 	}
-	return s.combined.extrapolate(now, s.rate)
-}
-
-// getBounds returns the nominal bounds, extended by suspendMargin.
-func (s *source) getBounds(now time.Duration) interval {
-	bounds := s.getNominalBounds(now)
-	if !bounds.isEmpty() {
-		bounds.upper = addSaturating(bounds.upper, s.suspendMargin)
-	}
-	return bounds
+	return result
 }

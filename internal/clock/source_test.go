@@ -1,7 +1,8 @@
 package clock_test
 
 import (
-	"math"
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,176 +10,147 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-const day = 24 * time.Hour
+var threeSources = []string{"ntp://a", "ntp://b", "ntp://c"}
 
-// startWithSources returns a simulation with a confirmed clock, in which each source has been polled once.
-func startWithSources(t failureReporter, wallError time.Duration, sources []simulatedSource) *simulation {
-	s := newSimulation(t, 1, 2*time.Second, 1, sources...)
-	s.drawLatency = func() time.Duration { return fixedLatency }
-	s.wallError = wallError
-	s.requireWithin(time.Second, s.isConfirmed)
-	return s
-}
+const millisecond = time.Millisecond
 
-func (s *simulation) newAccuracyCondition(maxError time.Duration) func() bool {
-	return func() bool {
-		return s.hasFullWindows() && max(-s.getError(s.reading.Earliest), s.getError(s.reading.Latest)) <= maxError
-	}
-}
-
-func (s *simulation) requireSourceStates(expected ...duty.TimeSourceState) {
-	s.t.Helper()
-	sources := s.estimator.GetStatus().Sources
-	for index, state := range expected {
-		if sources[index].State != state {
-			s.t.Fatalf("source %d = %+v, expected state %s", index, sources[index], state)
-		}
-	}
-}
-
-func TestMeasuredRateKeepsTheIntervalNarrowBetweenPolls(t *testing.T) {
-	for _, wrongError := range []time.Duration{400 * time.Millisecond, day} {
-		for _, sign := range []time.Duration{-1, 1} {
-			s := startWithSources(t, sign*maxDrift, newLocalSources(0, 0, 0, wrongError))
-			s.rateError = -100e-6 * float64(sign)
-			s.requireInvariant(time.Hour, s.newAccuracyCondition(2*time.Millisecond))
-			s.requireSourceStates(duty.TimeSourceSelected, duty.TimeSourceSelected, duty.TimeSourceSelected, duty.TimeSourceRejected)
-			status := s.estimator.GetStatus()
-			if !status.Synchronized || math.Abs(status.OffsetSeconds+s.wallError.Seconds()) > status.UncertaintySeconds || status.UncertaintySeconds > 0.002 {
-				t.Fatalf("status = %+v with wall clock error %s", status, s.wallError)
-			}
-		}
-	}
-}
-
-func TestAsymmetricRoundTripBoundsTheError(t *testing.T) {
-	for _, source := range []simulatedSource{{requestDelay: 40 * time.Millisecond}, {responseDelay: 40 * time.Millisecond}} {
-		for _, rateError := range []float64{-100e-6, 100e-6} {
-			s := startWithSources(t, 0, []simulatedSource{source, source, source})
-			s.rateError = rateError
-			s.requireInvariant(time.Hour, s.newAccuracyCondition(50*time.Millisecond))
-		}
-	}
-}
-
-func TestUnusableSourcesLeaveThePlainInterval(t *testing.T) {
-	for expectedProblem, sources := range map[string][]simulatedSource{
-		"are ignored":          newLocalSources(day, day, day),
-		"no majority of the 4": newLocalSources(0, 0, 100*time.Millisecond, 100*time.Millisecond),
-		"no majority of the 3": append(newLocalSources(0), simulatedSource{unreachable: true}, simulatedSource{unreachable: true}),
+func TestStrictMajorityOfTheSourcesNarrowsTheInterval(t *testing.T) {
+	for name, test := range map[string]struct {
+		sourceErrors  []time.Duration
+		expectedError time.Duration
+		problem       string
+	}{
+		"all right":                 {nil, 0, ""},
+		"one wrong":                 {[]time.Duration{100 * millisecond}, 0, ""},
+		"no majority":               {[]time.Duration{100 * millisecond, -100 * millisecond}, 400 * millisecond, "no majority"},
+		"a majority beyond the max": {[]time.Duration{time.Second, time.Second}, 400 * millisecond, "differ from the wall clock"},
 	} {
-		s := startWithSources(t, 300*time.Millisecond, sources)
-		s.requireInvariant(10*time.Minute, s.isPlainInterval)
-		s.requireProblem(expectedProblem)
-		s.requireSourceStates(duty.TimeSourceRejected)
-	}
-}
-
-func TestWrongSourceDoesNotDecideWhileACorrectOneIsUnreachable(t *testing.T) {
-	distant := simulatedSource{requestDelay: 10 * time.Millisecond, responseDelay: 10 * time.Millisecond}
-	s := startWithSources(t, 0, append(newLocalSources(5*time.Millisecond), distant, simulatedSource{unreachable: true}))
-	s.requireInvariant(time.Minute, s.newAccuracyCondition(15*time.Millisecond))
-}
-
-func TestSourcesNarrowButDoNotConfirmTheIntervalAtStart(t *testing.T) {
-	s := newSimulation(t, 1, 2*time.Second, 1, newLocalSources(0)...)
-	s.upstreams[0].unreachable = true
-	s.requireInvariant(time.Minute, func() bool { return s.containsTrueTime() && s.isUnconfirmed() })
-	s.requireSourceStates(duty.TimeSourceSelected)
-}
-
-func TestLostSourcesWidenAndExpire(t *testing.T) {
-	s := startWithSources(t, 300*time.Millisecond, newLocalSources(0))
-	s.rateError, s.sources[0].unreachable = -100e-6, true
-	s.requireInvariant(time.Hour+20*time.Second, s.hasFullWindows)
-	s.requireInvariant(time.Minute, s.isPlainInterval)
-	s.requireSourceStates(duty.TimeSourceUnavailable)
-	s.sources[0].unreachable = false
-	s.requireWithin(65*time.Second, s.newAccuracyCondition(time.Millisecond))
-}
-
-func TestLostMajorityWidensTheIntervalGradually(t *testing.T) {
-	s := startWithSources(t, maxDrift, newLocalSources(0))
-	s.sources[0].clockError = day
-	s.requireWithin(5*time.Second, func() bool { return !s.estimator.GetStatus().Synchronized })
-	s.requireInvariant(time.Second, s.newAccuracyCondition(55*time.Millisecond))
-	s.requireWithin(20*time.Second, s.isPlainInterval)
-}
-
-func TestSourcesDoNotExcludeASuspendThatChangedTheWallClockError(t *testing.T) {
-	s := startWithSources(t, maxDrift, newLocalSources(0))
-	s.pauseVirtualMachine(time.Minute)
-	s.wallError = -maxDrift
-	s.requireInvariant(time.Second, s.containsTrueTime)
-	s.requireInvariant(time.Minute, s.hasFullWindows)
-}
-
-func TestStepKeepsTheEstimateFromSources(t *testing.T) {
-	for _, step := range []time.Duration{-4 * time.Hour, -400 * time.Millisecond, 400 * time.Millisecond} {
-		s := startWithSources(t, 0, newLocalSources(0))
-		s.sources[0].unreachable, s.upstreams[0].unreachable = true, true
-		s.wallError += step
-		s.requireInvariant(4*time.Second, func() bool {
-			return s.hasFullWindows() && max(-s.getError(s.reading.Earliest), s.getError(s.reading.Estimate)) < 2*time.Millisecond
-		})
-	}
-}
-
-func TestKnownStepWithinTheDriftBoundSkipsNoWindow(t *testing.T) {
-	for _, sources := range [][]simulatedSource{nil, newLocalSources(0)} {
-		s := newSimulation(t, 1, 2*time.Second, 1, sources...)
-		s.wallError = -maxDrift
-		s.requireWithin(time.Minute, s.isConfirmed)
-		s.wallError = maxDrift
-		s.requireInvariant(time.Second, s.newAccuracyCondition(65*time.Millisecond))
-		if sources == nil {
-			s.requireWithin(20*time.Second, s.isPlainInterval)
+		f := newAcceptedFixture(t, mainnetSlot, 1, 400*millisecond, threeSources...)
+		f.measure(test.sourceErrors...)
+		f.assertContainsTrueTime()
+		f.assertNear(name, f.getError(), test.expectedError, millisecond)
+		status := f.GetStatus()
+		if status.Synchronized != (test.problem == "") || status.Synchronized != (status.Problem == "") || !strings.Contains(status.Problem, test.problem) ||
+			status.Synchronized != (status.UncertaintySeconds < 0.001) || (status.Sources[0].State == duty.TimeSourceSelected) != (test.sourceErrors == nil) {
+			t.Errorf("%s: status %+v", name, status)
 		}
 	}
 }
 
-func TestMeasurementResolvesAForwardStepWithoutUpstreams(t *testing.T) {
-	s := startWithSources(t, 0, newLocalSources(0))
-	s.upstreams[0].unreachable = true
-	s.wallError += 4 * time.Hour
-	s.requireInvariant(4200*time.Millisecond, s.containsTrueTime)
-	s.requireInvariant(time.Minute, s.newAccuracyCondition(3*time.Millisecond))
+func TestSilentSourceCountsForEveryOffset(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
+	f.AddMeasurement(clock.Measurement{Source: 0, Sample: f.sample, Earliest: f.trueTime.Add(-millisecond), Latest: f.trueTime.Add(90 * millisecond)})
+	f.assertNear("the margin with one of three", f.read().Estimate.Sub(f.reading.Earliest), maxDrift, 0)
+	f.AddMeasurement(clock.Measurement{Source: 1, Sample: f.sample, Earliest: f.trueTime.Add(80 * millisecond), Latest: f.trueTime.Add(81 * millisecond)})
+	f.assertNear("Earliest", f.read().Earliest.Sub(f.trueTime), -millisecond, 0)
 }
 
-func TestSourcesDoNotConfirmAWallClockThatFollowedThem(t *testing.T) {
-	s := startWithSources(t, 0, newLocalSources(0))
-	s.upstreams[0].unreachable = true
-	s.sources[0].clockError, s.wallError = day, day
-	s.requireInvariant(5*time.Minute, func() bool { return s.containsTrueTime() && s.isUnconfirmed() })
-	s.upstreams[0].unreachable = false
-	s.requireWithin(5*s.slotDuration, s.hasFullWindows)
+func TestOnlyNTPSourcesMoveTheDeadlineAndOnlyWhereAWindowNeedsIt(t *testing.T) {
+	for _, test := range []struct {
+		slotDuration, aggregatorOffset, expectedLatest time.Duration
+		source                                         string
+	}{
+		{mainnetSlot, 8 * time.Second, 900 * millisecond, "ntp://a"},
+		{mainnetSlot, 11 * time.Second, 0, "ntp://a"},
+		{2 * time.Second, 1333 * millisecond, 0, "ntp://a"},
+		{2 * time.Second, 1333 * millisecond, 900 * millisecond, clock.KernelSourceName},
+	} {
+		f := newAcceptedFixture(t, test.slotDuration, 1, 400*millisecond, test.source)
+		f.config.DutyOffsets = map[duty.Type]time.Duration{duty.Aggregator: test.aggregatorOffset}
+		f.sample.Kernel = &clock.KernelState{MaxError: millisecond}
+		f.restart(f.reading.Record, 0, time.Time{})
+		f.measure()
+		f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), test.expectedLatest, millisecond)
+		f.assertNear("the margin", f.getMargin(), 0, millisecond)
+		f.assertNear("the accepted clock's Earliest", f.reading.Accepted.Earliest.Sub(f.trueTime), -100*millisecond, 0)
+		f.assertNear("the accepted clock's Latest", f.reading.Accepted.Latest.Sub(f.trueTime), 900*millisecond, 0)
+	}
 }
 
-func TestFilteredMeasurementSupersedesNarrowerOnes(t *testing.T) {
-	s := startWithSources(t, 0, newLocalSources(0))
-	sample, bound := s.reading.Sample, 100*time.Millisecond
-	s.estimator.AddMeasurement(clock.Measurement{Sample: sample, Earliest: sample.Wall.Add(-bound), Latest: sample.Wall.Add(bound), Filtered: true})
-	if reading := s.readClock(); reading.Latest.Sub(reading.Earliest) != 2*bound {
-		t.Fatalf("expected a width of %s: %s", 2*bound, s.describeState())
+func TestSlewOfTheWallClockDoesNotMoveTheSourcesInterval(t *testing.T) {
+	for _, wallError := range []time.Duration{400 * millisecond, -400 * millisecond} {
+		f := newAcceptedFixture(t, 2*time.Second, 1, wallError, threeSources...)
+		f.measure()
+		f.slew = -wallError.Seconds() / 4.8
+		f.run(4800*millisecond, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+	}
+}
+
+func TestMeasuredRateKeepsTheMarginSmallBetweenPolls(t *testing.T) {
+	f := newAcceptedFixture(t, 2*time.Second, 1, 0, threeSources...)
+	f.rate = 100e-6
+	for range 30 {
+		f.measure()
+		f.run(64*time.Second, f.assertContainsTrueTime)
+	}
+	f.assertNear("the margin", f.getMargin(), 0, 2*millisecond)
+	f.measure(50*millisecond, 50*millisecond, 50*millisecond)
+	f.assertNear("the estimate after a contradicting measurement", f.getError(), 50*millisecond, millisecond)
+	f.slew = -f.rate
+	f.run(time.Hour + time.Second)
+	f.assertNear("the margin after the measurements expired", f.getMargin(), maxDrift, 0)
+}
+
+func TestLeapSecondMakesNoProposalEarly(t *testing.T) {
+	for _, wallError := range []time.Duration{0, 400 * millisecond, maxDrift} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, "ntp://a")
+		f.measure()
+		beforeLeap := clock.Measurement{Sample: f.sample, Earliest: f.trueTime, Latest: f.trueTime}
+		f.trueTime = f.trueTime.Add(-time.Second)
+		f.stepWall(-time.Second)
+		f.AddMeasurement(beforeLeap)
+		f.run(time.Minute, f.assertContainsTrueTime)
+	}
+}
+
+func TestSmallStepKeepsTheEstimateButNotTheDeadlineOfTheSources(t *testing.T) {
+	f := newAcceptedFixture(t, 2*time.Second, 1, 0, threeSources...)
+	f.measure()
+	f.stepWall(300 * millisecond)
+	f.run(5*time.Second, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+	f.run(15*time.Second, f.assertContainsTrueTime)
+	f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), 800*millisecond, 0)
+	f.assertNear("the estimate, which keeps the last window", f.getError(), 300*millisecond, 0)
+}
+
+func TestSourcesSelectNoClockButNarrowTheKeptOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, "ntp://a")
+	f.stepWall(time.Hour)
+	f.run(time.Second)
+	f.measure(time.Hour)
+	f.assertState("spanning", false)
+	f.probe(0, 0, 0)
+	f.measure()
+	f.assertNear("the margin", f.getMargin(), 0, millisecond)
+}
+
+func TestKernelMarginIsTheAgedRootDistancePlusThePendingCorrection(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, clock.KernelSourceName)
+	setKernel := func(state clock.KernelState) {
+		f.sample.Kernel = &state
+		f.read()
+	}
+	for _, rootDistance := range []time.Duration{12 * millisecond, 3 * millisecond, 700 * millisecond, 0} {
+		for age := range time.Duration(1024) {
+			f.advance(time.Second)
+			setKernel(clock.KernelState{MaxError: rootDistance + age*500*time.Microsecond, PendingCorrection: -2 * millisecond})
+			f.assertNear("the margin", f.getMargin(), min(rootDistance+age*15*time.Microsecond+2*millisecond, maxDrift), time.Microsecond)
+		}
+	}
+	if status := f.GetStatus(); !status.Synchronized || status.MarginSeconds != f.getMargin().Seconds() || status.Sources[0].AgeSeconds != 1023 {
+		t.Errorf("status %+v", status)
+	}
+	setKernel(clock.KernelState{Err: errors.New("unsynchronized")})
+	f.assertNear("the margin of an unsynchronized host", f.getMargin(), maxDrift, 0)
+	if status := f.GetStatus(); status.Synchronized || status.Sources[0].Error != "unsynchronized" || status.Suspect != "" {
+		t.Errorf("status %+v", status)
 	}
 }
 
 func TestReadDoesNotAllocate(t *testing.T) {
-	s := startWithSources(t, 0, newLocalSources(0, 0, 0, day))
-	for _, step := range []time.Duration{0, time.Hour} {
-		if allocationCount := testing.AllocsPerRun(100, func() { s.wallError += step; s.readClock() }); allocationCount != 0 {
-			t.Errorf("Read made %v allocations with step %s, expected 0", allocationCount, step)
-		}
-	}
-}
-
-func BenchmarkRead(b *testing.B) {
-	for name, sources := range map[string][]simulatedSource{"sources=0": nil, "sources=4": newLocalSources(0, 0, 0, day)} {
-		b.Run(name, func(b *testing.B) {
-			s := startWithSources(b, 0, sources)
-			for b.Loop() {
-				s.estimator.Read(s.reading.Sample)
-			}
-		})
+	f := newAcceptedFixture(t, 2*time.Second, 3, 0, threeSources...)
+	f.measure()
+	if allocationCount := testing.AllocsPerRun(100, func() { f.Read(f.sample) }); allocationCount != 0 {
+		t.Errorf("%v allocations, expected 0", allocationCount)
 	}
 }

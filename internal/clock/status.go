@@ -1,81 +1,76 @@
 package clock
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-// GetStatus describes the clock as of the last Read.
+// GetStatus describes the clock as of the last Read. Its texts are constant while a fault lasts, so that callers can
+// log their changes.
 func (e *Estimator) GetStatus() duty.ClockStatus {
-	reading := e.reading
+	r := &e.reading
+	clockBounds, _, _ := e.getClockInUse()
+	agreed := e.getAgreedBounds(clockBounds)
 	status := duty.ClockStatus{
-		Wall:               reading.Wall,
-		Estimate:           reading.Estimate,
-		Earliest:           reading.Earliest,
-		Latest:             reading.Latest,
-		OffsetSeconds:      reading.Estimate.Sub(reading.Wall).Seconds(),
-		UncertaintySeconds: max(reading.Estimate.Sub(reading.Earliest), reading.Latest.Sub(reading.Estimate)).Seconds(),
-		Confirmed:          reading.Confirmed,
-		Synchronized:       e.synchronized,
-		Problem:            e.describeClockProblem(),
+		Wall: r.Wall, Estimate: r.Estimate, Earliest: r.Earliest, Latest: r.Latest,
+		OffsetSeconds:      r.Estimate.Sub(r.Wall).Seconds(),
+		UncertaintySeconds: max(r.Estimate.Sub(r.Earliest), r.Latest.Sub(r.Estimate)).Seconds(),
+		MarginSeconds:      r.Estimate.Sub(r.Earliest).Seconds(),
+		State:              string(e.state), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
+		Suspect: e.describeSuspicion(clockBounds),
 	}
-	majority := e.sources.intersectBounds(reading.Monotonic, (*source).getBounds)
+	if status.Synchronized {
+		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest), min(r.Latest.Sub(r.Estimate), e.getTime(agreed.upper).Sub(r.Estimate))).Seconds()
+	}
 	for index := range e.sources.members {
-		status.Sources = append(status.Sources, e.getSourceStatus(&e.sources.members[index], majority))
+		status.Sources = append(status.Sources, e.getSourceStatus(&e.sources.members[index], agreed))
 	}
-	if status.Problem == "" {
-		status.Problem = e.describeSourceProblem(status.Sources, majority)
+	isPending := func(source duty.TimeSourceStatus) bool { return source.State == duty.TimeSourcePending }
+	if len(status.Sources) > 0 && !status.Synchronized && !slices.ContainsFunc(status.Sources, isPending) {
+		status.Problem = fmt.Sprintf("no majority of the %d time sources answers and agrees; using the wall clock with max-drift %s", len(status.Sources), e.config.MaxDrift)
 	}
+	status.Problem = cmp.Or(status.Suspect, status.Problem)
 	return status
 }
 
-func (e *Estimator) getSourceStatus(s *source, majority interval) duty.TimeSourceStatus {
+func (e *Estimator) getSourceStatus(s *source, agreed interval) duty.TimeSourceStatus {
 	status := duty.TimeSourceStatus{Name: s.name, State: duty.TimeSourcePending}
 	if s.lastError != nil {
 		status.State, status.Error = duty.TimeSourceUnavailable, s.lastError.Error()
 	}
-	now := e.reading.Monotonic
-	bounds := s.getNominalBounds(now)
+	bounds := s.getBounds(e.reading.Counter)
 	if bounds.isEmpty() {
 		return status
 	}
-	status.State = duty.TimeSourceRejected
-	if e.synchronized && s.getBounds(now).overlaps(majority) {
+	if status.State = duty.TimeSourceRejected; bounds.overlaps(agreed) {
 		status.State = duty.TimeSourceSelected
 	}
-	status.OffsetSeconds = (bounds.getMidpoint() - e.set.getWall().offset).Seconds()
-	status.UncertaintySeconds = bounds.getWidth().Seconds() / 2
-	status.AgeSeconds = (now - s.combined.measuredAt).Seconds()
+	status.OffsetSeconds, status.UncertaintySeconds = (bounds.getMidpoint() - e.wallOffset).Seconds(), bounds.getWidth().Seconds()/2
+	if status.AgeSeconds = e.reading.Counter.Sub(s.combined.measuredAt).Seconds(); s.update.Kernel != nil {
+		status.AgeSeconds = e.reading.Counter.Sub(s.update.Counter).Seconds()
+	}
 	return status
 }
 
-// describeClockProblem returns a text that is constant while the fault lasts, so that callers can log its changes.
-func (e *Estimator) describeClockProblem() string {
-	acceptedCount, wall := e.set.countAccepted(), e.set.getWall()
-	step := (wall.offset - e.set.getReference().offset).Round(stepTolerance)
-	now := e.reading.Monotonic
+func (e *Estimator) describeSuspicion(clockBounds interval) string {
+	now := e.reading.Counter
+	majority := e.sources.intersectMajority(now, func(*source) bool { return true })
 	switch {
-	case e.reading.Contradicted:
-		return fmt.Sprintf("the upstreams' current slot contradicts the wall clock by more than max-drift %s; nothing fires until they agree", e.set.maxDrift)
-	case acceptedCount > 1:
-		return fmt.Sprintf("the wall clock stepped by %s; the interval spans both clocks until slot checks reject one", step)
-	case acceptedCount == 1 && !wall.accepted:
-		return fmt.Sprintf("slot checks rejected a wall clock step of %s; running on the monotonic clock until the wall clock is corrected", step)
-	case acceptedCount == 1 && e.votes.isDisputed(&e.set, now, (*upstreamClock).getCorroboratedBounds):
-		return "most responding upstreams report a slot that contradicts the wall clock"
+	case e.heads.areMostEarly(clockBounds):
+		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; nothing fires until that ends"
+	case e.state == spanning:
+		return "the wall clock moved by over twice max-drift; the interval spans both clocks until a beacon node's current head selects one"
+	case e.state == keptSelected:
+		return "the beacon nodes contradict a step of the wall clock; running on the clock from before it until the wall clock is corrected"
+	case e.state == provisional && e.heads.countAnswering() > 0 && !e.heads.isPlausible(clockBounds, now):
+		return "no head is current on the wall clock, and the last commit, the newest head or the Date headers do not fit it; nothing fires until the clock is corrected or a beacon node has synced"
+	case e.heads.areMostDatesOff(clockBounds, now):
+		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: their clocks or this host's are wrong", e.config.MaxDrift+e.heads.upstreamDrift)
+	case !majority.isEmpty() && !majority.overlaps(clockBounds):
+		return fmt.Sprintf("the time sources differ from the wall clock by more than max-drift %s and are ignored", e.config.MaxDrift)
 	}
 	return ""
-}
-
-func (e *Estimator) describeSourceProblem(sources []duty.TimeSourceStatus, majority interval) string {
-	isPending := func(status duty.TimeSourceStatus) bool { return status.State == duty.TimeSourcePending }
-	switch {
-	case len(sources) == 0 || e.synchronized || slices.ContainsFunc(sources, isPending):
-		return ""
-	case majority.isEmpty():
-		return fmt.Sprintf("no majority of the %d time sources agrees; using the wall clock with max-drift %s", len(sources), e.set.maxDrift)
-	}
-	return fmt.Sprintf("the time sources differ from the wall clock by more than max-drift %s and are ignored", e.set.maxDrift)
 }

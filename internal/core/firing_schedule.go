@@ -66,7 +66,7 @@ func (m *Machine) getEpoch() duty.Epoch { return m.spec.EpochOf(m.getSlot()) }
 
 func (m *Machine) startCursor() {
 	hadCursor := m.hasCursor()
-	m.firer.SetReading(m.now)
+	m.firer.SetReading(m.now.Reading)
 	if m.firer.StartCursor(); !hadCursor && m.hasCursor() {
 		m.startEpoch = m.getEpoch()
 	}

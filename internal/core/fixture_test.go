@@ -35,7 +35,6 @@ type fixture struct {
 	inputs  []Input
 	// areStreamsLate opens an upstream's stream only when its first spec request is answered.
 	areStreamsLate bool
-	clockHistory   clock.History
 
 	closedStreamCount int
 	incarnation       uint64
@@ -81,7 +80,6 @@ func (f *fixture) startMachine() {
 	}
 	f.machine = New(Config{
 		UpstreamNames: make([]string, len(f.nodes)), MaxDrift: 500 * time.Millisecond, Retention: time.Hour, Registry: registry,
-		ClockHistory: f.clockHistory,
 	})
 	f.sendInput(Wakeup{})
 }
@@ -135,7 +133,7 @@ func (f *fixture) sendInput(input Input) {
 func (f *fixture) advanceTo(slot duty.Slot, offset time.Duration) {
 	for target := f.spec.SlotStart(slot).Add(offset); f.sample.Wall.Before(target); {
 		delay := min(f.wakeAt-f.sample.Monotonic, target.Sub(f.sample.Wall))
-		f.sample = clock.Sample{Wall: f.sample.Wall.Add(delay), Monotonic: f.sample.Monotonic + delay}
+		f.sample = clock.Sample{Wall: f.sample.Wall.Add(delay), Monotonic: f.sample.Monotonic + delay, Counter: f.sample.Counter.Add(delay)}
 		f.sendInput(Wakeup{})
 	}
 }
@@ -233,7 +231,7 @@ func (f *fixture) assertUnresolvedUntil(epoch duty.Epoch, slot duty.Slot, offset
 // assertVerifiedRoot checks the dependent root of a query's answer. The zero root means unresolved.
 func (f *fixture) assertVerifiedRoot(dutyType duty.Type, epoch duty.Epoch, expected duty.Root) {
 	f.t.Helper()
-	result := f.machine.snapshot.QueryDuties(f.machine.now.Elapsed, dutyType, f.spec.FirstSlot(epoch), "")
+	result := f.machine.snapshot.QueryDuties(f.machine.now.Reading.Elapsed, dutyType, f.spec.FirstSlot(epoch), "")
 	if result.DependentRoot != expected || (result.Status == duty.Unresolved) != expected.IsZero() {
 		f.t.Fatalf("%s of epoch %d is %s %s under root %x, expected root %x", dutyType, epoch, result.Status, result.Reason, result.DependentRoot[:2], expected[:2])
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/exchange"
 )
@@ -41,8 +42,7 @@ func (e *headEvent) getRoot(spec *duty.ChainSpec, boundaryEpoch duty.Epoch) duty
 }
 
 func (m *Machine) applyHead(node *upstreamNode, event exchange.Event) {
-	m.clock.AddHead(node.index, m.spec.SlotStart(event.Slot))
-	m.now = m.clock.Read(m.now.Sample)
+	m.addClockHead(clock.HeadReport{Upstream: node.index, Slot: event.Slot})
 	// An event that arrives after its slot has been delayed, and confirms nothing about the time since.
 	happenedAt := m.now.Elapsed - min(max(m.now.Earliest.Sub(m.spec.SlotStart(event.Slot+1)), 0), m.getLeaseDuration())
 	previousEpoch := dutytable.GetPreviousEpoch(m.spec.EpochOf(event.Slot))

@@ -43,16 +43,12 @@ func (h *headState) moveTo(slot duty.Slot, block duty.Root, now time.Duration) {
 }
 
 func (m *Machine) checkHealth(node *upstreamNode) {
-	checkTime, isCheckNeeded := m.clock.GetNextCheckTime()
 	if node.head.suspectedOrder == 0 && m.isStallSuspected(node) {
 		node.head.suspectedOrder = m.advanceOrder()
 	}
-	isCheckDue := isCheckNeeded && node.healthSentAt < checkTime && m.waitUntil(checkTime)
-	isClockAmbiguous := !m.now.Confirmed || m.now.Ambiguous
-	// One upstream's response advances checkTime, but confirmation needs timely responses from half of them.
-	isCheckPending := !m.now.Confirmed && len(node.healthJob.inFlight) > 0 && node.healthJob.inFlight[0].sentAt >= node.healthReceivedAt
-	isUrgent := node.healthSentAt == 0 || isCheckPending || (node.head.suspectedOrder != 0 && !node.head.isStalled) || (isCheckDue && isClockAmbiguous)
-	if isUrgent || (isCheckDue && !m.isOverloaded(node)) || m.isRoutineHealthDue(node) {
+	m.waitFor(m.clock.NextDeadline().Sub(m.now.Reading.Elapsed))
+	isUrgent := node.healthSentAt == 0 || (node.head.suspectedOrder != 0 && !node.head.isStalled) || m.clock.NeedsProbe(node.index)
+	if isUrgent || m.isRoutineHealthDue(node) {
 		m.sendNextAttempt(&node.healthJob, exchange.Request{Kind: exchange.FetchHealth}, m.upstreams[node.index:node.index+1], isUrgent)
 	}
 }
@@ -121,14 +117,5 @@ func (m *Machine) applyHealth(node *upstreamNode, sent *request, health exchange
 	}
 	node.nextHealthAt = m.now.Monotonic + m.addJitter(interval)
 
-	check := clock.SlotCheck{
-		Upstream: node.index, SentAt: sent.sentAt, ReceivedAt: m.now.Monotonic,
-		SlotEnd: m.spec.SlotStart(health.CurrentSlot + 1), SlotDuration: m.spec.SlotDuration,
-		HeadOnly: health.Syncing || health.CurrentSlot == health.HeadSlot, Date: health.Date,
-	}
-	if health.CurrentSlot > 0 {
-		check.SlotStart = m.spec.SlotStart(health.CurrentSlot)
-	}
-	m.clock.AddSlotCheck(check)
-	m.now = m.clock.Read(m.now.Sample)
+	m.addClockHead(clock.HeadReport{Upstream: node.index, Slot: health.HeadSlot, SentAt: clock.Instant(sent.sentElapsed), Date: health.Date})
 }

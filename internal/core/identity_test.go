@@ -159,29 +159,13 @@ func TestFirstUpstreamToReconnectDoesNotDecideTheForks(t *testing.T) {
 	f.assertUnresolvedUntil(testEpoch, testSlot, 11*time.Second)
 }
 
-func TestLookupFromAnOldHeadIsRepeatedOnceBeforeTheClockIsConfirmed(t *testing.T) {
-	f := newFixture(t, 3, 0)
-	f.nodes[0].headSlot, f.clockHistory.IsLost = testSlot-100, true
-	lookupCount := 0
-	f.isHeld = func(r exchange.Request) bool {
-		if r.Kind == exchange.LookUpValidators {
-			lookupCount++
-		}
-		return lookupCount > 10 // This ends a loop of lookups.
-	}
-	f.startMachine()
-	if f.advanceTo(testSlot, 5*time.Second); lookupCount != 2 || f.machine.hasCursor() {
-		t.Errorf("lookup count is %d and isStarted is %t, expected 2 and false", lookupCount, f.machine.hasCursor())
-	}
-}
-
 func TestLookupFromAnOldHeadIsRepeatedAtAnotherUpstream(t *testing.T) {
 	f := newFixture(t, 3, 0)
 	f.nodes[0].headSlot = testSlot - 100
 	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.LookUpValidators && r.Upstream != 0 }
 	f.startMachine()
 	queryUnknown := func() duty.Status {
-		return f.machine.snapshot.QueryDuty(f.machine.now.Elapsed, duty.Attester, testSlot, duty.Validator{Index: 2}).Status
+		return f.machine.snapshot.QueryDuty(f.machine.now.Reading.Elapsed, duty.Attester, testSlot, duty.Validator{Index: 2}).Status
 	}
 	if f.advanceTo(testSlot, 5*time.Second); queryUnknown() != duty.Unresolved {
 		t.Errorf("a validator that the old state lacks is %s, expected unresolved", queryUnknown())

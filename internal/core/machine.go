@@ -38,8 +38,8 @@ type Config struct {
 	StoreChain record.ChainID
 	// Firing holds the stored state that firing starts with. New adds the settings above.
 	Firing firing.Config
-	// ClockHistory describes the clock before this process started.
-	ClockHistory clock.History
+	// ClockRecord is the clock of an earlier process of this boot, or zero.
+	ClockRecord clock.Record
 	// Seed determines all jitter.
 	Seed uint64
 }
@@ -49,7 +49,7 @@ type Machine struct {
 	config  Config
 	random  *rand.Rand
 	clock   *clock.Estimator
-	now     clock.Reading
+	now     reading
 	effects Effects
 	// order is a logical clock. It numbers requests and stream events in the order in which the machine saw them.
 	order uint64
@@ -88,8 +88,8 @@ func New(config Config) *Machine {
 	}
 	m.config.Registry = nil // The first lookup replaces the registry, whose memory must then be released.
 	m.clock = clock.NewEstimator(clock.Config{
-		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames), CheckPhase: m.random.Float64(),
-		History: config.ClockHistory,
+		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(config.UpstreamNames),
+		Record: config.ClockRecord, DutyOffsets: config.DutyOffsets,
 	})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
@@ -106,8 +106,8 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	if m.isStopped {
 		return &m.effects
 	}
-	m.now = m.clock.Read(sample)
-	m.firer.BeginStep(m.now)
+	m.readClock(sample)
+	m.firer.BeginStep(m.now.Reading)
 	if m.wakeAt != 0 && m.now.Elapsed > m.wakeAt+pauseThreshold {
 		m.requireNewProbes()
 		m.startElection() // Buffered events arrive one upstream at a time, before any response.
@@ -118,9 +118,29 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 		m.reconcileState()
 	}
 	m.updateSnapshot()
-	m.effects.Reading, m.effects.Effects = m.now, m.firer.GetEffects()
+	m.effects.Reading, m.effects.Effects = m.now.Reading, m.firer.GetEffects()
 	m.wakeAt = m.now.Elapsed + m.effects.WakeAfter
 	return &m.effects
+}
+
+// reading has Elapsed as the duration on which the machine measures leases.
+type reading struct {
+	clock.Reading
+	Elapsed time.Duration
+}
+
+func (m *Machine) readClock(sample clock.Sample) {
+	if m.spec != nil {
+		m.clock.SetChain(m.spec, 0, time.Time{})
+	}
+	now := m.clock.Read(sample)
+	m.now = reading{now, time.Duration(now.Elapsed)}
+}
+
+func (m *Machine) addClockHead(report clock.HeadReport) {
+	m.readClock(m.now.Sample)
+	m.clock.AddHead(report)
+	m.readClock(m.now.Sample)
 }
 
 func (m *Machine) applyInput(input Input) {
@@ -136,7 +156,7 @@ func (m *Machine) applyInput(input Input) {
 		m.markResponseStarted(input.RequestID)
 	case clock.Measurement:
 		m.clock.AddMeasurement(input)
-		m.now = m.clock.Read(m.now.Sample)
+		m.readClock(m.now.Sample)
 	case ReplaceValidators:
 		m.replaceValidators(input)
 	case Cancel:

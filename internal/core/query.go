@@ -4,17 +4,18 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 // QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
-func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
 	index, isConfirmed := s.Registry.FindIndex(validator)
 	if !isConfirmed && !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent || !s.Registry.MayBeUnconfirmed(validator)) {
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
-	entry := s.findEntry(elapsed, dutyType, slot)
+	entry := s.findEntry(time.Duration(elapsed), dutyType, slot)
 	switch {
 	case entry.reason != "":
 		return duty.Result{Status: duty.Unresolved, Reason: entry.reason}
@@ -31,8 +32,8 @@ func (s *Snapshot) QueryDuty(elapsed time.Duration, dutyType duty.Type, slot dut
 }
 
 // QueryDuties answers for all validators, or for one cluster's if clusterID is not empty.
-func (s *Snapshot) QueryDuties(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
-	entry := s.findEntry(elapsed, dutyType, slot)
+func (s *Snapshot) QueryDuties(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	entry := s.findEntry(time.Duration(elapsed), dutyType, slot)
 	switch {
 	case entry.reason != "":
 		return duty.SetResult{Status: duty.Unresolved, Reason: entry.reason}

@@ -38,6 +38,7 @@ func TestBufferedEventOfOneUpstreamDoesNotSwitchTheRootAfterAPause(t *testing.T)
 	f.isHeld = func(r exchange.Request) bool { return r.Kind != exchange.FetchDuties }
 	pauseDuration := f.spec.SlotStart(testSlot + 2).Sub(f.sample.Wall)
 	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
+	f.sample.Counter = f.sample.Counter.Add(pauseDuration)
 	f.announceHead(0, testNode{headSlot: testSlot + 2, branch: 1})
 	f.announceHead(1, testNode{headSlot: testSlot + 2})
 	f.firedRoots = nil
@@ -55,6 +56,7 @@ func TestMinorityRootDoesNotFireWhenLeasesExpireJustAfterAPause(t *testing.T) {
 	f.isHeld = func(r exchange.Request) bool { return r.Kind != exchange.FetchDuties }
 	pauseDuration := f.machine.upstreams[2].lease.end - f.machine.now.Elapsed - 100*time.Millisecond
 	f.sample.Wall, f.sample.Monotonic = f.sample.Wall.Add(pauseDuration), f.sample.Monotonic+pauseDuration
+	f.sample.Counter = f.sample.Counter.Add(pauseDuration)
 	f.sendInput(Wakeup{})
 	f.advanceTo(testSlot+1, 11600*time.Millisecond)
 	f.announceHead(0, testNode{headSlot: testSlot + 1, branch: 1})

@@ -14,7 +14,7 @@ import (
 )
 
 func (f *fixture) pauseFor(duration time.Duration) {
-	f.sample = clock.Sample{Wall: f.sample.Wall.Add(duration), Monotonic: f.sample.Monotonic + duration}
+	f.sample = clock.Sample{Wall: f.sample.Wall.Add(duration), Monotonic: f.sample.Monotonic + duration, Counter: f.sample.Counter.Add(duration)}
 }
 
 func TestSyncResponseThatPrecedesAPauseIsFetchedAgain(t *testing.T) {

@@ -397,7 +397,7 @@ func TestBackoffEndsAtGenesis(t *testing.T) {
 
 func TestOldEventOfAStreamThatClosedDuringAPauseDoesNotOverruleProbes(t *testing.T) {
 	f := newFixture(t, 1, 0)
-	f.sample = clock.Sample{Wall: f.sample.Wall.Add(time.Minute), Monotonic: f.sample.Monotonic + time.Minute}
+	f.sample = clock.Sample{Wall: f.sample.Wall.Add(time.Minute), Monotonic: f.sample.Monotonic + time.Minute, Counter: f.sample.Counter.Add(time.Minute)}
 	f.isHeld = func(exchange.Request) bool { return true }
 	f.announceHead(0, testNode{headSlot: testSlot + 1})
 	f.sendInput(exchange.Event{Kind: exchange.StreamClosed})
@@ -424,28 +424,6 @@ func TestReorgWithoutHeadIsFollowedOnUpstreamsThatWereNeverProbed(t *testing.T) 
 	f.isHeld = nil
 	f.advanceTo(testSlot+2, 9100*time.Millisecond)
 	f.assertVerifiedRoot(duty.Attester, testEpoch, duty.Root{9, 2})
-}
-
-func TestSlowSlotCheckIsHedgedWhileTheClockIsUnconfirmed(t *testing.T) {
-	f := newFixture(t, 3, 0)
-	f.advanceTo(testSlot, 8*time.Second)
-	config := f.machine.config
-	config.ClockHistory.IsLost, config.Registry = true, f.machine.validators.registry
-	f.machine = New(config)
-	f.sendInput(Wakeup{})
-	f.advanceTo(testSlot+1, 0)
-	f.isHeld = func(r exchange.Request) bool { return r.Kind == exchange.FetchHealth && r.Upstream > 0 }
-	f.advanceTo(testSlot+1, 100*time.Millisecond) // The first check after the boundary is sent at 20 ms.
-	if f.machine.now.Confirmed {
-		t.Fatal("1 of 3 upstreams confirmed the clock")
-	}
-	stalled := slices.Clone(f.pending)
-	f.isHeld = func(r exchange.Request) bool {
-		return slices.ContainsFunc(stalled, func(held exchange.Request) bool { return held.ID == r.ID })
-	}
-	if f.advanceTo(testSlot+1, 500*time.Millisecond); !f.machine.now.Confirmed {
-		t.Fatal("the clock is unconfirmed 480 ms after 2 of 3 slot checks stalled, expected hedges to confirm it")
-	}
 }
 
 func TestV1ProposersDoNotWaitForTheRandomProbeDelay(t *testing.T) {

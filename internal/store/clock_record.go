@@ -11,19 +11,18 @@ import (
 
 const (
 	clockRecordExtension = ".clock"
-	clockRecordSize      = sha256.Size + 3*8 + checksumSize
+	clockRecordSize      = sha256.Size + 4*8 + checksumSize
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
-// unreadable, torn or from another boot.
-func (s *Store) ReadClockRecord() (clockRecord clock.Record) {
+// unreadable, torn or from another boot, and for the shorter record of release 0.1.0, which is on a slewed clock.
+func (s *Store) ReadClockRecord() clock.Record {
 	block, _ := s.clockRecord.readContent(clockRecordSize) // The checksum rejects the result of a failed read.
 	d := newDecoder(block)
 	var bootDigest [sha256.Size]byte
 	d.readBytes(bootDigest[:])
-	clockRecord.BootTime = time.UnixMicro(int64(d.readUint64()))
-	if len(d.remaining) > 0 { // A record without these fields is unconfirmed and as old as the boot.
-		clockRecord.ValidAt, clockRecord.IsConfirmed = time.Duration(d.readUint64()), d.readUint64() == 1
+	clockRecord := clock.Record{
+		ID: clock.ID(d.readUint64()), Offset: time.Duration(d.readUint64()), ValidAt: clock.Counter(d.readUint64()), IsAccepted: d.readUint64() == 1,
 	}
 	if d.failed || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
@@ -31,14 +30,14 @@ func (s *Store) ReadClockRecord() (clockRecord clock.Record) {
 	return clockRecord
 }
 
-// WriteClockRecord overwrites the clock record with one unsynced write. The zero value invalidates it.
+// WriteClockRecord overwrites the clock record with one unsynced write.
 func (s *Store) WriteClockRecord(clockRecord clock.Record) error {
-	var confirmedFlag uint64
-	if clockRecord.IsConfirmed {
-		confirmedFlag = 1
+	var acceptedFlag uint64
+	if clockRecord.IsAccepted {
+		acceptedFlag = 1
 	}
 	content := s.clockRecord.bootDigest[:]
-	for _, field := range [...]uint64{uint64(clockRecord.BootTime.UnixMicro()), uint64(clockRecord.ValidAt), confirmedFlag} {
+	for _, field := range [...]uint64{uint64(clockRecord.ID), uint64(clockRecord.Offset), uint64(clockRecord.ValidAt), acceptedFlag} {
 		content = binary.LittleEndian.AppendUint64(content, field)
 	}
 	if err := s.clockRecord.overwriteContent(content); err != nil {

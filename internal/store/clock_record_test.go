@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"testing"
 	"time"
 
@@ -9,19 +8,21 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestClockRecordIsValidUntilInvalidatedOrRebooted(t *testing.T) {
-	n, bootTime := newMemoryNode(t, 1), time.Unix(1_800_000_000, 0)
+func TestClockRecordIsValidUntilAReboot(t *testing.T) {
+	n := newMemoryNode(t, 1)
 	assertRecord := func(expected clock.Record) {
 		t.Helper()
 		n.reopenStore()
-		if actual := n.ReadClockRecord(); !actual.BootTime.Equal(expected.BootTime) || actual.ValidAt != expected.ValidAt || actual.IsConfirmed != expected.IsConfirmed {
+		if actual := n.ReadClockRecord(); actual != expected {
 			t.Fatalf("ReadClockRecord() = %+v, expected %+v", actual, expected)
 		}
 	}
 	assertRecord(clock.Record{})
-	require.NoError(t, n.clockRecord.overwriteContent(binary.LittleEndian.AppendUint64(n.clockRecord.bootDigest[:], uint64(bootTime.UnixMicro()))))
-	assertRecord(clock.Record{BootTime: bootTime})
-	for _, written := range []clock.Record{{BootTime: bootTime, ValidAt: time.Hour}, {}, {BootTime: bootTime, ValidAt: -time.Hour, IsConfirmed: true}} {
+	firstReleaseFields := make([]byte, 3*8)
+	firstReleaseFields[0] = 1
+	require.NoError(t, n.clockRecord.overwriteContent(append(n.clockRecord.bootDigest[:], firstReleaseFields...)))
+	assertRecord(clock.Record{})
+	for _, written := range []clock.Record{{ID: 3, Offset: time.Hour, ValidAt: 5}, {ID: -7, Offset: -time.Hour, ValidAt: -9, IsAccepted: true}} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)
 	}

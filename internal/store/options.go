@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -24,8 +23,6 @@ type Options struct {
 	// epoch's attestations after a reboot. It is off by default because a restored host looks like a rebooted one:
 	// set it only if DataDir is never restored from a backup. See journal/rollback-marker.md.
 	TrustStore bool
-	// ClockRecord is what Init writes to the clock record, unless it is zero.
-	ClockRecord clock.Record
 	// Faults injects disk faults. It can be nil.
 	Faults *fault.Injector
 	// FileSystem replaces the host's file system in tests and simulations. It can be nil.

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -74,13 +73,13 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.createEmptyStore(options.ClockRecord), s.Close()); err != nil {
+	if err := errors.Join(s.createEmptyStore(), s.Close()); err != nil {
 		return fmt.Errorf("data directory %s: %w", options.DataDir, err)
 	}
 	return nil
 }
 
-func (s *Store) createEmptyStore(clockRecord clock.Record) error {
+func (s *Store) createEmptyStore() error {
 	if err := s.lockEmptyDirectory(); err != nil {
 		return err
 	}
@@ -88,9 +87,6 @@ func (s *Store) createEmptyStore(clockRecord clock.Record) error {
 		return err
 	}
 	err := s.Commit(record.Commit{})
-	if err == nil && !clockRecord.BootTime.IsZero() {
-		err = s.WriteClockRecord(clockRecord)
-	}
 	if err != nil && s.active != nil {
 		return errors.Join(err, s.removeSegment(s.active.segment), s.markers.visitFiles(func(file *markerFile) error { return s.removeFile(file.path) }))
 	}

@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"bifrost.internal/dutyd/internal/clock"
 )
 
@@ -54,4 +56,10 @@ func readCounterLead() (lead, uncertainty time.Duration) {
 			return (raw - before) + (uptime - after), after - before
 		}
 	}
+}
+
+func readSystemClock(clockID int32) time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(clockID, &value) // The call fails only for an unsupported clock ID.
+	return time.Duration(value.Nano())
 }

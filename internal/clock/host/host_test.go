@@ -3,6 +3,7 @@ package host_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,8 +46,7 @@ func TestRateAffectsBothClocksAndOffsetOnlyTheWallClock(t *testing.T) {
 			t.Fatalf("samples %+v and %+v at %s", first, second, time.Now())
 		}
 		reload(`{"clock_offset_ms": 4500, "clock_rate_ppm": 100}`)
-		if third := hostClock.Now(); third.Monotonic != second.Monotonic || third.GetForwardStep(second) != 5*time.Second ||
-			third.StepTotal-second.StepTotal != 5*time.Second {
+		if third := hostClock.Now(); third.Monotonic != second.Monotonic || third.Counter != second.Counter || third.Wall.Sub(second.Wall) != 5*time.Second {
 			t.Fatalf("sample %+v after %+v, expected a step of 5s", third, second)
 		}
 	})
@@ -112,6 +112,27 @@ func TestTimerExpiry(t *testing.T) {
 				t.Errorf("faults %s: Reset(%s) expired after %s, expected %s", test.faults, test.delay, elapsed, test.expected)
 			}
 		})
+	}
+}
+
+func TestTimerIsNotLateOnTheCounterDuringABackwardSlew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hostClock, _ := newFaultyClock(t, `{"clock_slew_ppm": -83333}`)
+		timer, start := newTimer(t, hostClock), time.Now().Add(time.Second)
+		time.Sleep(time.Second)
+		timer.Reset(time.Second)
+		if <-timer.GetWakeupChannel(); time.Since(start) > time.Second {
+			t.Fatalf("expired after %s, expected at most 1s", time.Since(start))
+		}
+	})
+}
+
+func TestClockWithAnInjectedErrorIsNotSynchronized(t *testing.T) {
+	for _, faults := range []string{`{"clock_offset_ms": 1}`, `{"clock_rate_ppm": 1}`, `{"clock_slew_ppm": 100000}`} {
+		hostClock, _ := newFaultyClock(t, faults)
+		if err := hostClock.NowWithKernel().Kernel.Err; err == nil || !strings.Contains(err.Error(), "fault file") {
+			t.Errorf("faults %s: error %v, expected one that names the fault file", faults, err)
+		}
 	}
 }
 

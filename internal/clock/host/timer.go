@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"bifrost.internal/dutyd/internal/fault"
+	"bifrost.internal/dutyd/internal/clock"
 )
 
 // maxDelay limits a timer's delay, so that an injected rate error cannot overflow it.
@@ -15,7 +15,9 @@ const maxDelay = 24 * time.Hour
 
 // Timer signals that the clock should be read again.
 type Timer struct {
-	injector   *fault.Injector
+	clock *Clock
+	// resetAt is the sample of the last Reset.
+	resetAt    clock.Sample
 	wakeups    chan struct{}
 	expiry     *time.Timer
 	alarm      pollerAlarm
@@ -29,24 +31,23 @@ func (c *Clock) NewTimer() (*Timer, error) {
 	if err != nil {
 		return nil, err
 	}
-	steps, err := newStepWatcher()
-	if err != nil {
-		alarm.close()
-		return nil, err
-	}
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Timer{injector: c.injector, wakeups: make(chan struct{}, 1), alarm: alarm, cancel: cancel}
+	t := &Timer{clock: c, resetAt: c.Now(), wakeups: make(chan struct{}, 1), alarm: alarm, cancel: cancel}
 	t.expiry = time.AfterFunc(maxDelay, t.sendWakeup)
 	t.expiry.Stop()
 	reloaded := c.injector.GetReloadChannel()
 	t.goroutines.Go(func() { t.watchReloads(ctx, reloaded) })
-	t.goroutines.Go(func() { steps.watchSteps(ctx, t.sendWakeup) })
 	return t, nil
 }
 
-// Reset replaces the pending expiry by one after delay on the clock's monotonic time.
+// Reset replaces the pending expiry by one after delay on the clock's monotonic time. It is not safe for concurrent use.
 func (t *Timer) Reset(delay time.Duration) {
-	settings := t.injector.GetSettings()
+	// While a time daemon slows the monotonic clock, by up to 10%, an instant on the counter comes sooner.
+	settings, now := t.clock.injector.GetSettings(), t.clock.Now()
+	if elapsed := now.Counter.Sub(t.resetAt.Counter); elapsed-(now.Monotonic-t.resetAt.Monotonic) > max(elapsed/1000, 2*leadResolution) {
+		delay -= delay / 10
+	}
+	t.resetAt = now
 	if delay > 0 {
 		delay = time.Duration(min(math.Ceil(float64(delay)/(1+(settings.ClockRatePPM+settings.ClockSlewPPM)/1e6)), float64(maxDelay)))
 	}
@@ -58,7 +59,7 @@ func (t *Timer) Reset(delay time.Duration) {
 	t.alarm.setDelay(delay)
 }
 
-// GetWakeupChannel receives a value after an expiry, a wall clock step or a reload of the fault file.
+// GetWakeupChannel receives a value after an expiry or a reload of the fault file.
 // A wake-up is only a hint: it may be early, or left over from an earlier Reset.
 func (t *Timer) GetWakeupChannel() <-chan struct{} { return t.wakeups }
 
@@ -83,7 +84,7 @@ func (t *Timer) watchReloads(ctx context.Context, reloaded <-chan struct{}) {
 		case <-ctx.Done():
 			return
 		case <-reloaded:
-			reloaded = t.injector.GetReloadChannel()
+			reloaded = t.clock.injector.GetReloadChannel()
 			t.sendWakeup()
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/beevik/ntp"
@@ -41,15 +40,6 @@ type ntpClient struct {
 	failed netip.Addr
 	// denied holds the servers that have sent DENY or RSTR.
 	denied []netip.Addr
-}
-
-func newNTPSource(hostname string, port uint16) Source {
-	return Source{
-		name: "ntp://" + net.JoinHostPort(hostname, strconv.Itoa(int(port))),
-		run: func(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement)) {
-			runPolls(ctx, hostClock, (&ntpClient{hostname: hostname, port: port}).measure, deliver)
-		},
-	}
 }
 
 func (c *ntpClient) measure(ctx context.Context, hostClock *host.Clock) (measurement clock.Measurement, err error) {

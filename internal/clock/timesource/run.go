@@ -22,13 +22,17 @@ const (
 	maxPollInterval    = 1024 * time.Second
 )
 
-// Run polls each source until ctx is cancelled, and returns after its goroutines have exited.
+// Run polls each NTP source until ctx is cancelled, and returns after its goroutines have exited.
 // deliver is called concurrently for different sources and must return once ctx is cancelled.
 func Run(ctx context.Context, sources []Source, hostClock *host.Clock, deliver func(clock.Measurement)) {
 	var goroutines sync.WaitGroup
 	for index, source := range sources {
+		if source.hostname == "" {
+			continue
+		}
+		client := &ntpClient{hostname: source.hostname, port: source.port}
 		goroutines.Go(func() {
-			source.run(ctx, hostClock, func(measurement clock.Measurement) {
+			runPolls(ctx, hostClock, client.measure, func(measurement clock.Measurement) {
 				measurement.Source = index
 				deliver(measurement)
 			})
@@ -82,7 +86,7 @@ func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.C
 			if remaining -= delay; !sleep(ctx, delay) {
 				return
 			}
-			if now := hostClock.Now(); now.MayFollowSuspend(pollStart) {
+			if now := hostClock.Now(); now.HasSteppedSince(pollStart) {
 				historyStart, remaining = now.Counter, 0
 			}
 		}

@@ -1,11 +1,11 @@
-// Package timesource polls NTP servers and the kernel's error bound for measurements of true time.
+// Package timesource parses the list of time sources and polls its NTP servers.
 package timesource
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -13,21 +13,16 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/clock/host"
 )
 
-const (
-	// maxSourceCount bounds the cost of a clock reading, which is quadratic in the number of sources.
-	maxSourceCount = 16
-	kernelName     = "kernel"
-	defaultNTPPort = "123"
-)
+const defaultNTPPort = "123"
 
 // Source is one configured time source.
 type Source struct {
 	name string
-	// run polls the source until ctx is cancelled.
-	run func(ctx context.Context, hostClock *host.Clock, deliver func(clock.Measurement))
+	// hostname is empty for the kernel source, which is not polled: its state is part of the actor's samples.
+	hostname string
+	port     uint16
 }
 
 // GetName returns the canonical form of the source: "kernel" or "ntp://HOST:PORT".
@@ -35,8 +30,8 @@ func (s Source) GetName() string { return s.name }
 
 // Parse parses values of the form "kernel" or "ntp://HOST[:PORT]". It refuses duplicates, which would vote twice.
 func Parse(values []string) ([]Source, error) {
-	if len(values) > maxSourceCount {
-		return nil, fmt.Errorf("%d time sources exceed the limit of %d", len(values), maxSourceCount)
+	if len(values) > clock.MaxSourceCount {
+		return nil, fmt.Errorf("%d time sources exceed the limit of %d", len(values), clock.MaxSourceCount)
 	}
 	var sources []Source
 	for _, value := range values {
@@ -53,8 +48,8 @@ func Parse(values []string) ([]Source, error) {
 }
 
 func parseSource(value string) (Source, error) {
-	if value == kernelName {
-		return newKernelSource()
+	if value == clock.KernelSourceName {
+		return Source{name: value}, nil
 	}
 	parsed, err := url.Parse(value)
 	if err != nil || (*parsed != url.URL{Scheme: "ntp", Host: parsed.Host}) {
@@ -68,7 +63,7 @@ func parseSource(value string) (Source, error) {
 	if err != nil {
 		return Source{}, err
 	}
-	return newNTPSource(hostname, uint16(port)), nil
+	return Source{"ntp://" + net.JoinHostPort(hostname, strconv.FormatUint(port, 10)), hostname, uint16(port)}, nil
 }
 
 func normalizeHostname(hostname string) (string, error) {

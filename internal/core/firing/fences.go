@@ -27,11 +27,9 @@ type requestedFence struct {
 	requestedAt clock.Reading
 }
 
-// computeLatest returns the latest true time of the request, given the confirmed reading now. A suspend since the
-// request is subtracted only as far as both the boot clock and requestedAt support it.
+// computeLatest returns the latest true time of the request, given the confirmed reading now.
 func (r *requestedFence) computeLatest(now clock.Reading) time.Time {
-	latest := now.Latest.Add(r.requestedAt.Monotonic - now.Monotonic)
-	return latest.Add(-min(now.GetKnownSuspend(r.requestedAt.Sample), max(latest.Sub(r.requestedAt.Latest), 0)))
+	return now.GetLatestAt(r.requestedAt.Counter)
 }
 
 func (f *Firer) requestFence(fence record.Fence) {

@@ -171,7 +171,7 @@ func (f *Firer) CheckInvariants() error {
 	return nil
 }
 
-func (f *Firer) getInstant() clock.Instant { return clock.Instant(f.now.Elapsed) }
+func (f *Firer) getInstant() clock.Instant { return f.now.Elapsed }
 
 // deadline finds the earliest of several times that are still ahead.
 type deadline struct{ now, at clock.Instant }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -105,7 +106,7 @@ func (f *fleet) runUntil(instant time.Time) {
 
 func (s *seat) stepMachine(input core.Input) {
 	effects := s.machine.Step(s.clock.readSample(), input)
-	s.elapsedOffset = effects.Reading.Elapsed - s.elapsed
+	s.elapsedOffset = time.Duration(effects.Reading.Elapsed) - s.elapsed
 	if effects.Snapshot != nil {
 		s.snapshot = effects.Snapshot
 	}
@@ -166,7 +167,7 @@ func (s *seat) followHead(index int, previous chain.Block) {
 // isResolved reports whether the seat answers queries for the epoch's proposals, attestations and sync messages.
 func (s *seat) isResolved(epoch duty.Epoch) bool {
 	return !slices.ContainsFunc([]duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}, func(dutyType duty.Type) bool {
-		return s.snapshot.QueryDuties(s.elapsed+s.elapsedOffset, dutyType, s.chain.GetFirstSlot(epoch), "").Status == duty.Unresolved
+		return s.snapshot.QueryDuties(clock.Instant(s.elapsed+s.elapsedOffset), dutyType, s.chain.GetFirstSlot(epoch), "").Status == duty.Unresolved
 	})
 }
 

@@ -28,6 +28,6 @@ func (c *hostClock) readSample() clock.Sample {
 	return clock.Sample{
 		Wall:      c.trueTime.now.Add(rateError + c.offset + c.faultOffset),
 		Monotonic: time.Second + c.trueTime.elapsed + rateError - c.suspendedDuration,
-		StepTotal: c.offset + c.faultOffset,
+		Counter:   clock.Counter(time.Second + c.trueTime.elapsed + rateError),
 	}
 }

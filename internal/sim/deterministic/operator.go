@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/sim/chain"
 )
@@ -41,7 +40,6 @@ func newOperator(s *simulation, index int) (o *operator, err error) {
 	if o.clock.faultOffset = config.InitialClockError; config.InitialClockError != 0 {
 		s.scheduleAfter(config.InitialErrorDuration, func() { o.stepClockBeyondDrift(-config.InitialClockError) })
 	}
-	o.disk.clockRecord = clock.Record{BootTime: o.clock.readSample().Wall.Add(-o.clock.readUptime()), ValidAt: o.clock.readUptime()}
 	s.scheduleAfter(0, o.startProcess)
 	o.scheduleSlowRead()
 	o.scheduleQueries()

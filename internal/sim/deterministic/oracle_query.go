@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/sim/beaconnode"
 )
 
@@ -37,7 +38,7 @@ func (p *process) checkQueries() {
 			}
 		}
 	}
-	isUnverified := func(elapsed time.Duration) bool {
+	isUnverified := func(elapsed clock.Instant) bool {
 		return p.snapshot.QueryDuties(elapsed, duty.Attester, p.chain.GetFirstSlot(epoch), "").Reason == duty.ReasonUnverified
 	}
 	if isUnverified(elapsed) && !isUnverified(p.reading.Elapsed) {
@@ -68,7 +69,7 @@ func (p *process) getLeaseStart() time.Time {
 	return start
 }
 
-func (p *process) checkValidatorQuery(elapsed time.Duration, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) {
+func (p *process) checkValidatorQuery(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) {
 	result := p.snapshot.QueryDuty(elapsed, dutyType, slot, duty.Validator{Index: index})
 	switch result.Status {
 	case duty.Assigned:
@@ -82,7 +83,7 @@ func (p *process) checkValidatorQuery(elapsed time.Duration, dutyType duty.Type,
 	}
 }
 
-func (p *process) checkSetQuery(elapsed time.Duration, dutyType duty.Type, slot duty.Slot) {
+func (p *process) checkSetQuery(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot) {
 	result := p.snapshot.QueryDuties(elapsed, dutyType, slot, "")
 	if result.Status == duty.Unresolved {
 		return

@@ -80,7 +80,7 @@ func (o *operator) startProcess() {
 		UpstreamNames: make([]string, len(o.upstreams)), TimeSourceNames: make([]string, len(o.scenario.TimeSources)),
 		MaxDrift: MaxDrift, Retention: retentionSlots * o.getSlotDuration(), Registry: registry,
 		StoreChain: p.writer.store.GetChain(), Firing: firing.Config{HistoryLoss: p.writer.store.GetHistoryLoss()}, Seed: o.random.Uint64(),
-		ClockHistory: o.loadClockHistory(),
+		ClockRecord: o.disk.clockRecord,
 	})
 	o.process = p
 	o.exemptStart(p.writer.store.GetHistoryLoss())

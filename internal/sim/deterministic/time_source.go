@@ -21,7 +21,7 @@ type pollState struct {
 
 func (p *process) pollTimeSources() {
 	sample := p.clock.readSample()
-	if p.polls.historyStart == 0 || sample.MayFollowSuspend(p.polls.lastSample) {
+	if p.polls.historyStart == 0 || sample.HasSteppedSince(p.polls.lastSample) {
 		p.polls = pollState{historyStart: sample.Monotonic}
 	}
 	p.polls.lastSample = sample

@@ -1,11 +1,8 @@
-// Package ntppool_test runs the library against a pool of NTP servers on loopback. It is a package of its own because
-// it replaces net.DefaultResolver.
-package ntppool_test
+package ntp_test
 
 import (
 	"context"
 	"net"
-	"net/http"
 	"net/netip"
 	"strings"
 	"testing"
@@ -61,14 +58,7 @@ func TestPoolStaysInUseAfterOneOfItsServersDeniesAccess(t *testing.T) {
 		servers, addresses, port = append(servers, server), append(addresses, address), strings.Split(server.GetURL(), ":")[2]
 	}
 	serveRotatingName(t, addresses)
-	s, err := scheduler.New(scheduler.Config{
-		BeaconNodes: []string{harness.ServeHandler(t, http.NotFoundHandler())}, DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
-		TimeSources: []string{"ntp://pool.test:" + port},
-	})
-	require.NoError(t, err)
-	result := make(chan error)
-	go func() { result <- s.Run(t.Context()) }()
-	t.Cleanup(func() { require.NoError(t, <-result) })
+	s := startScheduler(t, scheduler.Config{TimeSources: []string{"ntp://pool.test:" + port}})
 
 	harness.WaitUntil(t, "two polls of the second server", func() bool {
 		return servers[1].GetRequestCount() >= 2 && s.GetStatus().Clock.Synchronized

@@ -1,0 +1,97 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+func TestNoDateOrOldHeadStopsAnAcceptedClock(t *testing.T) {
+	for _, offset := range []time.Duration{-4 * time.Hour, 5 * time.Second, 4 * time.Hour} {
+		f := newAcceptedFixture(t, 2*time.Second, 1, 0)
+		f.probe(0, offset.Abs(), offset)
+		f.run(time.Minute, f.assertContainsTrueTime)
+		f.assertSuspect("Date headers")
+	}
+}
+
+func TestClockStopsOnlyWhileMostHeadsAreEarly(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	sendFalseHead := func(upstream int) {
+		if !f.addHead(clock.HeadReport{Upstream: upstream, Slot: startSlot + 1}) || !f.NeedsProbe(upstream) {
+			t.Fatalf("a head that arrived 6 s before its slot is not early, or causes no probe")
+		}
+	}
+	sendFalseHead(0)
+	f.assertState("accepted", true)
+	f.RemoveUpstream(2)
+	f.read()
+	f.assertState("accepted", true)
+	sendFalseHead(1)
+	f.assertState("accepted", false)
+	f.assertSuspect("slow")
+	f.run(mainnetSlot)
+	if !f.probe(1, 0, 0) || f.NeedsProbe(1) {
+		t.Fatal("a later probe of the same head is not early, or causes another probe")
+	}
+	f.run(mainnetSlot)
+	f.addHead(clock.HeadReport{Upstream: 1, Slot: f.getHead(0)})
+	f.assertState("accepted", true)
+	f.assertSuspect("")
+}
+
+func TestHeadUpToOneSecondBeforeItsSlotByLatestIsNotEarly(t *testing.T) {
+	for lead, expected := range map[time.Duration]bool{1499 * time.Millisecond: false, 1501 * time.Millisecond: true} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+		f.run(f.spec.SlotStart(startSlot+1).Sub(f.trueTime) - lead)
+		if actual := f.addHead(clock.HeadReport{Slot: startSlot + 1}); actual != expected {
+			t.Errorf("a head %s before its slot: early %t", lead, actual)
+		}
+	}
+}
+
+// serveProbes answers the probes that the clock requests during duration, and returns their number.
+func (f *fixture) serveProbes(duration, dateError time.Duration) (probeCount int) {
+	for end := f.trueTime.Add(duration); f.trueTime.Before(end); {
+		if f.NeedsProbe(0) {
+			f.probe(0, 0, dateError)
+			probeCount++
+		} else {
+			f.advance(f.NextDeadline().Sub(f.reading.Elapsed))
+			f.read()
+		}
+	}
+	return probeCount
+}
+
+func TestTimedProbesReportAnUpstreamClockJustOutsideTheBoundAtEveryPhase(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 10 * time.Millisecond {
+		for dateError, expected := range map[time.Duration]struct {
+			suspect       string
+			maxProbeCount int
+		}{0: {"", 1}, time.Second: {"", 4}, -time.Second: {"", 4}, 1200 * time.Millisecond: {"Date", 4}, -1200 * time.Millisecond: {"Date", 4}} {
+			f := newFixture(t, mainnetSlot, 1, 0)
+			f.run(phase)
+			if probeCount := f.serveProbes(5*time.Second, dateError); probeCount > expected.maxProbeCount {
+				t.Fatalf("Date error %s: %d probes, expected at most %d", dateError, probeCount, expected.maxProbeCount)
+			}
+			f.assertContainsTrueTime()
+			f.assertSuspect(expected.suspect)
+		}
+	}
+}
+
+func TestDisagreeingDateIsCheckedOncePerEpochUntilItAgrees(t *testing.T) {
+	const epoch = 32 * mainnetSlot
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.serveProbes(time.Minute, time.Minute)
+	if probeCount := f.serveProbes(10*epoch, time.Minute); probeCount != 10 {
+		t.Errorf("%d probes in 10 epochs, expected 10", probeCount)
+	}
+	f.serveProbes(epoch, 0)
+	f.assertSuspect("")
+	if probeCount := f.serveProbes(10*epoch, 0); probeCount != 0 {
+		t.Errorf("%d probes of a correct upstream, expected 0", probeCount)
+	}
+}

@@ -1,0 +1,30 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+func TestConvertTimex(t *testing.T) {
+	const phaseLocked = unix.STA_PLL | unix.STA_NANO
+	for name, test := range map[string]struct {
+		timex    unix.Timex
+		state    int
+		expected clock.KernelState
+	}{
+		"chrony":                      {unix.Timex{Maxerror: 3000, Esterror: 16}, unix.TIME_OK, clock.KernelState{MaxError: 3 * time.Millisecond}},
+		"systemd-timesyncd":           {unix.Timex{Status: phaseLocked, Offset: -300e6}, unix.TIME_OK, clock.KernelState{PendingCorrection: -300 * time.Millisecond}},
+		"an offset in microseconds":   {unix.Timex{Status: unix.STA_PLL, Offset: 5}, unix.TIME_INS, clock.KernelState{PendingCorrection: 5 * time.Microsecond}},
+		"NTPsec before any answer":    {unix.Timex{Status: phaseLocked, Maxerror: 516, Esterror: 16}, unix.TIME_OK, clock.KernelState{Err: errNoUpdateYet}},
+		"NTPsec with 16 µs of jitter": {unix.Timex{Status: phaseLocked, Maxerror: 900, Esterror: 16, Offset: 7}, unix.TIME_OK, clock.KernelState{MaxError: 900e3, PendingCorrection: 7}},
+		"no time daemon":              {unix.Timex{Status: unix.STA_UNSYNC}, unix.TIME_ERROR, clock.KernelState{Err: errUnsynchronized}},
+	} {
+		if actual := convertTimex(&test.timex, test.state); actual != test.expected {
+			t.Errorf("%s: %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}

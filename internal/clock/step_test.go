@@ -1,0 +1,185 @@
+package clock_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+func TestClockThatStaysWithinTheDriftBoundIsAlwaysFollowed(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		f := newAcceptedFixture(t, []time.Duration{2 * time.Second, mainnetSlot}[seed%2], 1, 0)
+		id := f.reading.Accepted.ID
+		for range 200 {
+			// A time daemon cancels the oscillator's error, and sets the wall clock to either end of the bound.
+			f.rate = (2*random.Float64() - 1) * 100e-6
+			f.slew = -f.rate
+			f.stepWall(f.trueTime.Add(time.Duration(random.IntN(3)-1) * (maxDrift - time.Microsecond)).Sub(f.sample.Wall))
+			f.advance(time.Duration(random.ExpFloat64() * float64(10*time.Second)))
+			f.read()
+			if f.reading.Earliest.After(f.trueTime) || f.reading.Latest.Before(f.trueTime) || f.reading.Accepted.ID != id || f.NeedsProbe(0) {
+				t.Fatalf("seed %d: reading %+v at %s", seed, f.reading, f.trueTime)
+			}
+			f.assertState("accepted", true)
+		}
+	}
+}
+
+func TestForwardStepWithinTheBoundMovesLatestGraduallyOnlyWhereItCouldSkipAWindow(t *testing.T) {
+	for slotDuration, expected := range map[time.Duration]time.Duration{2 * time.Second: 50 * time.Millisecond, mainnetSlot: time.Second} {
+		f := newAcceptedFixture(t, slotDuration, 1, -maxDrift)
+		f.stepWall(2 * maxDrift)
+		f.run(time.Second, f.assertContainsTrueTime)
+		f.assertNear("Latest after 1s", f.reading.Latest.Sub(f.trueTime), expected, time.Microsecond)
+		f.assertNear("the accepted clock's Latest", f.reading.Accepted.Latest.Sub(f.trueTime), time.Second, 0)
+		f.run(20 * time.Second)
+		f.assertNear("Latest after 21s", f.reading.Latest.Sub(f.trueTime), time.Second, 0)
+	}
+}
+
+func TestProbeRejectsALargeStepUntilTheWallClockIsCorrected(t *testing.T) {
+	for _, slotDuration := range []time.Duration{2 * time.Second, mainnetSlot} {
+		for _, step := range []time.Duration{5 * time.Second, -5 * time.Second, 5 * time.Minute, 4 * time.Hour, -4 * time.Hour} {
+			f := newAcceptedFixture(t, slotDuration, 1, 0)
+			id, sentBeforeStep := f.reading.Accepted.ID, f.reading.Elapsed
+			f.run(latency)
+			f.stepWall(step)
+			f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: sentBeforeStep, Date: f.trueTime})
+			f.assertState("spanning", step.Abs()+2*maxDrift < slotDuration)
+			f.assertSuspect("spans both")
+			if !f.NeedsProbe(0) || !f.reading.Ambiguous || f.getError() > 0 {
+				t.Fatalf("step %s: NeedsProbe %t, reading %+v", step, f.NeedsProbe(0), f.reading)
+			}
+			f.probe(0, 0, 0)
+			f.run(time.Minute, f.assertContainsTrueTime)
+			f.assertState("kept_selected", true)
+			f.assertSuspect("contradict a step")
+			f.assertNear("the widening", f.reading.Latest.Sub(f.trueTime), maxDrift+12*time.Millisecond, 100*time.Microsecond)
+			f.stepWall(-step + 400*time.Millisecond)
+			f.assertState("accepted", true)
+			if f.reading.Accepted.ID != id {
+				t.Errorf("step %s changed the clock's ID", step)
+			}
+		}
+	}
+}
+
+func TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(4 * time.Hour)
+	f.run(time.Minute, func() { f.assertState("spanning", false) })
+	f.probe(0, 0, 4*time.Hour)
+	f.run(time.Minute, func() { f.assertState("spanning", false) })
+	if f.NeedsProbe(0) || f.addHead(clock.HeadReport{Slot: f.getHead(0)}) || !f.NeedsProbe(0) {
+		t.Error("expected the next probe exactly after the next event")
+	}
+}
+
+func TestPauseOfTheVirtualMachineEndsLeasesAndSelectsTheWallClock(t *testing.T) {
+	for _, pause := range []time.Duration{1200 * time.Millisecond, 5 * time.Second, time.Hour} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+		before := f.reading
+		f.pauseMachine(pause)
+		f.assertNear("Elapsed", f.reading.Elapsed.Sub(before.Elapsed), pause, 0)
+		f.probe(0, 0, 0)
+		f.assertState("wall_selected", true)
+		id := f.reading.Accepted.ID
+		f.run(3*time.Second, f.assertContainsTrueTime)
+		f.assertState("accepted", true)
+		if record := f.reading.Record; id == before.Accepted.ID || record.ID != id || !record.IsAccepted {
+			t.Errorf("pause %s: record %+v, expected an accepted one with a new ID", pause, record)
+		}
+	}
+}
+
+func TestSuspendNeedsNoAcceptance(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	before := f.reading
+	f.advance(time.Hour)
+	f.sample.Monotonic = before.Monotonic
+	f.assertNear("Elapsed", f.read().Elapsed.Sub(before.Elapsed), time.Hour, 0)
+	f.assertState("accepted", true)
+}
+
+func TestNewerHeadOfASlowerUpstreamChangesTheSelectionWhichThenOutlivesIt(t *testing.T) {
+	const step = 5 * time.Minute
+	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+	f.stepWall(-step)
+	f.probe(0, step, -step)
+	f.run(2 * time.Second)
+	f.probe(1, 0, 0)
+	f.assertState("kept_selected", true)
+	f.RemoveUpstream(1)
+	f.run(time.Minute)
+	f.probe(0, step, -step)
+	f.assertState("kept_selected", true)
+}
+
+func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
+	const pause = 5 * time.Minute
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.pauseMachine(pause)
+	f.probe(0, pause, 0)
+	f.assertState("spanning", false)
+	f.probe(0, pause, -pause)
+	f.run(time.Minute)
+	f.assertState("kept_selected", true)
+	f.addHead(clock.HeadReport{Slot: f.getHead(0)})
+	f.assertState("accepted", true)
+	f.assertContainsTrueTime()
+}
+
+func TestSlewOfARejectedWallClockLeavesTheKeptClockRight(t *testing.T) {
+	const chronySlew = 83333e-6
+	f := newAcceptedFixture(t, 2*time.Second, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.slew = -chronySlew
+	f.run(60*time.Second, f.assertNearlyContainsTrueTime)
+	f.assertState("wall_returned", true)
+	f.run(23*time.Second, f.assertNearlyContainsTrueTime) // chrony overshoots by 1.9 s.
+	f.assertState("kept_selected", true)
+	f.slew = chronySlew
+	f.run(23*time.Second, f.assertNearlyContainsTrueTime)
+	f.slew = 0
+	f.assertSuspect("")
+	f.run(42*time.Minute, f.assertContainsTrueTime)
+	f.assertState("accepted", true)
+}
+
+// assertNearlyContainsTrueTime allows for a wall clock at the edge of a kept interval that has widened for two minutes.
+func (f *fixture) assertNearlyContainsTrueTime() {
+	f.t.Helper()
+	f.assertNear("the accepted clock's error", f.reading.Accepted.Latest.Sub(f.trueTime)-maxDrift, 0, maxDrift+24*time.Millisecond)
+	if !f.reading.Confirmed {
+		f.t.Fatal("the clock is unconfirmed")
+	}
+}
+
+func TestSeriesOfSmallStepsCountsAsALargeOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	for range 3 {
+		f.assertState("accepted", true)
+		f.stepWall(400 * time.Millisecond)
+		f.run(time.Second)
+	}
+	f.assertState("spanning", true)
+}
+
+func TestAdvanceSpansAStepThatTheEstimatorHasNotSeen(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+		f.advance(time.Second)
+		f.sample.Wall = f.sample.Wall.Add(step)
+		r := f.reading.Advance(f.sample)
+		f.assertNear("Earliest", r.Earliest.Sub(f.trueTime), min(step, 0)-maxDrift, 0)
+		f.assertNear("Latest", r.Latest.Sub(f.trueTime), max(step, 0)+maxDrift, 0)
+		f.assertNear("Elapsed", r.Elapsed.Sub(f.reading.Elapsed), max(step, 0)+time.Second, 0)
+		if r.Accepted.Earliest != r.Earliest || r.Accepted.Latest != r.Latest {
+			t.Errorf("reading %+v, expected the same interval for the accepted clock", r)
+		}
+	}
+}
