@@ -4,3 +4,5 @@ beacon-nodes:
 validators: /etc/dutyd/validators
 data-dir: /var/lib/dutyd
 runtime-dir: /run/dutyd
+# Proposals wait for the time daemon's error bound instead of 500 ms: see docs/clock.md.
+time-sources: kernel

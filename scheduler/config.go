@@ -49,9 +49,9 @@ type Config struct {
 
 	// MaxDrift bounds the error of the wall clock.
 	MaxDrift time.Duration
-	// TimeSources holds "ntp://HOST[:PORT]" or "kernel". They align operators to within milliseconds instead of
-	// MaxDrift. There are none by default, so that the node contacts only its upstreams. Set three or more
-	// wherever NTP is reachable. See journal/time-sources.md.
+	// TimeSources holds "ntp://HOST[:PORT]" or "kernel". They align operators to within milliseconds, and a proposal
+	// then waits that long instead of MaxDrift. There are none by default, because a wrong source makes duties early.
+	// Set "kernel" on a host with a time daemon, or three NTP servers. See journal/time-sources.md.
 	TimeSources []string
 	// DutyOffsets overrides the chain's offsets into the slot, in every fork.
 	DutyOffsets map[duty.Type]time.Duration

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/validatorfile"
@@ -104,6 +105,7 @@ func (d *daemon) createScheduler() (err error) {
 		return fmt.Errorf("--validators: %w", err)
 	}
 	d.logger.Info("validators loaded", "path", d.options.ValidatorsPath, "total", len(config.Validators))
+	logKernelSourceGain(d.logger, &config, "/proc/self/status", host.ReadKernelState)
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {

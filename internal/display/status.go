@@ -55,10 +55,10 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 func describeClock(clock *duty.ClockStatus) string {
 	text := fmt.Sprintf("%s ± %s", formatTime(clock.Estimate), formatSeconds(clock.UncertaintySeconds))
 	if clock.Synchronized {
-		text += ", corrected by " + formatSeconds(clock.OffsetSeconds)
+		text += ", corrected by " + formatSeconds(clock.OffsetSeconds) + ", proposals wait " + formatSeconds(clock.MarginSeconds)
 	}
 	if !clock.Confirmed {
-		text += ", not confirmed by the upstreams"
+		text += ", not in use"
 	}
 	if clock.Problem != "" {
 		text += "; " + clock.Problem

@@ -1,0 +1,41 @@
+# Heads decide whether a clock is used
+
+This replaces the slot votes of [the interval clock](interval-clock.md) and parts of [time sources](time-sources.md).
+
+## Problem
+
+Release 0.1.0 took `head_slot + sync_distance` for an upstream's clock, voted on it, and kept up to 16 candidate clocks on
+`CLOCK_MONOTONIC`. With a right wall clock, it stopped for good when a node changed its meaning of `sync_distance`, never started beside
+blocks that arrive 4.5 s late, fired nothing beside a node whose clock was 1.2 s fast, and needed a new block after a reboot (6.9 s at the
+median). With a clock that was 4 h fast on both the host and its node, it moved the cursor by 7,200 slots. chrony slews `CLOCK_MONOTONIC`
+by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's earlier clock by 1.9 s.
+
+## Decisions
+
+| Question | Options | Choice and reason |
+|-|-|-|
+| Evidence | `sync_distance`, `Date`, heads | Heads. The first has two meanings, and the second can be the host's own clock or a cache's. `Date` only breaks ties and reports. |
+| Detecting a slew or many small steps | The wall clock's extremes; a follower | A record that follows the wall clock at no more than 200 ppm. It is itself within `max-drift` of true time while the wall clock is, so one comparison finds every kind of step, also across restarts. |
+| When to select after a step | At the first answer; after all answers; the first answer, revisable for 3 s | The last. The first lets a frozen node select a clock that is minutes slow; the second loses duties to one hung node. |
+| A rejected wall clock that is slewed back | Accept it on entering the kept interval; use it only while inside | The second. chrony overshoots by 1.9 s, and the first would follow that by a second. |
+| Holdover after sources fail | Both ends of the interval; `latest` only | `latest` only, and only where a jump could skip a window. The holdover of `earliest` made a proposal 402 ms early after a leap second. |
+| Reading `adjtimex` | Poll every 4 s; at each step | At each step of the actor. A poll leaves up to 4 s in which an unsynchronized host counts as synchronized. Queries never call it. |
+| A `Date` that is 1.2 s off | Rely on routine probes; timed probes | One header shows that error one time in five, and a steady process sends few probes. Up to three timed probes find it at each of 100 phases, and an exact node gets none. |
+
+## Removed
+
+- **The detection of `testing/synctest`.** The counter is `time.Now` plus a cached lead of the raw clock over the monotonic one, so it follows
+  virtual time by construction. The goroutine that blocked on a timerfd for steps is gone: the clock is read at least once a second, so a
+  step or the end of a suspend is noticed up to 1 s later than before.
+- **The record of `dutyd init`.** No head has checked that clock, so a clock that was hours fast at `init` would count as accepted.
+
+## What it gives up
+
+- A clock that is seconds fast at a reboot, or that steps between `init` and the first start, is only reported.
+- Without `Date` headers the kept clock is never selected. Accepting it on a head alone was considered when a test transport sent none:
+  after a virtual machine's pause the kept clock is slow and a frozen node's head is current on it, so a right wall clock would fire late.
+
+## Size
+
+The pure package went from 1,408 to about 1,050 lines, comments included. The aim was 700. The rate bounds of NTP sources (about 60 lines)
+stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.
