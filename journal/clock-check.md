@@ -37,5 +37,5 @@ by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's
 
 ## Size
 
-The pure package went from 1,408 to about 1,050 lines, comments included. The aim was 700. The rate bounds of NTP sources (about 60 lines)
+The pure package went from 1,483 to about 1,050 lines, comments included. The aim was 700. The rate bounds of NTP sources (about 60 lines)
 stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.

@@ -34,7 +34,7 @@ func TestFormatStatusQuotesControlCharacters(t *testing.T) {
 		Subscribers:     []duty.SubscriberStatus{{Name: "signer", Slot: 9}, {Name: "\x1b[2J", Slot: 4, LagSlots: 5}},
 	}), `Ready        no: a; b
 Slot         unknown until an upstream answers
-Clock        1970-01-01T00:00:00.000Z ± 500ms, not confirmed by the upstreams
+Clock        1970-01-01T00:00:00.000Z ± 500ms, not in use
 Validators   0: 0 active, 0 pending, 0 exited, 0 unknown
 Subscribers  2
 Store        1.5 MiB; history unknown, all firing resumes at 1970-01-01T00:01:00.000Z
