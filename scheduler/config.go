@@ -34,6 +34,8 @@ type Config struct {
 	BeaconHeaders map[string]http.Header
 	// Validators is the initial list. Those that the previous process did not list are fenced, as in SetValidators.
 	Validators []duty.Validator
+	// LoadValidators replaces Validators for a list that is slow to parse. Run and ReloadValidators call it.
+	LoadValidators ValidatorLoader
 
 	// DataDir holds the durable records. One process locks it.
 	DataDir string
@@ -61,7 +63,7 @@ type Config struct {
 
 	// Logger receives the logs. The default discards them.
 	Logger *slog.Logger
-	// Registerer receives the metrics, from New until Run returns. The default registers none.
+	// Registerer receives the metrics, while Run is running. The default registers none.
 	Registerer prometheus.Registerer
 	// HTTPClient sends the upstream requests. Its Timeout is ignored, because event streams stay open.
 	HTTPClient *http.Client

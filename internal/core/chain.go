@@ -62,7 +62,6 @@ func (m *Machine) replaceChain(spec *duty.ChainSpec) {
 	for index := range m.upstreams {
 		m.closeStream(index)
 	}
-	m.firer.ReplaceChain()
 }
 
 // advanceEpoch moves the boundaries and the tracks forward to epoch. The first call loads the saved sets.
@@ -114,10 +113,10 @@ func (m *Machine) saveState() {
 // until one has served this chain, and only if no stored duties are left to fire.
 func (m *Machine) findFatalError() error {
 	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; cmp.Or(network, bound) != cmp.Or(bound, network) {
-		return fmt.Errorf("%w: data-dir belongs to the chain with genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
+		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
 	}
 	if required, served, hasConflict := m.identity.FindConflict(); hasConflict && len(m.saved.Sets) == 0 {
-		return fmt.Errorf("%w: data-dir or network names %s, but the beacon nodes serve %s", duty.ErrWrongChain, required, served)
+		return fmt.Errorf("data-dir or network %w: it names %s, but the beacon nodes serve %s", duty.ErrWrongChain, required, served)
 	}
 	return m.identity.GetError()
 }
