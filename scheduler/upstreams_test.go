@@ -22,10 +22,10 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 					f.startScheduler()
 					repeatFor(3*slotDuration+50*time.Millisecond, func() { f.queryAttesters(boundarySlot) })
 					if kind == beacontest.FaultMinorityFork && faultSlot > startSlot {
-						// For 400 ms the fork looks like a reorg that the other upstreams have yet to see.
+						// Until the others have a block of a later slot, the fork looks like a reorg that they have yet to see.
 						f.sleepUntil(faultSlot, 390*time.Millisecond)
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
-						f.sleepUntil(faultSlot, 450*time.Millisecond) // The others have answered a probe.
+						f.sleepUntil(faultSlot+2, 0)
 					}
 					if slices.Contains(disputingKinds, kind) {
 						f.sleepUntil(faultSlot+2, 0)
@@ -80,22 +80,29 @@ func TestFailingEndpointDoesNotHoldUpOtherTypes(t *testing.T) {
 	}
 }
 
+// An upstream that freezes in the slot of the reorg has missed no block of its own branch, so it looks like a chain with
+// empty slots until it is 8 slots behind.
 func TestFrozenUpstreamLosesItsVote(t *testing.T) {
-	runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
-		f.startScheduler()
-		f.sleepUntil(startSlot+2, 0)
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultFrozen}))
-		time.Sleep(time.Millisecond)
-		f.injectReorg()
-		f.sleepUntil(startSlot+3, 0)
-		f.assertQueryReason(startSlot, duty.ReasonUnverified)
-		f.sleepUntil(startSlot+6, 0)
-		f.assertQueryReason(startSlot, "")
-		f.assertFired(startSlot+2, startSlot+5, duty.Aggregator)
-		if state := f.scheduler.GetStatus().Upstreams[0].State; state != duty.UpstreamFrozen {
-			t.Errorf("upstream state %q, expected frozen", state)
-		}
-	})
+	for _, test := range []struct {
+		reorgSlot, firstSlot duty.Slot
+		reason               duty.Reason
+	}{{startSlot + 3, startSlot + 3, duty.ReasonReorg}, {startSlot + 2, startSlot + 10, duty.ReasonUnverified}} {
+		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, 0)
+			require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultFrozen}))
+			f.sleepUntil(test.reorgSlot, time.Millisecond)
+			f.injectReorg()
+			f.sleepUntil(test.reorgSlot, 2*time.Millisecond)
+			f.assertQueryReason(startSlot, test.reason)
+			f.sleepUntil(startSlot+11, 0)
+			f.assertQueryReason(startSlot, "")
+			f.assertFired(test.firstSlot, startSlot+10, duty.Aggregator)
+			if state := f.scheduler.GetStatus().Upstreams[0].State; state != duty.UpstreamFrozen {
+				t.Errorf("upstream state %q, expected frozen", state)
+			}
+		})
+	}
 }
 
 func TestLeaseDoesNotLapseWhileBlocksAreRare(t *testing.T) {

@@ -82,7 +82,7 @@ func (a *Actor) Start(ctx context.Context, driver Driver) (err error) {
 	a.loadLookupCache()
 	config := a.config.Machine
 	config.Registry, config.ClockRecord = a.GetSnapshot().Registry, a.store.ReadClockRecord()
-	config.StoreChain, config.Firing.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
+	config.Start.Chain, config.Firing.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
 	a.machine = core.New(config)
 	return a.stepMachine(core.ReplaceValidators{Registry: config.Registry, Change: firing.ListChange{Added: addedFence}})
 }

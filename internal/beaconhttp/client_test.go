@@ -22,7 +22,7 @@ func listRequests(t testing.TB) []exchange.Request {
 	probe := duties
 	probe.Kind = exchange.ProbeRoot
 	return []exchange.Request{
-		{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchSpec}, {Kind: exchange.FetchHealth}, {Kind: exchange.FetchHead}, {Kind: exchange.FetchFinality},
+		{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchSpec}, {Kind: exchange.FetchHead}, {Kind: exchange.FetchFinality},
 		newLookupRequest(t, 2), duties, probe,
 	}
 }
@@ -106,7 +106,7 @@ func TestRetryAfter(t *testing.T) {
 				w.Header().Set("Date", test.date)
 				w.WriteHeader(http.StatusTooManyRequests)
 			})
-			response := client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHealth}, nil)
+			response := client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil)
 			if _, closed := followEvents(t.Context(), t, client); response.RetryAfter != test.expected || closed.RetryAfter != test.expected {
 				t.Errorf("%+v: RetryAfter is %s for a request and %s for a stream", test, response.RetryAfter, closed.RetryAfter)
 			}

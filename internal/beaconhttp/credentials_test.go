@@ -32,7 +32,7 @@ func TestCredentialsReachTheServer(t *testing.T) {
 			"/v2/path%2FS3CR3T/eth/v1/events?key=query%2BS3CR3T&topics=head&topics=chain_reorg": messagesByTopic["head"],
 		}[r.RequestURI])
 	})
-	executeRequest(t, client, exchange.Request{Kind: exchange.FetchHealth})
+	executeRequest(t, client, exchange.Request{Kind: exchange.FetchHead, IsFallback: true})
 	checkEvents(t, client, "server closed", openedEvent, headEvent)
 }
 
@@ -86,5 +86,5 @@ func TestRedactionKeepsTheRestOfTheMessage(t *testing.T) {
 	headers := http.Header{"X-Key": {"1234567890"}, "Proxy-Authorization": {"Basic eno5Ojc3Nw=="}}
 	client := newClient(t, fmt.Sprintf("http://bob:qwerty@%s/path%%2Fone?key=x%%2By", server.Listener.Addr()), headers, beaconhttp.NewHTTPClient())
 	expected := `/eth/v1/node/syncing: HTTP 401: "unknown: ` + strings.Repeat("[redacted], ", 9) + `[redacted]"`
-	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHealth}, nil), 401, expected)
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 401, expected)
 }

@@ -158,7 +158,7 @@ func TestEveryTruncationIsAnError(t *testing.T) {
 		formatResponse(formatRows(listIndices(2), formatAttester)):  newDutyRequest(t, dutyset.AttesterEndpoint, 2),
 		formatResponse(formatRows(listIndices(2), formatValidator)): newLookupRequest(t, 2),
 		formatSyncResponse(): newDutyRequest(t, dutyset.SyncEndpoint, 2),
-		healthBody:           {Kind: exchange.FetchHealth},
+		healthBody:           {Kind: exchange.FetchHead, IsFallback: true},
 	} {
 		executeRequest(t, newBodyClient(t, body), request)
 		for length := range len(body) {

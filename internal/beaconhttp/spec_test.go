@@ -83,13 +83,13 @@ func TestInvalidSpecIsAnError(t *testing.T) {
 	}
 }
 
-func TestHealth(t *testing.T) {
-	request := exchange.Request{Kind: exchange.FetchHealth}
-	// Empty slots raise sync_distance on a healthy node, and is_optimistic and el_offline can be absent.
-	for replacement, isSyncing := range map[string]bool{`false`: false, `true`: true, `false,"is_optimistic":true,"el_offline":false`: true} {
-		health := executeRequest(t, newBodyClient(t, strings.Replace(healthBody, "false", replacement, 1)), request).Health
-		if expected := (exchange.Health{HeadSlot: 71, CurrentSlot: 74, Syncing: isSyncing}); health != expected {
-			t.Errorf("health = %+v, expected %+v", health, expected)
+func TestSyncStatusStandsInForTheHeader(t *testing.T) {
+	request := exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
+	// is_syncing is ignored, and is_optimistic and el_offline can be absent.
+	for replacement, isOptimistic := range map[string]bool{`false`: false, `true`: false, `false,"is_optimistic":true,"el_offline":false`: true} {
+		head := executeRequest(t, newBodyClient(t, strings.Replace(healthBody, "false", replacement, 1)), request).Head
+		if expected := (exchange.HeadHeader{Slot: 71, IsOptimistic: isOptimistic}); head != expected {
+			t.Errorf("head = %+v, expected %+v", head, expected)
 		}
 	}
 	for body, expected := range map[string]string{

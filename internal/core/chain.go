@@ -109,14 +109,17 @@ func (m *Machine) saveState() {
 	}
 }
 
-// findFatalError returns why the configuration cannot work, or nil. Upstreams of another chain are such a reason only
-// until one has served this chain, and only if no stored duties are left to fire.
+// findFatalError returns why the configuration cannot work, or nil.
 func (m *Machine) findFatalError() error {
 	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; cmp.Or(network, bound) != cmp.Or(bound, network) {
 		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
 	}
-	if required, served, hasConflict := m.identity.FindConflict(); hasConflict && len(m.saved.Sets) == 0 {
-		return fmt.Errorf("data-dir or network %w: it names %s, but the beacon nodes serve %s", duty.ErrWrongChain, required, served)
+	if required, served, hasConflict := m.identity.FindConflict(); hasConflict {
+		setting := "network"
+		if m.config.Start.Chain != (record.ChainID{}) {
+			setting = "data-dir"
+		}
+		return fmt.Errorf("%s %w: it names %s, but the beacon nodes serve %s", setting, duty.ErrWrongChain, required, served)
 	}
 	return m.identity.GetError()
 }

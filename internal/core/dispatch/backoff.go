@@ -10,8 +10,8 @@ import (
 const (
 	// MinBackoff is the limit of the first delay.
 	MinBackoff = 100 * time.Millisecond
-	// maxBackoff keeps the time in which a recovered upstream is noticed below the time that a pending vote lasts.
-	maxBackoff = 2 * time.Second
+	// maxBackoff keeps the time in which a recovered upstream is noticed within the time that a pending vote lasts.
+	maxBackoff = 3 * time.Second
 	// maxRetryAfter bounds the delay that an upstream can ask for.
 	maxRetryAfter = 2 * time.Minute
 )

@@ -38,7 +38,8 @@ func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exc
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}
 	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response, now.Sub(0))
-	if advice == exchange.Continue {
+	// Another variant follows at once, unless that has failed before too.
+	if advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0) {
 		*backoff = Backoff{}
 	} else {
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)

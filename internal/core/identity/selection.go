@@ -70,6 +70,9 @@ func (t *Tracker) findLeadingChain() (leader *duty.ChainSpec, hasMajority bool) 
 // SelectChain adopts a chain once a majority has named it, or else that of the earliest upstream as unconfirmed. It
 // returns the spec of a majority that has since named another chain, or nil. The caller then starts again with that.
 func (t *Tracker) SelectChain(now clock.Instant) (replacement *duty.ChainSpec) {
+	for upstream := 0; upstream < len(t.nodes) && !t.wasServed; upstream++ {
+		t.wasServed = t.GetState(upstream) == Matching
+	}
 	if t.isConfirmed {
 		return nil
 	}
@@ -115,13 +118,14 @@ func (t *Tracker) adoptSpec(reported *duty.ChainSpec) error {
 // GetError returns why the configuration cannot work on the chain, or nil.
 func (t *Tracker) GetError() error { return t.err }
 
-// FindConflict returns the required chain and that of the first upstream, if every upstream serves another one.
+// FindConflict returns the required chain and that of the first upstream, if every upstream serves another one and
+// none has served the required one since the start. That is a fault of the configuration, not of an upstream.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
 	if required = t.config.Required; t.isConfirmed {
 		required = NewChain(t.spec)
 	}
 	for index := range t.nodes {
-		if spec := t.nodes[index].spec; spec == nil || required.matches(spec) {
+		if spec := t.nodes[index].spec; spec == nil || required.matches(spec) || t.wasServed {
 			return Chain{}, Chain{}, false
 		}
 	}

@@ -107,6 +107,7 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && t.Boundary < epoch}
 	s.keySet(t, added)
 	registry := s.validators.registry
+	s.RecheckValidators(set.ListOmitted(registry))
 	if index := slices.IndexFunc(t.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
 		if held := t.sets[index]; held == t.inUse && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
@@ -117,7 +118,6 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 		t.sets = slices.Delete(t.sets, 0, 1)
 	}
 	t.sets = append(t.sets, added)
-	s.RecheckValidators(set.ListOmitted(registry))
 }
 
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the
