@@ -1,5 +1,5 @@
 .PHONY: build dist demo lint test test-race test-experiments test-mutation simulate
-.PHONY: test-chrony test-eventsource test-lodestar test-deploy test-install bench bench-smoke
+.PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-install bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -37,9 +37,9 @@ test-experiments:
 test-mutation:
 	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
 
-SEED_COUNT ?= 10100
+SEED_COUNT ?= 10000
 simulate:
-	GOGC=400 go test -count 1 -timeout 0 -v -run TestSeeds ./internal/sim/deterministic -seed-count $(SEED_COUNT) -slot-count 1000
+	go run ./internal/sim/seeds run --count $(SEED_COUNT) --slots 1000
 
 # The default unpacks Debian's package without installing it, so that no time service starts on this host.
 CHRONYD ?= bin/chrony/usr/sbin/chronyd
@@ -48,6 +48,14 @@ bin/chrony/usr/sbin/chronyd:
 	cd bin/chrony && apt-get download chrony && dpkg -x chrony_*.deb .
 test-chrony: build $(CHRONYD)
 	go test -tags chrony -count 1 -v ./test/chrony -chronyd "$(abspath $(CHRONYD))" -dutyd "$(CURDIR)/bin/dutyd"
+
+# The default unpacks Debian's package without installing it, so that no web server starts on this host.
+NGINX ?= bin/nginx/usr/sbin/nginx
+bin/nginx/usr/sbin/nginx:
+	mkdir -p bin/nginx
+	cd bin/nginx && apt-get download nginx && dpkg -x nginx_*.deb .
+test-nginx: build $(NGINX)
+	go test -tags nginx -count 1 -v ./test/nginx -nginx "$(abspath $(NGINX))" -dutyd "$(CURDIR)/bin/dutyd"
 
 test-eventsource:
 	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0

@@ -38,6 +38,8 @@ type Scheduler struct {
 	// status is stored by the goroutine that steps the actor.
 	status atomic.Pointer[duty.NodeStatus]
 
+	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.
+	loadMutex sync.Mutex
 	// mutex serializes SetValidators with itself and with the start of Run.
 	mutex      sync.Mutex
 	hasStarted bool
@@ -52,7 +54,8 @@ func InitStore(config Config) error {
 	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir})
 }
 
-// New validates config and returns a scheduler. It starts no goroutine and does not open the store.
+// New validates config and returns a scheduler. It starts no goroutine, does not open the store and registers no
+// metric, so a scheduler that is never run needs no cleanup.
 func New(config Config) (*Scheduler, error) {
 	config = config.applyDefaults()
 	if err := config.validate(); err != nil {
@@ -60,6 +63,11 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s := &Scheduler{config: config, inputs: make(chan core.Input), stopped: make(chan struct{})}
 	var err error
+	if config.LoadValidators != nil {
+		if s.config.Validators, _, err = config.LoadValidators([32]byte{}); err != nil {
+			return nil, err
+		}
+	}
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
 		return nil, err
 	}
@@ -75,9 +83,7 @@ func New(config Config) (*Scheduler, error) {
 	}
 	s.log, s.config.Validators = s.actor.GetLog(), nil
 	s.status.Store(&duty.NodeStatus{NotReadyReasons: []string{"starting: the scheduler is not running yet"}})
-	if s.telemetry, err = telemetry.New(config.Logger, config.Registerer, s.GetStatus); err != nil {
-		return nil, err
-	}
+	s.telemetry = telemetry.New(config.Logger, s.GetStatus)
 	return s, nil
 }
 
@@ -94,9 +100,13 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	if hadStarted {
 		return errors.New("scheduler has already been run; create another with New")
 	}
-	defer s.telemetry.Close()
 	defer close(s.stopped)
 	defer s.log.Close()
+	unregister, err := s.telemetry.Register(s.config.Registerer)
+	if err != nil {
+		return err
+	}
+	defer unregister()
 	s.log.StopOn(ctx.Done())
 	return runDriver(ctx, s)
 }

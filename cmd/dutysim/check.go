@@ -30,7 +30,7 @@ func newCheckCommand() *cobra.Command {
 
 // checkHistories writes both reports, prints the summary, and returns an error if the run has a violation.
 func checkHistories(output io.Writer, directories []string, outputDirectory string) error {
-	result, err := checker.Check(directories...)
+	result, err := checker.CheckFiles(directories...)
 	if err != nil {
 		return err
 	}
