@@ -49,7 +49,6 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
 		set = request.Base.Merge(set, request.Registry)
 	}
-	set.Prepare(request.Registry)
 	a.response.Set = set
 	return nil
 }

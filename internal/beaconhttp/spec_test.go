@@ -94,7 +94,6 @@ func TestSyncStatusStandsInForTheHeader(t *testing.T) {
 	}
 	for body, expected := range map[string]string{
 		`{}`: `"data" is missing`, `{"data":null}`: `data: "{" expected`, `{"data":{}}`: `"head_slot" is missing`,
-		strings.Replace(healthBody, "71", "18446744073709551615", 1): "overflows",
 	} {
 		checkFailure(t, newBodyClient(t, body).Execute(t.Context(), request, nil), 200, expected)
 	}

@@ -139,6 +139,7 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 
 // isHeadEarly gives the clock a head as evidence, and reports whether its slot has not started.
 func (m *Machine) isHeadEarly(report clock.HeadReport) bool {
+	report.Slot = min(report.Slot, m.getSlot()+1<<20) // The start of a later slot can overflow a time.Duration.
 	isEarly := m.clock.AddHead(report)
 	m.rereadClock()
 	return isEarly

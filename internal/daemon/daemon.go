@@ -100,8 +100,8 @@ func (d *daemon) createScheduler() (err error) {
 	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
-	config.LoadValidators = validatorLoader{d.options.ValidatorsPath, d.options.Version, d.logger}.loadValidators
 	logKernelSourceGain(d.logger, &config, "/proc/self/status", host.ReadKernelState)
+	config.LoadValidators = validatorLoader{d.options.ValidatorsPath, d.options.Version, d.logger}.loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {

@@ -1,0 +1,128 @@
+package deterministic
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/adapter"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/sim/history"
+)
+
+const maxEventDelay = 50 * time.Millisecond
+
+// network holds a process's connections. Upstreams are positions in its own list.
+type network struct {
+	requests map[uint64]*call
+	streams  map[int]*call
+	// notices holds the last recorded root by upstream, boundary and channel.
+	notices map[history.Notice]duty.Root
+}
+
+type requestKey struct {
+	upstream int
+	kind     exchange.RequestKind
+}
+
+func newNetwork() network {
+	return network{requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{}}
+}
+
+func (p *process) getNode(upstream int) *beacontest.Node {
+	return p.nodes[p.plan.Operators[p.index].Upstreams[upstream]]
+}
+
+// closeConnections ends every coroutine.
+func (n *network) closeConnections() {
+	for _, requestID := range slices.Sorted(maps.Keys(n.requests)) {
+		n.requests[requestID].cancel()
+	}
+	for _, upstream := range slices.Sorted(maps.Keys(n.streams)) {
+		n.streams[upstream].cancel()
+	}
+}
+
+// SendRequest implements actor.Driver.
+func (p *process) SendRequest(request exchange.Request) {
+	p.traceRequest(&request)
+	p.requestCounts[requestKey{request.Upstream, request.Kind}]++
+	p.network.requests[request.ID] = startCall(&p.eventQueue, 0, p.getNode(request.Upstream), func(c *call, client *beacontest.Client) {
+		c.deadline = p.now + exchange.RequestTimeout
+		response := adapter.Execute(p.ctx, client, request, func() {
+			c.deadline = p.now + exchange.RequestTimeout
+			p.sendInput(p.now, core.ResponseStarted{RequestID: request.ID})
+		})
+		p.scheduleAction(p.now+maxSchedulingDelay, func() {
+			if p.network.requests[request.ID] != nil {
+				delete(p.network.requests, request.ID)
+				p.stepActor(response)
+				p.recordResponseRoot(&request, &response)
+			}
+		})
+	})
+}
+
+// CancelRequest implements actor.Driver.
+func (p *process) CancelRequest(requestID uint64) {
+	p.writeTrace("  cancel #%d", requestID)
+	if c := p.network.requests[requestID]; c != nil {
+		delete(p.network.requests, requestID)
+		c.cancel()
+	}
+}
+
+// recordResponseRoot omits payload attesters, whose boundary servers disagree on in the fork epoch.
+func (p *process) recordResponseRoot(request *exchange.Request, response *exchange.Response) {
+	switch {
+	case response.Err != nil:
+	case request.Kind == exchange.ProbeRoot:
+		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Root, false)
+	case response.ProposerV1:
+		p.recordNotice(request.Upstream, request.Epoch, response.Set.DependentRoot, false)
+	case response.Set != nil && (request.Endpoint == dutyset.AttesterEndpoint || request.Endpoint == dutyset.ProposerEndpoint):
+		p.recordNotice(request.Upstream, max(request.Epoch, 1)-1, response.Set.DependentRoot, false)
+	}
+}
+
+// recordNotice records that an upstream has named root as R(boundary), if that is news, and then queries the process.
+func (p *process) recordNotice(upstream int, boundary duty.Epoch, root duty.Root, isEvent bool) {
+	notice := history.Notice{Operator: p.index, Upstream: p.plan.Operators[p.index].Upstreams[upstream], Boundary: boundary, IsEvent: isEvent}
+	if previous := p.network.notices[notice]; previous != root && !root.IsZero() && p.ctx.Err() == nil {
+		p.network.notices[notice] = root
+		notice.ReceivedAt, notice.Root = p.now, root
+		p.history.Append(&notice)
+		if !previous.IsZero() {
+			p.queryAllSets()
+		}
+	}
+}
+
+// OpenStream implements actor.Driver. The stream delivers in FIFO order.
+func (p *process) OpenStream(subscription exchange.Subscription) {
+	p.writeTrace("  open stream %+v", subscription)
+	var queue []exchange.Event
+	deliverEvent := func() {
+		event := queue[0]
+		queue = queue[1:]
+		p.stepActor(event)
+		if epoch := p.chain.GetEpoch(event.Slot); event.Kind == exchange.Head {
+			p.recordNotice(event.Upstream, max(epoch, 1)-1, event.PreviousRoot, true)
+			p.recordNotice(event.Upstream, epoch, event.CurrentRoot, true)
+		}
+	}
+	node := p.getNode(subscription.Upstream)
+	p.network.streams[subscription.Upstream] = startCall(&p.eventQueue, p.drawDuration(0, maxEventDelay), node, func(_ *call, client *beacontest.Client) {
+		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
+			queue = append(queue, event)
+			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
+		})
+	})
+}
+
+// CloseStream implements actor.Driver.
+func (p *process) CloseStream(upstream int) { p.network.streams[upstream].cancel() }

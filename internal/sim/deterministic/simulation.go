@@ -1,0 +1,122 @@
+// Package deterministic runs a plan in virtual time, on one goroutine. Each operator is the production actor with its
+// store and event log, and each upstream a beacontest.Node behind the production adapter. The package supplies time,
+// processes, disks and transport, records a history, and passes it to the checker. A run is a pure function of its plan.
+package deterministic
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/internal/sim/report"
+)
+
+const (
+	genesisUnixTime = 1_600_000_000
+	// drainTime follows the last checked slot, so that the slowest clock also reaches its end.
+	drainTime = 2 * time.Second
+)
+
+// Options selects what a run outputs besides its result.
+type Options struct {
+	Trace Trace
+	// Checker is passed to checker.Check.
+	Checker []checker.Option
+}
+
+type simulation struct {
+	eventQueue
+	plan          *plan.Plan
+	genesisTime   time.Time
+	chain         *beacontest.Chain
+	nodes         []*beacontest.Node
+	operators     []*operator
+	history       history.Memory
+	trace         Trace
+	requestCounts map[requestKey]int
+	// err is a failed white-box assertion. It ends the run.
+	err error
+}
+
+// Run simulates scenario and checks its history. An error is an invalid scenario, a panic, a broken invariant of the
+// state machine or a busy loop. Broken promises are in the report.
+func Run(scenario *plan.Scenario, options Options) (result *report.Report, err error) {
+	s, err := newSimulation(scenario, options.Trace)
+	if err != nil {
+		return nil, err
+	}
+	defer s.closeConnections()
+	if err := s.runUntil(s.plan.Scenario.GetEndTime() + drainTime); err != nil {
+		return nil, err
+	}
+	for _, o := range s.operators {
+		o.listStore()
+	}
+	if s.err != nil {
+		return nil, s.err
+	}
+	recorded := &history.History{GenesisTime: s.genesisTime, IsVirtualTime: true, Sources: []history.Source{&s.history}}
+	return checker.Check(s.plan, recorded, options.Checker...)
+}
+
+func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {
+	s = &simulation{genesisTime: time.Unix(genesisUnixTime, 0).UTC(), trace: trace, requestCounts: map[requestKey]int{}}
+	if s.plan, err = plan.Expand(scenario); err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(s.plan.Faults, func(fault plan.Fault) bool { return fault.External }) {
+		return nil, errors.New("the deterministic driver cannot apply an external fault")
+	}
+	s.now = scenario.GetLaunchTime()
+	if s.chain, err = beacontest.NewChain(s.plan.NewChainConfig(s.genesisTime)); err != nil {
+		return nil, err
+	}
+	for index := range s.plan.Upstreams {
+		node, err := beacontest.NewNode(s.chain, s.plan.NewNodeConfig(index))
+		if err != nil {
+			return nil, fmt.Errorf("upstream %d: %w", index, err)
+		}
+		s.nodes = append(s.nodes, node)
+	}
+	for index := range s.plan.Operators {
+		s.operators = append(s.operators, newOperator(s, index))
+	}
+	for index, config := range s.plan.Subscribers {
+		s.operators[config.Operator].addSubscriber(index)
+	}
+	s.traceGroundTruth()
+	return s, nil
+}
+
+func (s *simulation) runUntil(end time.Duration) (err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: slot %s: %v\n%s", s.formatTime(s.now), value, debug.Stack())
+		}
+	}()
+	for s.err == nil && s.now < end {
+		s.runNextAction(end)
+	}
+	return s.err
+}
+
+func (s *simulation) closeConnections() {
+	for _, o := range s.operators {
+		if o.process != nil {
+			o.process.network.closeConnections()
+		}
+	}
+}
+
+// failRun ends the run. assertion names the kind of failure.
+func (o *operator) failRun(assertion string, err error) {
+	if o.err == nil {
+		o.err = fmt.Errorf("%s: operator %d in slot %s: %w", assertion, o.index, o.formatTime(o.now), err)
+	}
+}
