@@ -179,8 +179,6 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 		}
 	case !m.schedule.IsLookupCurrent():
 		reasons = append(reasons, "validators: the lookup has not finished")
-	case registry.GetValidatorCount() > 0:
-		reasons = append(reasons, fmt.Sprintf("validators: the chain knows none of the %d listed validators; list validator public keys, not key shares", registry.GetValidatorCount()))
 	}
 	return reasons
 }
