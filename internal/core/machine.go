@@ -59,9 +59,11 @@ type Machine struct {
 	config Config
 	random *rand.Rand
 	// now.Elapsed increases with every step, so it also orders the inputs and the requests.
-	now     clock.Reading
-	wakeAt  clock.Instant
-	effects Effects
+	now    clock.Reading
+	wakeAt clock.Instant
+	// resumeAt is when the events that were buffered during the last pause have been read.
+	resumeAt clock.Instant
+	effects  Effects
 
 	clock      *clock.Estimator
 	identity   *identity.Tracker
@@ -136,6 +138,7 @@ func (m *Machine) rereadClock() {
 }
 
 func (m *Machine) notePause() {
+	m.resumeAt = m.now.Elapsed.Add(chainview.BurstDuration)
 	if m.firer.NotePause(); m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())
 		m.views.NotePause()

@@ -59,7 +59,7 @@ func (m *Machine) updateSnapshot() {
 		switch offset := entry.Epoch - m.getAttesterBoundary(); {
 		case entry.Reason != "":
 			next.entries[offset][entry.Endpoint].reason = entry.Reason
-		case m.isStopped:
+		case m.isStopped || m.now.Elapsed < m.resumeAt:
 			next.entries[offset][entry.Endpoint].reason = duty.ReasonUnverified
 		default:
 			next.entries[offset][entry.Endpoint].set, next.leaseEnds[offset][entry.Endpoint] = entry.Set, entry.LeaseEnd

@@ -51,7 +51,10 @@ func (s *Set) getBinding(registry *Registry) *binding {
 func (s *Set) newBinding(registry *Registry) *binding {
 	b := &binding{registry: registry, uncovered: s.ListOmitted(registry), slots: make([]boundSlot, len(s.slots))}
 	for position := range registry.findPositionsNotIn(s.members) {
-		b.uncovered = append(b.uncovered, registry.indices[position])
+		// A validator has no duty before its activation. A sync committee also serves the epoch after its own.
+		if registry.lifetimes[position].activationEpoch <= s.Epoch+1 {
+			b.uncovered = append(b.uncovered, registry.indices[position])
+		}
 	}
 	if len(b.uncovered) > 0 {
 		slices.Sort(b.uncovered)

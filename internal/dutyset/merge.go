@@ -41,6 +41,11 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 			}
 		}
 	}
+	for position := range registry.findPositionsNotIn(s.members) {
+		if _, isAdded := slices.BinarySearch(addition.members.indices, registry.indices[position]); !isAdded {
+			merged.omitted = append(merged.omitted, registry.indices[position]) // It awaits its activation.
+		}
+	}
 	slices.Sort(merged.omitted)
 	merged.sortRows()
 	return merged

@@ -79,6 +79,11 @@ func (b *Blocks) HasRoot(root duty.Root) bool {
 	})
 }
 
+// hasFinalRoot reports whether a known block beyond boundary has root as R(boundary).
+func (b *Blocks) hasFinalRoot(boundary duty.Epoch, root duty.Root) bool {
+	return slices.ContainsFunc(b.heads, func(h Head) bool { return h.Slot >= b.spec.FirstSlot(boundary) && h.getRoot(b.spec, boundary) == root })
+}
+
 // FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
 // It returns zero if no event has named both.
 func (b *Blocks) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {

@@ -110,7 +110,9 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 	if isProbe || (e.answeredAt < v.headerReceivedAt && v.headerReceivedAt <= sentAt && s.getHeadRoot(v, boundary).IsZero()) {
 		from, e.answeredAt, v.isFailing = fromProbe, max(e.answeredAt, sentAt), false
 	}
-	s.applyRoot(v, e, root, from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary), sentAt, from)
+	// The header and the duties can come from different backends. One that is behind names an old head as the root.
+	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.HasRoot(root) || s.hasFinalRoot(boundary, root))
+	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
