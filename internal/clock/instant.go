@@ -23,6 +23,16 @@ func (i Instant) Add(duration time.Duration) Instant {
 // Sub returns the duration from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
 
+// GetNext returns the earliest of i and of those candidates that are after now.
+func (i Instant) GetNext(now Instant, candidates ...Instant) Instant {
+	for _, candidate := range candidates {
+		if candidate > now {
+			i = min(i, candidate)
+		}
+	}
+	return i
+}
+
 // Counter is a time on the host's unadjusted counter: CLOCK_MONOTONIC_RAW plus suspends, in nanoseconds since boot.
 // No time daemon steps or slews it, and all processes of one boot share it. It can stop while a virtual machine is
 // paused. It is negative in virtual time.

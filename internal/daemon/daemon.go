@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
@@ -102,6 +103,7 @@ func (d *daemon) createScheduler() (err error) {
 	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
+	logKernelSourceGain(d.logger, &config, "/proc/self/status", host.ReadKernelState)
 	config.LoadValidators = validatorLoader{d.options.ValidatorsPath, d.options.Version, d.logger}.loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)

@@ -51,16 +51,13 @@ func (h *host) Now() clock.Sample {
 	parts := h.plan.GetClockErrorParts(h.index, h.now)
 	oscillator := h.now + parts.Drift
 	return clock.Sample{
-		Wall: h.genesisTime.Add(oscillator + parts.Slew + parts.Step), Monotonic: oscillator + parts.Slew - h.monotonicOrigin, StepTotal: parts.Step,
+		Wall: h.genesisTime.Add(oscillator + parts.Slew + parts.Step), Monotonic: oscillator + parts.Slew - h.monotonicOrigin,
 		Counter: clock.Counter(oscillator - h.counterOrigin),
 	}
 }
 
-// ReadUptime implements actor.Clock.
-func (h *host) ReadUptime() time.Duration {
-	parts := h.plan.GetClockErrorParts(h.index, h.now)
-	return h.now + parts.Drift + parts.Slew - h.counterOrigin
-}
+// NowWithKernel implements actor.Clock. No plan uses the kernel source.
+func (h *host) NowWithKernel() clock.Sample { return h.Now() }
 
 func (h *host) updateSuspension() {
 	if isSuspended := h.hasFault(plan.FaultSuspend); isSuspended && h.suspendedAt < 0 {
