@@ -84,6 +84,7 @@ func (s *Scenario) drawOperators(random *rand.Rand) {
 		s.TimeServers = append(s.TimeServers, TimeServer{RequestDelay: drawDelay(), ResponseDelay: drawDelay(), LossProbability: drawElement(random, 0, 0.1)})
 	}
 	s.Daemon.Retention, s.Daemon.TrustStore, s.Daemon.KnowsNetwork = 100*slotDuration, drawBool(random, 0.15), drawBool(random, 0.5)
+	s.Daemon.CommitLead = drawElement(random, 0, 0, 0, 0, 0, 0, 10*time.Millisecond, 100*time.Millisecond)
 	s.Queries.Rate = 4 * SeatCount / slotDuration.Seconds()
 	s.Subscribers.Groups = []SubscriberGroup{{
 		Behavior: drawElement(random, BehaviorStalling, BehaviorReconnecting), Count: 1,
@@ -98,14 +99,19 @@ type episodeGenerator struct {
 	random *rand.Rand
 	// kinds has one element per class of targets, and two for upstreams. A fault draws an element, then a kind.
 	kinds [][]FaultKind
-	modes []beacontest.FaultKind
+	// modes is drawn from in the same way. Its second element has only modes that put a root to the vote.
+	modes [][]beacontest.FaultKind
 }
 
 func newEpisodeGenerator(p *Plan, random *rand.Rand) *episodeGenerator {
 	listKinds := func(class TargetClass) []FaultKind {
 		return slices.DeleteFunc(ListFaultKinds(), func(kind FaultKind) bool { return kind.GetTargetClass() != class || !kind.isDrawable() })
 	}
-	g := &episodeGenerator{Plan: p, random: random, modes: drawSubset(random, beacontest.ListFaultKinds())}
+	g := &episodeGenerator{Plan: p, random: random}
+	voteModes := []beacontest.FaultKind{
+		beacontest.FaultMinorityFork, beacontest.FaultMinorityFork, beacontest.FaultRestarted, beacontest.FaultFrozen, beacontest.FaultLagging, beacontest.FaultStreamStalled,
+	}
+	g.modes = [][]beacontest.FaultKind{drawSubset(random, beacontest.ListFaultKinds()), drawSubset(random, voteModes)}
 	g.kinds = [][]FaultKind{drawSubset(random, listKinds(TargetOperator)), append(listKinds(TargetChain), FaultReorg), {FaultUpstream}, listKinds(TargetUpstream)[:1+random.IntN(2)]}
 	if len(p.Scenario.TimeServers) > 0 {
 		g.kinds = append(g.kinds, listKinds(TargetTimeServer))
@@ -143,33 +149,43 @@ func (g *episodeGenerator) drawTargets(class TargetClass) []int {
 	return slices.Sorted(slices.Values(g.random.Perm(count)[:drawElement(g.random, 1, 1, 1+g.random.IntN(count), count)]))
 }
 
-// addFaultGroup adds fault on random targets, and sometimes a second fault that independent draws rarely place beside it.
+// addFaultGroup adds fault on random targets. Independent draws rarely overlap closely, so half of the faults of an
+// upstream or of block production get a companion: a fault that changes the roots or restarts operators meanwhile.
 func (g *episodeGenerator) addFaultGroup(fault Fault) {
+	companion := Fault{Kind: drawElement(g.random, FaultReorg, FaultReorg, FaultReorg, FaultSparseBlocks, FaultKill, FaultReboot), End: fault.End}
+	companion.Start = drawDuration(g.random, fault.Start, drawElement(g.random, fault.End, fault.Start+g.Scenario.Chain.SlotDuration/2)).Truncate(time.Millisecond)
+	if companion.Kind != FaultSparseBlocks || companion.End <= companion.Start {
+		companion.End = companion.Start + drawLogDuration(g.random, 10*time.Millisecond, g.Scenario.Chain.SlotDuration)
+	}
 	switch class := fault.Kind.GetTargetClass(); class {
 	case TargetOperator:
-		trigger := drawElement(g.random, "", "", TriggerFiring)
-		for _, target := range g.drawTargets(class) {
-			own := Fault{Kind: fault.Kind, Start: fault.Start, Targets: []int{target}}
-			own.Start = g.findTriggerTime(g.random, trigger, own)
-			own.End = own.Start + fault.End - fault.Start
-			if g.addDrawnFault(&own) && own.Kind == FaultClockStep && own.Step.Abs() > 2*g.Scenario.Clocks.MaxError {
-				g.addWrongClockCompanion(own)
-			}
-		}
+		g.addOperatorFaults(fault)
 	case TargetChain:
 		if g.addDrawnFault(new(fault)) && fault.Kind == FaultReorg && drawBool(g.random, 0.25) {
 			g.addDrawnFault(&Fault{Kind: FaultRevert, Start: fault.End})
 		}
 	default:
 		if fault.Targets = g.drawTargets(class); fault.Kind == FaultUpstream {
-			fault.Mode = drawElement(g.random, g.modes...)
+			fault.Mode = drawElement(g.random, drawElement(g.random, g.modes...)...)
 		}
-		reorgTime := drawDuration(g.random, fault.Start, fault.End).Truncate(time.Millisecond)
 		if drawBool(g.random, 0.05) {
 			fault.End = g.Scenario.GetEndTime() + permanentFaultMargin
 		}
-		if g.addDrawnFault(&fault) && class == TargetUpstream && drawBool(g.random, 0.2) {
-			g.addDrawnFault(&Fault{Kind: FaultReorg, Start: reorgTime})
+		g.addDrawnFault(&fault)
+	}
+	if (fault.Kind.GetTargetClass() == TargetUpstream || fault.Kind == FaultSparseBlocks) && drawBool(g.random, 0.5) {
+		g.addFaultGroup(companion)
+	}
+}
+
+func (g *episodeGenerator) addOperatorFaults(fault Fault) {
+	trigger := drawElement(g.random, "", "", TriggerFiring)
+	for _, target := range g.drawTargets(TargetOperator) {
+		own := Fault{Kind: fault.Kind, Start: fault.Start, Targets: []int{target}}
+		own.Start = g.findTriggerTime(g.random, trigger, own)
+		own.End = own.Start + fault.End - fault.Start
+		if g.addDrawnFault(&own) && own.Kind == FaultClockStep && own.Step.Abs() > 2*g.Scenario.Clocks.MaxError {
+			g.addWrongClockCompanion(own)
 		}
 	}
 }
