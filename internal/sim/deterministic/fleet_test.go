@@ -57,7 +57,8 @@ func (c resolveCost) String() string {
 
 func newFleet(t *testing.T, config fleetConfig, seed int) *simulation {
 	t.Helper()
-	scenario := parseScenario(t, `{seed: %d, first_slot: %d, slot_count: 80, warmup: 1s, queries: {rate: 0}, chain: {sync_committee_size: 16},
+	scenario := parseScenario(t, `{seed: %d, first_slot: %d, slot_count: 80, warmup: 1s, queries: {rate: 0},
+		chain: {sync_committee_size: 16, empty_slot_probability: 0.03, late_block_probability: 0.05},
 		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
 		upstreams: {count: 2, per_operator: 2, latency_p50: %s, latency_p99: %s}, faults: [{kind: reorg, slot: %d, offset: 1900ms, depth: 54}]}`,
 		seed, fleetFirstSlot, fleetProcessCount, fleetProcessCount/4, config.latencyP50, config.latencyP99, fleetReorgSlot)
@@ -181,4 +182,29 @@ func TestFleetSweep(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
+	t.Parallel()
+	const epoch, secondCount = 4, 64
+	s := newFleet(t, defaultFleet, 1)
+	require.NoError(t, s.runUntil(s.chain.GetSlotStart(s.chain.GetFirstSlot(epoch))+2*time.Second))
+	var total, maximum, unresolvedCount int
+	for range secondCount - 2 {
+		clear(s.requestCounts)
+		for range time.Second / samplingInterval {
+			require.NoError(t, s.runUntil(s.now+samplingInterval))
+			if slices.ContainsFunc(s.operators, func(o *operator) bool { return !o.process.isResolved(epoch) }) {
+				unresolvedCount++
+			}
+		}
+		total, maximum = total+s.countRequests(), max(maximum, s.countRequests())
+	}
+	var err error
+	if mean := total / secondCount; maximum > fleetProcessCount*2 || mean > fleetProcessCount || unresolvedCount > 0 {
+		err = fmt.Errorf("requests per second: maximum %d and mean %d, expected at most %d and %d; %d samples have an unresolved process",
+			maximum, mean, 2*fleetProcessCount, fleetProcessCount, unresolvedCount)
+	}
+	t.Logf("requests per second: maximum %d, mean %d", maximum, total/secondCount)
+	reportError(t, err)
 }

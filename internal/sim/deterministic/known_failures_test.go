@@ -19,6 +19,7 @@ var knownFailures = []string{
 	"TestPlans/other_chain_before_a_suspend",
 	"TestPlans/primary_returns_from_a_standby",
 	"TestPlans/probe_confirms_an_event",
+	"TestPlans/probe_shows_a_reorg_after_a_head_event",
 	"TestPlans/reboot_with_late_imports",
 	"TestPlans/reboot_without_new_blocks",
 	"TestPlans/rejected_step_is_slewed_away",

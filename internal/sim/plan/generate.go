@@ -31,7 +31,9 @@ func GenerateScenario(seed, slotCount uint64) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	newEpisodeGenerator(p, random).addEpisodes()
+	generator := newEpisodeGenerator(p, random)
+	generator.addPermanentFault()
+	generator.addEpisodes()
 	p.sortFaults()
 	return p.GetFixedScenario(), nil
 }
@@ -117,6 +119,15 @@ func newEpisodeGenerator(p *Plan, random *rand.Rand) *episodeGenerator {
 		g.kinds = append(g.kinds, listKinds(TargetTimeServer))
 	}
 	return g
+}
+
+// addPermanentFault gives a quarter of the seeds upstreams that have a tolerable fault from before the first start.
+func (g *episodeGenerator) addPermanentFault() {
+	mode := drawElement(g.random, beacontest.FaultWrongClock, beacontest.FaultWrongClock, beacontest.FaultSlow, beacontest.FaultRateLimited,
+		beacontest.FaultStreamDropped, beacontest.FaultStreamBuffered, beacontest.FaultSyncingFlag, beacontest.FaultBriefOptimistic, beacontest.FaultRejectsExited)
+	if drawBool(g.random, 0.25) {
+		g.addDrawnFault(&Fault{Kind: FaultUpstream, End: g.Scenario.GetEndTime() + permanentFaultMargin, Targets: g.drawTargets(TargetUpstream), Parameters: Parameters{Mode: mode}})
+	}
 }
 
 func (g *episodeGenerator) addEpisodes() {
