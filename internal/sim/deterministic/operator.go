@@ -175,5 +175,8 @@ func (o *operator) newActorConfig() actor.Config {
 	for index := range o.plan.Scenario.TimeServers {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, fmt.Sprint("ntp://time-server-", index))
 	}
+	if daemon.KnowsNetwork {
+		machine.Network.GenesisValidatorsRoot = o.chain.GetSpec().GenesisValidatorsRoot
+	}
 	return actor.Config{Machine: machine, Store: o.host.getStoreOptions(), Validators: o.listValidators(), Clock: o.host}
 }
