@@ -160,7 +160,7 @@ paths:
           description: The node is ready.
           content:
             application/json:
-              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}, warnings: {$ref: "#/components/schemas/Warnings"}}}
         default: {$ref: "#/components/responses/Error"}
   /metrics:
     get:
@@ -209,6 +209,7 @@ components:
       properties:
         code: {type: integer, description: The HTTP status code.}
         message: {type: string}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         reasons: {type: array, items: {type: string}, description: Why the node is not ready.}
     Definition:
       description: The Beacon API's duty object. An aggregator's is its attester object.
@@ -339,11 +340,20 @@ components:
         added: {$ref: "#/components/schemas/ValidatorList"}
         removed: {$ref: "#/components/schemas/ValidatorList"}
         pending: {$ref: "#/components/schemas/ValidatorList"}
+    Warnings:
+      type: array
+      description: Conditions that endanger duties but do not stop their firing.
+      items:
+        type: object
+        properties:
+          kind: {type: string, enum: [split, old_head, stream_closed, clock_suspect]}
+          message: {type: string}
     NodeStatus:
       type: object
       required: [ready, slot, epoch, clock, validators, upstreams, epochs, subscribers, store]
       properties:
         ready: {type: boolean}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         not_ready_reasons: {type: array, items: {type: string}}
         snapshot_version: {$ref: "#/components/schemas/Decimal"}
         slot: {$ref: "#/components/schemas/Decimal"}
@@ -407,9 +417,10 @@ components:
       type: object
       properties:
         name: {type: string}
-        state: {type: string, enum: [voting, connecting, unreachable, syncing, other_chain, frozen]}
+        state: {type: string, enum: [voting, connecting, unreachable, slow, syncing, other_chain, frozen]}
         stream_open: {type: boolean}
         head_slot: {$ref: "#/components/schemas/Decimal"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
         last_error: {type: string}
     EpochStatus:
       type: object

@@ -32,6 +32,9 @@ type Config struct {
 	Upstreams []Upstream
 	// BeaconHeaders holds request headers, keyed by an element of BeaconNodes.
 	BeaconHeaders map[string]http.Header
+	// Network is "mainnet", "hoodi", "sepolia", "gnosis" or a genesis validators root. Upstreams of another chain are
+	// never used. Without it, the chain is the store's, or at a first start that of a majority of the upstreams.
+	Network string
 	// Validators is the initial list. Those that the previous process did not list are fenced, as in SetValidators.
 	Validators []duty.Validator
 	// LoadValidators replaces Validators for a list that is slow to parse. Run and ReloadValidators call it.

@@ -49,6 +49,7 @@ func (d *driver) reportObservations() {
 		for _, event := range d.observations.takeEvents() {
 			d.telemetry.ObserveEvent(event)
 		}
+		d.telemetry.NameLostProposals(d.QueryDuties)
 		d.telemetry.ObserveStatus(d.getMachineStatus())
 		if registry := d.actor.GetSnapshot().Registry; registry != reported {
 			d.logConflicts(registry.ListNewConflicts(reported))

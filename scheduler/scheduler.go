@@ -18,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/store"
@@ -78,8 +79,12 @@ func New(config Config) (*Scheduler, error) {
 	if s.faults, err = fault.Load(config.FaultFile); err != nil {
 		return nil, fmt.Errorf("fault-file: %w", err)
 	}
+	network, err := parseNetwork(config.Network)
+	if err != nil {
+		return nil, err
+	}
 	s.clock = host.New(s.faults)
-	if s.actor, err = actor.New(s.newActorConfig()); err != nil {
+	if s.actor, err = actor.New(s.newActorConfig(network)); err != nil {
 		return nil, err
 	}
 	s.log, s.config.Validators = s.actor.GetLog(), nil
@@ -124,9 +129,9 @@ func (s *Scheduler) ReloadFaults() error {
 	return s.faults.Reload()
 }
 
-func (s *Scheduler) newActorConfig() actor.Config {
+func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	c := &s.config
-	machine := core.Config{UpstreamNames: s.upstreams.names, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets, Retention: c.Retention, Seed: rand.Uint64()}
+	machine := core.Config{UpstreamNames: s.upstreams.names, Network: network, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets, Retention: c.Retention, Seed: rand.Uint64()}
 	for _, source := range s.timeSources {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, source.GetName())
 	}

@@ -200,6 +200,7 @@ func TestInvalidInputIsNamed(t *testing.T) {
 		"run --log-level loud":                                  "--log-level",
 		"run --duty-offsets attester=-1s":                       "duty-offsets",
 		"run --time-sources gps":                                "time-sources",
+		"run --network holesky":                                 "expected gnosis, hoodi, mainnet, sepolia or",
 		"run --fault-file absent":                               "fault-file",
 		"run --validators absent":                               "--validators",
 		"run --listen 0.0.0.0:0":                                "needs --auth-token-file",

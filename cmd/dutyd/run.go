@@ -46,6 +46,7 @@ SIGHUP rereads --validators, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT
 
 func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	config.DutyOffsets = map[duty.Type]time.Duration{}
+	flags.StringVar(&config.Network, "network", "", "`NAME` of the only chain to use: mainnet, hoodi, sepolia, gnosis or a genesis validators root")
 	addStoreFlags(flags, config)
 	flags.Var(settings.NewDurationValue(&config.Retention, scheduler.DefaultRetention), "retention", "`DURATION` for which records are kept")
 	flags.BoolVar(&config.TrustStore, "trust-store", false, "after a reboot, treat an intact store as complete; only for a data directory that is never restored")

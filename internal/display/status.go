@@ -39,6 +39,12 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 	if len(status.DisabledTypes) > 0 {
 		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
 	}
+	for _, warning := range status.Warnings {
+		rows = append(rows, []string{"Warning", fmt.Sprintf("%s: %s", warning.Kind, warning.Message)})
+	}
+	if status.Ready && counts.Unknown > 0 {
+		rows = append(rows, []string{"Note", fmt.Sprintf("the chain does not know %d validators: %s", counts.Unknown, unknownValidatorHint)})
+	}
 	if status.FaultInjection {
 		rows = append(rows, []string{"Warning", "fault injection is enabled"})
 	}
@@ -71,13 +77,13 @@ func describeStore(store *duty.StoreStatus) string {
 }
 
 func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {
-	rows := [][]string{{"UPSTREAM", "STATE", "STREAM", "HEAD SLOT", "LAST ERROR"}}
+	rows := [][]string{{"UPSTREAM", "STATE", "STREAM", "HEAD SLOT", "DEPENDENT ROOT", "LAST ERROR"}}
 	for _, upstream := range upstreams {
 		stream := "closed"
 		if upstream.StreamOpen {
 			stream = "open"
 		}
-		rows = append(rows, []string{upstream.Name, string(upstream.State), stream, fmt.Sprint(upstream.HeadSlot), upstream.LastError})
+		rows = append(rows, []string{upstream.Name, string(upstream.State), stream, fmt.Sprint(upstream.HeadSlot), abbreviateRoot(upstream.DependentRoot), upstream.LastError})
 	}
 	return rows
 }

@@ -23,13 +23,19 @@ func handleLiveness(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, map[string]bool{"live": true})
 }
 
+// readiness is the body of a 200 response to /readyz.
+type readiness struct {
+	Ready    bool           `json:"ready"`
+	Warnings []duty.Warning `json:"warnings,omitempty"`
+}
+
 func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
 	var status duty.NodeStatus
 	if s.statusWork.runTask(func() { status = s.Scheduler.GetStatus() }); status.Ready {
-		return writeJSON(writer, map[string]bool{"ready": true})
+		return writeJSON(writer, readiness{Ready: true, Warnings: status.Warnings})
 	}
 	err := newError(http.StatusServiceUnavailable, "not ready: %s", strings.Join(status.NotReadyReasons, "; "))
-	err.Reasons = status.NotReadyReasons
+	err.Reasons, err.Warnings = status.NotReadyReasons, status.Warnings
 	return err
 }
 

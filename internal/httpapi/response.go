@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 // apiError is the body of every error response.
 type apiError struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
-	// Reasons is set by /readyz.
-	Reasons []string `json:"reasons,omitempty"`
+	// Reasons and Warnings are set by /readyz.
+	Reasons  []string       `json:"reasons,omitempty"`
+	Warnings []duty.Warning `json:"warnings,omitempty"`
 }
 
 func newError(code int, format string, arguments ...any) *apiError {

@@ -16,8 +16,8 @@ import (
 type metrics struct {
 	collectors []prometheus.Collector
 
-	slots, fired, late, unverified, missed, unconfirmed, rootChanges, requests *prometheus.CounterVec
-	firingLag, syncDuration, requestDuration                                   *prometheus.HistogramVec
+	slots, fired, late, unverified, missed, unconfirmed, lostProposals, rootChanges, requests *prometheus.CounterVec
+	firingLag, syncDuration, requestDuration                                                  *prometheus.HistogramVec
 }
 
 func newMetrics(getStatus func() duty.NodeStatus) *metrics {
@@ -31,6 +31,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 	m.unverified = m.addCounter("dutyd_duties_unverified_total", "Fired duties whose dependent root the upstreams did not confirm.", "type")
 	m.missed = m.addCounter("dutyd_duties_missed_total", "Duties that did not fire. A slot whose duties never resolved counts as one.", "type", "reason")
 	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total", "Durable duties whose outcome a crash hid.", "type")
+	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total", "Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
 	m.rootChanges = m.addCounter("dutyd_dependent_root_changes_total", "Resolved duty sets that a reorg replaced.", "type")
 	m.requests = m.addCounter("dutyd_upstream_requests_total", "Completed upstream requests, retries and hedges included.", "upstream", "kind", "result")
 	m.firingLag = m.addHistogram("dutyd_firing_lag_seconds", "Time from the due time until the record was durable, per fired event.", latencyBuckets, "type")
@@ -43,6 +44,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 // initializeSeries creates the series at zero, because increase() cannot see the first sample of a new series.
 func (m *metrics) initializeSeries() {
 	m.slots.WithLabelValues()
+	m.lostProposals.WithLabelValues()
 	missedReasons := []duty.Reason{
 		duty.ReasonDeadline, duty.ReasonUnresolved, duty.ReasonAlreadyFired, duty.ReasonStoreError,
 		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled,

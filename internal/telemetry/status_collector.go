@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -35,6 +36,11 @@ func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
 func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_ready", "1 if the node can fire all of its duties.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Ready) })
+	c.addGaugeVector("dutyd_warning", "1 while the status has a warning of this kind.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, kind := range warningKinds {
+			emit(convertBool(len(listWarningMessages(s, kind)) > 0), string(kind))
+		}
+	}, "kind")
 	c.addGauge("dutyd_slot", "Slot in progress.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Slot) })
 	c.addGauge("dutyd_epoch_progress_ratio", "Fraction of the current epoch's slots that have ended.", getEpochProgress)
@@ -60,6 +66,13 @@ func (c *statusCollector) addDutyGauges() {
 	}, "state")
 	c.addGaugeVector("dutyd_epoch_resolved", "1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
 		collectResolvedEpochs, "type", "epoch")
+	c.addGaugeVector("dutyd_dependent_root_info", "Always 1. The labels hold the confirmed root of the current epoch's attestations.", func(s *duty.NodeStatus, emit emitFunc) {
+		for _, set := range s.Epochs {
+			if set.Type == duty.Attester && set.Epoch == s.Epoch && !set.DependentRoot.IsZero() {
+				emit(1, fmt.Sprint(set.Epoch), set.DependentRoot.String())
+			}
+		}
+	}, "epoch_number", "root")
 	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
 		for dutyType := range duty.TypeCount {
 			emit(convertBool(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
@@ -72,7 +85,9 @@ func (c *statusCollector) addClockGauges() {
 		func(s *duty.NodeStatus) float64 { return s.Clock.OffsetSeconds })
 	c.addGauge("dutyd_clock_uncertainty_seconds", "Largest possible error of the estimate of true time.",
 		func(s *duty.NodeStatus) float64 { return s.Clock.UncertaintySeconds })
-	c.addGauge("dutyd_clock_confirmed", "1 if the upstreams' current slot agrees with the clock.",
+	c.addGauge("dutyd_clock_margin_seconds", "Time that a proposal waits after the start of its slot.",
+		func(s *duty.NodeStatus) float64 { return s.Clock.MarginSeconds })
+	c.addGauge("dutyd_clock_confirmed", "1 while a clock is in use. Nothing fires otherwise.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Confirmed) })
 	c.addGauge("dutyd_clock_problem", "1 while the status reports a clock fault.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Problem != "") })
@@ -100,7 +115,7 @@ func (c *statusCollector) addTimeSourceGauges() {
 
 func (c *statusCollector) addUpstreamGauges() {
 	states := []duty.UpstreamState{
-		duty.UpstreamVoting, duty.UpstreamConnecting, duty.UpstreamUnreachable, duty.UpstreamSyncing, duty.UpstreamOtherChain, duty.UpstreamFrozen,
+		duty.UpstreamVoting, duty.UpstreamConnecting, duty.UpstreamUnreachable, duty.UpstreamSlow, duty.UpstreamSyncing, duty.UpstreamOtherChain, duty.UpstreamFrozen,
 	}
 	c.addGaugeVector("dutyd_upstream_state", "1 for the upstream's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
 		for _, upstream := range s.Upstreams {

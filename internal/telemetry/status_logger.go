@@ -24,6 +24,8 @@ const (
 // notReadyLogDelay keeps a normal start or refetch out of the log.
 const notReadyLogDelay = 2 * time.Second
 
+var warningKinds = []duty.WarningKind{duty.WarningSplit, duty.WarningOldHead, duty.WarningStreamClosed, duty.WarningClockSuspect}
+
 // statusLogger logs the differences between successive statuses.
 type statusLogger struct {
 	logger        *slog.Logger
@@ -64,7 +66,28 @@ func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
 	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing, no duty fires", "store recovered")
 	l.logProblem("problem", status.Clock.Problem, slog.LevelError, "clock problem", "clock problem ended")
 	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: offset and max-drift leave no window", "all duty types enabled")
+	l.logWarnings(status)
 	l.logReadiness(status)
+}
+
+// logWarnings logs when a kind starts and ends. A new message, such as an old head's next age, is not a change.
+func (l *statusLogger) logWarnings(status *duty.NodeStatus) {
+	for _, kind := range warningKinds {
+		if messages := listWarningMessages(status, kind); len(messages) > 0 {
+			l.logChange(string(kind), "started", slog.LevelWarn, "warning started", "kind", kind, "message", strings.Join(messages, "; "))
+		} else {
+			l.logChange(string(kind), "", slog.LevelInfo, "warning ended", "kind", kind)
+		}
+	}
+}
+
+func listWarningMessages(status *duty.NodeStatus, kind duty.WarningKind) (messages []string) {
+	for _, warning := range status.Warnings {
+		if warning.Kind == kind {
+			messages = append(messages, warning.Message)
+		}
+	}
+	return messages
 }
 
 func (l *statusLogger) logReadiness(status *duty.NodeStatus) {

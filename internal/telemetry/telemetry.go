@@ -1,5 +1,5 @@
 // Package telemetry turns a scheduler's events, status and upstream requests into logs and Prometheus metrics.
-// Nothing in it runs on the firing path. Every label has a fixed set of values, or one per configured endpoint.
+// Nothing in it runs on the firing path. The number of series does not depend on the validator list.
 package telemetry
 
 import (
@@ -21,6 +21,7 @@ type Telemetry struct {
 	logger        *slog.Logger
 	metrics       *metrics
 	eventLog      eventLogger
+	lostProposals lostProposals
 	statusLog     statusLogger
 	subscriberLog *subscriberLogger
 	upstreamLog   *upstreamLogger
@@ -29,7 +30,7 @@ type Telemetry struct {
 // New returns metrics that are not registered. Each scrape calls getStatus once.
 func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
 	return &Telemetry{
-		logger: logger, metrics: newMetrics(getStatus),
+		logger: logger, metrics: newMetrics(getStatus), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
 		eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger), subscriberLog: newSubscriberLogger(logger),
 		upstreamLog: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}
@@ -55,6 +56,7 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	}
 	t.metrics.observeDuty(&event)
 	t.eventLog.observeDuty(&event)
+	t.lostProposals.observeDuty(&event)
 }
 
 // ObserveStatus logs how status differs from the previous one. Changes of a flapping condition are logged by a

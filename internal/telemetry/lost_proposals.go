@@ -1,0 +1,44 @@
+package telemetry
+
+import (
+	"maps"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// lostProposals holds the slots that closed before their proposer was known. Such a slot's event names no validator,
+// and most of them belong to other stakers.
+type lostProposals struct {
+	unresolvedSlots map[duty.Slot]struct{}
+	// nextUnnamedSlot follows the last slot whose proposer an event has named. That slot also has an unresolved event
+	// if another validator's lookup was pending.
+	nextUnnamedSlot duty.Slot
+}
+
+func (l *lostProposals) observeDuty(event *record.Record) {
+	switch header := &event.Header; {
+	case header.Type != duty.Proposer:
+	case event.Rows != nil:
+		l.nextUnnamedSlot = header.Slot + 1
+	case header.Reason == duty.ReasonUnresolved && header.Slot >= l.nextUnnamedSlot:
+		l.unresolvedSlots[header.Slot] = struct{}{}
+	}
+}
+
+// NameLostProposals logs and counts each managed proposer of a slot that was missed as unresolved and that
+// queryDuties now answers. Call it periodically, from the goroutine of ObserveEvent.
+func (t *Telemetry) NameLostProposals(queryDuties func(duty.Type, duty.Slot) duty.SetResult) {
+	for _, slot := range slices.Sorted(maps.Keys(t.lostProposals.unresolvedSlots)) {
+		result := queryDuties(duty.Proposer, slot)
+		if result.Status != duty.Unresolved || result.Reason == duty.ReasonPruned {
+			delete(t.lostProposals.unresolvedSlots, slot)
+		}
+		for definition := range result.Definitions.Values() {
+			t.metrics.lostProposals.WithLabelValues().Inc()
+			t.logger.Error("proposal missed", "slot", uint64(slot), "validator", uint64(definition.ValidatorIndex),
+				"reason", duty.ReasonUnresolved, "dependent_root", result.DependentRoot)
+		}
+	}
+}

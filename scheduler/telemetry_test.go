@@ -1,0 +1,115 @@
+package scheduler_test
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// telemetryRecorder receives a scheduler's logs and metrics.
+type telemetryRecorder struct {
+	registry *prometheus.Registry
+	mutex    sync.Mutex
+	logs     strings.Builder
+}
+
+func (f *fixture) recordTelemetry() *telemetryRecorder {
+	recorder := &telemetryRecorder{registry: prometheus.NewPedanticRegistry()}
+	f.config.Logger, f.config.Registerer = slog.New(slog.NewTextHandler(recorder, nil)), recorder.registry
+	return recorder
+}
+
+func (r *telemetryRecorder) Write(line []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.logs.Write(line)
+}
+
+func (r *telemetryRecorder) readLogs() string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.logs.String()
+}
+
+func (r *telemetryRecorder) readMetrics() string {
+	response := httptest.NewRecorder()
+	promhttp.HandlerFor(r.registry, promhttp.HandlerOpts{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	return response.Body.String()
+}
+
+func TestEachWarningHasOneLogLineAndAMetric(t *testing.T) {
+	for kind, test := range map[duty.WarningKind]struct {
+		upstreamCount int
+		fault         beacontest.Fault
+	}{
+		duty.WarningSplit:        {2, beacontest.Fault{Kind: beacontest.FaultMinorityFork, Depth: 64, Probability: 1}},
+		duty.WarningOldHead:      {1, beacontest.Fault{Kind: beacontest.FaultFrozen}},
+		duty.WarningStreamClosed: {1, beacontest.Fault{Kind: beacontest.FaultStreamDropped}},
+		duty.WarningClockSuspect: {1, beacontest.Fault{Kind: beacontest.FaultWrongClock, Step: 3 * time.Second}},
+	} {
+		t.Run(string(kind), func(t *testing.T) {
+			runWithFixture(t, test.upstreamCount, nil, func(t *testing.T, f *fixture) {
+				recorder, faultyNode := f.recordTelemetry(), f.nodes[test.upstreamCount-1]
+				require.NoError(t, faultyNode.AddFault(test.fault))
+				f.startScheduler()
+				f.sleepUntil(startSlot+11, 0)
+				status := f.scheduler.GetStatus()
+				if !status.Ready || len(status.Warnings) != 1 || status.Warnings[0].Kind != kind {
+					t.Fatalf("not ready for %q with warnings %v, expected a ready node with one warning", status.NotReadyReasons, status.Warnings)
+				}
+				if kind == duty.WarningSplit {
+					for _, upstream := range status.Upstreams {
+						harness.AssertContains(t, recorder.readLogs(), upstream.Name+" has "+upstream.DependentRoot.String())
+					}
+				}
+				harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_warning{kind=%q} 1", kind))
+
+				faultyNode.ClearFaults()
+				f.sleepUntil(startSlot+80, 0)
+				harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_warning{kind=%q} 0", kind))
+				for _, line := range []string{`WARN msg="warning started" kind=`, `INFO msg="warning ended" kind=`} {
+					if count := strings.Count(recorder.readLogs(), line+string(kind)); count != 1 {
+						t.Errorf("%d lines with %s, expected 1:\n%s", count, line, recorder.readLogs())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestProposalThatWasLostAsUnresolvedIsNamed(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.config.Validators = f.config.Validators[:320]
+		recorder := f.recordTelemetry()
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 6)}))
+		f.startScheduler()
+		f.sleepUntil(startSlot+11, 0)
+		lostCount, unresolvedCount := 0, 0
+		for slot := startSlot; slot < startSlot+11; slot++ {
+			if events := f.listDutyEvents(duty.Proposer, slot); len(events) == 1 && events[0].Reason == duty.ReasonUnresolved {
+				unresolvedCount++
+				if proposer := f.listAssigned(duty.Proposer, slot, f.getElapsed())[0]; proposer < 320 {
+					lostCount++
+					harness.AssertContains(t, recorder.readLogs(), fmt.Sprintf(`ERROR msg="proposal missed" slot=%d validator=%d reason=unresolved`, slot, proposer))
+				}
+			}
+		}
+		if lostCount == 0 || lostCount == unresolvedCount {
+			t.Fatalf("%d of %d unresolved slots have a managed proposer, expected some", lostCount, unresolvedCount)
+		}
+		harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
+	})
+}
