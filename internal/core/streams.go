@@ -132,8 +132,8 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 	case event.Kind == exchange.ChainReorg:
 		m.views.ApplyReorgEvent(event)
 	default:
-		age := max(m.now.Latest.Sub(m.spec.SlotStart(event.Slot+1)), m.now.Elapsed.Sub(receivedAt))
-		m.views.ApplyHeadEvent(event, age)
+		slotEnd := m.spec.SlotStart(event.Slot + 1)
+		m.views.ApplyHeadEvent(event, min(m.now.Elapsed.Add(slotEnd.Sub(m.now.Latest)), receivedAt), m.now.Elapsed.Add(slotEnd.Sub(m.now.Earliest)))
 	}
 }
 

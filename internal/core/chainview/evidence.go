@@ -3,7 +3,6 @@ package chainview
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -16,29 +15,31 @@ type origin uint8
 const (
 	// fromDuties confirms a root or ends its lease. It does not show the head that the root belongs to.
 	fromDuties origin = iota
+	// fromOldEvent does the same, because a probe has shown a newer head.
+	fromOldEvent
 	fromProbe
 	fromEvent
 )
 
-// ApplyHeadEvent applies a head event. age is the time since its slot ended, or zero: a proxy can buffer a stream, so
-// the event confirms nothing about that time.
-func (s *Views) ApplyHeadEvent(event *exchange.Event, age time.Duration) {
+// ApplyHeadEvent applies a head event whose slot ended between earliestEnd and latestEnd. A proxy can buffer a stream,
+// so the event confirms nothing about the time since then, and a probe can be newer.
+func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(head)
-	datedAt := max(s.now.Add(-age), 1)
-	if v.reorg.block == head.Block {
+	datedAt, followsReorg := max(min(earliestEnd, s.now), 1), v.reorg.block == head.Block
+	if followsReorg {
 		datedAt = max(datedAt, v.reorg.at)
 	}
-	if datedAt >= v.headDatedAt {
-		// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
-		epoch := s.spec.EpochOf(v.head.Slot)
-		isChild := v.reorg.block != head.Block && head.Slot > v.head.Slot && head.getRoot(s.spec, epoch) == v.head.getRoot(s.spec, epoch)
-		s.moveHead(v, head, true, datedAt, isChild)
-		v.setOptimistic(event.IsOptimistic, 0)
-		if head.Block != v.regressedHead {
-			v.regressedHead = duty.Root{}
-		}
+	if max(latestEnd, datedAt) < v.overtakenAt && head.Block != v.head.Block {
+		s.applyHeadRoots(v, &head, datedAt, fromOldEvent)
+		return
 	}
+	// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
+	epoch := s.spec.EpochOf(v.head.Slot)
+	isChild := !followsReorg && head.Slot > v.head.Slot && head.getRoot(s.spec, epoch) == v.head.getRoot(s.spec, epoch)
+	s.moveHead(v, head, true, max(datedAt, v.headDatedAt), isChild)
+	v.overtakenAt, v.regressedHead = 0, duty.Root{}
+	v.setOptimistic(event.IsOptimistic, 0)
 	s.applyHeadRoots(v, &head, datedAt, fromEvent)
 }
 
@@ -71,7 +72,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event) {
 			other.missedBlock = datedBlock{}
 		}
 	}
-	v.reorg = datedBlock{head.Block, s.now}
+	v.reorg, v.overtakenAt = datedBlock{head.Block, s.now}, 0
 	s.moveHead(v, head, true, s.now, false)
 	v.setOptimistic(event.IsOptimistic, 0)
 	s.applyHeadRoots(v, &head, s.now, fromEvent)
@@ -92,6 +93,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
 	if sentAt >= v.headerReceivedAt || head != v.head {
 		v.headerReceivedAt = s.now
+	}
+	if header.Slot != v.head.Slot || (header.Block != v.head.Block && !header.Block.IsZero()) {
+		v.overtakenAt = sentAt
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block)
 	v.setOptimistic(header.IsOptimistic, s.now)
@@ -155,7 +159,7 @@ func (s *Views) applyHeadRoots(v *view, head *Head, datedAt clock.Instant, from 
 }
 
 func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, datedAt clock.Instant, from origin) {
-	if root := head.getRoot(s.spec, e.boundary); !root.IsZero() && (v.isNamed || from == fromEvent) {
+	if root := head.getRoot(s.spec, e.boundary); !root.IsZero() && (v.isNamed || from != fromProbe) {
 		s.applyRoot(v, e, root, head.Slot >= s.spec.FirstSlot(e.boundary), datedAt, from)
 	}
 }
@@ -163,15 +167,15 @@ func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, datedAt clock.In
 // applyRoot applies evidence that the upstream held root at datedAt. It is the only place that grants a lease.
 func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, datedAt clock.Instant, from origin) {
 	isWithdrawn := func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root && datedAt < w.until }
-	switch {
+	switch isOutdated := from != fromEvent && datedAt < e.datedAt; { // A stream delivers its events in order.
 	case from != fromEvent && (root == v.regressedHead || slices.ContainsFunc(v.withdrawn, isWithdrawn)):
 		return
-	case root != e.root && (datedAt < e.datedAt || from == fromDuties):
+	case root != e.root && (isOutdated || from < fromProbe):
 		if e.leaseEnd > s.now {
 			s.endLeases(v, s.now)
 		}
 		return
-	case datedAt < e.datedAt:
+	case isOutdated:
 		e.isFinal = e.isFinal || isFinal
 		return
 	case root != e.root:
@@ -179,12 +183,12 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 			s.leaveRoot(v, e, from)
 			s.endLeases(v, datedAt) // The view's other roots can be of the branch that it has left.
 		}
-		e.root, e.isFinal, e.adoptedSlot = root, false, s.slot
+		e.root, e.isFinal, e.adoptedSlot, e.leaseEnd = root, false, s.slot, 0
 	}
 	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
 	e.isFinal = e.isFinal || isFinal
 	e.isReorged = e.isReorged && !e.isFinal
-	e.datedAt, e.leaseEnd = datedAt, datedAt.Add(s.GetLeaseDuration())
+	e.datedAt, e.leaseEnd = max(e.datedAt, datedAt), max(e.leaseEnd, datedAt.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never
 		s.limitPendingVotes(e.boundary, datedAt)

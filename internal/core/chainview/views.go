@@ -41,6 +41,8 @@ type view struct {
 	isNamed bool
 	// headDatedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
 	headDatedAt, headerReceivedAt clock.Instant
+	// overtakenAt is when a probe was sent that has moved the head since the last event, or zero.
+	overtakenAt clock.Instant
 	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
 	formerSlot duty.Slot
 	// reorg is the last chain_reorg. It dates the head event of the same block.
@@ -169,7 +171,7 @@ func (s *Views) NextDeadline() clock.Instant {
 func (s *Views) CheckInvariants() error {
 	for index := range s.views {
 		for _, e := range s.views[index].evidence {
-			if e.leaseEnd != 0 && (e.root.IsZero() || e.datedAt > s.now || e.leaseEnd != e.datedAt.Add(s.GetLeaseDuration())) {
+			if e.leaseEnd != 0 && (e.root.IsZero() || e.datedAt > s.now || e.leaseEnd > e.datedAt.Add(s.GetLeaseDuration())) {
 				return fmt.Errorf("chainview: upstream %d holds root %s of boundary %d until %d, by evidence dated %d, at %d",
 					index, e.root, e.boundary, e.leaseEnd, e.datedAt, s.now)
 			}
