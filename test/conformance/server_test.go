@@ -1,0 +1,128 @@
+package conformance_test
+
+import (
+	"context"
+	"io"
+	"iter"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/internal/httpapi"
+	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// fakeScheduler has a real event log, and answers every query with one attester duty.
+type fakeScheduler struct{ *eventlogtest.Node }
+
+type singleDefinition struct{}
+
+func (singleDefinition) Len() int { return 1 }
+
+func (singleDefinition) At(int) duty.Definition {
+	return duty.Definition{Slot: 100, ValidatorIndex: 7, CommitteeLength: 500, CommitteesAtSlot: 64}
+}
+
+func (fakeScheduler) QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result {
+	return duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definition: singleDefinition{}.At(0)}
+}
+
+func (f fakeScheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, _ duty.PublicKey) duty.Result {
+	return f.QueryDuty(dutyType, slot, 0)
+}
+
+func (fakeScheduler) QueryDuties(duty.Type, duty.Slot) duty.SetResult {
+	return duty.SetResult{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definitions: duty.NewDefinitionList(singleDefinition{})}
+}
+
+func (f fakeScheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, _ string) duty.SetResult {
+	return f.QueryDuties(dutyType, slot)
+}
+
+func (f fakeScheduler) GetStatus() duty.NodeStatus {
+	return duty.NodeStatus{Ready: true, Chain: &f.Spec, Subscribers: f.Log.GetSubscribers()}
+}
+
+func (fakeScheduler) ListValidators() (iter.Seq[duty.ValidatorStatus], error) {
+	status := duty.ValidatorStatus{Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{1}, State: duty.ValidatorActive, ActivationEpoch: new(duty.Epoch(0))}
+	return slices.Values([]duty.ValidatorStatus{status}), nil
+}
+
+func (f fakeScheduler) Subscribe(options duty.SubscribeOptions) (*scheduler.Subscription, error) {
+	cursor, err := f.Log.Subscribe(options)
+	return (*scheduler.Subscription)(cursor), err
+}
+
+// fixture is an HTTP API whose node is in slot 100.
+type fixture struct {
+	httpapi.Options
+	t          *testing.T
+	node       fakeScheduler
+	url        string
+	stopServer func()
+}
+
+func newFixture(t *testing.T) *fixture {
+	node := fakeScheduler{eventlogtest.NewNode(1, &eventlogtest.Archive{})}
+	node.Spec.GenesisTime = time.Now().UTC() // Slot 100 stays open for 20 minutes.
+	node.PublishSlot(100)
+	return &fixture{t: t, node: node, Options: httpapi.Options{
+		Scheduler: node,
+		Metrics:   http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "up 1\n") }),
+		Reload: func(context.Context) (duty.ValidatorChanges, error) {
+			return duty.ValidatorChanges{Added: []duty.Validator{{Index: 7, Cluster: "a"}, {PublicKey: duty.PublicKey{1}}}}, nil
+		},
+	}}
+}
+
+func (f *fixture) startServer() *fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- httpapi.Serve(ctx, listener, f.Options) }()
+	f.url, f.stopServer = "http://"+listener.Addr().String(), sync.OnceFunc(func() {
+		cancel()
+		require.NoError(f.t, <-result)
+	})
+	f.t.Cleanup(f.stopServer)
+	return f
+}
+
+func (f *fixture) newClient() *client.Client {
+	apiClient, err := client.New(f.url, client.Options{})
+	require.NoError(f.t, err)
+	return apiClient
+}
+
+type testResponse struct {
+	code   int
+	header http.Header
+	body   io.Reader
+}
+
+// sendRequest takes headers as alternating names and values. The body stays open until the test ends.
+func (f *fixture) sendRequest(method, target string, headers ...string) testResponse {
+	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+target, nil)
+	require.NoError(f.t, err)
+	for index := 0; index < len(headers); index += 2 {
+		request.Header.Set(headers[index], headers[index+1])
+	}
+	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { response.Body.Close() })
+	return testResponse{response.StatusCode, response.Header, response.Body}
+}
+
+func (f *fixture) readText(reader io.Reader) string {
+	body, err := io.ReadAll(reader)
+	require.NoError(f.t, err)
+	return string(body)
+}
