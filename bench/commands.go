@@ -109,7 +109,9 @@ func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.Vali
 		exitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}), s.Maintain(0)))
 		attesters = append(attesters, rows.Validators)
 	}
-	w.addValues("store_mib", float64(s.GetSize())/(1<<20))
+	var status duty.StoreStatus
+	s.FillStatus(&status)
+	w.addValues("store_mib", float64(status.SizeBytes)/(1<<20))
 	exitOnError(s.Close())
 	return attesters
 }

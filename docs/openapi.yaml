@@ -428,5 +428,7 @@ components:
       type: object
       properties:
         size_bytes: {type: integer, format: int64}
+        free_bytes: {type: integer, format: int64}
+        marker_on_disk: {type: boolean, description: The runtime directory is not on tmpfs.}
         error: {type: string}
         fenced_until: {$ref: "#/components/schemas/Time"}

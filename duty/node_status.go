@@ -81,6 +81,10 @@ type SubscriberStatus struct {
 // StoreStatus describes the durable records.
 type StoreStatus struct {
 	SizeBytes int64 `json:"size_bytes"`
+	// FreeBytes is the free space of the data directory's file system.
+	FreeBytes int64 `json:"free_bytes"`
+	// IsMarkerOnDisk is true if the runtime directory is not on tmpfs, so that a busy disk can delay each firing twice.
+	IsMarkerOnDisk bool `json:"marker_on_disk"`
 	// Error is set while writes fail or a sync is stalled.
 	Error string `json:"error,omitempty"`
 	// FencedUntil is set while duties are reported missed with ReasonHistoryUnknown. All firing resumes then.

@@ -11,15 +11,25 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+func findLastFrame(t *testing.T, dataDir string) (logPath string, offset int64) {
+	paths, err := filepath.Glob(filepath.Join(dataDir, "*.log"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if index := bytes.LastIndex(content, []byte("DUTY")); index >= 0 {
+			logPath, offset = path, int64(index)
+		}
+	}
+	return logPath, offset
+}
+
 func TestReplayReportsACorruptRecordAndDeliversTheOthers(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		const corruptSlot = startSlot + 3
-		logPath := filepath.Join(f.config.DataDir, "0000000002.log")
 		f.startScheduler()
 		f.sleepUntil(corruptSlot, slotDuration/2)
-		content, err := os.ReadFile(logPath)
-		require.NoError(t, err)
-		attesterFrameOffset := int64(bytes.LastIndex(content, []byte("DUTY")))
+		logPath, attesterFrameOffset := findLastFrame(t, f.config.DataDir)
 		f.sleepUntil(corruptSlot+3, 0)
 		f.stopScheduler()
 		logFile, err := os.OpenFile(logPath, os.O_WRONLY, 0)

@@ -15,7 +15,7 @@ import (
 )
 
 // encodedRowSize is the stored size of one row of newRandomRows.
-const encodedRowSize = 63
+const encodedRowSize = 57
 
 // shippedEngine is the production store. Its commit includes the frame's encoding and the rollback marker.
 type shippedEngine struct {
@@ -48,7 +48,7 @@ func (e *shippedEngine) prepareCommit() {
 	previous := e.nextRecord.Rows
 	e.nextRecord.Header.ID.Slot++
 	e.nextRecord.Rows = &record.Rows{Validators: previous.Validators, Clusters: previous.Clusters, Definitions: previous.Definitions}
-	store.PrepareRows(e.nextRecord.Rows)
+	e.PrepareRows(e.nextRecord.Rows)
 	e.maintenanceError = e.Maintain(0)
 }
 

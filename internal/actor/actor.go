@@ -122,7 +122,7 @@ func (a *Actor) Stop() {
 // GetStatus describes the machine and the store as of the last step.
 func (a *Actor) GetStatus() duty.NodeStatus {
 	status := a.machine.GetStatus()
-	status.Store.SizeBytes = a.store.GetSize()
+	a.store.FillStatus(&status.Store)
 	return status
 }
 

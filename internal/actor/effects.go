@@ -3,7 +3,6 @@ package actor
 import (
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/store"
 )
 
 // stepMachine applies input and executes the effects.
@@ -69,7 +68,7 @@ func (a *Actor) encodeRows(rows *record.Rows) {
 	a.runTask(EncodeQueue, func() continuation {
 		defer a.encodeTaskCount.Add(-1)
 		if a.ctx.Err() == nil {
-			store.PrepareRows(rows)
+			a.store.PrepareRows(rows)
 			a.log.PrepareRows(rows)
 		}
 		return nil

@@ -37,7 +37,7 @@ func BenchmarkRead(b *testing.B) {
 			require.NoError(b, err)
 			requireEqual(b, "number of records", len(history.Records), 128)
 		}
-		b.ReportMetric(float64(n.GetSize())/(1<<20), "store-MiB")
+		b.ReportMetric(float64(n.getSize())/(1<<20), "store-MiB")
 	})
 	readSlots := func(b *testing.B, firstSlot duty.Slot, expectedCount int) {
 		for index := duty.Slot(0); b.Loop(); index++ {

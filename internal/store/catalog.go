@@ -3,67 +3,100 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"sync"
 
-	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
 // maxCachedIndexCount bounds the memory of replay to that many indexes of maxFrameCount headers.
 const maxCachedIndexCount = 16
 
-// catalog lists the segments of a data directory for the writer and for concurrent readers.
+// catalog lists the records of a data directory for its writers and for concurrent readers.
 type catalog struct {
-	fileSystem vfs.FileSystem
-	directory  string
+	directory *dataDirectory
+	keyTables keyTableCache
+	pending   pendingOutcomes
 
-	// mutex guards the fields below and those of each segment. It is never held during I/O. The writer reads
-	// segments and summaries without it, because no other goroutine modifies them.
+	// mutex guards the fields below and those of each segment. It is never held during I/O.
 	mutex sync.Mutex
 	// segments is sorted by number.
 	segments []*segment
 	// cachedSegments holds the segments whose index was loaded from disk, oldest first.
 	cachedSegments []*segment
+	// prunedBefore is the slot after the highest one that was pruned.
+	prunedBefore duty.Slot
 }
 
-func (c *catalog) getPath(file fileID) string { return filepath.Join(c.directory, file.getName()) }
-
-// listFiles adds the segments that have a file in the directory.
-func (c *catalog) listFiles() error {
-	entries, err := c.fileSystem.ListDirectory(c.directory)
+// listFiles adds the segments that have a file in the directory, and returns the lists, sets and key tables there.
+func (c *catalog) listFiles() (stateFiles []string, err error) {
+	entries, err := c.directory.listFiles()
 	for _, entry := range entries {
-		if file, isStoreFile := parseFileName(entry.Name); isStoreFile {
+		if file, isSegmentFile := parseFileName(entry.Name); isSegmentFile {
 			c.ensureSegment(file.segmentNumber).fileSizes[file.kind] = entry.Size
+		} else if isStateFile(entry.Name) {
+			stateFiles = append(stateFiles, entry.Name)
 		}
 	}
-	return err
+	return stateFiles, err
 }
 
 func (c *catalog) searchSegments(number uint64) (index int, isFound bool) {
-	return slices.BinarySearchFunc(c.segments, number, func(s *segment, number uint64) int { return cmp.Compare(s.number, number) })
+	return slices.BinarySearchFunc(c.segments, number, func(s *segment, number uint64) int { return cmp.Compare(s.Number, number) })
 }
 
-// ensureSegment returns the segment with number, and adds an empty one if there is none.
+func newSegment(number uint64) *segment {
+	return &segment{SegmentSummary: frame.SegmentSummary{Number: number, Slots: frame.NewEmptySlotRange()}}
+}
+
+// ensureSegment returns the segment with number, and adds an empty one if there is none. Only recovery calls it.
 func (c *catalog) ensureSegment(number uint64) *segment {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	index, isFound := c.searchSegments(number)
 	if !isFound {
-		c.segments = slices.Insert(c.segments, index, &segment{segmentSummary: segmentSummary{number: number, slots: newEmptySlotRange()}})
+		c.segments = slices.Insert(c.segments, index, newSegment(number))
 	}
 	return c.segments[index]
 }
 
-// runLocked runs an update of state that readers share.
-func (c *catalog) runLocked(update func()) {
+// appendSegment adds a segment without files after all others.
+func (c *catalog) appendSegment() *segment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update()
+	added := newSegment(1)
+	if count := len(c.segments); count > 0 {
+		added.Number += c.segments[count-1].Number
+	}
+	added.index, c.segments = &segmentIndex{}, append(c.segments, added)
+	return added
 }
 
+// removeSegment deletes a segment's files. Its number stays in use until they are gone.
+func (c *catalog) removeSegment(removed *segment) error {
+	for kind := range fileKindCount {
+		if err := c.directory.removeFile(fileID{removed.Number, kind}.getName()); err != nil {
+			return err
+		}
+	}
+	c.forgetSegment(removed)
+	return nil
+}
+
+func (c *catalog) forgetSegment(forgotten *segment) {
+	c.runLocked(func() {
+		c.segments = slices.DeleteFunc(c.segments, func(candidate *segment) bool { return candidate == forgotten })
+	})
+}
+
+// runLocked runs an access to state that several goroutines share.
+func (c *catalog) runLocked(access func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	access()
+}
+
+// selectSegments calls isSelected with the mutex held.
 func (c *catalog) selectSegments(isSelected func(*segment) bool) (selected []*segment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -73,6 +106,18 @@ func (c *catalog) selectSegments(isSelected func(*segment) bool) (selected []*se
 		}
 	}
 	return selected
+}
+
+// getContents returns the union of the contents of the segments that overlap slots.
+func (c *catalog) getContents(slots frame.SlotRange) (contents frame.Contents) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, s := range c.segments {
+		if s.Slots.Overlaps(slots) {
+			contents.IncludeContents(s.Contents)
+		}
+	}
+	return contents
 }
 
 func (c *catalog) getSize() (size int64) {
@@ -85,19 +130,19 @@ func (c *catalog) getSize() (size int64) {
 }
 
 // loadIndex returns a consistent copy of the summary and the index of s, and scans its files if necessary.
-func (c *catalog) loadIndex(s *segment) (segmentSummary, segmentIndex, error) {
+func (c *catalog) loadIndex(s *segment) (frame.SegmentSummary, segmentIndex, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.index == nil {
 		c.mutex.Unlock()
-		index, err := c.scanSegment(s.number)
+		index, err := c.scanSegment(s.Number)
 		c.mutex.Lock()
 		if err != nil {
-			return segmentSummary{}, segmentIndex{}, err
+			return frame.SegmentSummary{}, segmentIndex{}, err
 		}
 		c.cacheIndex(s, &index)
 	}
-	return s.segmentSummary, *s.index, nil
+	return s.SegmentSummary, *s.index, nil
 }
 
 func (c *catalog) cacheIndex(s *segment, index *segmentIndex) {
@@ -111,32 +156,23 @@ func (c *catalog) cacheIndex(s *segment, index *segmentIndex) {
 	s.index, c.cachedSegments = index, append(c.cachedSegments, s)
 }
 
-// scanSegment scans the outcomes first, so that it sees the commit of each one also while a node is writing.
+// scanSegment returns the frames of a segment without those whose rows a crash tore. It scans the outcomes first, so
+// that it sees the commit of each one also while release 0.1.0 is writing.
 func (c *catalog) scanSegment(number uint64) (index segmentIndex, err error) {
 	for _, kind := range []fileKind{outcomeFile, logFile} {
-		file := fileID{number, kind}
-		if index[kind], err = c.scanFile(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return index, fmt.Errorf("%s: %w", file.getName(), err)
+		err := c.directory.readFile(fileID{number, kind}.getName(), func(reader *fileReader) error {
+			headers, err := reader.scanHeaders()
+			for position, header := range headers {
+				canBeTorn := position == len(headers)-1 || (kind == outcomeFile && header.RowsLength > 0)
+				if !canBeTorn || reader.isComplete(&header, kind) {
+					index[kind] = append(index[kind], header)
+				}
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return index, err
 		}
 	}
 	return index, nil
-}
-
-// scanFile returns the frames of file without those whose rows a crash tore.
-func (c *catalog) scanFile(file fileID) ([]frameHeader, error) {
-	reader, err := openFrameReader(c.fileSystem, c.getPath(file))
-	if err != nil {
-		return nil, err
-	}
-	defer reader.Close()
-	headers, err := reader.scanHeaders()
-	if len(headers) == 0 {
-		return nil, cmp.Or(reader.readErr, err)
-	}
-	lastOffset := headers[len(headers)-1].offset
-	headers = slices.DeleteFunc(headers, func(header frameHeader) bool {
-		canBeTorn := header.offset == lastOffset || (file.kind == outcomeFile && header.rowsLength > 0)
-		return canBeTorn && !reader.isComplete(&header)
-	})
-	return headers, reader.readErr
 }

@@ -7,25 +7,26 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 const (
 	clockRecordExtension = ".clock"
-	clockRecordSize      = sha256.Size + 3*8 + checksumSize
+	clockRecordSize      = sha256.Size + 3*8 + codec.ChecksumSize
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
 // unreadable, torn or from another boot.
 func (s *Store) ReadClockRecord() (clockRecord clock.Record) {
 	block, _ := s.clockRecord.readContent(clockRecordSize) // The checksum rejects the result of a failed read.
-	d := newDecoder(block)
+	d := codec.NewBlockDecoder(block)
 	var bootDigest [sha256.Size]byte
-	d.readBytes(bootDigest[:])
-	clockRecord.BootTime = time.UnixMicro(int64(d.readUint64()))
-	if len(d.remaining) > 0 { // A record without these fields is unconfirmed and as old as the boot.
-		clockRecord.ValidAt, clockRecord.IsConfirmed = time.Duration(d.readUint64()), d.readUint64() == 1
+	d.ReadBytes(bootDigest[:])
+	clockRecord.BootTime = time.UnixMicro(int64(d.ReadUint64()))
+	if !d.IsAtEnd() { // A record without these fields is unconfirmed and as old as the boot.
+		clockRecord.ValidAt, clockRecord.IsConfirmed = time.Duration(d.ReadUint64()), d.ReadUint64() == 1
 	}
-	if d.failed || bootDigest != s.clockRecord.bootDigest {
+	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
 	}
 	return clockRecord

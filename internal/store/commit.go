@@ -7,6 +7,9 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/keytable"
 )
 
 // ErrOtherChain means that a commit names another chain than the one that the store is bound to.
@@ -15,102 +18,140 @@ var ErrOtherChain = errors.New("the store belongs to another chain")
 // errUnfenced protects the marker: it cannot advance before the fence, so it would not cover the records.
 var errUnfenced = errors.New("records cannot be committed before the global fence of a history loss")
 
-// Commit makes commit durable with one write and one sync, and then updates the marker. It binds the store to
-// commit.Chain unless that is zero. After an error the content may or may not be stored, and can be committed again.
+// Commit makes commit and the appended outcomes durable with one write and one sync, and then updates the marker.
+// After an error the content may or may not be stored, and can be committed again.
 //
-// The first commit after Open or after an error also syncs the directory, unless Maintain ran in between.
-// After a history loss, records are refused until a global fence is committed with them or before them.
+// The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
+// prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
 func (s *Store) Commit(commit record.Commit) error {
-	chain := cmp.Or(commit.Chain, s.state.chain)
-	if bound := cmp.Or(s.state.chain, chain); bound != chain {
-		return fmt.Errorf("%w: it has genesis validators root %s and genesis time %d, not %s and %d", ErrOtherChain,
-			bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds, chain.GenesisValidatorsRoot, chain.GenesisUnixSeconds)
-	}
-	if s.state.needsFence && len(commit.Records) > 0 && !hasGlobalFence(commit.Fences) {
-		return errUnfenced
-	}
-	commit.Chain = chain
-	header, err := s.writeCommit(&commit)
-	if err != nil {
-		return fmt.Errorf("commit records: %w", err)
-	}
-	number := s.active.segment.number
-	if !s.state.needsFence {
-		durable := position{s.state.storeID, number, header.segmentID, header.getEndOffset()}
-		if err := s.markers.visitFiles(func(file *markerFile) error { return file.writeMarker(durable) }); err != nil {
+	return s.runWriter(func() error {
+		if err := s.selectChain(&commit); err != nil {
 			return err
 		}
+		if s.state.NeedsFence && len(commit.Records) > 0 && !coversHistoryLoss(commit.Fences) {
+			return errUnfenced
+		}
+		if err := s.writeCommit(&commit); err != nil {
+			return fmt.Errorf("commit records: %w", err)
+		}
+		number, isMarked := s.active.segment.Number, true
+		var err error
+		if !s.state.NeedsFence {
+			isMarked, err = s.markers.advancePosition(position{s.state.StoreID, number, s.active.fileID, s.active.length}, commit.MarkerGeneration, commit.Uptime)
+		}
+		if isMarked {
+			s.catalog.runLocked(func() { s.shared.firstRequiredSegment = number })
+		}
+		return err
+	})
+}
+
+// selectChain sets commit.Chain to the chain that the store has after the commit.
+func (s *Store) selectChain(commit *record.Commit) error {
+	commit.Chain = cmp.Or(commit.Chain, s.state.Chain)
+	switch bound := cmp.Or(s.state.Chain, commit.Chain); {
+	case bound == commit.Chain:
+		return nil
+	case commit.Rebinds:
+		return s.dropHistory()
+	default:
+		return fmt.Errorf("%w: it has genesis validators root %s and genesis time %d, not %s and %d", ErrOtherChain,
+			bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds, commit.Chain.GenesisValidatorsRoot, commit.Chain.GenesisUnixSeconds)
 	}
-	s.firstRequiredSegment = number
+}
+
+// dropHistory continues as a wiped store. The next checkpoint lists the earlier segments as empty, so Maintain deletes them.
+func (s *Store) dropHistory() error {
+	err := s.closeActiveLog()
+	s.state, s.unsyncedTailRecords = frame.State{StoreID: s.directory.fileSystem.GenerateID(), NeedsFence: true}, nil
+	s.catalog.pending.dropAll(s.state.StoreID)
+	s.catalog.runLocked(func() {
+		s.catalog.prunedBefore = 0
+		for _, dropped := range s.catalog.segments {
+			dropped.Slots, dropped.Contents = frame.NewEmptySlotRange(), frame.Contents{}
+		}
+	})
+	return err
+}
+
+func (s *Store) writeCommit(commit *record.Commit) error {
+	records, outcomes := slices.Concat(s.unsyncedTailRecords, commit.Records), s.catalog.pending.mergeWith(commit.Outcomes)
+	if err := s.ensureActiveLog(); err != nil {
+		return err
+	}
+	metadata, encoded := s.encodeCommit(commit, records, outcomes)
+	if encoded.header.GetEndOffset() > s.active.size && s.active.length > 0 && s.takeNextLog() {
+		metadata, encoded = s.encodeCommit(commit, records, outcomes)
+	}
+	active := s.active.segment
+	// The frame can be read from the file even if its write or its sync fails.
+	s.catalog.runLocked(func() {
+		active.Slots.IncludeRange(encoded.header.Slots)
+		active.Contents.IncludeContents(metadata.Contents)
+		s.shared.committedFiles = slices.Compact(slices.Sorted(slices.Values(append(listReferencedFiles(&metadata.Changes), s.shared.committedFiles...))))
+	})
+	err := s.active.writeFrame(encoded)
+	if err == nil {
+		err = s.syncLog(s.active)
+	}
+	if err != nil {
+		return errors.Join(err, s.closeFailedLog(err))
+	}
+	replacesImport := commit.List != 0 && s.state.ListOrigin != stored.ListLoaded
+	applyCommit(&s.state, active.Number, metadata)
+	s.unsyncedTailRecords = nil
+	s.catalog.runLocked(func() {
+		active.index[logFile] = append(active.index[logFile], encoded.header)
+		active.FileID, active.DurableLength, active.fileSizes[logFile] = s.active.fileID, s.active.length, s.active.size
+		s.shared.active, s.shared.committedFiles = active, listReferencedFiles(&s.state.Changes)
+		s.shared.hasImportedFiles = s.shared.hasImportedFiles || replacesImport
+	})
+	s.catalog.pending.removeCommitted(outcomes)
 	return nil
 }
 
-func (s *Store) writeCommit(commit *record.Commit) (frameHeader, error) {
-	log, err := s.ensureActiveFile(logFile)
-	if err != nil {
-		return frameHeader{}, err
-	}
-	active := s.active.segment
-	metadata := frameMetadata{fences: commit.Fences}
-	if !s.active.hasCheckpoint() || commit.Chain != s.state.chain {
-		metadata.checkpoint = s.newCheckpoint(commit.Chain)
-	}
-	header, err := log.writeFrame(&metadata, slices.Concat(s.carriedRecords, commit.Records))
-	if err != nil {
-		return header, errors.Join(err, s.abandonLog(s.active))
-	}
-	// The frame can be read from the file even if its sync fails.
-	s.catalog.runLocked(func() { active.slots.includeRange(header.slots) })
-	if err := s.syncActiveLog(); err != nil {
-		return header, err
-	}
-	s.indexFrame(logFile, header)
-	s.carriedRecords = nil
-	s.state.applyCommit(active.number, &metadata)
-	if len(commit.Records) > 0 {
-		s.intervalVolume += header.getEndOffset() - header.offset
-	}
-	return header, nil
+// encodeCommit encodes a frame for the active log.
+func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.Record) (*frame.Metadata, *encodedFrame) {
+	metadata := &frame.Metadata{Changes: frame.Changes{Fences: commit.Fences, Locks: commit.Locks, List: commit.List, Earliest: commit.Earliest}}
+	var tables keytable.Stack
+	var pinnedIDs []uint64
+	s.catalog.runLocked(func() {
+		// SaveState deletes no key table that a segment lists, so these outlive their replacement.
+		tables = s.catalog.keyTables.getCurrent()
+		s.active.segment.Contents.IncludeContents(frame.Contents{KeyTables: tables.ListIDs()})
+		pinnedIDs = s.active.segment.Contents.KeyTables
+		if s.active.length == 0 || commit.Chain != s.state.Chain {
+			metadata.Checkpoint = s.newCheckpoint(commit.Chain)
+		}
+	})
+	return metadata, s.active.encodeFrame(metadata, records, outcomes, func(rows *record.Rows) frame.EncodedRows {
+		prepared := getPreparedRows(rows, tables)
+		if slices.ContainsFunc(prepared.GetContents().KeyTables, func(id uint64) bool { return !slices.Contains(pinnedIDs, id) }) {
+			return frame.EncodeRows(rows, tables)
+		}
+		return prepared
+	})
 }
 
-func (s *Store) newCheckpoint(chain record.ChainID) *checkpoint {
-	c := &checkpoint{storeState: s.state}
-	c.chain = chain
+// newCheckpoint runs with the mutex of the catalog.
+func (s *Store) newCheckpoint(chain record.ChainID) *frame.Checkpoint {
+	c := &frame.Checkpoint{State: s.state, PrunedBefore: s.catalog.prunedBefore}
+	c.Chain = chain
 	for _, earlier := range s.catalog.segments {
-		if earlier.number < s.active.segment.number {
-			c.earlierSegments = append(c.earlierSegments, earlier.segmentSummary)
+		if earlier.Number < s.active.segment.Number {
+			c.EarlierSegments = append(c.EarlierSegments, earlier.SegmentSummary)
 		}
 	}
 	return c
 }
 
-// AppendOutcomes stores final headers without a sync, in a file that no commit syncs. A record with nil Rows keeps
-// its committed rows. After an error the same outcomes can be appended again.
-func (s *Store) AppendOutcomes(outcomes []record.Record) error {
-	if len(outcomes) == 0 {
-		return nil
+// PrepareRows encodes rows ahead of time, so that Commit only writes them. rows can be nil.
+func (s *Store) PrepareRows(rows *record.Rows) {
+	if rows != nil {
+		getPreparedRows(rows, s.catalog.keyTables.getCurrent())
 	}
-	file, err := s.ensureActiveFile(outcomeFile)
-	if err != nil {
-		return fmt.Errorf("create outcome file: %w", err)
-	}
-	header, err := file.writeFrame(&frameMetadata{}, outcomes)
-	if err != nil {
-		return fmt.Errorf("append outcomes: %w", err)
-	}
-	s.indexFrame(outcomeFile, header)
-	return nil
 }
 
-// indexFrame makes a frame of the active segment visible to readers.
-func (s *Store) indexFrame(kind fileKind, header frameHeader) {
-	active := s.active.segment
-	s.catalog.runLocked(func() {
-		active.index[kind] = append(active.index[kind], header)
-		active.slots.includeRange(header.slots)
-		active.fileSizes[kind] = s.active.files[kind].size
-		if kind == logFile {
-			active.id, active.durableLength = header.segmentID, header.getEndOffset()
-		}
-	})
+func getPreparedRows(rows *record.Rows, tables keytable.Stack) frame.EncodedRows {
+	return rows.StoreEncoding.GetBytes(func() []byte { return frame.EncodeRows(rows, tables) })
 }

@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -32,6 +33,10 @@ type crashModel struct {
 	isLossPossible bool
 	backups        []memfs.Snapshot
 	counts         map[string]int
+	savedState     stored.State
+	// possibleListSizes holds the size of the last acknowledged list, if hasList, and of those attempted since.
+	possibleListSizes []int
+	hasList           bool
 }
 
 // TestRandomCrashes checks that a start without a reported loss has every acknowledged commit and fence, and that
@@ -66,7 +71,7 @@ func (m *crashModel) injectFault(operation memfs.Operation, path string) error {
 	case 0:
 		panic(simulatedCrash{})
 	case 1, 2:
-		m.isLossPossible = m.isLossPossible || (operation == memfs.Write && path == m.markers[0].path)
+		m.isLossPossible = m.isLossPossible || (operation == memfs.Write && path == m.markers.files[0].path)
 		return syscall.EIO
 	}
 	return nil
@@ -83,10 +88,21 @@ func (m *crashModel) runSlot() (isCrashed bool) {
 	if m.needsFence {
 		commit.Fences = newFenceCommit(m.slot).Fences
 	}
+	if m.slot%8 == 1 {
+		m.savedState = newState(m.t, 2+m.random.IntN(3))
+	}
+	result := m.SaveState(m.savedState)
+	if commit.List = result.ListID; commit.List != 0 {
+		m.possibleListSizes = append(m.possibleListSizes, result.List.Registry.GetValidatorCount())
+	}
 	for m.Commit(commit) != nil {
 		m.counts["failed commits"]++
 	}
+	if commit.List != 0 {
+		m.possibleListSizes, m.hasList = []int{result.List.Registry.GetValidatorCount()}, true
+	}
 	if m.needsFence {
+		m.hasList = commit.List != 0
 		m.acknowledgedSlots, m.fenceSlot = nil, m.slot
 	}
 	m.acknowledgedSlots, m.needsFence, m.isLossPossible = append(m.acknowledgedSlots, m.slot), false, false
@@ -109,6 +125,7 @@ func (m *crashModel) restartProcess() {
 		m.isLossPossible = true
 	}
 	m.openStore()
+	start := m.loadStart()
 	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot(), FromEpoch: duty.Epoch(m.getFromSlot() / testSlotsPerEpoch)})
 	if m.options.TrustStore {
 		require.NoError(m.t, err)
@@ -121,6 +138,9 @@ func (m *crashModel) restartProcess() {
 	// No backup is restored with TrustStore, so acknowledged commits must survive whatever the start reports.
 	if !m.needsFence || m.options.TrustStore {
 		m.requireAcknowledgedCommits(history)
+		if m.hasList && (start.ListOrigin != stored.ListLoaded || !slices.Contains(m.possibleListSizes, start.List.Registry.GetValidatorCount())) {
+			m.t.Fatalf("slot %d: the list has origin %d, expected one with a size in %v", m.slot, start.ListOrigin, m.possibleListSizes)
+		}
 	}
 }
 
@@ -129,7 +149,7 @@ func (m *crashModel) requireAcknowledgedCommits(history record.History) {
 		if slot < m.getFromSlot() {
 			continue
 		}
-		index := slices.IndexFunc(history.Records, func(stored record.Record) bool { return stored.Header.Slot == slot })
+		index := slices.IndexFunc(history.Records, func(r record.Record) bool { return r.Header.Slot == slot })
 		if index < 0 {
 			m.t.Fatalf("slot %d: the acknowledged commit of slot %d is missing", m.slot, slot)
 		}

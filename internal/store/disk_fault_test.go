@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -82,7 +84,7 @@ func TestStoreOpensOnAFullDiskAndResumes(t *testing.T) {
 	n.requireCompleteHistory(expected)
 	retried := newRecord(2, duty.Attester, newRows(2, 2))
 	for range 20 {
-		for _, err := range []error{n.Commit(newCommit(retried)), n.AppendOutcomes([]record.Record{retried}), n.Maintain(0)} {
+		for _, err := range []error{n.Commit(newCommit(retried)), n.AppendOutcomes([]record.Record{retried})} {
 			if !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("error = %v, expected ENOSPC", err)
 			}
@@ -90,21 +92,21 @@ func TestStoreOpensOnAFullDiskAndResumes(t *testing.T) {
 	}
 	setFaults(`{}`)
 	expected = append(expected, n.fireRecord(retried))
-	requireEqual(t, "segment number of the third process", n.active.segment.number, 3)
+	requireEqual(t, "segment number of the third process", n.active.segment.Number, 3)
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
 }
 
 func TestPruningFreesAFullDisk(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	n.fireSlots(1, 50)
+	n.fireSlots(1, 150)
 	n.reopenStore()
-	n.fireSlots(51, 51)
+	n.fireSlots(151, 151)
 	n.failOperation(memfs.OpenWriter, syscall.ENOSPC)
 	n.reopenStore()
-	size := n.GetSize()
-	if err := n.Maintain(51); !errors.Is(err, syscall.ENOSPC) || n.GetSize() > size/10 {
-		t.Fatalf("Maintain = %v and changed the size from %d to %d", err, size, n.GetSize())
+	size := n.getSize()
+	if err := n.Maintain(151); err != nil || n.getSize() > size/10 {
+		t.Fatalf("Maintain = %v and changed the size from %d to %d", err, size, n.getSize())
 	}
 }
 
@@ -154,7 +156,7 @@ func requireRecreatedDirectory(t *testing.T, n *testNode) {
 	requireErrorText(t, Init(n.options), "locked")
 	n.reopenStore()
 	events, err := n.loadEvents(0)
-	requireErrorText(t, err, errCorrupt.Error())
+	requireErrorText(t, err, codec.ErrCorrupt.Error())
 	requireEqual(t, "history", events, expected)
 }
 
@@ -172,7 +174,7 @@ func TestCorruptionAtEveryPositionIsDetected(t *testing.T) {
 			expected = append(expected, n.fireSlots(4, 6)...)
 			snapshot := n.disk.TakeSnapshot(testDataDir)
 			for fileName, content := range snapshot {
-				for offset := range content {
+				for offset := range len(bytes.TrimRight(content, "\x00")) {
 					snapshot[fileName] = corrupt(slices.Clone(content), offset)
 					n.disk.RestoreSnapshot(testDataDir, snapshot)
 					n.reopenStore()
@@ -206,11 +208,12 @@ func requireOriginalContent(t *testing.T, events, fired []duty.Event) {
 func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	expected := n.fireSlots(1, 1)
-	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.durableLength)
+	require.NoError(t, n.Commit(newCommit()))
+	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.DurableLength)
 	require.NoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
-	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.number, logFile}.getName()
+	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.Number, logFile}.getName()
 	n.options.TrustStore = true
-	for length := len(snapshot[logName]) - 1; length > start; length-- {
+	for length := int(n.active.length) - 1; length > start; length-- {
 		snapshot[logName] = snapshot[logName][:length]
 		n.disk.RestoreSnapshot(testDataDir, snapshot)
 		n.disk.RestoreSnapshot(testRuntimeDir, markerFiles)

@@ -1,43 +1,74 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"math"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
-// Filter selects duty events and their rows. The zero value selects everything.
+// Filter selects duty events and their rows. The zero value selects everything, and each field narrows the selection.
 // An event whose validators are unknown passes Cluster and Validator only if Slot is set.
 type Filter struct {
-	Slot    *duty.Slot
-	Type    *duty.Type
+	// FromSlot and ToSlot are inclusive.
+	Slot, FromSlot, ToSlot *duty.Slot
+
+	Epoch *duty.Epoch
+	Type  *duty.Type
+	// Status is the stored status: duty.Fired, duty.Missed or duty.Unconfirmed.
+	Status *duty.Status
+	// Cluster is an error unless a record or a key table has it.
 	Cluster string
 	// Validator selects by PublicKey if that is set, otherwise by Index. Its Cluster is ignored.
-	// A public key is an error unless some stored definition has it.
+	// A public key is an error unless a definition or a key table has it.
 	Validator *duty.Validator
 }
 
-func (f *Filter) getSlots() slotRange {
-	if f.Slot == nil {
-		return slotRange{0, math.MaxUint64}
+// ParseStatus parses the value of Filter.Status.
+func ParseStatus(text string) (duty.Status, error) {
+	if status := duty.Status(text); status == duty.Fired || status == duty.Missed || status == duty.Unconfirmed {
+		return status, nil
 	}
-	return slotRange{*f.Slot, *f.Slot}
+	return "", errors.New("expected fired, missed or unconfirmed")
+}
+
+func (f *Filter) getSlots() (frame.SlotRange, error) {
+	slots := frame.SlotRange{Last: math.MaxUint64}
+	if f.FromSlot != nil {
+		slots.First = *f.FromSlot
+	}
+	if f.ToSlot != nil {
+		slots.Last = *f.ToSlot
+	}
+	if slots.IsEmpty() {
+		return slots, fmt.Errorf("from-slot %d is after to-slot %d", slots.First, slots.Last)
+	}
+	if f.Slot != nil {
+		slots = slots.IntersectRange(frame.SlotRange{First: *f.Slot, Last: *f.Slot})
+	}
+	return slots, nil
+}
+
+func (f *Filter) matchesKind(dutyType duty.Type, status duty.Status) bool {
+	return (f.Type == nil || *f.Type == dutyType) && (f.Status == nil || *f.Status == status)
 }
 
 func (f *Filter) matchesHeader(header *duty.Event) bool {
-	return header.Kind == duty.DutyEvent && (f.Type == nil || *f.Type == header.Type)
+	return header.Kind == duty.DutyEvent && f.matchesKind(header.Type, header.Status) && (f.Epoch == nil || *f.Epoch == header.Epoch)
+}
+
+// getEventMask returns the bits of frame.Contents that a matching event can have.
+func (f *Filter) getEventMask() (mask uint64) {
+	for dutyType := range duty.TypeCount {
+		for _, status := range [...]duty.Status{duty.Fired, duty.Missed, duty.Unconfirmed} {
+			if f.matchesKind(dutyType, status) {
+				mask |= frame.GetEventBit(dutyType, status)
+			}
+		}
+	}
+	return mask
 }
 
 func (f *Filter) matchesAllRows() bool { return f.Cluster == "" && f.Validator == nil }
-
-// findRows returns the indexes of the rows that match Cluster and Validator.Index.
-func (f *Filter) findRows(rows *record.Rows) (rowIndexes []int) {
-	clusterKey := record.NewClusterKey(f.Cluster)
-	for index, validator := range rows.Validators {
-		if (f.Cluster == "" || rows.Clusters[index] == clusterKey) && (f.Validator == nil || f.Validator.Index == validator) {
-			rowIndexes = append(rowIndexes, index)
-		}
-	}
-	return rowIndexes
-}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha512"
 	"encoding/binary"
 	"iter"
+	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -182,4 +185,23 @@ func (n *testNode) failOperation(failing memfs.Operation, err error) {
 		}
 		return nil
 	})
+}
+
+func (n *testNode) getSize() int64 {
+	var status duty.StoreStatus
+	n.FillStatus(&status)
+	return status.SizeBytes
+}
+
+// traceCalls returns the writes and syncs of run, each with the extension or the name of its file.
+func (n *testNode) traceCalls(run func()) (calls []string) {
+	n.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if name, isTraced := map[memfs.Operation]string{memfs.Write: "write ", memfs.Sync: "sync ", memfs.Read: "read "}[operation]; isTraced {
+			calls = append(calls, name+cmp.Or(filepath.Ext(path), filepath.Base(path)))
+		}
+		return nil
+	})
+	defer n.disk.SetHook(nil)
+	run()
+	return slices.Compact(calls)
 }

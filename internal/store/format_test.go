@@ -1,22 +1,27 @@
 package store
 
 import (
+	"crypto/sha256"
 	"errors"
 	"flag"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/frame"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
 
-const goldenDirectory = "testdata/format-1"
-
-var rewriteGolden = flag.Bool("rewrite", false, "write "+goldenDirectory+", which must not exist")
+var rewriteGolden = flag.Bool("rewrite", false, "write testdata/format-2, which must not exist")
 
 // writeSampleStore stores every kind of content in several segments, and returns the events in ID order.
 func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) {
@@ -30,6 +35,9 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 	unconfirmed, voided := newRecord(4, duty.Proposer, newRows(4, 1)), newRecord(4, duty.Attester, newRows(4, 2))
 	require.NoError(n.t, n.Commit(newCommit(unconfirmed, voided)))
 	n.reopenStore()
+	if start := n.loadStart(); start.List.Registry != nil {
+		require.NoError(n.t, n.SaveState(start.State).Err)
+	}
 	voided.Header.Status, voided.Header.Reason, voided.Header.Voided, voided.Header.Late = duty.Missed, duty.ReasonReorg, true, true
 	unresolved, missed := newMissedRecord(5, duty.Proposer, nil), newMissedRecord(5, duty.Attester, newRows(5, 4))
 	require.NoError(n.t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes([]record.Record{{Header: voided.Header}, unresolved, missed})))
@@ -39,71 +47,70 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 	return events, fences
 }
 
-func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
+// openGoldenStore checks that a copy of directory has the content of writeSampleStore, and returns it.
+func openGoldenStore(t *testing.T, directory string) (*testNode, []duty.Event) {
 	n := newDiskNode(t)
 	expectedEvents, expectedFences := writeSampleStore(n)
-	if *rewriteGolden {
-		require.NoError(t, os.CopyFS(goldenDirectory, os.DirFS(n.options.DataDir)))
-	}
 	n.options.DataDir, n.options.TrustStore = t.TempDir(), true
-	require.NoError(t, os.CopyFS(n.options.DataDir, os.DirFS(goldenDirectory)))
+	require.NoError(t, os.CopyFS(n.options.DataDir, os.DirFS(directory)))
 	n.reopenStore()
 	n.requireCompleteHistory(expectedEvents)
-	requireEqual(t, "chain", n.GetChain(), newTestChain())
-	history, err := n.LoadHistory(record.HistoryRequest{})
-	require.NoError(t, err)
-	requireEqual(t, "fences", history.Fences, expectedFences)
-	events, err := collectEvents(ReadRecords(goldenDirectory, Filter{}))
+	start := n.loadStart()
+	requireEqual(t, "chain and fences", []any{start.Chain, start.Fences}, []any{newTestChain(), expectedFences})
+	events, err := collectEvents(ReadRecords(directory, Filter{}))
 	require.NoError(t, err)
 	requireEqual(t, "ReadRecords", events, expectedEvents)
+	return n, expectedEvents
+}
+
+func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
+	n, expected := openGoldenStore(t, "testdata/format-1")
+	requireEqual(t, "list origin without a list record", n.loadStart().ListOrigin, stored.ListUnknown)
+	require.NoError(t, n.listRecord.overwriteContent(codec.AppendUint64s(nil, 2, 0, 10)))
+	for slot := range duty.Slot(2) { // The list record counts until a list is committed.
+		start := n.loadStart()
+		requireEqual(t, "imported list", []any{start.ListOrigin, start.ImportedNames}, []any{stored.ListImported, dutyset.ListDigest{0, 10}})
+		expected = append(expected, n.fireSlots(6+slot, 6+slot)...)
+		n.reopenStore()
+	}
+	n.commitState(newState(t, 2))
+	require.NoError(t, n.Maintain(0))
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+	_, err := os.Stat(n.listRecord.path)
+	requireEqual(t, "list is committed and its record deleted", []any{n.loadStart().ListOrigin, errors.Is(err, fs.ErrNotExist)}, []any{stored.ListLoaded, true})
+}
+
+func TestStoreOfFormatVersion2OpensWhole(t *testing.T) {
+	const directory = "testdata/format-2"
+	state := newState(t, 3)
+	lock := record.Lock{LockID: record.LockID{Set: sha256.Sum256(state.Sets[0].Duties.Encode()), Offset: time.Second}, IsConfirmed: true}
+	if *rewriteGolden {
+		n := newDiskNode(t)
+		n.commitState(state)
+		require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{lock}}))
+		writeSampleStore(n)
+		require.NoError(t, os.CopyFS(directory, os.DirFS(n.options.DataDir)))
+	}
+	n, _ := openGoldenStore(t, directory)
+	start := n.loadStart()
+	requireSameState(t, start.State, state)
+	requireEqual(t, "locks", start.Locks, []stored.LoadedLock{{Lock: lock, Duties: start.Sets[0].Duties}})
 }
 
 func TestNewerFormatVersionIsRefused(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	require.NoError(t, n.Close())
-	header := appendFrameHeader(nil, &frameHeader{})
-	header[len(frameMagic)]++
-	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": appendChecksum(header[:frameHeaderSize-checksumSize], 0)})
+	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": frame.AppendHeader(nil, &frame.Header{Version: frame.Version + 1})})
 	_, err := Open(t.Context(), n.options)
-	requireErrorText(t, err, "needs a newer dutyd: its format version is 2")
+	requireErrorText(t, err, "needs a newer dutyd: its format version is 3")
 	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 	requireErrorText(t, err, "needs a newer dutyd")
 }
 
-// FuzzDecodeBlock gives the decoders content with a valid checksum. What they accept must survive a round trip.
-func FuzzDecodeBlock(f *testing.F) {
-	validatorBlock, definitionBlock := getRowBlocks(newRows(1, 2))
-	metadata := frameMetadata{&checkpoint{earlierSegments: []segmentSummary{{number: 1}}}, newFenceCommit(1, 2).Fences,
-		[]storedEvent{{header: newRecord(1, duty.Attester, nil).Header}}}
-	for _, block := range [][]byte{validatorBlock, definitionBlock, appendMetadata(nil, &metadata)} {
-		f.Add(block[:len(block)-checksumSize])
-	}
-	f.Fuzz(func(t *testing.T, content []byte) {
-		block := appendChecksum(slices.Clone(content), 0)
-		if metadata, err := decodeMetadata(block); err == nil {
-			decoded, err := decodeMetadata(appendMetadata(nil, &metadata))
-			require.NoError(t, err)
-			requireEqual(t, "metadata", decoded, metadata)
-		}
-		rows, err := decodeValidatorBlock(block)
-		if err != nil {
-			rows = newRows(1, 2)
-			if rows.Definitions, err = decodeDefinitionBlock(block, rows.Validators); err != nil {
-				return
-			}
-		}
-		validatorBlock, definitionBlock := getRowBlocks(rows)
-		decoded, err := decodeValidatorBlock(validatorBlock)
-		require.NoError(t, err)
-		decoded.Definitions, err = decodeDefinitionBlock(definitionBlock, decoded.Validators)
-		require.NoError(t, err)
-		requireEqual(t, "rows", []any{decoded.Validators, decoded.Clusters, decoded.Definitions}, []any{rows.Validators, rows.Clusters, rows.Definitions})
-	})
-}
-
 // FuzzOpenSegment checks that no content of a segment prevents a node from starting and committing.
 func FuzzOpenSegment(f *testing.F) {
-	paths, err := filepath.Glob(filepath.Join(goldenDirectory, "*"))
+	paths, err := filepath.Glob("testdata/format-*/*")
 	require.NoError(f, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
@@ -112,13 +119,14 @@ func FuzzOpenSegment(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, log, outcomes []byte) {
 		disk := memfs.New(1)
-		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000002.log": log, "0000000002.outcomes": outcomes})
+		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000002.log": log, "0000000002.outcomes": outcomes, pendingOutcomesName: outcomes, getManifestName(0): outcomes})
 		opened, err := Open(t.Context(), Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk})
-		if errors.Is(err, ErrNewerFormat) {
+		if errors.Is(err, frame.ErrNewerFormat) {
 			return
 		}
 		require.NoError(t, err)
-		require.NoError(t, opened.Commit(newFenceCommit(1)))
+		_, err = opened.Load(t.Context())
+		require.NoError(t, errors.Join(err, opened.Commit(newFenceCommit(1))))
 		_, err = opened.LoadHistory(record.HistoryRequest{})
 		require.NoError(t, errors.Join(err, opened.Close()))
 	})

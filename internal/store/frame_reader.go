@@ -3,86 +3,38 @@ package store
 import (
 	"bytes"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 
-	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
-	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/format1"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
-// frameReader reads the frames of one file. A failed read looks like corruption to its methods, so a caller must
-// check readErr before it uses their results.
-type frameReader struct {
-	vfs.Reader
-	size    int64
-	readErr error
+func (r *fileReader) readHeader(offset int64) (frame.Header, error) {
+	return frame.DecodeHeader(r.readBytes(offset, frame.HeaderSize), offset)
 }
 
-// readAt returns the number of bytes read, and records each error but the end of the file.
-func (r *frameReader) readAt(buffer []byte, offset int64) int {
-	length, err := r.ReadAt(buffer, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		r.readErr = err
+func (r *fileReader) readMetadata(header *frame.Header, kind fileKind) (frame.Metadata, error) {
+	block := r.readBytes(header.Offset+frame.HeaderSize, int64(header.MetadataLength))
+	if header.Version == 1 {
+		return format1.DecodeMetadata(block, kind == outcomeFile)
 	}
-	return length
+	return frame.DecodeMetadata(block)
 }
 
-// openFrameReader reports a missing file as both errCorrupt and fs.ErrNotExist.
-func openFrameReader(fileSystem vfs.FileSystem, path string) (*frameReader, error) {
-	reader, err := fileSystem.OpenReader(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", errCorrupt, fs.ErrNotExist)
-	}
-	if err != nil {
-		return nil, err
-	}
-	size, err := reader.GetSize()
-	if err != nil {
-		return nil, errors.Join(err, reader.Close())
-	}
-	return &frameReader{Reader: reader, size: size}, nil
+func (r *fileReader) readValidatorBlock(location frame.RowsLocation) []byte {
+	return r.readBytes(location.Offset, location.ValidatorLength)
 }
 
-// readBytes returns nil, which no decoder accepts, if the range is outside the file or unreadable.
-func (r *frameReader) readBytes(offset, length int64) []byte {
-	if offset < 0 || length < 0 || length > r.size-offset {
-		return nil
-	}
-	content := make([]byte, length)
-	if r.readAt(content, offset) < len(content) {
-		return nil
-	}
-	return content
-}
-
-func (r *frameReader) readHeader(offset int64) (frameHeader, error) {
-	return decodeFrameHeader(r.readBytes(offset, frameHeaderSize), offset)
-}
-
-func (r *frameReader) readMetadata(header *frameHeader) (frameMetadata, error) {
-	return decodeMetadata(r.readBytes(header.offset+frameHeaderSize, int64(header.metadataLength)))
-}
-
-func (r *frameReader) readValidators(location rowsLocation) (*record.Rows, error) {
-	return decodeValidatorBlock(r.readBytes(location.offset, location.validatorLength))
-}
-
-func (r *frameReader) readDefinitions(location rowsLocation, validators []duty.ValidatorIndex) ([]duty.Definition, error) {
-	return decodeDefinitionBlock(r.readDefinitionBlock(location), validators)
-}
-
-func (r *frameReader) readDefinitionBlock(location rowsLocation) []byte {
-	return r.readBytes(location.offset+location.validatorLength, location.definitionLength)
+func (r *fileReader) readDetailBlock(location frame.RowsLocation) []byte {
+	return r.readBytes(location.Offset+location.ValidatorLength, location.DetailLength)
 }
 
 // isComplete verifies the checksum of every block of a frame.
-func (r *frameReader) isComplete(header *frameHeader) bool {
-	metadata, err := r.readMetadata(header)
-	for _, event := range metadata.events {
-		if event.hasRows() && (newDecoder(r.readBytes(event.rows.offset, event.rows.validatorLength)).failed ||
-			newDecoder(r.readDefinitionBlock(event.rows)).failed) {
+func (r *fileReader) isComplete(header *frame.Header, kind fileKind) bool {
+	metadata, err := r.readMetadata(header, kind)
+	for _, event := range metadata.Events {
+		if event.Rows != (frame.RowsLocation{}) && (codec.NewBlockDecoder(r.readValidatorBlock(event.Rows)).GetError() != nil ||
+			codec.NewBlockDecoder(r.readDetailBlock(event.Rows)).GetError() != nil) {
 			return false
 		}
 	}
@@ -90,10 +42,10 @@ func (r *frameReader) isComplete(header *frameHeader) bool {
 }
 
 // scanHeaders returns every valid frame header of the file, also those that follow corrupt bytes.
-func (r *frameReader) scanHeaders() (headers []frameHeader, err error) {
+func (r *fileReader) scanHeaders() (headers []frame.Header, err error) {
 	for offset := int64(0); offset < r.size; {
 		header, err := r.readHeader(offset)
-		if errors.Is(err, ErrNewerFormat) {
+		if errors.Is(err, frame.ErrNewerFormat) {
 			return nil, err
 		}
 		if err != nil {
@@ -101,37 +53,35 @@ func (r *frameReader) scanHeaders() (headers []frameHeader, err error) {
 			if !isFound {
 				break
 			}
-			// A running node may have written both frames since the first read.
+			r.window = r.window[:0] // A running node may have written both frames since the first read.
 			if header, err = r.readHeader(offset); err != nil {
 				header = nextHeader
 			}
 		}
-		headers, offset = append(headers, header), header.getEndOffset()
+		headers, offset = append(headers, header), header.GetEndOffset()
 	}
 	return headers, nil
 }
 
 // findHeader returns the first valid frame header at or after offset.
-func (r *frameReader) findHeader(offset int64) (frameHeader, bool) {
-	buffer := make([]byte, min(chunkSize+int64(len(frameMagic))-1, r.size-offset))
-	for ; offset < r.size; offset += chunkSize {
-		length := r.readAt(buffer, offset)
-		for start := 0; ; start++ {
-			index := bytes.Index(buffer[start:length], []byte(frameMagic))
-			if index < 0 {
-				break
-			}
-			start += index
-			if header, err := r.readHeader(offset + int64(start)); err == nil {
-				return header, true
-			}
+func (r *fileReader) findHeader(offset int64) (frame.Header, bool) {
+	for offset+frame.HeaderSize <= r.size {
+		content := r.readBytes(offset, min(chunkSize, r.size-offset))
+		index := bytes.Index(content, []byte(frame.Magic))
+		if index < 0 {
+			offset += chunkSize - int64(len(frame.Magic))
+			continue
 		}
+		if header, err := r.readHeader(offset + int64(index)); err == nil {
+			return header, true
+		}
+		offset += int64(index) + 1
 	}
-	return frameHeader{}, false
+	return frame.Header{}, false
 }
 
 // isZeroFrom reports whether the file holds only zeros from offset on.
-func (r *frameReader) isZeroFrom(offset int64) bool {
+func (r *fileReader) isZeroFrom(offset int64) bool {
 	for ; offset < r.size; offset += chunkSize {
 		length := min(chunkSize, r.size-offset)
 		if !bytes.Equal(r.readBytes(offset, length), zeroChunk[:length]) {

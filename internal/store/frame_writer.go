@@ -5,14 +5,17 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
 	// chunkSize is the unit in which files are zero-filled and searched.
 	chunkSize = 64 << 10
-	// typicalMetadataSize holds a frame header and the metadata of two events.
-	typicalMetadataSize = 384
+	// pageSize is the unit of a write. The kernel reads a page that is partly written unless it is cached.
+	pageSize = 4 << 10
+	// typicalMetadataSize holds a frame header and the metadata of four events.
+	typicalMetadataSize = 768
 )
 
 // zeroChunk is never modified, so it occupies no resident memory.
@@ -21,9 +24,11 @@ var zeroChunk [chunkSize]byte
 // frameWriter appends frames to one file.
 type frameWriter struct {
 	vfs.Writer
-	segmentID uint64
+	fileID uint64
 	// length is the end of the last frame. The file holds zeros from there to size.
 	length, size int64
+	// lastPage holds the bytes from the last multiple of pageSize to length.
+	lastPage []byte
 	// recentRows holds the rows of the latest slot, so that events that share rows store them once.
 	recentRows []writtenRows
 }
@@ -31,66 +36,85 @@ type frameWriter struct {
 type writtenRows struct {
 	rows     *record.Rows
 	slot     duty.Slot
-	location rowsLocation
+	location frame.RowsLocation
 }
 
-// writeFrame appends one frame with one write. It copies no rows. After an error the same offset is used again.
-func (w *frameWriter) writeFrame(metadata *frameMetadata, records []record.Record) (frameHeader, error) {
-	header := frameHeader{segmentID: w.segmentID, offset: w.length, slots: newEmptySlotRange()}
-	metadata.events = make([]storedEvent, len(records))
-	for index, stored := range records {
-		metadata.events[index].header = stored.Header
-		header.slots.includeRange(slotRange{stored.Header.ID.Slot, stored.Header.ID.Slot})
-	}
-	// The rows follow the metadata that locates them, so the first pass only measures the metadata.
-	w.locateRows(metadata.events, records, 0)
-	buffer := appendMetadata(make([]byte, 0, typicalMetadataSize), metadata)
-	header.metadataLength = uint32(len(buffer))
-	blocks, recentRows := w.locateRows(metadata.events, records, header.getRowsOffset())
-	for _, block := range blocks {
-		header.rowsLength += uint32(len(block))
-	}
-	buffer = appendMetadata(appendFrameHeader(buffer[:0], &header), metadata)
-	if err := w.WriteBuffers(header.offset, slices.Insert(blocks, 0, buffer)...); err != nil {
-		return header, err
-	}
-	w.length = header.getEndOffset()
-	w.size = max(w.size, w.length)
-	if len(records) > 0 {
-		w.recentRows = slices.DeleteFunc(recentRows, func(written writtenRows) bool { return written.slot != header.slots.last })
-	}
-	return header, nil
+// encodedFrame is a frame for the current end of one frameWriter.
+type encodedFrame struct {
+	header     frame.Header
+	buffers    [][]byte
+	recentRows []writtenRows
 }
 
-// locateRows sets the rows location of each event. It returns the blocks to write at offset, and recentRows with
-// the rows of those blocks added.
-func (w *frameWriter) locateRows(events []storedEvent, records []record.Record, offset int64) (blocks [][]byte, known []writtenRows) {
-	known = w.recentRows
-	for index, stored := range records {
+// encodeFrame sets the events and contents of metadata, and encodes it. It copies no rows.
+func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []record.Record, encodeRows func(*record.Rows) frame.EncodedRows) *encodedFrame {
+	f := &encodedFrame{header: frame.Header{Version: frame.Version, FileID: w.fileID, Offset: w.length, Slots: frame.NewEmptySlotRange()}, buffers: [][]byte{nil}}
+	known := slices.Clone(w.recentRows)
+	metadata.Events = make([]frame.Event, 0, len(records)+len(outcomes))
+	// The rows follow the metadata that locates them, so their offsets start at 0 until its length is known.
+	var movedLocations []*frame.RowsLocation
+	for index, stored := range slices.Concat(records, outcomes) {
+		metadata.Events = append(metadata.Events, frame.NewEvent(&stored, index >= len(records)))
+		metadata.Contents.EventMask |= frame.GetEventBit(stored.Header.Type, stored.Header.Status)
+		slot := stored.Header.ID.Slot
+		f.header.Slots.IncludeRange(frame.SlotRange{First: slot, Last: slot})
 		if stored.Rows == nil {
 			continue
 		}
 		knownIndex := slices.IndexFunc(known, func(written writtenRows) bool { return written.rows == stored.Rows })
 		if knownIndex < 0 {
-			validatorBlock, definitionBlock := getRowBlocks(stored.Rows)
-			location := rowsLocation{offset, int64(len(validatorBlock)), int64(len(definitionBlock))}
-			blocks, offset = append(blocks, validatorBlock, definitionBlock), offset+location.validatorLength+location.definitionLength
-			knownIndex, known = len(known), append(known, writtenRows{stored.Rows, stored.Header.ID.Slot, location})
+			encoded := encodeRows(stored.Rows)
+			metadata.Contents.IncludeContents(encoded.GetContents())
+			validatorBlock, detailBlock := encoded.GetBlocks()
+			location := frame.RowsLocation{Offset: int64(f.header.RowsLength), ValidatorLength: int64(len(validatorBlock)), DetailLength: int64(len(detailBlock))}
+			knownIndex, known = len(known), append(known, writtenRows{stored.Rows, slot, location})
+			f.buffers = append(f.buffers, validatorBlock, detailBlock)
+			f.header.RowsLength += uint32(len(validatorBlock) + len(detailBlock))
 		}
-		events[index].rows = known[knownIndex].location
+		if metadata.Events[index].Rows = known[knownIndex].location; knownIndex >= len(w.recentRows) {
+			movedLocations = append(movedLocations, &metadata.Events[index].Rows)
+		}
 	}
-	return blocks, known
+	buffer := frame.AppendMetadata(make([]byte, 0, typicalMetadataSize), metadata)
+	f.header.MetadataLength = uint32(len(buffer))
+	for index := len(w.recentRows); index < len(known); index++ {
+		movedLocations = append(movedLocations, &known[index].location)
+	}
+	for _, location := range movedLocations {
+		location.Offset += f.header.GetRowsOffset()
+	}
+	f.buffers[0] = frame.AppendMetadata(frame.AppendHeader(buffer[:0], &f.header), metadata)
+	f.recentRows = slices.DeleteFunc(known, func(written writtenRows) bool { return written.slot < f.header.Slots.Last })
+	return f
 }
 
-// preallocateSpace extends the file with zeros until freeSize bytes follow the last frame. Once they are synced,
-// a commit into them allocates no block and no page, and its sync writes no file system metadata.
-func (w *frameWriter) preallocateSpace(freeSize int64) error {
-	for w.size < w.length+freeSize {
-		zeros := zeroChunk[:min(chunkSize-w.size%chunkSize, w.length+freeSize-w.size)]
-		if err := w.WriteBuffers(w.size, zeros); err != nil {
+// writeFrame appends a frame with one write of whole pages. It repeats the earlier bytes of the first page, as the
+// kernel does when it writes that page back.
+func (w *frameWriter) writeFrame(f *encodedFrame) error {
+	end := f.header.GetEndOffset()
+	padding := zeroChunk[:-end&(pageSize-1)]
+	buffers := slices.Concat([][]byte{w.lastPage}, f.buffers, [][]byte{padding})
+	if err := w.WriteBuffers(w.length-int64(len(w.lastPage)), buffers...); err != nil {
+		return err
+	}
+	lastPage := make([]byte, end%pageSize)
+	unfilled := lastPage
+	for _, buffer := range slices.Backward(buffers[:len(buffers)-1]) {
+		length := min(len(buffer), len(unfilled))
+		copy(unfilled[len(unfilled)-length:], buffer[len(buffer)-length:])
+		unfilled = unfilled[:len(unfilled)-length]
+	}
+	w.length, w.size, w.lastPage, w.recentRows = end, max(w.size, end+int64(len(padding))), lastPage, f.recentRows
+	return nil
+}
+
+// preallocateSpace fills an empty file with at least size zeros. Once they are synced, a commit into them allocates no
+// block, and its sync writes no file system metadata.
+func (w *frameWriter) preallocateSpace(size int64) error {
+	for ; w.size < size; w.size += chunkSize {
+		if err := w.WriteBuffers(w.size, zeroChunk[:]); err != nil {
 			return err
 		}
-		w.size += int64(len(zeros))
 	}
 	return nil
 }

@@ -1,36 +1,21 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/format1"
 )
-
-const listRecordExtension = ".list"
-
-func getListRecordSize(validatorCount int) int { return 8 + 8*validatorCount + checksumSize }
 
 // ReadListDigest returns the value of the last WriteListDigest. exists is false if there was none. A torn or
 // unreadable record yields an empty digest.
 func (s *Store) ReadListDigest() (digest dutyset.ListDigest, exists bool) {
-	content, err := s.listRecord.readContent(int64(getListRecordSize(dutyset.MaxValidatorCount)))
-	if err != nil || len(content) < getListRecordSize(0) {
-		return nil, !errors.Is(err, fs.ErrNotExist)
-	}
-	digest = make(dutyset.ListDigest, min(binary.LittleEndian.Uint64(content), dutyset.MaxValidatorCount))
-	// The end of a longer, earlier record can follow this one.
-	d := newDecoder(content[:min(len(content), getListRecordSize(len(digest)))])
-	d.readUint64()
-	for index := range digest {
-		digest[index] = d.readUint64()
-	}
-	if d.failed {
-		return nil, true
-	}
-	return digest, true
+	content, err := s.listRecord.readContent(format1.MaxListRecordSize)
+	digest, _ = format1.DecodeListRecord(content)
+	return digest, !errors.Is(err, fs.ErrNotExist)
 }
 
 // RestrictListDigest is WriteListDigest, except that it empties a record that it cannot write. Truncation needs no
@@ -49,13 +34,9 @@ func (s *Store) RestrictListDigest(digest dutyset.ListDigest) error {
 	return nil
 }
 
-// WriteListDigest overwrites the list record with one unsynced write. It is safe beside the other methods.
+// WriteListDigest overwrites the list record with one unsynced write.
 func (s *Store) WriteListDigest(digest dutyset.ListDigest) error {
-	content := binary.LittleEndian.AppendUint64(make([]byte, 0, getListRecordSize(len(digest))), uint64(len(digest)))
-	for _, value := range digest {
-		content = binary.LittleEndian.AppendUint64(content, value)
-	}
-	if err := s.listRecord.overwriteContent(content); err != nil {
+	if err := s.listRecord.overwriteContent(codec.AppendUint64s(codec.AppendUint64s(nil, uint64(len(digest))), digest...)); err != nil {
 		return fmt.Errorf("write list record: %w", err)
 	}
 	return nil

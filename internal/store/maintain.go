@@ -4,144 +4,140 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 const (
-	// maxSegmentSize and maxFrameCount bound the work of Open and the size of a segment's index.
-	maxSegmentSize = 64 << 20
-	maxFrameCount  = 2048
+	// maxFrameCount bounds the work of Open and the size of a segment's index.
+	maxFrameCount = 2048
 	// A segment spans at most 1/segmentsPerRetention of the retention, or minSegmentSlots if that is more.
 	segmentsPerRetention = 8
 	minSegmentSlots      = 8
 	// maxPruneCount bounds the duration of one Maintain call after long downtime or a reduced retention.
 	maxPruneCount = 8
 
-	// The log is extended when its free space is less than reserveIntervals times the peak volume between two
-	// Maintain calls, by extensionIntervals times that volume.
-	reserveIntervals, extensionIntervals = 3, 8
-	minReserveSize                       = 4 << 10
-	minExtensionSize, maxExtensionSize   = 16 << 10, 4 << 20
+	// A new log gets the length that the active one would have at those limits, but at most twice its present length
+	// and typicalLogSize. Its last quarter must outlast one Maintain interval, so it also holds
+	// minFramesPerLog times the active log's largest frame, up to maxLogSize.
+	typicalLogSize, maxLogSize = 4 << 20, 16 << 20
+	minFramesPerLog            = 16
 )
 
-// Maintain deletes the segments whose slots all precede pruneBefore, and prepares space for the next commits.
-// Call it about once a slot. It syncs at most once, except that it can take the place of a first commit.
+// Maintain deletes the segments whose slots all precede pruneBefore, and prepares the next log. Call it about once a
+// slot. It never writes to the log that Commit uses, and Commit works after its errors.
 // pruneBefore must not exceed the FromSlot of a later HistoryRequest.
 func (s *Store) Maintain(pruneBefore duty.Slot) error {
-	if s.isClosed {
-		return fs.ErrClosed
-	}
-	s.peakVolume, s.intervalVolume = max(s.intervalVolume, s.peakVolume-s.peakVolume/extensionIntervals), 0
-	err := s.abandonDeletedLog()
-	if s.lock != nil {
-		err = errors.Join(err, s.pruneSegments(pruneBefore), s.markers.visitFiles((*markerFile).refreshMarker))
-	}
-	if err := errors.Join(err, s.prepareLog(pruneBefore)); err != nil {
+	err := s.runWriter(func() error {
+		defer s.measureVolumes()
+		if isPresent, err := s.checkActiveLog(); !isPresent {
+			return err
+		}
+		return errors.Join(s.pruneSegments(pruneBefore), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
+	})
+	if err != nil {
 		return fmt.Errorf("maintain store: %w", err)
 	}
 	return nil
 }
 
+// checkActiveLog tells Commit about a log that was deleted or moved while this process had it open.
+func (s *Store) checkActiveLog() (isPresent bool, err error) {
+	var active *segment
+	if s.catalog.runLocked(func() { active = s.shared.active }); active == nil {
+		return true, nil
+	}
+	err = s.directory.readFile(fileID{active.Number, logFile}.getName(), func(*fileReader) error { return nil })
+	if errors.Is(err, fs.ErrNotExist) {
+		s.catalog.runLocked(func() { s.shared.isActiveDeleted = s.shared.active == active })
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // pruneSegments writes nothing, so that it can free a full disk.
 func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
-	expiredSegments := s.catalog.selectSegments(func(candidate *segment) bool {
-		return candidate.number < s.firstRequiredSegment && (candidate.slots.isEmpty() || candidate.slots.last < pruneBefore)
-	})
-	for _, expired := range expiredSegments[:min(len(expiredSegments), maxPruneCount)] {
-		if !expired.slots.isEmpty() {
-			s.state.prunedBefore = max(s.state.prunedBefore, expired.slots.last+1)
+	expiredCount := 0
+	for _, expired := range s.catalog.selectSegments(func(candidate *segment) bool {
+		isInUse := candidate.Number >= s.shared.firstRequiredSegment || s.shared.next != nil && candidate == s.shared.next.segment
+		if slots := candidate.Slots; isInUse || expiredCount == maxPruneCount || !slots.IsEmpty() && slots.Last >= pruneBefore {
+			return false
+		} else if !slots.IsEmpty() {
+			s.catalog.prunedBefore = max(s.catalog.prunedBefore, slots.Last+1)
 		}
-		if err := s.removeSegment(expired); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Store) removeSegment(removed *segment) error {
-	for kind := range fileKindCount {
-		if err := s.removeFile(s.catalog.getPath(fileID{removed.number, kind})); err != nil {
-			return err
-		}
-	}
-	s.catalog.runLocked(func() {
-		s.catalog.segments = slices.DeleteFunc(s.catalog.segments, func(candidate *segment) bool { return candidate == removed })
-	})
-	return nil
-}
-
-// abandonDeletedLog stops commits to a log that was deleted or moved while this process had it open.
-func (s *Store) abandonDeletedLog() error {
-	if s.active == nil || !s.active.hasCheckpoint() {
-		return nil
-	}
-	reader, err := s.catalog.fileSystem.OpenReader(s.catalog.getPath(fileID{s.active.segment.number, logFile}))
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.abandonDirectory()
-	}
-	if err != nil {
-		return err
-	}
-	return reader.Close()
-}
-
-// prepareLog spreads a rotation over two calls, one for the directory's sync and one for the checkpoint's.
-func (s *Store) prepareLog(pruneBefore duty.Slot) error {
-	if s.active == nil || !s.active.hasCheckpoint() || (s.next == nil && !s.active.needsRotation(pruneBefore)) {
-		return s.extendLog()
-	}
-	if next := s.ensureNextSegment(); !next.isLogLinked {
-		if _, err := s.ensureFile(next, logFile); err != nil {
-			return err
-		}
-		if err := s.linkLog(next); err != nil {
-			return errors.Join(err, s.abandonLog(next))
-		}
-		return nil
-	}
-	return errors.Join(s.releaseFreeSpace(), s.sealActiveSegment(), s.extendLog())
-}
-
-func (w *segmentWriter) needsRotation(pruneBefore duty.Slot) bool {
-	active := w.segment
-	if active.durableLength+active.fileSizes[outcomeFile] >= maxSegmentSize ||
-		len(active.index[logFile])+len(active.index[outcomeFile]) >= maxFrameCount {
+		expiredCount++
 		return true
+	}) {
+		if err := s.catalog.removeSegment(expired); err != nil {
+			return err
+		}
 	}
-	first, last := active.slots.first, active.slots.last
-	return !active.slots.isEmpty() && (first < pruneBefore || last-first >= max(minSegmentSlots, (last-pruneBefore)/segmentsPerRetention))
-}
-
-func (s *Store) releaseFreeSpace() error {
-	log := s.active.files[logFile]
-	if err := log.Truncate(log.length); err != nil {
-		return err
-	}
-	s.catalog.runLocked(func() { s.active.segment.fileSizes[logFile] = log.length })
 	return nil
 }
 
-// extendLog ensures that the active log has a checkpoint and enough synced free space.
-func (s *Store) extendLog() error {
-	log, err := s.ensureActiveFile(logFile)
+// prepareNextLog releases the space of a sealed log, and preallocates another once the active one is nearly done.
+func (s *Store) prepareNextLog(pruneBefore duty.Slot) error {
+	var sealed, overtaken *logWriter
+	var size int64
+	s.catalog.runLocked(func() {
+		shared := &s.shared
+		if !s.isNewestLog(shared.next) {
+			overtaken, shared.next = shared.next, nil
+		}
+		sealed, shared.sealed = shared.sealed, nil
+		active := shared.active
+		shared.isRotationDue = active != nil && active.getUsedFraction(pruneBefore) >= 1
+		if active != nil && shared.next == nil && (shared.isRotationDue || active.DurableLength > active.fileSizes[logFile]/4*3 || active.fileSizes[logFile] < chunkSize) {
+			size = active.getNextLogSize(pruneBefore)
+		}
+	})
+	err := errors.Join(s.releaseFreeSpace(sealed), s.discardLog(overtaken))
+	if err != nil || size == 0 {
+		return err
+	}
+	next, err := s.createLog()
 	if err != nil {
 		return err
 	}
-	reserveSize := max(minReserveSize, reserveIntervals*min(s.peakVolume, maxExtensionSize))
-	if s.active.hasCheckpoint() && log.size-log.length >= reserveSize {
+	if err = next.preallocateSpace(size); err == nil {
+		err = s.syncLog(next)
+	}
+	if err != nil {
+		return errors.Join(err, s.discardLog(next))
+	}
+	s.catalog.runLocked(func() { s.shared.next, next.segment.fileSizes[logFile] = next, next.size })
+	return nil
+}
+
+// getUsedFraction returns how much of its limits of frames and slots a segment has used.
+func (s *segment) getUsedFraction(pruneBefore duty.Slot) float64 {
+	fraction, first, last := float64(len(s.index[logFile]))/maxFrameCount, s.Slots.First, s.Slots.Last
+	switch {
+	case s.Slots.IsEmpty():
+		return fraction
+	case first < pruneBefore:
+		return 1
+	default:
+		return max(fraction, float64(last-first)/float64(max(minSegmentSlots, (last-pruneBefore)/segmentsPerRetention)))
+	}
+}
+
+func (s *segment) getNextLogSize(pruneBefore duty.Slot) int64 {
+	size := min(int64(float64(s.DurableLength)/min(max(s.getUsedFraction(pruneBefore), 0.5), 1)), typicalLogSize)
+	for _, header := range s.index[logFile] {
+		size = max(size, min(minFramesPerLog*(header.GetEndOffset()-header.Offset), maxLogSize))
+	}
+	return size
+}
+
+// releaseFreeSpace truncates and closes a sealed log, which can be nil.
+func (s *Store) releaseFreeSpace(sealed *logWriter) error {
+	if sealed == nil {
 		return nil
 	}
-	err = log.preallocateSpace(reserveSize + min(max(minExtensionSize, extensionIntervals*s.peakVolume), maxExtensionSize))
-	s.catalog.runLocked(func() { s.active.segment.fileSizes[logFile] = log.size })
-	switch {
-	case err != nil:
-		return err
-	case s.active.hasCheckpoint():
-		return s.syncActiveLog()
-	default:
-		return s.Commit(record.Commit{})
+	err := sealed.Truncate(sealed.length)
+	if err == nil {
+		s.catalog.runLocked(func() { sealed.segment.fileSizes[logFile] = sealed.length })
 	}
+	return errors.Join(err, sealed.Close())
 }

@@ -2,50 +2,141 @@ package store
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
 	markerExtension = ".marker"
-	markerSize      = sha256.Size + 4*8 + checksumSize
+	// positionBlockSize is the prefix of the marker that every release reads. The refresh time follows it.
+	positionBlockSize = sha256.Size + 4*8 + codec.ChecksumSize
+	markerSize        = positionBlockSize + 8 + codec.ChecksumSize
+	// emptiedMarkerSize tells an emptied marker from the file of size 0 that a crash can leave.
+	emptiedMarkerSize = 1
 )
 
-// position identifies the end of a commit. Only one process ever writes the segment with a given random ID, so two
+// position identifies the end of a commit. Only one process ever writes the log with a given random ID, so two
 // stores that contain the same position have the same history up to it.
 type position struct {
-	storeID       uint64
-	segmentNumber uint64
-	segmentID     uint64
-	offset        int64
+	storeID, segmentNumber, logID uint64
+	offset                        int64
 }
 
 // marker is the last durable position of a data directory, as this host saw it.
 type marker struct {
 	position
-	isFromThisBoot bool
+	stored.Marker
+	isEmptied bool
 }
 
-// markerFiles holds the rollback markers of one data directory. The last is keyed by its resolved path. If the
-// configured path has a symbolic link, one that is keyed by that path precedes it, and detects a changed target.
-type markerFiles []*markerFile
+// markerSet holds the rollback markers of one data directory. It is safe for concurrent use.
+type markerSet struct {
+	// files ends with the marker that is keyed by the resolved path. If the configured path has a symbolic link, one
+	// that is keyed by that path precedes it, and detects a changed target.
+	files []*markerFile
 
-func newMarkerFiles(baseFile runtimeFile, configuredDirectory string) (files markerFiles) {
+	mutex sync.Mutex
+	// durable is nil until this process has written the marker, and while it is emptied.
+	durable *position
+	uptime  time.Duration
+	// requiredGeneration is the highest argument of EmptyMarker.
+	requiredGeneration uint64
+}
+
+func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
+	m := &markerSet{}
 	for _, file := range slices.Compact([]runtimeFile{baseFile.replaceKey(configuredDirectory), baseFile}) {
-		files = append(files, &markerFile{runtimeFile: file.appendExtension(markerExtension)})
+		m.files = append(m.files, &markerFile{runtimeFile: file.appendExtension(markerExtension)})
 	}
-	return files
+	return m
+}
+
+// RefreshMarker records that this process still serves the data directory at uptime, unless that is zero, and
+// restores a deleted marker. It does nothing while no commit of this process has written the marker.
+func (s *Store) RefreshMarker(uptime time.Duration) error {
+	m := s.markers
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.durable == nil {
+		return nil
+	}
+	return errors.Join(m.visitFiles((*markerFile).closeFile), m.writeFiles(uptime))
+}
+
+// EmptyMarker makes the next start find a history loss, until a commit has a MarkerGeneration of at least generation.
+// It needs no free space.
+func (s *Store) EmptyMarker(generation uint64) error {
+	m := s.markers
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if s.isClosed.Load() {
+		return fs.ErrClosed
+	}
+	m.durable, m.requiredGeneration = nil, max(m.requiredGeneration, generation)
+	err := m.visitFiles(func(file *markerFile) error {
+		err := file.closeFile()
+		return errors.Join(err, file.useWriter(func() error { return file.writer.Truncate(emptiedMarkerSize) }))
+	})
+	if err != nil {
+		return fmt.Errorf("empty rollback marker: %w", err)
+	}
+	return nil
+}
+
+// advancePosition writes the markers unless they wait for a later generation. It reports whether they name durable.
+func (m *markerSet) advancePosition(durable position, generation uint64, uptime time.Duration) (bool, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if generation < m.requiredGeneration {
+		return false, nil
+	}
+	m.durable, m.requiredGeneration = &durable, 0
+	err := m.writeFiles(uptime)
+	return err == nil, err
+}
+
+// writeFiles overwrites each marker with one unsynced write.
+func (m *markerSet) writeFiles(uptime time.Duration) error {
+	if uptime != 0 {
+		m.uptime = uptime
+	}
+	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
+	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
+	content = appendRefreshTime(content, m.uptime)
+	err := m.visitFiles(func(file *markerFile) error {
+		return file.useWriter(func() error { return file.writer.WriteBuffers(0, content) })
+	})
+	if err != nil {
+		return fmt.Errorf("write rollback marker: %w", err)
+	}
+	return nil
+}
+
+// appendRefreshTime appends uptime and a checksum. That also covers the checksum of positionBlock, so it fails after
+// release 0.1.0 has overwritten the position.
+func appendRefreshTime(positionBlock []byte, uptime time.Duration) []byte {
+	return codec.AppendChecksum(codec.AppendUint64s(positionBlock, uint64(uptime)), positionBlockSize-codec.ChecksumSize)
+}
+
+func (m *markerSet) closeFiles() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.durable = nil
+	return m.visitFiles((*markerFile).closeFile)
 }
 
 // visitFiles calls visit for each file, also after an error.
-func (files markerFiles) visitFiles(visit func(*markerFile) error) (err error) {
-	for _, file := range files {
+func (m *markerSet) visitFiles(visit func(*markerFile) error) (err error) {
+	for _, file := range m.files {
 		if visitErr := visit(file); visitErr != nil {
 			err = errors.Join(err, visitErr)
 		}
@@ -56,66 +147,50 @@ func (files markerFiles) visitFiles(visit func(*markerFile) error) (err error) {
 // markerFile reads and writes one rollback marker.
 type markerFile struct {
 	*runtimeFile
-	// writer and content are nil until the first writeMarker.
-	writer  vfs.Writer
-	content []byte
+	// writer stays open between commits.
+	writer vfs.Writer
 }
 
 // checkAbsent returns an error if the file exists, even torn.
 func (f *markerFile) checkAbsent() error {
-	if _, err := f.readContent(markerSize); err == nil {
+	_, err := f.readContent(markerSize)
+	if err == nil {
 		return fmt.Errorf("%w, or had one: it already has the rollback marker %s, so this is not a first start: run without init", duty.ErrStoreExists, f.path)
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
-	return nil
+	return ignoreMissing(err)
 }
 
 // readMarker returns nil if the marker is missing or torn.
 func (f *markerFile) readMarker() (*marker, error) {
-	block, err := f.readContent(markerSize)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	content, err := f.readContent(markerSize)
+	if ignoreMissing(err) != nil {
 		return nil, fmt.Errorf("read rollback marker: %w", err)
 	}
-	d := newDecoder(block)
-	var bootDigest [sha256.Size]byte
-	d.readBytes(bootDigest[:])
-	durable := position{d.readUint64(), d.readUint64(), d.readUint64(), int64(d.readUint64())}
-	if d.failed {
+	if len(content) == emptiedMarkerSize {
+		return &marker{isEmptied: true}, nil
+	}
+	d := codec.NewBlockDecoder(content[:min(len(content), positionBlockSize)])
+	m := &marker{Marker: stored.Marker{IsOfThisBoot: slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])}}
+	m.position = position{d.ReadUint64(), d.ReadUint64(), d.ReadUint64(), int64(d.ReadUint64())}
+	if errors.Is(d.GetError(), codec.ErrCorrupt) {
 		return nil, nil
 	}
-	return &marker{durable, bootDigest == f.bootDigest}, nil
-}
-
-// writeMarker overwrites the marker with one unsynced write.
-func (f *markerFile) writeMarker(durable position) error {
-	f.content = append(f.content[:0], f.bootDigest[:]...)
-	for _, value := range []uint64{durable.storeID, durable.segmentNumber, durable.segmentID, uint64(durable.offset)} {
-		f.content = binary.LittleEndian.AppendUint64(f.content, value)
+	d = codec.NewBlockDecoder(content[positionBlockSize-codec.ChecksumSize:])
+	d.ReadUint32()
+	if m.Uptime = time.Duration(d.ReadUint64()); d.GetError() != nil {
+		m.ModifiedAt, err = f.getModifiedTime()
 	}
-	f.content = appendChecksum(f.content, 0)
-	return f.writeContent()
+	return m, err
 }
 
-// refreshMarker writes the last marker of this process again, in case it was deleted from the temporary directory.
-func (f *markerFile) refreshMarker() error {
-	if f.content == nil {
-		return nil
-	}
-	return errors.Join(f.closeFile(), f.writeContent())
-}
-
-func (f *markerFile) writeContent() (err error) {
+// useWriter runs use while f.writer is open.
+func (f *markerFile) useWriter(use func() error) (err error) {
 	if f.writer == nil {
-		f.writer, err = f.openWriter()
+		if f.writer, err = f.openWriter(); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = f.writer.WriteBuffers(0, f.content)
-	}
-	if err != nil {
-		return fmt.Errorf("write rollback marker: %w", err)
-	}
-	return nil
+	return use()
 }
 
 func (f *markerFile) closeFile() (err error) {

@@ -8,9 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/vfs"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -43,7 +46,7 @@ func revertMarkerToPrunedSegment(n *testNode) {
 	oldMarker := n.disk.TakeSnapshot(testRuntimeDir)
 	for range 2 {
 		n.reopenStore()
-		require.NoError(n.t, n.Maintain(10))
+		require.NoError(n.t, errors.Join(n.Commit(newCommit()), n.Maintain(10)))
 	}
 	n.disk.RestoreSnapshot(testRuntimeDir, oldMarker)
 	n.disk.SetBootID("second boot")
@@ -51,7 +54,7 @@ func revertMarkerToPrunedSegment(n *testNode) {
 
 func tearMarker(n *testNode) {
 	snapshot := n.disk.TakeSnapshot(testRuntimeDir)
-	clear(snapshot[filepath.Base(n.markers[0].path)][40:])
+	clear(snapshot[filepath.Base(n.markers.files[0].path)][40:])
 	n.disk.RestoreSnapshot(testRuntimeDir, snapshot)
 }
 
@@ -69,6 +72,7 @@ func listMarkerCases() map[string]markerCase {
 		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker, ""},
 		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, "", ""},
 		"marker torn":         {tearMarker, lossNoMarker, ""},
+		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.EmptyMarker(1)) }, lossEmptied, lossEmptied},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
 		}, lossReplaced, lossReplaced},
@@ -97,7 +101,8 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 		return
 	}
 	markerFiles := n.disk.TakeSnapshot(testRuntimeDir)
-	require.NoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7))))
+	require.NoError(t, errors.Join(n.Maintain(0), n.Commit(newCommit()), n.Commit(newFenceCommit(30, 7)), n.RefreshMarker(time.Hour),
+		n.Commit(record.Commit{Fences: []record.Fence{{IsDueOnly: true}}})))
 	requireEqual(t, "error of a record before the fence", n.Commit(newCommit(newRecord(30, duty.Proposer, nil))), errUnfenced)
 	requireEqual(t, "marker before the global fence", n.disk.TakeSnapshot(testRuntimeDir), markerFiles)
 
@@ -127,8 +132,8 @@ func TestBackupCopiedOverNewerFilesIsDetected(t *testing.T) {
 	maps.Copy(mixed, backup)
 	n.disk.RestoreSnapshot(testDataDir, mixed)
 	n.reopenStore()
-	if events, err := n.loadEvents(0); !errors.Is(err, errCorrupt) || len(events) != 3 {
-		t.Fatalf("history has %d events and error %v, expected 3 and errCorrupt", len(events), err)
+	if events, err := n.loadEvents(0); !errors.Is(err, codec.ErrCorrupt) || len(events) != 3 {
+		t.Fatalf("history has %d events and error %v, expected 3 and codec.ErrCorrupt", len(events), err)
 	}
 	require.NoError(t, n.Commit(newFenceCommit(5)))
 	n.reopenStore()
@@ -267,8 +272,53 @@ func TestSegmentOfTheMarkerIsNotPruned(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	n.failOperation(memfs.MakeDirectory, syscall.EROFS)
 	for range 3 {
-		requireErrorText(t, n.Maintain(100), "write rollback marker")
+		requireErrorText(t, errors.Join(n.Commit(newCommit()), n.Maintain(100)), "write rollback marker")
 		n.reopenStore()
 		requireEqual(t, "history loss", n.GetHistoryLoss(), "")
+	}
+}
+
+func TestEmptiedMarkerWaitsForTheCommitOfItsGeneration(t *testing.T) {
+	for generation, expectedLoss := range []string{lossEmptied, lossEmptied, ""} {
+		n := newMemoryNode(t, 1)
+		n.fireSlots(1, 1)
+		n.failOperation(memfs.Write, syscall.ENOSPC)
+		require.NoError(t, errors.Join(n.EmptyMarker(2), n.EmptyMarker(1)))
+		n.disk.SetHook(nil)
+		require.NoError(t, errors.Join(n.Commit(record.Commit{MarkerGeneration: uint64(generation)}), n.RefreshMarker(time.Hour), n.Maintain(0)))
+		n.reopenStore()
+		requireEqual(t, "history loss", n.GetHistoryLoss(), expectedLoss)
+	}
+}
+
+func TestOnlyAnUptimeRefreshesTheMarker(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	requireAge := func(expected time.Duration) {
+		t.Helper()
+		n.reopenStore()
+		loaded := n.loadStart().Marker
+		requireEqual(t, "marker", []any{loaded.IsOfThisBoot, loaded.GetAge(time.Hour, time.Time{})}, []any{true, expected})
+	}
+	require.NoError(t, n.Commit(record.Commit{Uptime: 10 * time.Minute}))
+	requireAge(50 * time.Minute)
+	require.NoError(t, errors.Join(n.RefreshMarker(time.Hour), n.Commit(newCommit()), n.Maintain(0)))
+	requireAge(50 * time.Minute)
+	require.NoError(t, errors.Join(n.Commit(newCommit()), n.RefreshMarker(59*time.Minute)))
+	requireAge(time.Minute)
+}
+
+func TestStatusTellsAMarkerOnDiskFromOneOnTmpfs(t *testing.T) {
+	for _, parent := range []string{"/dev/shm", "."} {
+		volume, err := vfs.OS{}.GetVolume(parent)
+		if err != nil {
+			continue
+		}
+		requireEqual(t, "/dev/shm is in memory", volume.IsInMemory || parent != "/dev/shm", true)
+		runtimeDir, err := os.MkdirTemp(parent, "dutyd-test-")
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, os.RemoveAll(runtimeDir)) })
+		var status duty.StoreStatus
+		startNode(&testNode{t: t, options: Options{DataDir: t.TempDir(), RuntimeDir: runtimeDir}}).FillStatus(&status)
+		requireEqual(t, "status", []bool{status.IsMarkerOnDisk, status.FreeBytes > 0}, []bool{!volume.IsInMemory, true})
 	}
 }

@@ -7,13 +7,14 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
 // ReadSlot returns the records of slot in ID order, with their outcomes and without definitions.
 // If a record of slot may be corrupt, it returns the readable records together with an error.
 func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	reader := recordReader{catalog: s.catalog}
-	records, err := reader.readRecords(slotRange{slot, slot}, newEmptySlotRange())
+	records, err := reader.readRecords(frame.SlotRange{First: slot, Last: slot}, func(duty.Slot) rowDetail { return withClusters })
 	if err := cmp.Or(err, reader.skippedErr); err != nil {
 		return records, fmt.Errorf("read the records of slot %d: %w", slot, err)
 	}
@@ -21,22 +22,29 @@ func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 }
 
 // LoadHistory returns what earlier processes stored. A record without an outcome may not have been synced: commit it
-// again before it fires. With an error it returns what it could read, and the history is incomplete.
+// again before it fires. With record.ErrIncompleteHistory it returns what it could read.
 func (s *Store) LoadHistory(request record.HistoryRequest) (history record.History, err error) {
-	for _, fence := range s.state.fences {
+	reader := recordReader{catalog: s.catalog}
+	history.Records, err = reader.readRecords(frame.SlotRange{First: request.FromSlot, Last: math.MaxUint64}, func(slot duty.Slot) rowDetail {
+		if slot < request.DefinitionsFromSlot {
+			return withValidators
+		}
+		return withDefinitions
+	})
+	if err != nil {
+		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
+	}
+	for _, fence := range s.state.Fences {
 		if fence.LastEpoch >= max(request.FromEpoch, 1)-1 {
 			history.Fences = append(history.Fences, fence)
 		}
 	}
-	reader := recordReader{catalog: s.catalog}
-	history.Records, err = reader.readRecords(slotRange{request.FromSlot, math.MaxUint64}, slotRange{request.DefinitionsFromSlot, math.MaxUint64})
-	if err != nil {
-		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
-	}
-	err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.fencedSegment })
-	if err == nil && request.FromSlot < s.state.prunedBefore {
-		err = fmt.Errorf("records up to slot %d are pruned", s.state.prunedBefore-1)
-	}
+	err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.FencedSegment })
+	s.catalog.runLocked(func() {
+		if err == nil && request.FromSlot < s.catalog.prunedBefore {
+			err = fmt.Errorf("records up to slot %d are pruned", s.catalog.prunedBefore-1)
+		}
+	})
 	if err != nil {
 		return history, fmt.Errorf("%w from slot %d: %w", record.ErrIncompleteHistory, request.FromSlot, err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -32,7 +33,7 @@ func failEachRead(n *testNode, attempt func() error, verify func()) {
 			requireEqual(n.t, "attempt reads a file", failingIndex > 0, true)
 			return
 		}
-		if !errors.Is(err, syscall.EIO) || errors.Is(err, errCorrupt) || errors.Is(err, record.ErrIncompleteHistory) {
+		if !errors.Is(err, syscall.EIO) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, record.ErrIncompleteHistory) {
 			n.t.Fatalf("read %d failed with EIO, and the error is %v", failingIndex, err)
 		}
 		verify()
@@ -49,6 +50,7 @@ func TestReadErrorIsNeitherCorruptionNorAWrongRecord(t *testing.T) {
 			}
 			return err
 		},
+		"Load":        func(n *testNode) error { _, err := n.Load(n.t.Context()); return err },
 		"LoadHistory": func(n *testNode) error { _, err := n.loadEvents(0); return err },
 		"ReadSlot":    func(n *testNode) error { _, err := n.ReadSlot(2); return err },
 		"ReadRecords": func(n *testNode) error {
@@ -61,6 +63,7 @@ func TestReadErrorIsNeitherCorruptionNorAWrongRecord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newMemoryNode(t, 1)
+			n.commitState(newState(t, 2))
 			expected := n.fireSlots(1, 3)
 			n.reopenStore()
 			expected = append(expected, n.fireSlots(4, 5)...)

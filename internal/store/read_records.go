@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
@@ -21,10 +23,10 @@ func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 // ReadRecordsFrom is ReadRecords on fileSystem.
 func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return func(yield func(duty.Event, error) bool) {
-		reader := recordReader{catalog: &catalog{fileSystem: fileSystem, directory: dataDir}}
-		defer reader.closeFile()
+		q := query{recordReader: recordReader{catalog: &catalog{directory: &dataDirectory{fileSystem: fileSystem, path: dataDir}}}, filter: filter}
+		defer q.closeFiles()
 		isIterating := true
-		err := reader.visitDirectory(filter, func(event duty.Event) bool {
+		err := q.visitMatches(func(event duty.Event) bool {
 			isIterating = yield(event, nil)
 			return isIterating
 		})
@@ -34,83 +36,141 @@ func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) i
 	}
 }
 
-func (r *recordReader) visitDirectory(filter Filter, visit func(duty.Event) bool) error {
-	_, err := recoverCatalog(r.catalog)
-	if err != nil {
+// query is one run of a filter.
+type query struct {
+	recordReader
+	filter Filter
+	slots  frame.SlotRange
+	// candidates is sorted. It holds the validator of the filter, or else those that a key table has in its cluster.
+	candidates []duty.ValidatorIndex
+	cluster    record.ClusterKey
+	// keyTableErr names an unreadable key table, which may have held more candidates.
+	keyTableErr error
+}
+
+func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
+	if q.slots, err = q.filter.getSlots(); err != nil {
 		return err
 	}
-	if len(r.catalog.segments) == 0 {
+	if _, err := recoverCatalog(q.catalog); err != nil {
+		return err
+	}
+	if len(q.catalog.segments) == 0 {
 		return errors.New("the directory has no store")
 	}
-	if filter.Validator != nil && !filter.Validator.PublicKey.IsZero() {
-		filter.Validator, err = r.findValidator(filter.Validator.PublicKey)
+	if q.filter.Epoch != nil {
+		err = q.narrowToEpoch(*q.filter.Epoch)
 	}
 	if err == nil {
-		err = r.visitEvents(filter, visit)
+		err = q.resolveNames()
 	}
-	return errors.Join(err, r.getCorruptionError(r.hasLog))
+	if err == nil {
+		_, err = q.visitEvents(q.slots, q.canMatch, func(located *locatedEvent, contents frame.Contents) (bool, error) {
+			event, isSelected, err := q.selectEvent(located, contents)
+			return err == nil && isSelected && !visit(event), err
+		})
+	}
+	return errors.Join(err, q.keyTableErr, q.getCorruptionError(q.hasLog))
 }
 
-// findValidator maps publicKey to an index, because missed events have no definitions.
-func (r *recordReader) findValidator(publicKey duty.PublicKey) (validator *duty.Validator, err error) {
-	err = r.visitEvents(Filter{}, func(event duty.Event) bool {
-		if index := slices.IndexFunc(event.Definitions, func(d duty.Definition) bool { return d.PublicKey == publicKey }); index >= 0 {
-			validator = &duty.Validator{Index: event.Validators[index]}
+// canMatch reports whether segments with contents can have a selected event.
+func (q *query) canMatch(contents frame.Contents) bool {
+	if contents.EventMask&q.filter.getEventMask() == 0 {
+		return false
+	}
+	return q.filter.matchesAllRows() || q.filter.Slot != nil || contents.HasInlineNames || slices.ContainsFunc(contents.KeyTables, func(id uint64) bool {
+		table, err := q.catalog.loadKeyTable(id)
+		if ignoreCorruption(err) != nil {
+			q.keyTableErr = err
 		}
-		return validator == nil
+		return err != nil || len(q.findCandidateRows(table.Indices)) > 0
 	})
-	if validator == nil && err == nil {
-		err = fmt.Errorf("no stored definition has public key %s; missed events store only the index, so select the validator by that", publicKey)
-	}
-	return validator, err
 }
 
-// visitEvents reads in windows that end at each segment's last slot, so that it holds about one segment's headers.
-func (r *recordReader) visitEvents(filter Filter, visit func(duty.Event) bool) error {
-	slots := filter.getSlots()
-	var windowEnds []duty.Slot
-	for _, s := range r.catalog.selectSegments(func(s *segment) bool { return s.slots.overlaps(slots) }) {
-		windowEnds = append(windowEnds, min(s.slots.last, slots.last))
+// narrowToEpoch limits the slots by the saved spec. Without one, as in format 1, only the events' headers are compared.
+func (q *query) narrowToEpoch(epoch duty.Epoch) error {
+	m, err := readManifest(q.catalog.directory)
+	if m.Spec != nil {
+		q.slots = q.slots.IntersectRange(frame.SlotRange{First: m.Spec.FirstSlot(epoch), Last: m.Spec.FirstSlot(epoch+1) - 1})
+	}
+	return err
+}
+
+// visitEvents calls visit for the events of slots until it returns true or an error. It reads in windows that end at
+// each segment's last slot, so that it holds about one segment's headers, and skips those that are not relevant.
+func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Contents) bool, visit func(*locatedEvent, frame.Contents) (bool, error)) (isDone bool, err error) {
+	windowEnds := []duty.Slot{slots.Last}
+	for _, s := range q.catalog.selectSegments(func(s *segment) bool { return s.Slots.Overlaps(slots) }) {
+		windowEnds = append(windowEnds, min(s.Slots.Last, slots.Last))
 	}
 	slices.Sort(windowEnds)
 	for _, windowEnd := range slices.Compact(windowEnds) {
-		events, err := r.readEvents(slotRange{slots.first, windowEnd})
-		if err != nil {
-			return err
+		window := frame.SlotRange{First: slots.First, Last: windowEnd}
+		slots.First = windowEnd + 1
+		contents := q.catalog.getContents(window)
+		if slices.ContainsFunc(q.catalog.pending.getRecords(), func(r record.Record) bool { return window.Contains(r.Header.Slot) }) {
+			contents.IncludeContents(frame.NewUnknownContents())
 		}
-		for index := range events {
-			event, isSelected, err := r.selectEvent(&events[index], &filter)
-			if err != nil || (isSelected && !visit(event)) {
-				return err
-			}
+		if !isRelevant(contents) {
+			continue
 		}
-		slots.first = windowEnd + 1
+		events, err := q.readEvents(window)
+		for index := 0; index < len(events) && err == nil && !isDone; index++ {
+			isDone, err = visit(events[index], contents)
+		}
+		if isDone || err != nil {
+			return isDone, err
+		}
 	}
-	return nil
+	return false, nil
 }
 
-func (r *recordReader) selectEvent(located *locatedEvent, filter *Filter) (event duty.Event, isSelected bool, err error) {
-	event = located.header
-	if !filter.matchesHeader(&event) {
+func (q *query) selectEvent(located *locatedEvent, contents frame.Contents) (event duty.Event, isSelected bool, err error) {
+	event = located.Header
+	if !q.filter.matchesHeader(&event) {
 		return event, false, nil
 	}
 	if !located.hasRows() {
-		return event, filter.matchesAllRows() || filter.Slot != nil, nil
+		return event, q.filter.matchesAllRows() || q.filter.Slot != nil, nil
 	}
-	var rowIndexes []int
-	rows, err := r.readRows(located, func(rows *record.Rows) bool {
-		rowIndexes = filter.findRows(rows)
-		return len(rowIndexes) > 0
-	})
+	selectRows := q.findCandidateRows
+	switch {
+	case q.filter.matchesAllRows():
+		selectRows = nil
+	case q.filter.Validator == nil && contents.HasInlineNames:
+		rows, err := q.readRows(located, withClusters, nil)
+		if rows == nil {
+			return event, false, err
+		}
+		selectRows = func([]duty.ValidatorIndex) []int { return q.findClusterRows(rows) }
+	}
+	rows, err := q.readRows(located, withDefinitions, selectRows)
+	if rows.Len() > 0 && q.filter.Cluster != "" { // A candidate may have been in another cluster at that time.
+		rows = narrowRows(rows, withDefinitions, func([]duty.ValidatorIndex) []int { return q.findClusterRows(rows) })
+	}
 	if rows == nil {
 		return event, false, err
 	}
-	if filter.matchesAllRows() {
-		event.Validators, event.Definitions = rows.Validators, rows.Definitions
-		return event, true, nil
-	}
-	for _, index := range rowIndexes {
-		rows.AppendToEvent(&event, index, rows.Definitions != nil)
-	}
-	return event, len(rowIndexes) > 0, nil
+	event.Validators, event.Definitions = rows.Validators, rows.Definitions
+	return event, selectRows == nil || rows.Len() > 0, nil
 }
+
+func (q *query) findCandidateRows(validators []duty.ValidatorIndex) (rowIndexes []int) {
+	for _, candidate := range q.candidates {
+		if rowIndex, isFound := slices.BinarySearch(validators, candidate); isFound {
+			rowIndexes = append(rowIndexes, rowIndex)
+		}
+	}
+	return rowIndexes
+}
+
+func (q *query) findClusterRows(rows *record.Rows) (rowIndexes []int) {
+	for rowIndex, cluster := range rows.Clusters {
+		if cluster == q.cluster {
+			rowIndexes = append(rowIndexes, rowIndex)
+		}
+	}
+	return rowIndexes
+}
+
+func getAllSlots() frame.SlotRange { return frame.SlotRange{Last: math.MaxUint64} }

@@ -6,18 +6,43 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
-	n := newMemoryNode(t, 1)
-	writeSampleStore(n)
+	inline, named := newMemoryNode(t, 1), newMemoryNode(t, 1)
+	writeSampleStore(inline)
+	named.commitState(newState(t, 4))
+	writeSampleStore(named)
+	require.NoError(t, named.Commit(newCommit()))
+	t.Run("inline names", func(t *testing.T) { checkFilters(t, inline.disk, testDataDir) })
+	t.Run("key table", func(t *testing.T) { checkFilters(t, named.disk, testDataDir) })
+	t.Run("format 1", func(t *testing.T) { checkFilters(t, vfs.OS{}, "testdata/format-1") })
+}
+
+func checkFilters(t *testing.T, fileSystem vfs.FileSystem, dataDir string) {
+	for message, filter := range map[string]Filter{
+		`no record has cluster "od"`:     {Cluster: "od", Slot: new(duty.Slot(3))},
+		"no record has public key 0x01":  {Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}},
+		"from-slot 2 is after to-slot 1": {FromSlot: new(duty.Slot(2)), ToSlot: new(duty.Slot(1))},
+	} {
+		_, err := collectEvents(ReadRecordsFrom(fileSystem, dataDir, filter))
+		requireErrorText(t, err, message)
+	}
 	for _, test := range []struct {
 		filter   Filter
 		expected string
 	}{
 		{Filter{Slot: new(duty.Slot(4))}, "4 proposer [0]; 4 attester [0 10]"},
 		{Filter{Slot: new(duty.Slot(0))}, ""},
+		{Filter{FromSlot: new(duty.Slot(4)), ToSlot: new(duty.Slot(4))}, "4 proposer [0]; 4 attester [0 10]"},
+		{Filter{FromSlot: new(duty.Slot(5)), Epoch: new(duty.Epoch(0))}, "5 proposer []; 5 attester [0 10 20 30]"},
+		{Filter{Epoch: new(duty.Epoch(1))}, ""},
+		{Filter{Status: new(duty.Unconfirmed)}, "4 proposer [0]"},
+		{Filter{Status: new(duty.Missed), Type: new(duty.Attester)}, "4 attester [0 10]; 5 attester [0 10 20 30]"},
 		{Filter{Type: new(duty.Proposer)}, "4 proposer [0]; 5 proposer []"},
 		{Filter{Cluster: "odd"}, "3 attester [10 30]; 3 aggregator [10 30]; 4 attester [10]; 5 attester [10 30]"},
 		{Filter{Cluster: "odd", Slot: new(duty.Slot(5))}, "5 proposer []; 5 attester [10 30]"},
@@ -26,7 +51,7 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 		{Filter{Validator: &duty.Validator{PublicKey: newRows(0, 3).Definitions[2].PublicKey}}, "3 attester [20]; 3 aggregator [20]; 5 attester [20]"},
 	} {
 		var summaries []string
-		for event, err := range ReadRecordsFrom(n.disk, testDataDir, test.filter) {
+		for event, err := range ReadRecordsFrom(fileSystem, dataDir, test.filter) {
 			require.NoError(t, err)
 			summaries = append(summaries, fmt.Sprint(event.Slot, event.Type, event.Validators))
 			for index, definition := range event.Definitions {
@@ -37,19 +62,49 @@ func TestFiltersSelectEventsAndNarrowRows(t *testing.T) {
 	}
 }
 
-func TestPublicKeyWithoutADefinitionIsAnError(t *testing.T) {
+func TestFiltersReadOnlyTheSegmentsThatCanMatch(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	writeSampleStore(n)
-	_, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Validator: &duty.Validator{PublicKey: duty.PublicKey{1}}}))
-	requireErrorText(t, err, "no stored definition has public key 0x01")
+	for slot := duty.Slot(0); slot < 20*testSlotsPerEpoch; slot += testSlotsPerEpoch {
+		n.commitState(newState(t, 4))
+		n.fireSlots(slot, slot)
+		if slot == 3*testSlotsPerEpoch {
+			require.NoError(t, n.AppendOutcomes([]record.Record{newMissedRecord(slot, duty.Proposer, newRows(slot, 1))}))
+		}
+		require.NoError(t, n.Commit(newCommit()))
+		n.reopenStore()
+		n.loadStart()
+	}
+	key, absentKey := &duty.Validator{PublicKey: newRows(0, 1).Definitions[0].PublicKey}, &duty.Validator{PublicKey: duty.PublicKey{1}}
+	for _, test := range []struct {
+		filter        Filter
+		expectedCount int
+	}{
+		{Filter{Slot: new(duty.Slot(64)), Validator: key}, 1}, {Filter{Epoch: new(duty.Epoch(2)), Cluster: "odd"}, 1},
+		{Filter{Type: new(duty.Proposer)}, 1}, {Filter{Status: new(duty.Missed)}, 1},
+		{Filter{Validator: absentKey}, 0}, {Filter{Cluster: "absent"}, 0}, {Filter{Validator: &duty.Validator{Index: 7}}, 0},
+	} {
+		readLogs := map[string]bool{}
+		n.disk.SetHook(func(_ memfs.Operation, path string) error {
+			if strings.HasSuffix(path, ".log") {
+				readLogs[path] = true
+			}
+			return nil
+		})
+		events, _ := collectEvents(ReadRecordsFrom(n.disk, testDataDir, test.filter))
+		// The newest log has the checkpoint. The slots of the logs around a match overlap, because each repeats an outcome.
+		if len(events) != test.expectedCount || len(readLogs) > 1+4*test.expectedCount {
+			t.Errorf("%+v: %d events from the logs %v, expected %d", test.filter, len(events), readLogs, test.expectedCount)
+		}
+	}
 }
 
 func TestReadRecordsReportsCorruptionAfterTheReadableEvents(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	expected := n.fireSlots(1, 1)
-	start := n.active.segment.durableLength
+	require.NoError(t, n.Commit(newCommit()))
+	start := n.active.segment.DurableLength
 	n.fireSlots(2, 2)
-	end := n.active.segment.durableLength
+	end := n.active.segment.DurableLength
 	expected = append(expected, n.fireSlots(3, 3)...)
 	snapshot := n.disk.TakeSnapshot(testDataDir)
 	for offset := start; offset < end; offset++ {

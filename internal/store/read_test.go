@@ -11,10 +11,10 @@ func TestReadSlotReturnsCorruptionWithTheReadableRecords(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	n.fireSlots(1, 1)
 	first := n.fireRecord(newRecord(2, duty.Proposer, newRows(2, 1)))
-	start := n.active.segment.durableLength
+	start := n.active.segment.DurableLength
 	n.fireSlots(2, 2)
 	frames := n.active.segment.index[logFile]
-	rowsOffset := frames[len(frames)-1].getRowsOffset()
+	rowsOffset := frames[len(frames)-1].GetRowsOffset()
 	last := n.fireRecord(newRecord(2, duty.Aggregator, newRows(2, 2)))
 	n.fireSlots(3, 3)
 	snapshot := n.disk.TakeSnapshot(testDataDir)

@@ -9,189 +9,191 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
-// recordReader serves one read of a catalog. It skips what is corrupt, and has at most one file open.
+// maxOpenFileCount holds a segment's files, the next log and the key tables of both.
+const maxOpenFileCount = 8
+
+// recordReader serves one read of a catalog. It skips what is corrupt, and fails at a read error.
 type recordReader struct {
 	catalog *catalog
-	// corruptSegments holds the number of each segment in which a durable commit was unreadable.
-	corruptSegments []uint64
+	// corruptions holds the first error of each segment in which a durable commit was unreadable.
+	corruptions []corruption
 	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
 	skippedErr error
 
-	openFileID fileID
-	openFile   *frameReader
+	openFiles map[string]*fileReader
 }
 
-// locatedEvent is a storedEvent with the file that holds its rows.
+type corruption struct {
+	segmentNumber uint64
+	err           error
+}
+
+// locatedEvent is an event with the place of its rows: a file of a format version, or pendingRows.
 type locatedEvent struct {
-	storedEvent
-	file fileID
+	frame.Event
+	file        fileID
+	version     uint32
+	pendingRows *record.Rows
 }
 
-func (r *recordReader) ensureOpen(file fileID) (reader *frameReader, err error) {
-	if r.openFile == nil || r.openFileID != file {
-		r.closeFile()
-		r.openFileID = file
-		r.openFile, err = openFrameReader(r.catalog.fileSystem, r.catalog.getPath(file))
+func (e *locatedEvent) hasRows() bool { return e.Rows != frame.RowsLocation{} || e.pendingRows != nil }
+
+func (r *recordReader) ensureOpen(name string) (*fileReader, error) {
+	if reader := r.openFiles[name]; reader != nil {
+		return reader, nil
 	}
-	return r.openFile, err
-}
-
-func (r *recordReader) closeFile() {
-	if r.openFile != nil {
-		_ = r.openFile.Close() // Closing a read-only file loses nothing.
-		r.openFile = nil
+	if r.openFiles == nil || len(r.openFiles) == maxOpenFileCount {
+		r.closeFiles()
 	}
+	reader, err := r.catalog.directory.openReader(name)
+	if err == nil {
+		r.openFiles[name] = reader
+	}
+	return reader, err
 }
 
-// skipCorruption notes errCorrupt and returns nil for it. It returns any other error.
+func (r *recordReader) closeFiles() {
+	for _, reader := range r.openFiles {
+		_ = reader.Close() // Closing a read-only file loses nothing.
+	}
+	r.openFiles = map[string]*fileReader{}
+}
+
+// skipCorruption notes codec.ErrCorrupt and returns nil for it. It returns any other error.
 func (r *recordReader) skipCorruption(file fileID, err error) error {
-	if r.openFile != nil && r.openFile.readErr != nil {
-		return r.openFile.readErr
-	}
-	if !errors.Is(err, errCorrupt) {
+	if !errors.Is(err, codec.ErrCorrupt) {
 		return err
 	}
-	r.recordCorruption(file, true)
+	r.skippedErr = err
+	r.addCorruption(file, err)
 	return nil
 }
 
-func (r *recordReader) recordCorruption(file fileID, affectsRequestedSlots bool) {
-	if affectsRequestedSlots {
-		r.skippedErr = r.newCorruptionError(file)
+func (r *recordReader) addCorruption(file fileID, err error) {
+	if file.kind == logFile && !slices.ContainsFunc(r.corruptions, func(c corruption) bool { return c.segmentNumber == file.segmentNumber }) {
+		r.corruptions = append(r.corruptions, corruption{file.segmentNumber, err})
 	}
-	if file.kind == logFile && !slices.Contains(r.corruptSegments, file.segmentNumber) {
-		r.corruptSegments = append(r.corruptSegments, file.segmentNumber)
-	}
-}
-
-func (r *recordReader) newCorruptionError(file fileID) error {
-	return fmt.Errorf("%s: %w", r.catalog.getPath(file), errCorrupt)
 }
 
 // hasLog reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned after it.
 func (r *recordReader) hasLog(segmentNumber uint64) bool {
-	_, err := r.ensureOpen(fileID{segmentNumber, logFile})
+	_, err := r.ensureOpen(fileID{segmentNumber, logFile}.getName())
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// getCorruptionError names the corrupt logs for whose segment number isRelevant is true. It is nil if there are none.
+// getCorruptionError joins the corruptions for whose segment number isRelevant is true. It is nil if there are none.
 func (r *recordReader) getCorruptionError(isRelevant func(segmentNumber uint64) bool) (err error) {
-	for _, number := range r.corruptSegments {
-		if isRelevant(number) {
-			err = errors.Join(err, r.newCorruptionError(fileID{number, logFile}))
+	for _, c := range r.corruptions {
+		if isRelevant(c.segmentNumber) {
+			err = errors.Join(err, c.err)
 		}
 	}
 	return err
 }
 
-// readEvents returns the events of slots in ID order, each ID once, with its outcome merged.
-func (r *recordReader) readEvents(slots slotRange) (events []locatedEvent, err error) {
-	for _, s := range r.catalog.selectSegments(func(s *segment) bool { return s.slots.overlaps(slots) }) {
+// readEvents returns the events of slots in ID order, each record once, with its outcome merged.
+func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent, err error) {
+	pending := r.catalog.pending.getRecords() // A commit moves these to the log, so they are taken first.
+	for _, s := range r.catalog.selectSegments(func(s *segment) bool { return s.Slots.Overlaps(slots) }) {
 		summary, index, err := r.catalog.loadIndex(s)
-		if err == nil && index.getIntactLength(summary.id) < summary.durableLength {
-			r.recordCorruption(fileID{summary.number, logFile}, index.mayLackCommit(&summary, slots) && r.hasLog(summary.number))
+		if log := (fileID{summary.Number, logFile}); err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
+			gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), codec.ErrCorrupt)
+			if r.addCorruption(log, gapErr); index.mayLackCommit(&summary, slots) && r.hasLog(summary.Number) {
+				r.skippedErr = gapErr
+			}
 		}
 		for kind := logFile; err == nil && kind < fileKindCount; kind++ {
-			events, err = r.appendFileEvents(events, fileID{summary.number, kind}, index[kind], slots)
+			events, err = r.appendFileEvents(events, fileID{summary.Number, kind}, index[kind], slots)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
+	for index := range pending {
+		if outcome := &pending[index]; slots.Contains(outcome.Header.ID.Slot) {
+			events = append(events, &locatedEvent{Event: frame.NewEvent(outcome, true), pendingRows: outcome.Rows})
+		}
+	}
 	return mergeEvents(events), nil
 }
 
-func (r *recordReader) appendFileEvents(events []locatedEvent, file fileID, frames []frameHeader, slots slotRange) ([]locatedEvent, error) {
+func (r *recordReader) appendFileEvents(events []*locatedEvent, file fileID, frames []frame.Header, slots frame.SlotRange) ([]*locatedEvent, error) {
+	name := file.getName()
 	for index := range frames {
-		if !frames[index].slots.overlaps(slots) {
+		if !frames[index].Slots.Overlaps(slots) {
 			continue
 		}
-		frameEvents, err := r.readFrameEvents(file, &frames[index])
-		if err := r.skipCorruption(file, err); err != nil {
-			return nil, err
+		var metadata frame.Metadata
+		reader, err := r.ensureOpen(name)
+		if err == nil {
+			metadata, err = reader.readMetadata(&frames[index], file.kind)
+			err = reader.resolveError(err)
 		}
-		for _, event := range frameEvents {
-			if slots.overlaps(slotRange{event.header.Slot, event.header.Slot}) {
-				events = append(events, locatedEvent{event, file})
+		if err != nil {
+			if err := r.skipCorruption(file, err); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		for eventIndex := range metadata.Events {
+			if event := &metadata.Events[eventIndex]; slots.Contains(event.Header.Slot) {
+				events = append(events, &locatedEvent{Event: *event, file: file, version: frames[index].Version})
 			}
 		}
 	}
 	return events, nil
 }
 
-func (r *recordReader) readFrameEvents(file fileID, header *frameHeader) ([]storedEvent, error) {
-	reader, err := r.ensureOpen(file)
-	if err != nil {
-		return nil, err
-	}
-	metadata, err := reader.readMetadata(header)
-	if err != nil {
-		return nil, err
-	}
-	return metadata.events, nil
-}
-
-// mergeEvents reduces events, which are in write order per file kind, to one per ID. An outcome replaces a commit,
-// and a later event replaces an earlier one of its kind, except that an event without rows keeps the earlier rows.
-func mergeEvents(events []locatedEvent) []locatedEvent {
-	slices.SortStableFunc(events, func(a, b locatedEvent) int {
-		return cmp.Or(a.header.ID.Compare(b.header.ID), cmp.Compare(a.file.kind, b.file.kind))
+// mergeEvents reduces events, which are in write order, to one per record. An outcome replaces a commit, and a later
+// event replaces an earlier one of its kind, except that an event without rows keeps the earlier rows.
+func mergeEvents(events []*locatedEvent) []*locatedEvent {
+	slices.SortStableFunc(events, func(a, b *locatedEvent) int {
+		return cmp.Or(a.GetSavedID().Compare(b.GetSavedID()), cmp.Compare(codec.PackFlags(a.IsOutcome), codec.PackFlags(b.IsOutcome)))
 	})
 	merged := events[:0]
 	for _, event := range events {
 		lastIndex := len(merged) - 1
-		isRepeated := lastIndex >= 0 && merged[lastIndex].header.ID == event.header.ID
+		isRepeated := lastIndex >= 0 && merged[lastIndex].GetSavedID() == event.GetSavedID()
 		switch {
 		case isRepeated && event.hasRows():
 			merged[lastIndex] = event
 		case isRepeated:
-			merged[lastIndex].header = event.header
-		case event.file.kind == outcomeFile && event.header.Status == duty.Fired && !event.hasRows():
+			event.Rows = merged[lastIndex].Rows
+			merged[lastIndex].Event = event.Event
+		case event.IsOutcome && event.Header.Status == duty.Fired && !event.hasRows():
 			// The commit of this outcome is pruned or corrupt.
 		default:
 			merged = append(merged, event)
 		}
 	}
+	slices.SortStableFunc(merged, func(a, b *locatedEvent) int { return a.Header.ID.Compare(b.Header.ID) })
 	return merged
 }
 
-// readRows returns the rows of event, with their definitions if needsDefinitions is true for their validators.
-// It returns nil if they are corrupt.
-func (r *recordReader) readRows(event *locatedEvent, needsDefinitions func(*record.Rows) bool) (rows *record.Rows, err error) {
-	reader, err := r.ensureOpen(event.file)
-	if err == nil {
-		rows, err = reader.readValidators(event.rows)
-	}
-	if err == nil && needsDefinitions(rows) {
-		rows.Definitions, err = reader.readDefinitions(event.rows, rows.Validators)
-	}
-	if err != nil {
-		return nil, r.skipCorruption(event.file, err)
-	}
-	return rows, nil
-}
-
 // readRecords returns the readable records of slots. Events whose rows are stored once share them.
-func (r *recordReader) readRecords(slots slotRange, definitionSlots slotRange) (records []record.Record, err error) {
-	defer r.closeFile()
+func (r *recordReader) readRecords(slots frame.SlotRange, getDetail func(duty.Slot) rowDetail) (records []record.Record, err error) {
+	defer r.closeFiles()
 	events, err := r.readEvents(slots)
 	type rowsKey struct {
-		file           fileID
-		offset         int64
-		hasDefinitions bool
+		file        fileID
+		offset      int64
+		pendingRows *record.Rows
+		detail      rowDetail
 	}
 	sharedRows := map[rowsKey]*record.Rows{}
 	for _, event := range events {
-		key := rowsKey{event.file, event.rows.offset, definitionSlots.overlaps(slotRange{event.header.Slot, event.header.Slot})}
+		key := rowsKey{event.file, event.Rows.Offset, event.pendingRows, getDetail(event.Header.Slot)}
 		if event.hasRows() && sharedRows[key] == nil {
-			if sharedRows[key], err = r.readRows(&event, func(*record.Rows) bool { return key.hasDefinitions }); err != nil {
+			if sharedRows[key], err = r.readRows(event, key.detail, nil); err != nil {
 				return nil, err
 			}
 		}
 		if rows := sharedRows[key]; rows != nil || !event.hasRows() {
-			records = append(records, record.Record{Header: event.header, Rows: rows})
+			records = append(records, event.NewRecord(rows))
 		}
 	}
 	return records, err

@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
 
-	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
-// The causes that GetHistoryLoss returns.
+// The causes of a history loss.
 const (
 	lossWiped    = "the data directory has no store: it was wiped or never initialized"
 	lossCorrupt  = "the store is corrupt"
@@ -16,107 +14,122 @@ const (
 	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
 	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
 	lossUnfenced = "an earlier process found a history loss and stopped before its fence was durable"
-	lossNoMarker = "the rollback marker is missing or torn: the host rebooted, the data directory was moved, or the runtime directory was deleted, as by a systemd unit without RuntimeDirectoryPreserve=yes"
+	lossEmptied  = "an earlier process removed validators and stopped before its list was durable"
+	lossNoMarker = "the rollback marker is missing or torn: the host rebooted, the data directory was moved, " +
+		"or the runtime directory was deleted, as by a systemd unit without RuntimeDirectoryPreserve=yes"
 	lossRebooted = "the host rebooted, which cannot be told from a restored host"
 )
 
 // recovery is what the newest checkpoint and the frames after it say about a data directory.
 type recovery struct {
-	catalog *catalog
-	state   storeState
+	catalog    *catalog
+	state      frame.State
+	stateFiles []string
 	// checkpointSegment is the newest segment whose log starts with a valid frame, or nil.
 	checkpointSegment *segment
 	// hasInvalidBytes is true if the logs from checkpointSegment on hold a torn or corrupt frame.
 	hasInvalidBytes bool
+	// hasGap is true if a frame follows such bytes. state then lacks a commit from the middle of the history.
+	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
 	intactLengths map[*segment]int64
 	// lastFrameSlots covers the last frame of each of those logs, which a killed process may not have synced.
-	lastFrameSlots slotRange
+	lastFrameSlots frame.SlotRange
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
 func recoverCatalog(c *catalog) (*recovery, error) {
-	if err := c.listFiles(); err != nil {
+	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}, lastFrameSlots: frame.NewEmptySlotRange()}
+	// A running node moves outcomes from this file to the log, so the file is read first.
+	outcomes, outcomesStoreID, err := c.readPendingOutcomes()
+	if err == nil {
+		r.stateFiles, err = c.listFiles()
+	}
+	if err != nil {
 		return nil, err
 	}
-	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}, lastFrameSlots: newEmptySlotRange()}
-	commits := map[*segment][]frameMetadata{}
+	commits := map[*segment][]frame.Metadata{}
 	isSummarized := map[*segment]bool{}
 	for _, s := range slices.Backward(slices.Clone(c.segments)) {
 		if isSummarized[s] {
 			continue
 		}
-		frames, err := r.summarizeSegment(s)
-		if err == nil && r.checkpointSegment == nil {
-			commits[s], err = r.readCommits(s, frames)
-		}
-		if err != nil {
+		if commits[s], err = r.readSegment(s); err != nil {
 			return nil, err
 		}
 		if s == r.checkpointSegment {
-			for _, summary := range commits[s][0].checkpoint.earlierSegments {
-				earlier := c.ensureSegment(summary.number)
-				earlier.segmentSummary, isSummarized[earlier] = summary, true
+			for _, summary := range commits[s][0].Checkpoint.EarlierSegments {
+				earlier := c.ensureSegment(summary.Number)
+				earlier.SegmentSummary, isSummarized[earlier] = summary, true
 			}
 		}
 	}
 	for _, s := range c.segments {
-		for _, commit := range commits[s] {
-			r.state.applyCommit(s.number, &commit)
+		for index := range commits[s] {
+			if applyCommit(&r.state, s.Number, &commits[s][index]); commits[s][index].Checkpoint != nil {
+				c.prunedBefore = commits[s][index].Checkpoint.PrunedBefore
+			}
 		}
+	}
+	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not lift.
+	for index := range r.state.Locks {
+		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
+	}
+	if c.pending.storeID = r.state.StoreID; outcomesStoreID == r.state.StoreID {
+		c.pending.records = outcomes
 	}
 	return r, nil
 }
 
-// summarizeSegment sets the ID and slots of a segment that no checkpoint lists, and returns the frames of its log.
-func (r *recovery) summarizeSegment(s *segment) ([]frameHeader, error) {
+// readSegment summarizes a segment that no checkpoint lists. Unless a newer segment has a checkpoint, it returns the
+// valid metadata in its log.
+func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error) {
 	_, index, err := r.catalog.loadIndex(s)
-	for _, header := range slices.Concat(index[:]...) {
-		s.slots.includeRange(header.slots)
-	}
-	if len(index[logFile]) > 0 {
-		s.id = index[logFile][0].segmentID
-	}
-	return index[logFile], err
-}
-
-// readCommits returns the valid metadata in the log of s, and sets its intact and durable lengths.
-func (r *recovery) readCommits(s *segment, frames []frameHeader) (commits []frameMetadata, err error) {
-	reader, err := openFrameReader(r.catalog.fileSystem, r.catalog.getPath(fileID{s.number, logFile}))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
 	if err != nil {
 		return nil, err
 	}
-	defer reader.Close()
+	for _, header := range slices.Concat(index[:]...) {
+		if s.Slots.IncludeRange(header.Slots); header.Version == 1 {
+			s.Contents = frame.NewUnknownContents()
+		}
+	}
+	frames := index[logFile]
+	if len(frames) > 0 {
+		s.FileID = frames[0].FileID
+	}
 	var intactLength int64
-	for _, header := range frames {
-		metadata, err := reader.readMetadata(&header)
-		if err != nil || header.segmentID != s.id {
-			continue
+	hasInvalidBytes := false
+	err = r.catalog.directory.readFile(fileID{s.Number, logFile}.getName(), func(reader *fileReader) error {
+		for _, header := range frames {
+			if metadata, err := reader.readMetadata(&header, logFile); err == nil && header.FileID == s.FileID {
+				s.Contents.IncludeContents(metadata.Contents)
+				if commits = append(commits, metadata); header.Offset == intactLength {
+					intactLength = header.GetEndOffset()
+				}
+			}
 		}
-		commits = append(commits, metadata)
-		if header.offset == intactLength {
-			intactLength = header.getEndOffset()
-		}
-		if header.offset == 0 && metadata.checkpoint != nil {
-			r.checkpointSegment = s
-		}
+		hasInvalidBytes = !reader.isZeroFrom(intactLength)
+		return nil
+	})
+	if err != nil || r.checkpointSegment != nil {
+		return nil, ignoreMissing(err)
+	}
+	if intactLength > 0 && commits[0].Checkpoint != nil {
+		r.checkpointSegment = s
 	}
 	if len(frames) > 0 {
 		lastFrame := frames[len(frames)-1]
-		s.durableLength = lastFrame.offset // A frame is written only after the previous one is synced.
-		r.lastFrameSlots.includeRange(lastFrame.slots)
+		s.DurableLength = lastFrame.Offset // A frame is written only after the previous one is synced.
+		r.lastFrameSlots.IncludeRange(lastFrame.Slots)
+		r.hasGap = r.hasGap || intactLength < lastFrame.GetEndOffset()
 	}
-	r.intactLengths[s] = intactLength
-	r.hasInvalidBytes = r.hasInvalidBytes || !reader.isZeroFrom(intactLength)
-	return commits, reader.readErr
+	r.intactLengths[s], r.hasInvalidBytes = intactLength, r.hasInvalidBytes || hasInvalidBytes
+	return commits, nil
 }
 
 // findHistoryLoss returns why the store may lack a published record, or "". lastMarker can be nil.
 func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
-	hasCurrentMarker := lastMarker != nil && lastMarker.isFromThisBoot
+	hasCurrentMarker := lastMarker != nil && lastMarker.IsOfThisBoot
 	isBehindMarker := lastMarker != nil && !r.reachesMarker(lastMarker)
 	switch {
 	// Only a marker from this boot can prove that invalid bytes are a torn commit, which was never published.
@@ -124,11 +137,13 @@ func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
 		return lossCorrupt
 	case r.checkpointSegment == nil:
 		return lossWiped
-	case lastMarker != nil && lastMarker.storeID != r.state.storeID:
+	case lastMarker != nil && lastMarker.isEmptied:
+		return lossEmptied
+	case lastMarker != nil && lastMarker.storeID != r.state.StoreID:
 		return lossReplaced
 	case isBehindMarker:
 		return lossRestored
-	case r.state.needsFence:
+	case r.state.NeedsFence:
 		return lossUnfenced
 	case hasCurrentMarker || trustStore:
 		return ""
@@ -143,24 +158,18 @@ func (r *recovery) reachesMarker(lastMarker *marker) bool {
 	index, isFound := r.catalog.searchSegments(lastMarker.segmentNumber)
 	if !isFound {
 		// A power loss can leave an old version of the marker, whose segment has been pruned since.
-		return !lastMarker.isFromThisBoot && r.checkpointSegment != nil && lastMarker.segmentNumber < r.checkpointSegment.number
+		return !lastMarker.IsOfThisBoot && r.checkpointSegment != nil && lastMarker.segmentNumber < r.checkpointSegment.Number
 	}
 	s := r.catalog.segments[index]
 	length, isScanned := r.intactLengths[s]
 	if !isScanned {
-		length = s.durableLength // LoadHistory compares the length from a checkpoint with the file.
+		length = s.DurableLength // LoadHistory compares the length from a checkpoint with the file.
 	}
-	return s.id == lastMarker.segmentID && length >= lastMarker.offset
+	return s.FileID == lastMarker.logID && length >= lastMarker.offset
 }
 
 // markDurable requires the log of published to stay readable up to that position. Later frames were never published.
 func (r *recovery) markDurable(published position) {
 	s := r.catalog.ensureSegment(published.segmentNumber)
-	s.durableLength = max(s.durableLength, published.offset)
-}
-
-// readLastRecords returns the records in the slots of each scanned log's last frame.
-func (r *recovery) readLastRecords() ([]record.Record, error) {
-	reader := recordReader{catalog: r.catalog}
-	return reader.readRecords(r.lastFrameSlots, r.lastFrameSlots)
+	s.DurableLength = max(s.DurableLength, published.offset)
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
@@ -83,13 +85,22 @@ func (f *runtimeFile) readContent(maxSize int64) ([]byte, error) {
 	return content[:length], err
 }
 
+func (f *runtimeFile) getModifiedTime() (time.Time, error) {
+	reader, err := f.fileSystem.OpenReader(f.path)
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer reader.Close()
+	return reader.GetModifiedTime()
+}
+
 // overwriteContent writes content and its checksum at the start of the file. It does not truncate the file.
 func (f *runtimeFile) overwriteContent(content []byte) error {
 	writer, err := f.openWriter()
 	if err != nil {
 		return err
 	}
-	return errors.Join(writer.WriteBuffers(0, appendChecksum(content, 0)), writer.Close())
+	return errors.Join(writer.WriteBuffers(0, codec.AppendChecksum(content, 0)), writer.Close())
 }
 
 func (f *runtimeFile) openWriter() (vfs.Writer, error) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"bifrost.internal/dutyd/internal/store/frame"
 )
 
 // fileKind selects one of a segment's two files.
@@ -12,7 +14,7 @@ type fileKind int
 const (
 	// logFile holds commits. Each frame is synced before the next one is written, so only the last can be torn.
 	logFile fileKind = iota
-	// outcomeFile holds outcomes. It is never synced, so any frame can be torn or lost.
+	// outcomeFile holds the outcomes of format 1. It was never synced, so any frame can be torn or lost.
 	outcomeFile
 	fileKindCount
 )
@@ -39,52 +41,43 @@ func parseFileName(name string) (fileID, bool) {
 	return fileID{}, false
 }
 
-// segmentSummary is what a checkpoint says about an earlier segment.
-type segmentSummary struct {
-	number, id uint64
-	// durableLength is the prefix of the log that must be readable, because its records may have been published.
-	durableLength int64
-	// slots covers the events in both files.
-	slots slotRange
-}
-
-// segment is a log and an outcome file, both written by one process.
+// segment is a log that one process wrote. In format 1 it also has an outcome file.
 type segment struct {
-	segmentSummary
+	frame.SegmentSummary
 	fileSizes [fileKindCount]int64
 	// index is nil unless the segment is being written or was read recently.
 	index *segmentIndex
 }
 
 // segmentIndex holds the headers of a segment's frames in file order.
-type segmentIndex [fileKindCount][]frameHeader
+type segmentIndex [fileKindCount][]frame.Header
 
-// getIntactLength returns the length of the log's prefix that consists of frames with segmentID.
-func (i *segmentIndex) getIntactLength(segmentID uint64) (length int64) {
+// getIntactLength returns the length of the log's prefix that consists of frames with logID.
+func (i *segmentIndex) getIntactLength(logID uint64) (length int64) {
 	for _, header := range i[logFile] {
-		if header.offset == length && header.segmentID == segmentID {
-			length = header.getEndOffset()
+		if header.Offset == length && header.FileID == logID {
+			length = header.GetEndOffset()
 		}
 	}
 	return length
 }
 
 // mayLackCommit reports whether a durable frame that is absent from the index can hold a record of slots.
-// Commits are in slot order, so the nearest indexed frames with records bound the slots of an absent one.
-func (i *segmentIndex) mayLackCommit(summary *segmentSummary, slots slotRange) bool {
-	firstSlot, endOffset, hasGap := summary.slots.first, int64(0), false
+// Commits are in slot order, so the nearest indexed frames with events bound the slots of an absent record.
+func (i *segmentIndex) mayLackCommit(summary *frame.SegmentSummary, slots frame.SlotRange) bool {
+	firstSlot, endOffset, hasGap := summary.Slots.First, int64(0), false
 	for _, header := range i[logFile] {
-		if header.segmentID != summary.id {
+		if header.FileID != summary.FileID {
 			continue
 		}
-		hasGap, endOffset = hasGap || header.offset != endOffset, header.getEndOffset()
-		if header.slots.isEmpty() {
+		hasGap, endOffset = hasGap || header.Offset != endOffset, header.GetEndOffset()
+		if header.Slots.IsEmpty() {
 			continue
 		}
-		if hasGap && slots.overlaps(slotRange{firstSlot, header.slots.last}) {
+		if hasGap && slots.Overlaps(frame.SlotRange{First: firstSlot, Last: header.Slots.Last}) {
 			return true
 		}
-		firstSlot, hasGap = header.slots.first, false
+		firstSlot, hasGap = header.Slots.Last, false
 	}
-	return (hasGap || endOffset < summary.durableLength) && slots.overlaps(slotRange{firstSlot, summary.slots.last})
+	return (hasGap || endOffset < summary.DurableLength) && slots.Overlaps(frame.SlotRange{First: firstSlot, Last: summary.Slots.Last})
 }

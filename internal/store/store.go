@@ -1,8 +1,9 @@
-// Package store keeps the durable duty records of one node in a preallocated segment log, and detects a data
-// directory that has lost history. docs/store.md describes the format.
+// Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
+// a start needs. It detects a data directory that has lost history. docs/store.md describes the format.
 //
-// It starts no goroutine and reads no clock. ReadSlot and GetSize are safe for concurrent use and never wait for a
-// write or a sync. One goroutine at a time accesses the clock record, and one at a time calls the other methods.
+// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
+// AppendOutcomes. Each has at most one call in progress, and none waits for another. Load precedes all of them.
+// The other methods are safe for concurrent use, and only Close waits for a write or a sync.
 package store
 
 import (
@@ -10,40 +11,70 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
+	"sync"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/frame"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 // Store is an open, locked data directory.
 type Store struct {
+	directory               *dataDirectory
 	catalog                 *catalog
-	markers                 markerFiles
+	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
-	// lock is nil while the data directory cannot be created.
-	lock     io.Closer
-	isClosed bool
-	// unsyncedParents holds the parent of each directory that this process created, until it is synced.
-	unsyncedParents []string
 
-	state       storeState
+	// Open sets these.
 	historyLoss string
-	// carriedRecords joins the first commit. Without a marker, recovery cannot tell whether these records were
-	// published, so that they must not be lost, or were never synced, so that they still can be.
-	carriedRecords []record.Record
+	lastMarker  stored.Marker
 
-	// active receives frames, and next replaces it at the following Maintain. Both can be nil.
-	active, next *segmentWriter
+	// writers is held for reading by each writer, so that Close keeps the directory locked until they have returned.
+	writers  sync.RWMutex
+	isClosed atomic.Bool
+
+	// Only Commit accesses these.
+	state frame.State
+	// unsyncedTailRecords joins the first commit. Without a marker, recovery cannot tell whether these records were
+	// published, so that they must not be lost, or were never synced, so that they still can be.
+	unsyncedTailRecords []record.Record
+	// active is nil before the first commit and after a failure.
+	active *logWriter
+
+	// Only Load and SaveState access saver.
+	saver stateSaver
+
+	// shared is guarded by the mutex of catalog.
+	shared sharedState
+
+	// The values of FillStatus besides the size of the segments.
+	stateSize, freeBytes atomic.Int64
+	isMarkerOnDisk       atomic.Bool
+}
+
+// sharedState is what one writer tells another.
+type sharedState struct {
+	// active is the segment of Store.active, once it has a commit.
+	active *segment
+	// next is a preallocated log that Commit takes when the active one is full, or at once if isRotationDue.
+	next          *logWriter
+	isRotationDue bool
+	// sealed is a log that Commit has replaced. Maintain releases its free space.
+	sealed *logWriter
+	// isActiveDeleted is true if Maintain did not find the active log in the directory.
+	isActiveDeleted bool
 	// firstRequiredSegment is the number from which the next Open needs segments, whatever their age.
 	firstRequiredSegment uint64
-	// intervalVolume is the bytes committed since the last Maintain, and peakVolume its decaying maximum.
-	intervalVolume, peakVolume int64
+	// committedFiles names the list and the sets that the log refers to, or may refer to after a failed commit.
+	committedFiles []string
+	// hasImportedFiles is true from the first commit of a list until Maintain has deleted what that list replaces.
+	hasImportedFiles bool
 }
 
 func newStore(ctx context.Context, options *Options) (*Store, error) {
@@ -51,21 +82,24 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		return nil, errors.New("the path of the data directory is empty")
 	}
 	fileSystem := options.newFileSystem(ctx)
-	configuredDirectory, absErr := filepath.Abs(options.DataDir)
-	directory, err := fileSystem.ResolvePath(options.DataDir)
+	configuredPath, absErr := filepath.Abs(options.DataDir)
+	path, err := fileSystem.ResolvePath(options.DataDir)
 	if err = cmp.Or(absErr, err); err != nil {
 		return nil, fmt.Errorf("resolve data directory %s: %w", options.DataDir, err)
 	}
-	baseFile, err := locateRuntimeFile(fileSystem, directory, options)
+	baseFile, err := locateRuntimeFile(fileSystem, path, options)
 	if err != nil {
 		return nil, err
 	}
+	directory := &dataDirectory{fileSystem: fileSystem, path: path}
 	return &Store{
-		catalog:     &catalog{fileSystem: fileSystem, directory: directory},
-		markers:     newMarkerFiles(baseFile, configuredDirectory),
+		directory:   directory,
+		catalog:     &catalog{directory: directory},
+		markers:     newMarkerSet(baseFile, configuredPath),
 		clockRecord: baseFile.appendExtension(clockRecordExtension),
 		listRecord:  baseFile.appendExtension(listRecordExtension),
-		state:       storeState{storeID: fileSystem.GenerateID()},
+		state:       frame.State{StoreID: fileSystem.GenerateID()},
+		saver:       stateSaver{setDigests: map[*dutyset.Set]record.SetDigest{}},
 	}, nil
 }
 
@@ -75,46 +109,49 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.createEmptyStore(options.ClockRecord), s.Close()); err != nil {
+	if err := errors.Join(s.createEmptyStore(&options), s.Close()); err != nil {
 		return fmt.Errorf("data directory %s: %w", options.DataDir, err)
 	}
 	return nil
 }
 
-func (s *Store) createEmptyStore(clockRecord clock.Record) error {
-	if err := s.lockEmptyDirectory(); err != nil {
+func (s *Store) createEmptyStore(options *Options) error {
+	if err := s.directory.lockEmpty(); err != nil {
 		return err
 	}
 	if err := s.markers.visitFiles((*markerFile).checkAbsent); err != nil {
 		return err
 	}
+	s.state.ListOrigin = stored.ListNeverUsed
 	err := s.Commit(record.Commit{})
-	if err == nil && !clockRecord.BootTime.IsZero() {
-		err = s.WriteClockRecord(clockRecord)
+	if err == nil && !options.ClockRecord.BootTime.IsZero() {
+		err = s.WriteClockRecord(options.ClockRecord)
 	}
 	if err != nil && s.active != nil {
-		return errors.Join(err, s.removeSegment(s.active.segment), s.markers.visitFiles(func(file *markerFile) error { return s.removeFile(file.path) }))
+		removeMarker := func(file *markerFile) error { return ignoreMissing(file.fileSystem.RemoveFile(file.path)) }
+		return errors.Join(err, s.catalog.removeSegment(s.active.segment), s.markers.visitFiles(removeMarker))
 	}
 	return err
 }
 
 // Open locks the data directory, reads its newest segment and compares it with the rollback marker. It writes no
-// file and never syncs, so it works on a full or stalled disk. Cancelling ctx ends injected sync delays.
+// data and never syncs, so it works on a full or stalled disk. Cancelling ctx ends injected sync delays.
 func Open(ctx context.Context, options Options) (*Store, error) {
 	s, err := newStore(ctx, &options)
 	if err != nil {
 		return nil, err
 	}
-	switch err = s.lockDirectory(); {
+	switch err = s.directory.acquireLock(); {
 	case vfs.IsDiskFull(err):
-		s.historyLoss, err = lossWiped, nil // The first write creates and locks the directory.
+		s.historyLoss, err = lossWiped, nil // The first commit creates and locks the directory.
 	case err == nil:
 		err = s.recoverState(options.TrustStore)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
 	}
-	s.state.needsFence = s.historyLoss != ""
+	s.state.NeedsFence, s.catalog.pending.storeID = s.historyLoss != "", s.state.StoreID
+	s.measureVolumes()
 	return s, nil
 }
 
@@ -125,8 +162,8 @@ func (s *Store) recoverState(trustStore bool) error {
 	}
 	// Each marker can prove a loss, but only the last, that of the resolved path, can prove a complete history.
 	var lastMarker *marker
-	for _, file := range s.markers {
-		if lastMarker != nil && !recovered.reachesMarker(lastMarker) {
+	for _, file := range s.markers.files {
+		if lastMarker != nil && (lastMarker.isEmptied || !recovered.reachesMarker(lastMarker)) {
 			s.historyLoss = lossRelinked
 		}
 		if lastMarker, err = file.readMarker(); err != nil {
@@ -135,71 +172,62 @@ func (s *Store) recoverState(trustStore bool) error {
 	}
 	s.historyLoss = cmp.Or(recovered.findHistoryLoss(lastMarker, trustStore), s.historyLoss)
 	if recovered.checkpointSegment != nil {
-		s.state, s.firstRequiredSegment = recovered.state, recovered.checkpointSegment.number
+		s.state, s.shared.firstRequiredSegment = recovered.state, recovered.checkpointSegment.Number
+	}
+	// The last frame may be unsynced, so a power loss can bring back the list before it until this process has committed.
+	s.shared.committedFiles = recovered.stateFiles
+	if lastMarker != nil && lastMarker.IsOfThisBoot {
+		s.lastMarker, s.markers.uptime = lastMarker.Marker, lastMarker.Uptime
 	}
 	switch {
 	case s.historyLoss != "":
-	case lastMarker != nil && lastMarker.isFromThisBoot:
+	case s.lastMarker.IsOfThisBoot:
 		recovered.markDurable(lastMarker.position)
-		s.firstRequiredSegment = lastMarker.segmentNumber
+		s.shared.firstRequiredSegment = lastMarker.segmentNumber
 	default:
-		s.carriedRecords, err = recovered.readLastRecords()
+		reader := recordReader{catalog: s.catalog}
+		s.unsyncedTailRecords, err = reader.readRecords(recovered.lastFrameSlots, func(duty.Slot) rowDetail { return withDefinitions })
 	}
 	return err
 }
 
-// lockDirectory locks the data directory, and creates it if it is missing.
-func (s *Store) lockDirectory() (err error) {
-	fileSystem, directory := s.catalog.fileSystem, s.catalog.directory
-	if s.lock, err = fileSystem.LockDirectory(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
+// runWriter runs write unless the store is closed.
+func (s *Store) runWriter(write func() error) error {
+	s.writers.RLock()
+	defer s.writers.RUnlock()
+	if s.isClosed.Load() {
+		return fs.ErrClosed
 	}
-	for parent := directory; errors.Is(err, fs.ErrNotExist); _, err = fileSystem.ListDirectory(parent) {
-		if parent = filepath.Dir(parent); !slices.Contains(s.unsyncedParents, parent) {
-			s.unsyncedParents = append(s.unsyncedParents, parent)
-		}
-	}
-	if err := fileSystem.MakeDirectory(directory); err != nil {
-		return err
-	}
-	s.lock, err = fileSystem.LockDirectory(directory)
-	return err
+	return write()
 }
 
-// lockEmptyDirectory locks a data directory that was not recovered, and which therefore must have no store.
-func (s *Store) lockEmptyDirectory() error {
-	if err := errors.Join(s.unlockDirectory(), s.lockDirectory()); err != nil {
-		return err
-	}
-	entries, err := s.catalog.fileSystem.ListDirectory(s.catalog.directory)
-	if slices.ContainsFunc(entries, func(entry vfs.FileInfo) bool { _, isStoreFile := parseFileName(entry.Name); return isStoreFile }) {
-		err = duty.ErrStoreExists
-	}
-	if err != nil {
-		return errors.Join(err, s.unlockDirectory())
-	}
-	return nil
-}
-
-func (s *Store) unlockDirectory() (err error) {
-	if s.lock != nil {
-		err, s.lock = s.lock.Close(), nil
-	}
-	return err
-}
-
-// GetChain returns the chain that the store is bound to, or the zero value.
-func (s *Store) GetChain() record.ChainID { return s.state.chain }
+// GetChain returns the chain that the store is bound to, or the zero value. It must not run beside Commit.
+func (s *Store) GetChain() record.ChainID { return s.state.Chain }
 
 // GetHistoryLoss returns why the history was incomplete at Open, or "" if it was complete.
 func (s *Store) GetHistoryLoss() string { return s.historyLoss }
 
-// GetSize returns the size of the store's files in bytes, preallocated space included.
-func (s *Store) GetSize() int64 { return s.catalog.getSize() }
+// FillStatus sets the fields of status that describe the files. It performs no I/O.
+func (s *Store) FillStatus(status *duty.StoreStatus) {
+	status.SizeBytes, status.FreeBytes, status.IsMarkerOnDisk = s.catalog.getSize()+s.stateSize.Load(), s.freeBytes.Load(), s.isMarkerOnDisk.Load()
+}
 
-// Close releases the files and the lock without a sync.
+// measureVolumes keeps the earlier values of a directory that does not exist yet.
+func (s *Store) measureVolumes() {
+	if volume, err := s.directory.fileSystem.GetVolume(s.directory.path); err == nil {
+		s.freeBytes.Store(volume.FreeBytes)
+	}
+	if volume, err := s.directory.fileSystem.GetVolume(filepath.Dir(s.clockRecord.path)); err == nil {
+		s.isMarkerOnDisk.Store(!volume.IsInMemory)
+	}
+}
+
+// Close waits for the writers, and releases the files and the lock without a sync.
 func (s *Store) Close() error {
-	err := errors.Join(s.active.closeFiles(), s.next.closeFiles(), s.markers.visitFiles((*markerFile).closeFile), s.unlockDirectory())
-	s.active, s.next, s.isClosed = nil, nil, true
+	s.writers.Lock()
+	defer s.writers.Unlock()
+	s.isClosed.Store(true)
+	err := errors.Join(s.active.closeFile(), s.shared.next.closeFile(), s.shared.sealed.closeFile(), s.markers.closeFiles(), s.directory.releaseLock())
+	s.active, s.shared.next, s.shared.sealed = nil, nil, nil
 	return err
 }

@@ -3,13 +3,15 @@ package store
 import (
 	"errors"
 	"io/fs"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/vfs"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
@@ -42,35 +44,122 @@ func TestStoreIsBoundToOneChain(t *testing.T) {
 
 func TestCommitIsOneWriteAndOneSyncIntoPreallocatedSpace(t *testing.T) {
 	n := newMemoryNode(t, 1)
-	n.fireRecord(newRecord(0, duty.Attester, newRows(0, 1250)))
-	var calls []string
-	n.disk.SetHook(func(operation memfs.Operation, path string) error {
-		if name, isTraced := map[memfs.Operation]string{memfs.Write: "write", memfs.Sync: "sync"}[operation]; isTraced {
-			calls = append(calls, name+filepath.Ext(path))
-		}
-		return nil
-	})
+	expected := []duty.Event{n.fireRecord(newRecord(0, duty.Attester, newRows(0, 1250)))}
 	for slot := duty.Slot(1); slot < 60; slot++ {
-		calls = nil
 		require.NoError(t, n.Maintain(0))
-		if syncs := slices.DeleteFunc(calls, func(call string) bool { return call[0] == 'w' }); len(syncs) > 1 {
-			t.Fatalf("Maintain issued %v, expected at most one sync", syncs)
-		}
-		calls = nil
-		size, committed := n.GetSize(), newRecord(slot, duty.Attester, newRows(slot, 1250))
-		require.NoError(t, n.Commit(newCommit(committed)))
-		requireEqual(t, "size after Commit", n.GetSize(), size)
+		size, committed := n.getSize(), newRecord(slot, duty.Attester, newRows(slot, 1250))
+		calls := n.traceCalls(func() { require.NoError(t, n.Commit(newCommit(committed))) })
+		requireEqual(t, "calls", calls, []string{"write .log", "sync .log", "write .marker"})
+		requireEqual(t, "size after Commit", n.getSize(), size)
+		requireEqual(t, "file size modulo the page size", n.active.size%pageSize, 0)
 		require.NoError(t, n.AppendOutcomes([]record.Record{newFiredOutcome(committed)}))
-		requireEqual(t, "calls", calls, []string{"write.log", "sync.log", "write.marker", "write.outcomes"})
+		expected = append(expected, convertToEvent(newFiredOutcome(committed).Header, committed.Rows))
 	}
+	requireEqual(t, "the log has rotated", n.active.segment.Number > 4, true)
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+}
+
+func TestCommitDoesNotWaitForAnotherWriter(t *testing.T) {
+	for name, write := range map[string]func(*testNode) error{
+		"Maintain":  func(n *testNode) error { return n.Maintain(0) },
+		"SaveState": func(n *testNode) error { return n.SaveState(newState(n.t, 4)).Err },
+		"AppendOutcomes": func(n *testNode) error {
+			return n.AppendOutcomes([]record.Record{newMissedRecord(1, duty.Proposer, nil)})
+		},
+	} {
+		// The commit runs inside the hook of each call of the other writer, so it deadlocks if it needs that writer's lock.
+		t.Run(name, func(t *testing.T) {
+			n := newMemoryNode(t, 1)
+			expected, isNested := n.fireSlots(1, 1), false
+			n.disk.SetHook(func(_ memfs.Operation, path string) error {
+				if !isNested && strings.HasPrefix(path, testDataDir) {
+					isNested = true
+					committed := newRecord(duty.Slot(len(expected)+1), duty.Attester, newRows(1, 2))
+					require.NoError(t, n.Commit(newCommit(committed)))
+					expected, isNested = append(expected, convertToEvent(committed.Header, committed.Rows)), false
+				}
+				return nil
+			})
+			require.NoError(t, write(n))
+			n.disk.SetHook(nil)
+			requireEqual(t, "commits ran", len(expected) > 1, true)
+			n.reopenStore()
+			events, err := n.loadEvents(0)
+			require.NoError(t, err)
+			requireEqual(t, "history", slices.DeleteFunc(events, func(event duty.Event) bool { return event.Status == duty.Missed }), expected)
+		})
+	}
+}
+
+func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
+	for seed := range uint64(20) {
+		n := newMemoryNode(t, seed)
+		expected := n.fireSlots(1, 5)
+		last := newRecord(6, duty.Attester, newRows(6, 2))
+		require.NoError(t, n.Commit(newCommit(last)))
+		n.disk.LosePower()
+		n.options.TrustStore = true
+		n.reopenStore()
+		n.requireCompleteHistory(append(expected, convertToEvent(last.Header, last.Rows)))
+	}
+}
+
+func TestOutcomeOfARecordSavedAheadGivesItsIDAndRows(t *testing.T) {
+	n, ahead := newMemoryNode(t, 1), newRecord(5, duty.Attester, newRows(5, 3))
+	fired, overtaken := newFiredOutcome(ahead), newRecord(5, duty.Proposer, newRows(5, 1))
+	ahead.Header.ID.Sequence, overtaken.Header.ID.Sequence, ahead.IsAhead, overtaken.IsAhead = 1<<31+1, 1<<31, true, true
+	fired.SavedAs, fired.Rows = ahead.Header.ID, newRows(5, 2)
+	require.NoError(t, errors.Join(n.Commit(newCommit(overtaken, ahead)), n.Commit(record.Commit{Outcomes: []record.Record{fired}})))
+	n.reopenStore()
+	n.requireCompleteHistory([]duty.Event{convertToEvent(fired.Header, fired.Rows), convertToEvent(overtaken.Header, overtaken.Rows)})
+	records, err := n.ReadSlot(5)
+	require.NoError(t, err)
+	requireEqual(t, "IsAhead", []bool{records[0].IsAhead, records[1].IsAhead}, []bool{false, true})
+}
+
+func TestOutcomesThatNoCommitCarriesAreBounded(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	var backlog []record.Record
+	for slot := range duty.Slot(maxPendingCount) {
+		backlog = append(backlog, newMissedRecord(slot, duty.Attester, nil))
+	}
+	refused := []record.Record{newMissedRecord(maxPendingCount, duty.Attester, nil)}
+	require.NoError(t, errors.Join(n.AppendOutcomes(backlog), n.AppendOutcomes(backlog)))
+	requireErrorText(t, n.AppendOutcomes(refused), "wait for a commit")
+	require.NoError(t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes(refused)))
+	n.reopenStore()
+	events, err := n.loadEvents(0)
+	require.NoError(t, err)
+	requireEqual(t, "number of events", len(events), maxPendingCount+1)
+}
+
+func TestRebindDropsTheOtherChainsHistory(t *testing.T) {
+	n, state := newMemoryNode(t, 1), newState(t, 4)
+	n.commitState(state)
+	n.fireSlots(1, 3)
+	rebind, kept := newFenceCommit(2), newRecord(2, duty.Proposer, newRows(2, 1))
+	rebind.Chain, rebind.Rebinds, rebind.Records = record.ChainID{GenesisUnixSeconds: 5}, true, []record.Record{kept}
+	n.failOperation(memfs.Sync, syscall.EIO)
+	requireErrorText(t, n.Commit(rebind), "input/output error")
+	n.disk.SetHook(nil)
+	require.NoError(t, n.Commit(rebind))
+	for range 2 {
+		n.reopenStore()
+		n.requireCompleteHistory([]duty.Event{convertToEvent(kept.Header, kept.Rows)})
+		start := n.loadStart()
+		requireEqual(t, "start", []any{start.Chain, start.Spec == nil, start.ListOrigin, len(start.Sets)}, []any{rebind.Chain, true, stored.ListUnknown, 0})
+		require.NoError(t, n.Maintain(0))
+	}
+	requireEqual(t, "number of segments", len(n.catalog.segments), 1)
 }
 
 func TestSharedRowsAreStoredOnce(t *testing.T) {
 	n, rows := newMemoryNode(t, 1), newRows(5, 1000)
 	attester := n.fireRecord(newRecord(5, duty.Attester, rows))
-	size := n.GetSize()
+	size := n.active.length
 	aggregator := n.fireRecord(newRecord(5, duty.Aggregator, rows))
-	if growth := n.GetSize() - size; growth > 512 {
+	if growth := n.active.length - size; growth > 512 {
 		t.Fatalf("the aggregator event added %d bytes, expected at most 512", growth)
 	}
 	n.reopenStore()
@@ -97,7 +186,9 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 		requireEqual(t, "ReadSlot", records, expected)
 		history, err := n.LoadHistory(record.HistoryRequest{DefinitionsFromSlot: 6})
 		require.NoError(t, err)
-		requireEqual(t, "history without definitions", history.Records, expected)
+		requireEqual(t, "history with only validators", history.Records, []record.Record{missed,
+			{Header: fired.Header, Rows: &record.Rows{Validators: attester.Rows.Validators}},
+			{Header: aggregator.Header, Rows: &record.Rows{Validators: aggregator.Rows.Validators}}})
 		n.reopenStore()
 	}
 }
@@ -117,7 +208,7 @@ func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
 			requireEqual(t, "fences", history.Fences, commit.Fences)
 		}
 	}
-	requireEqual(t, "number of fences that checkpoints still carry", len(n.state.fences), 0)
+	requireEqual(t, "number of fences that checkpoints still carry", len(n.state.Fences), 0)
 }
 
 func TestRetentionBoundsDiskUse(t *testing.T) {
@@ -132,7 +223,7 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 			n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, test.rowCount)))
 			pruneBefore := slot - min(slot, test.retentionSlots)
 			require.NoError(t, n.Maintain(pruneBefore))
-			if size := n.GetSize(); size > test.maxSize {
+			if size := n.getSize(); size > test.maxSize {
 				t.Fatalf("%+v: size at slot %d = %d", test, slot, size)
 			}
 			if records, err := n.ReadSlot(pruneBefore); err != nil || len(records) != 1 {
@@ -140,10 +231,12 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 			}
 		}
 		var size int64
-		for _, content := range n.disk.TakeSnapshot(testDataDir) {
-			size += int64(len(content))
+		for name, content := range n.disk.TakeSnapshot(testDataDir) {
+			if name != pendingOutcomesName {
+				size += int64(len(content))
+			}
 		}
-		requireEqual(t, "GetSize", n.GetSize(), size)
+		requireEqual(t, "GetSize", n.getSize(), size)
 		events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 		require.NoError(t, err)
 		if count := duty.Slot(len(events)); count < test.retentionSlots || count > test.retentionSlots*5/4 {
@@ -155,8 +248,9 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 func TestIdleStoreIsPrunedAndReportsPrunedHistory(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	n.fireSlots(1, 3)
+	require.NoError(t, n.Commit(newCommit()))
 	for range 4 {
-		require.NoError(t, n.Maintain(100))
+		require.NoError(t, errors.Join(n.Maintain(100), n.Commit(newCommit())))
 	}
 	for range 3 {
 		n.reopenStore()

@@ -93,5 +93,14 @@ func (OS) OpenWriter(path string) (Writer, error) {
 // RemoveFile implements FileSystem.
 func (OS) RemoveFile(path string) error { return os.Remove(path) }
 
+// GetVolume implements FileSystem.
+func (OS) GetVolume(path string) (Volume, error) {
+	var status syscall.Statfs_t
+	if err := syscall.Statfs(path, &status); err != nil {
+		return Volume{}, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return Volume{FreeBytes: int64(status.Bavail * uint64(status.Bsize)), IsInMemory: isInMemory(&status)}, nil
+}
+
 // GenerateID implements FileSystem.
 func (OS) GenerateID() uint64 { return rand.Uint64() }

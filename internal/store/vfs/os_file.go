@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,14 @@ const maxBufferCount = 1024
 type osFile struct{ *os.File }
 
 func (f osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
+
+func (f osFile) GetModifiedTime() (time.Time, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
+}
 
 func (f osFile) WriteBuffers(offset int64, buffers ...[]byte) error {
 	for len(buffers) > 0 {

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // GetBootID implements FileSystem.
@@ -20,4 +22,8 @@ func (f osFile) syncData() error {
 			return os.NewSyscallError("fdatasync", err)
 		}
 	}
+}
+
+func isInMemory(status *syscall.Statfs_t) bool {
+	return uint32(status.Type) == unix.TMPFS_MAGIC || uint32(status.Type) == unix.RAMFS_MAGIC
 }

@@ -5,6 +5,7 @@ package vfs
 import (
 	"errors"
 	"io"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -36,10 +37,20 @@ type FileSystem interface {
 	OpenWriter(path string) (Writer, error)
 	// RemoveFile unlinks path. Open readers keep its content.
 	RemoveFile(path string) error
+	// GetVolume describes the file system that holds path.
+	GetVolume(path string) (Volume, error)
 	// GetBootID returns a value that changes when the host reboots.
 	GetBootID() (string, error)
 	// GenerateID returns a random number.
 	GenerateID() uint64
+}
+
+// Volume describes a mounted file system.
+type Volume struct {
+	// FreeBytes is the space that an unprivileged user can allocate.
+	FreeBytes int64
+	// IsInMemory is true for tmpfs and ramfs.
+	IsInMemory bool
 }
 
 // FileInfo describes a directory entry.
@@ -54,6 +65,8 @@ type Reader interface {
 	io.Closer
 	// GetSize returns the file's size in bytes.
 	GetSize() (int64, error)
+	// GetModifiedTime returns the time of the last write.
+	GetModifiedTime() (time.Time, error)
 }
 
 // Writer is a file that is open for writing.
@@ -63,6 +76,6 @@ type Writer interface {
 	WriteBuffers(offset int64, buffers ...[]byte) error
 	// Sync makes the file's content and size durable. After an error, earlier writes may never become durable.
 	Sync() error
-	// Truncate shortens the file to size bytes.
+	// Truncate sets the file's size. It needs no free space.
 	Truncate(size int64) error
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"time"
 )
 
 // maxUnsyncedWriteCount is the number of writes after which the oldest is written back, which bounds memory.
@@ -85,6 +86,9 @@ func (f *file) GetSize() (int64, error) {
 	return int64(len(f.inode.content)), nil
 }
 
+// GetModifiedTime returns the zero time, because the file system has no clock.
+func (*file) GetModifiedTime() (time.Time, error) { return time.Time{}, nil }
+
 func (f *file) WriteBuffers(offset int64, buffers ...[]byte) error {
 	err := f.fileSystem.beginOperation(Write, f.path)
 	defer f.fileSystem.mutex.Unlock()
@@ -122,8 +126,8 @@ func (f *file) Truncate(size int64) error {
 		return fs.ErrClosed
 	}
 	f.inode.writeBack(len(f.inode.unsyncedWrites))
-	f.inode.content = slices.Clone(f.inode.content[:min(int(size), len(f.inode.content))])
-	f.inode.durableContent = slices.Clone(f.inode.durableContent[:min(int(size), len(f.inode.durableContent))])
+	f.inode.content = slices.Clone(write{offset: int(size)}.applyTo(f.inode.content)[:size])
+	f.inode.durableContent = slices.Clone(write{offset: int(size)}.applyTo(f.inode.durableContent)[:size])
 	return nil
 }
 

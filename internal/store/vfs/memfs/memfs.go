@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -192,6 +193,11 @@ func (f *FileSystem) RemoveFile(path string) error {
 		delete(parent.entries, filepath.Base(path))
 	}
 	return err
+}
+
+// GetVolume implements vfs.FileSystem. Only a Hook makes the file system full.
+func (*FileSystem) GetVolume(string) (vfs.Volume, error) {
+	return vfs.Volume{FreeBytes: math.MaxInt64, IsInMemory: true}, nil
 }
 
 // GetBootID implements vfs.FileSystem.

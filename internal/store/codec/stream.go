@@ -1,0 +1,104 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+)
+
+// chunkSize bounds the buffer of an array, so that a large one is never in memory twice.
+const chunkSize = 256 << 10
+
+// Stream writes or reads arrays of fixed-size elements. It keeps its first error, and does nothing after it.
+type Stream struct {
+	Writer io.Writer
+	Reader io.Reader
+	Err    error
+	buffer []byte
+}
+
+func (s *Stream) getBuffer(size int) []byte {
+	s.buffer = slices.Grow(s.buffer[:0], size)
+	return s.buffer[:size]
+}
+
+// WriteArray writes values without their count. encode fills the elementSize bytes of one value.
+func WriteArray[T any](s *Stream, values []T, elementSize int, encode func([]byte, *T)) {
+	for chunk := range slices.Chunk(values, chunkSize/elementSize) {
+		if s.Err != nil {
+			return
+		}
+		buffer := s.getBuffer(len(chunk) * elementSize)
+		for index := range chunk {
+			encode(buffer[index*elementSize:][:elementSize], &chunk[index])
+		}
+		_, s.Err = s.Writer.Write(buffer)
+	}
+}
+
+// ReadArray reads count values. The caller bounds count. An early end of the input is ErrCorrupt.
+func ReadArray[T any](s *Stream, count, elementSize int, decode func([]byte, *T)) []T {
+	values := make([]T, count)
+	for chunk := range slices.Chunk(values, chunkSize/elementSize) {
+		if s.Err != nil {
+			break
+		}
+		buffer := s.getBuffer(len(chunk) * elementSize)
+		if _, s.Err = io.ReadFull(s.Reader, buffer); errors.Is(s.Err, io.EOF) || errors.Is(s.Err, io.ErrUnexpectedEOF) {
+			s.Err = ErrCorrupt
+		}
+		for index := range chunk {
+			decode(buffer[index*elementSize:][:elementSize], &chunk[index])
+		}
+	}
+	return values
+}
+
+// WriteIntegers writes each value in size little-endian bytes, where size is 4 or 8.
+func WriteIntegers[T ~uint32 | ~uint64](s *Stream, values []T, size int) {
+	WriteArray(s, values, size, func(target []byte, value *T) {
+		if size == 4 {
+			binary.LittleEndian.PutUint32(target, uint32(*value))
+		} else {
+			binary.LittleEndian.PutUint64(target, uint64(*value))
+		}
+	})
+}
+
+// ReadIntegers reads the result of WriteIntegers.
+func ReadIntegers[T ~uint32 | ~uint64](s *Stream, count, size int) []T {
+	return ReadArray(s, count, size, func(source []byte, value *T) {
+		if size == 4 {
+			*value = T(binary.LittleEndian.Uint32(source))
+		} else {
+			*value = T(binary.LittleEndian.Uint64(source))
+		}
+	})
+}
+
+// WriteChecked runs write, and then writes the checksum of what it wrote.
+func (s *Stream) WriteChecked(write func()) {
+	writer, checksum := s.Writer, NewChecksum()
+	s.Writer = io.MultiWriter(writer, checksum)
+	write()
+	s.Writer = writer
+	WriteIntegers(s, []uint32{checksum.Sum32()}, ChecksumSize)
+}
+
+// ReadChecked runs read, and then verifies the checksum that follows what it read.
+func (s *Stream) ReadChecked(read func()) {
+	reader, checksum := s.Reader, NewChecksum()
+	s.Reader = io.TeeReader(reader, checksum)
+	read()
+	s.Reader = reader
+	s.RequireCondition(ReadIntegers[uint32](s, 1, ChecksumSize)[0] == checksum.Sum32())
+}
+
+// RequireCondition sets Err to ErrCorrupt unless condition holds or Err is set. It reports whether Err is nil.
+func (s *Stream) RequireCondition(condition bool) bool {
+	if !condition && s.Err == nil {
+		s.Err = ErrCorrupt
+	}
+	return s.Err == nil
+}

@@ -1,0 +1,139 @@
+package store
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/store/keytable"
+)
+
+const (
+	keyTableExtension = ".keys"
+	// maxCachedTableCount holds a base and its overlay. The current tables do not count.
+	maxCachedTableCount = 2
+)
+
+func getKeyTableName(id uint64) string { return fmt.Sprintf("%016x%s", id, keyTableExtension) }
+
+// keyTableCache holds the key tables that are in memory. It is safe for concurrent use.
+type keyTableCache struct {
+	currentMutex sync.Mutex
+	// current holds the durable tables that new records refer to.
+	current keytable.Stack
+	// generation counts the calls of dropCurrent.
+	generation uint64
+
+	// mutex guards recent. It is held during a read, so that concurrent readers share it. Commit does not take it.
+	mutex sync.Mutex
+	// recent holds the tables that were read, least recently used first.
+	recent keytable.Stack
+}
+
+func (c *keyTableCache) getCurrent() keytable.Stack {
+	c.currentMutex.Lock()
+	defer c.currentMutex.Unlock()
+	return c.current
+}
+
+func (c *keyTableCache) getGeneration() uint64 {
+	c.currentMutex.Lock()
+	defer c.currentMutex.Unlock()
+	return c.generation
+}
+
+// setCurrent ignores tables that were written before the last dropCurrent.
+func (c *keyTableCache) setCurrent(tables keytable.Stack, generation uint64) {
+	c.currentMutex.Lock()
+	defer c.currentMutex.Unlock()
+	if generation == c.generation {
+		c.current = tables
+	}
+}
+
+// dropCurrent follows a deletion of the data directory.
+func (c *keyTableCache) dropCurrent() {
+	c.currentMutex.Lock()
+	defer c.currentMutex.Unlock()
+	c.current = nil
+	c.generation++
+}
+
+// loadKeyTables returns the stack of ids.
+func (c *catalog) loadKeyTables(ids []uint64) (tables keytable.Stack, err error) {
+	tables = make(keytable.Stack, len(ids))
+	for level, id := range ids {
+		if tables[level], err = c.loadKeyTable(id); err != nil {
+			return nil, err
+		}
+	}
+	return tables, nil
+}
+
+func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
+	cache, hasID := &c.keyTables, func(table *keytable.Table) bool { return table.ID == id }
+	current := cache.getCurrent()
+	if index := slices.IndexFunc(current, hasID); index >= 0 {
+		return current[index], nil
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if index := slices.IndexFunc(cache.recent, hasID); index >= 0 {
+		table = cache.recent[index]
+	} else if err = c.directory.readFile(getKeyTableName(id), func(reader *fileReader) (err error) {
+		table, err = keytable.Read(reader.newStream(0), id)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	cache.recent = append(slices.DeleteFunc(cache.recent, hasID), table)
+	cache.recent = slices.Delete(cache.recent, 0, max(len(cache.recent)-maxCachedTableCount, 0))
+	return table, nil
+}
+
+// adoptKeyTables returns the tables of an earlier process if all of their content is intact, or else none.
+func (s *Store) adoptKeyTables(ids []uint64) (keytable.Stack, error) {
+	tables, err := s.catalog.loadKeyTables(ids)
+	for _, table := range tables {
+		if err == nil {
+			err = s.directory.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
+				return table.VerifyKeys(reader.newStream(table.GetKeyOffset(0)))
+			})
+		}
+	}
+	if err != nil {
+		return nil, ignoreCorruption(err)
+	}
+	return tables, nil
+}
+
+// saveKeyTables makes saver.keyTables name the confirmed validators of registry.
+func (s *Store) saveKeyTables(registry *dutyset.Registry) (err error) {
+	saver := &s.saver
+	if saver.inheritedTableIDs != nil {
+		if saver.keyTables, err = s.adoptKeyTables(saver.inheritedTableIDs); err != nil {
+			return err
+		}
+		saver.inheritedTableIDs = nil
+	}
+	if registry == nil || registry == saver.keyTableSource {
+		return nil
+	}
+	var names keytable.Names
+	names.Indices, names.Clusters, names.PublicKeys = registry.GetColumns()
+	tables, added := saver.keyTables.PlanUpdate(names)
+	if len(added.Indices) > 0 {
+		id := s.directory.fileSystem.GenerateID()
+		if err := s.writeStateFile(getKeyTableName(id), func(writer io.Writer) error {
+			table, err := keytable.Write(writer, id, added)
+			tables = append(tables, table)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	saver.keyTables, saver.keyTableSource = tables, registry
+	return nil
+}

@@ -1,0 +1,79 @@
+package keytable
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// maxOverlayFraction limits an overlay to 1/16 of the list. A reload then writes at most that share of a base.
+const maxOverlayFraction = 16
+
+// Stack is empty, a base table, or a base followed by an overlay of later changes. The last table with an index counts.
+type Stack []*Table
+
+// ListIDs returns the IDs of the tables.
+func (s Stack) ListIDs() (ids []uint64) {
+	for _, table := range s {
+		ids = append(ids, table.ID)
+	}
+	return ids
+}
+
+// PlanUpdate returns the tables to keep and the names of a table to put after them, so that the stack has all of
+// names. added is empty if no table is needed.
+func (s Stack) PlanUpdate(names Names) (kept Stack, added Names) {
+	if len(s) == 0 {
+		return nil, names
+	}
+	whole, base, isComplete := s.NewSearch(), s[:1].NewSearch(), true
+	limit := len(names.Indices) / maxOverlayFraction
+	for position, index := range names.Indices {
+		cluster, publicKey := names.Clusters[position], &names.PublicKeys[position]
+		isComplete = isComplete && whole.HasName(index, cluster, publicKey)
+		if len(added.Indices) <= limit && !base.HasName(index, cluster, publicKey) {
+			added = Names{append(added.Indices, index), append(added.Clusters, cluster), append(added.PublicKeys, *publicKey)}
+		}
+	}
+	switch {
+	case len(added.Indices) > limit || len(s[0].Indices) > 2*len(names.Indices):
+		return nil, names
+	case isComplete:
+		return s, Names{}
+	default:
+		return s[:1:1], added
+	}
+}
+
+// Search finds validators in a stack. Calls must be in increasing index.
+type Search struct {
+	tables Stack
+	// positions holds, for each table, the first position that the next call can match.
+	positions []int
+}
+
+// NewSearch starts a search.
+func (s Stack) NewSearch() *Search { return &Search{s, make([]int, len(s))} }
+
+// FindValidator returns the table that names a validator and its position there, or nil. Its time is logarithmic in
+// the distance from the previous result.
+func (s *Search) FindValidator(index duty.ValidatorIndex) (*Table, int) {
+	for level, table := range slices.Backward(s.tables) {
+		remaining, end := table.Indices[s.positions[level]:], 1
+		for end < len(remaining) && remaining[end-1] < index {
+			end *= 2
+		}
+		distance, isFound := slices.BinarySearch(remaining[:min(end, len(remaining))], index)
+		if s.positions[level] += distance; isFound {
+			return table, s.positions[level]
+		}
+	}
+	return nil, 0
+}
+
+// HasName reports whether the stack gives a validator this cluster and, unless it is nil, this public key.
+func (s *Search) HasName(index duty.ValidatorIndex, cluster record.ClusterKey, publicKey *duty.PublicKey) bool {
+	table, position := s.FindValidator(index)
+	return table != nil && table.Clusters[position] == cluster && (publicKey == nil || table.MatchesKey(position, publicKey[:]))
+}

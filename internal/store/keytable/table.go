@@ -1,0 +1,96 @@
+// Package keytable maps validator indices to clusters and public keys in immutable files, so that records need not
+// repeat them.
+package keytable
+
+import (
+	"io"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+)
+
+const (
+	// KeySize is the size of a public key in the file.
+	KeySize = len(duty.PublicKey{})
+	// The file's first block has a header, and an index, a cluster and a key's checksum per entry. The keys follow it.
+	headerSize, entrySize = 2 * 8, 8 + 8 + codec.ChecksumSize
+)
+
+// Names holds validators in parallel slices, in increasing index.
+type Names struct {
+	Indices    []duty.ValidatorIndex
+	Clusters   []record.ClusterKey
+	PublicKeys []duty.PublicKey
+}
+
+// Table is a key table without its public keys, which stay in the file.
+type Table struct {
+	ID uint64
+	// Indices and Clusters are parallel, in increasing index.
+	Indices      []duty.ValidatorIndex
+	Clusters     []record.ClusterKey
+	keyChecksums []uint32
+}
+
+// Write writes the file of a table. The result shares the slices of names.
+func Write(writer io.Writer, id uint64, names Names) (*Table, error) {
+	t := &Table{id, names.Indices, names.Clusters, make([]uint32, len(names.Indices))}
+	for position := range names.PublicKeys {
+		t.keyChecksums[position] = codec.ComputeChecksum(names.PublicKeys[position][:])
+	}
+	s := &codec.Stream{Writer: writer}
+	s.WriteChecked(func() {
+		codec.WriteIntegers(s, []uint64{id, uint64(len(t.Indices))}, 8)
+		codec.WriteIntegers(s, t.Indices, 8)
+		codec.WriteIntegers(s, t.Clusters, 8)
+		codec.WriteIntegers(s, t.keyChecksums, codec.ChecksumSize)
+	})
+	codec.WriteArray(s, names.PublicKeys, KeySize, func(target []byte, key *duty.PublicKey) { copy(target, key[:]) })
+	return t, s.Err
+}
+
+// Read reads the file of the table with id up to its public keys.
+func Read(reader io.Reader, id uint64) (*Table, error) {
+	s, t := &codec.Stream{Reader: reader}, &Table{ID: id}
+	s.ReadChecked(func() {
+		header := codec.ReadIntegers[uint64](s, 2, 8)
+		if count := int(header[1]); s.RequireCondition(header[0] == id && header[1] <= dutyset.MaxValidatorCount) {
+			t.Indices, t.Clusters = codec.ReadIntegers[duty.ValidatorIndex](s, count, 8), codec.ReadIntegers[record.ClusterKey](s, count, 8)
+			t.keyChecksums = codec.ReadIntegers[uint32](s, count, codec.ChecksumSize)
+		}
+	})
+	return t, s.Err
+}
+
+// VerifyKeys reads the public keys from reader, which is at GetKeyOffset(0), and compares their checksums.
+func (t *Table) VerifyKeys(reader io.Reader) error {
+	s, position := &codec.Stream{Reader: reader}, 0
+	codec.ReadArray(s, len(t.Indices), KeySize, func(key []byte, _ *struct{}) {
+		s.RequireCondition(t.MatchesKey(position, key))
+		position++
+	})
+	return s.Err
+}
+
+// GetKeyOffset returns the file offset of the public key at position.
+func (t *Table) GetKeyOffset(position int) int64 {
+	return int64(headerSize + entrySize*len(t.Indices) + codec.ChecksumSize + KeySize*position)
+}
+
+// MatchesKey reports whether publicKey has the checksum of the key at position.
+func (t *Table) MatchesKey(position int, publicKey []byte) bool {
+	return len(publicKey) == KeySize && codec.ComputeChecksum(publicKey) == t.keyChecksums[position]
+}
+
+// ListKeyCandidates returns the positions whose key has the checksum of publicKey.
+func (t *Table) ListKeyCandidates(publicKey duty.PublicKey) (positions []int) {
+	expected := codec.ComputeChecksum(publicKey[:])
+	for position, checksum := range t.keyChecksums {
+		if checksum == expected {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

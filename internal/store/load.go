@@ -1,0 +1,130 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
+)
+
+// listHeaderSize holds the source digest, the chain and the list's ID.
+const listHeaderSize = 2*sha256.Size + 2*8 + codec.ChecksumSize
+
+// Load returns what a start needs besides records. A damaged list or set is left out, and a failed read is an error.
+// It writes nothing.
+func (s *Store) Load(ctx context.Context) (stored.Start, error) {
+	start := stored.Start{
+		Chain: s.state.Chain, LastEarliest: s.state.Earliest, HistoryLoss: s.historyLoss, ListOrigin: s.state.ListOrigin,
+		BootID: binary.LittleEndian.Uint64(s.clockRecord.bootDigest[:]), Marker: s.lastMarker, Fences: slices.Clone(s.state.Fences),
+	}
+	if err := s.loadFiles(ctx, &start); err != nil {
+		return stored.Start{}, fmt.Errorf("load the stored state: %w", err)
+	}
+	return start, nil
+}
+
+func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
+	m, err := readManifest(s.directory)
+	if err != nil {
+		return err
+	}
+	s.saver.manifest.syncedSequence, s.saver.inheritedTableIDs = m.sequence, m.KeyTables
+	chain := start.Chain
+	if m.Spec != nil {
+		if chain = cmp.Or(chain, record.NewChainID(m.Spec)); chain != record.NewChainID(m.Spec) {
+			m = manifest{}
+		}
+	}
+	start.Spec, start.IsSpecConfirmed, start.HeadSlot = m.Spec, m.IsSpecConfirmed, m.headSlot
+	switch start.ListOrigin {
+	case stored.ListImported:
+		err = s.importListRecord(start)
+	case stored.ListLoaded:
+		err = s.loadList(ctx, start, chain)
+	}
+	if err != nil {
+		return err
+	}
+	return s.loadSets(ctx, start, m.Sets)
+}
+
+func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.ChainID) error {
+	list := savedList{id: s.state.List}
+	err := s.directory.readFile(getListName(list.id), func(reader *fileReader) error {
+		d := codec.NewBlockDecoder(reader.readBytes(0, listHeaderSize))
+		d.ReadBytes(list.SourceDigest[:])
+		d.ReadBytes(list.chain.GenesisValidatorsRoot[:])
+		list.chain.GenesisUnixSeconds = int64(d.ReadUint64())
+		d.RequireCondition(d.ReadUint64() == uint64(list.id) && cmp.Or(list.chain, chain) == chain)
+		stream := &codec.Stream{Reader: cancellableReader{ctx, reader.newStream(listHeaderSize)}, Err: d.GetError()}
+		list.Registry = dutyset.ReadRegistry(stream)
+		return stream.Err
+	})
+	if err != nil {
+		start.ListOrigin = stored.ListUnknown
+		return ignoreCorruption(err)
+	}
+	start.List, start.ListID, s.saver.list = list.List, list.id, list
+	return nil
+}
+
+// loadSets decodes each set once, with the public keys of start.List.
+func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manifestSet) (err error) {
+	type loadedSet struct {
+		duties   *dutyset.Set
+		unlisted []duty.ValidatorIndex
+	}
+	loadedSets := map[record.SetDigest]loadedSet{}
+	loadSet := func(digest record.SetDigest) loadedSet {
+		loaded, isLoaded := loadedSets[digest]
+		if err = cmp.Or(err, ctx.Err()); isLoaded || err != nil || start.List.Registry == nil {
+			return loaded
+		}
+		err = ignoreCorruption(s.directory.readFile(getSetName(digest), func(reader *fileReader) error {
+			content := reader.readBytes(0, reader.size)
+			if sha256.Sum256(content) != digest {
+				return codec.ErrCorrupt
+			}
+			duties, unlisted, err := dutyset.DecodeSet(content, start.List.Registry)
+			if err == nil {
+				loaded, s.saver.setDigests[duties] = loadedSet{duties, unlisted}, digest
+			}
+			return err
+		}))
+		loadedSets[digest] = loaded
+		return loaded
+	}
+	for _, set := range sets {
+		if duties := loadSet(record.SetDigest(set.Digest)).duties; duties != nil {
+			start.Sets = append(start.Sets, stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root,
+				IsFinal: set.IsFinal, IsOrphaned: set.IsOrphaned, Duties: duties, Digest: record.SetDigest(set.Digest)})
+		}
+	}
+	for _, lock := range s.state.Locks {
+		loaded := loadSet(lock.Set)
+		start.Locks = append(start.Locks, stored.LoadedLock{Lock: lock, Duties: loaded.duties, Unlisted: loaded.unlisted})
+	}
+	return err
+}
+
+// cancellableReader fails once ctx is cancelled.
+type cancellableReader struct {
+	ctx    context.Context
+	reader io.Reader
+}
+
+func (r cancellableReader) Read(buffer []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(buffer)
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"bifrost.internal/dutyd/internal/store/vfs"
+)
+
+// logWriter is the open log of a segment that this process created.
+// No process appends to the log of another, because it cannot know whether its last sync failed.
+type logWriter struct {
+	frameWriter
+	segment *segment
+	// isLinked is true once the log's directory entry is durable.
+	isLinked bool
+}
+
+// closeFile is valid on a nil receiver.
+func (w *logWriter) closeFile() error {
+	if w == nil {
+		return nil
+	}
+	return w.Close()
+}
+
+// createLog adds a segment with an empty log after all others.
+func (s *Store) createLog() (*logWriter, error) {
+	created := s.catalog.appendSegment()
+	writer, err := s.directory.createFile(fileID{created.Number, logFile}.getName())
+	if err != nil {
+		s.catalog.forgetSegment(created)
+		return nil, err
+	}
+	return &logWriter{frameWriter: frameWriter{Writer: writer, fileID: s.directory.fileSystem.GenerateID()}, segment: created}, nil
+}
+
+// discardLog deletes a log without a durable commit, so that retries on a failing disk add no segments. w can be nil.
+func (s *Store) discardLog(w *logWriter) error {
+	if w == nil {
+		return nil
+	}
+	return errors.Join(w.Close(), s.catalog.removeSegment(w.segment))
+}
+
+// syncLog makes a log and its directory entry durable.
+func (s *Store) syncLog(w *logWriter) error {
+	err := w.Sync()
+	if err == nil && !w.isLinked {
+		err = s.directory.syncEntries()
+		w.isLinked = err == nil
+	}
+	return err
+}
+
+// ensureActiveLog takes the next log if that is due, and creates one if there is none.
+func (s *Store) ensureActiveLog() (err error) {
+	var isRotationDue, isDeleted bool
+	s.catalog.runLocked(func() { isRotationDue, isDeleted = s.shared.isRotationDue, s.shared.isActiveDeleted })
+	if isDeleted {
+		if err := s.closeFailedLog(vfs.ErrDeleted); err != nil {
+			return err
+		}
+	}
+	if isRotationDue || s.active == nil {
+		s.takeNextLog()
+	}
+	if s.active != nil {
+		return nil
+	}
+	s.active, err = s.createLog()
+	if errors.Is(err, errNotLocked) || errors.Is(err, fs.ErrNotExist) { // The disk was full at Open, or the directory has been deleted.
+		s.catalog.keyTables.dropCurrent()
+		if err = s.directory.lockEmpty(); err == nil {
+			s.active, err = s.createLog()
+		}
+	}
+	return err
+}
+
+// takeNextLog replaces the active log with the one that Maintain has prepared, if there is one. It performs no I/O.
+func (s *Store) takeNextLog() (isTaken bool) {
+	s.catalog.runLocked(func() {
+		if next := s.shared.next; s.isNewestLog(next) {
+			if s.active != nil {
+				s.shared.sealed, s.active.segment.index = s.active, nil
+			}
+			s.active, s.shared.active, s.shared.next, s.shared.isRotationDue, isTaken = next, nil, nil, false, true
+		}
+	})
+	return isTaken
+}
+
+// isNewestLog is false for nil, and for a log that Maintain was preparing while Commit created a later one.
+// It runs with the mutex of the catalog.
+func (s *Store) isNewestLog(w *logWriter) bool {
+	return w != nil && w.segment == s.catalog.segments[len(s.catalog.segments)-1]
+}
+
+// closeFailedLog stops using the active log after cause: the kernel may have dropped its dirty pages, and a later sync
+// would succeed without them.
+func (s *Store) closeFailedLog(cause error) error {
+	if !errors.Is(cause, vfs.ErrDeleted) {
+		return s.closeActiveLog()
+	}
+	// The next log, the key tables and the locked directory may be deleted too.
+	var next *logWriter
+	s.catalog.runLocked(func() { next, s.shared.next = s.shared.next, nil })
+	s.catalog.keyTables.dropCurrent()
+	return errors.Join(s.closeActiveLog(), s.discardLog(next), s.directory.releaseLock(), s.directory.acquireLock())
+}
+
+func (s *Store) closeActiveLog() error {
+	closed, hasCommit := s.active, false
+	s.catalog.runLocked(func() {
+		s.active, s.shared.active, s.shared.isActiveDeleted = nil, nil, false
+		if closed != nil {
+			hasCommit, closed.segment.index = closed.segment.DurableLength > 0, nil
+		}
+	})
+	if hasCommit {
+		return closed.Close()
+	}
+	return s.discardLog(closed)
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+)
+
+const (
+	listExtension = ".list"
+	setExtension  = ".set"
+	// manifestCopyCount files alternate, so that a torn write leaves the last synced manifest.
+	manifestCopyCount = 2
+	// manifestHeaderSize holds the block's length, its sequence number and the head slot.
+	manifestHeaderSize = 3 * 8
+)
+
+func getListName(id record.ListID) string { return fmt.Sprintf("%016x%s", uint64(id), listExtension) }
+
+func getSetName(digest record.SetDigest) string { return hex.EncodeToString(digest[:]) + setExtension }
+
+func getManifestName(sequence uint64) string {
+	return fmt.Sprintf("manifest.%d", sequence%manifestCopyCount)
+}
+
+// manifest is the saved state without the content of its sets and its list.
+type manifest struct {
+	// sequence counts the synced versions. It and headSlot precede the JSON.
+	sequence uint64
+	headSlot duty.Slot
+
+	Spec            *duty.ChainSpec `json:"spec"`
+	IsSpecConfirmed bool            `json:"spec_confirmed"`
+	KeyTables       []uint64        `json:"key_tables"`
+	Sets            []manifestSet   `json:"sets"`
+}
+
+type manifestSet struct {
+	Endpoint   dutyset.Endpoint `json:"endpoint"`
+	Epoch      duty.Epoch       `json:"epoch"`
+	Root       duty.Root        `json:"root"`
+	IsFinal    bool             `json:"final"`
+	IsOrphaned bool             `json:"orphaned"`
+	Digest     duty.Root        `json:"digest"`
+}
+
+// manifestWriter holds what the last write stored.
+type manifestWriter struct {
+	// syncedSequence names the copy that must not be overwritten.
+	syncedSequence uint64
+	// syncedBody is nil until this process has synced a manifest.
+	syncedBody            []byte
+	syncedEpoch           duty.Epoch
+	writtenHeadSlot       duty.Slot
+	isLinked              [manifestCopyCount]bool
+	hasUnsyncedDifference bool
+}
+
+// writeManifest stores m. It does not sync a head slot that has moved inside its epoch, which is the common change.
+func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) error {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	var headEpoch duty.Epoch
+	if m.Spec != nil {
+		headEpoch = m.Spec.EpochOf(m.headSlot)
+	}
+	needsSync := w.hasUnsyncedDifference || headEpoch != w.syncedEpoch || !bytes.Equal(body, w.syncedBody)
+	if !needsSync && m.headSlot == w.writtenHeadSlot {
+		return nil
+	}
+	sequence := w.syncedSequence + 1
+	writer, err := directory.openWriter(getManifestName(sequence))
+	if err != nil {
+		return err
+	}
+	header := codec.AppendUint64s(nil, uint64(manifestHeaderSize+len(body)+codec.ChecksumSize), sequence, uint64(m.headSlot))
+	w.hasUnsyncedDifference = needsSync
+	if err = writer.WriteBuffers(0, codec.AppendChecksum(append(header, body...), 0)); err == nil && needsSync {
+		err = writer.Sync()
+	}
+	if isLinked := &w.isLinked[sequence%manifestCopyCount]; err == nil && needsSync && !*isLinked {
+		err = directory.syncEntries()
+		*isLinked = err == nil
+	}
+	if err = errors.Join(err, writer.Close()); err != nil {
+		return err
+	}
+	if w.writtenHeadSlot = m.headSlot; needsSync {
+		w.syncedSequence, w.syncedBody, w.syncedEpoch, w.hasUnsyncedDifference = sequence, body, headEpoch, false
+	}
+	return nil
+}
+
+// readManifest returns the newest valid copy, or the zero value.
+func readManifest(directory *dataDirectory) (newest manifest, err error) {
+	for copyIndex := range uint64(manifestCopyCount) {
+		var m manifest
+		err := directory.readFile(getManifestName(copyIndex), func(reader *fileReader) error {
+			length := codec.NewDecoder(reader.readBytes(0, 8)).ReadUint64()
+			block := reader.readBytes(0, int64(length))
+			if len(block) < manifestHeaderSize+codec.ChecksumSize || codec.NewBlockDecoder(block).GetError() != nil ||
+				json.Unmarshal(block[manifestHeaderSize:length-codec.ChecksumSize], &m) != nil {
+				return codec.ErrCorrupt
+			}
+			m.sequence, m.headSlot = binary.LittleEndian.Uint64(block[8:]), duty.Slot(binary.LittleEndian.Uint64(block[16:]))
+			return nil
+		})
+		if ignoreCorruption(err) != nil {
+			return manifest{}, err
+		}
+		if m.sequence > newest.sequence {
+			newest = m
+		}
+	}
+	return newest, nil
+}

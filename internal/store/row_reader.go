@@ -1,0 +1,147 @@
+package store
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/format1"
+	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/keytable"
+)
+
+// rowDetail selects the columns that a read returns. Each includes the earlier ones.
+type rowDetail uint8
+
+const (
+	withValidators rowDetail = iota
+	withClusters
+	withDefinitions
+)
+
+// rowSelector returns the indexes of the rows to read, in increasing order. A nil selector selects all.
+type rowSelector func(validators []duty.ValidatorIndex) []int
+
+// readRows returns the selected rows of event. It returns nil if they are corrupt.
+func (r *recordReader) readRows(event *locatedEvent, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
+	if event.pendingRows != nil {
+		return narrowRows(event.pendingRows, detail, selectRows), nil
+	}
+	var rows *record.Rows
+	file, err := r.ensureOpen(event.file.getName())
+	if err == nil && event.version == 1 {
+		rows, err = decodeFormat1Rows(file, event.Rows, detail, selectRows)
+	} else if err == nil {
+		rows, err = r.decodeRows(file, event.Rows, detail, selectRows)
+	}
+	if err != nil {
+		return nil, r.skipCorruption(event.file, err)
+	}
+	return rows, nil
+}
+
+func decodeFormat1Rows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
+	rows, err := format1.DecodeValidators(file.readValidatorBlock(location))
+	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows(rows.Validators)) > 0) {
+		rows.Definitions, err = format1.DecodeDefinitions(file.readDetailBlock(location), rows.Validators)
+	}
+	if err != nil {
+		return nil, file.resolveError(err)
+	}
+	return narrowRows(rows, detail, selectRows), nil
+}
+
+func narrowRows(rows *record.Rows, detail rowDetail, selectRows rowSelector) *record.Rows {
+	narrowed := &record.Rows{Validators: rows.Validators}
+	if detail >= withClusters {
+		narrowed.Clusters = rows.Clusters
+	}
+	if detail == withDefinitions {
+		narrowed.Definitions = rows.Definitions
+	}
+	if selectRows != nil {
+		rowIndexes := selectRows(rows.Validators)
+		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndexes), pickElements(narrowed.Clusters, rowIndexes)
+		narrowed.Definitions = pickElements(narrowed.Definitions, rowIndexes)
+	}
+	return narrowed
+}
+
+// pickElements returns nil for a nil column.
+func pickElements[T any](column []T, indexes []int) (picked []T) {
+	if column != nil {
+		for _, index := range indexes {
+			picked = append(picked, column[index])
+		}
+	}
+	return picked
+}
+
+// decodeRows reads rows of format 2. Its work after the validator block is in proportion to the selected rows.
+func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
+	validators, err := frame.DecodeValidators(file.readValidatorBlock(location))
+	if err != nil {
+		return nil, file.resolveError(err)
+	}
+	rows, getRowIndex := &record.Rows{Validators: validators}, func(index int) int { return index }
+	if selectRows != nil {
+		rowIndexes := selectRows(validators)
+		rows.Validators, getRowIndex = pickElements(validators, rowIndexes), func(index int) int { return rowIndexes[index] }
+	}
+	if detail == withValidators || len(rows.Validators) == 0 {
+		return rows, nil
+	}
+	details, err := frame.DecodeDetails(slices.Clone(file.readDetailBlock(location)), len(validators))
+	if err != nil {
+		return nil, file.resolveError(err)
+	}
+	tables, err := r.catalog.loadKeyTables(details.KeyTables)
+	if err != nil {
+		return nil, err
+	}
+	if rows.Clusters = make([]record.ClusterKey, len(rows.Validators)); detail == withDefinitions && details.HasDefinitions {
+		rows.Definitions = make([]duty.Definition, len(rows.Validators))
+	}
+	search, keys := tables.NewSearch(), keyReader{reader: r}
+	for index, validator := range rows.Validators {
+		cluster, publicKey, isInline := details.FindInlineName(getRowIndex(index))
+		if !isInline {
+			table, position := search.FindValidator(validator)
+			if table == nil {
+				return nil, file.resolveError(codec.ErrCorrupt)
+			}
+			if cluster = table.Clusters[position]; rows.Definitions != nil {
+				if publicKey, err = keys.readKey(table, position); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if rows.Clusters[index] = cluster; rows.Definitions != nil {
+			rows.Definitions[index] = duty.Definition{PublicKey: publicKey, ValidatorIndex: validator}
+			details.FillDefinition(&rows.Definitions[index], getRowIndex(index))
+		}
+	}
+	return rows, nil
+}
+
+// keyReader reads public keys from key tables. It is valid until reader opens another file.
+type keyReader struct {
+	reader *recordReader
+	table  *keytable.Table
+	file   *fileReader
+}
+
+func (k *keyReader) readKey(table *keytable.Table, position int) (publicKey duty.PublicKey, err error) {
+	if k.table != table {
+		if k.file, err = k.reader.ensureOpen(getKeyTableName(table.ID)); err != nil {
+			return publicKey, err
+		}
+		k.table = table
+	}
+	content := k.file.readBytes(table.GetKeyOffset(position), int64(keytable.KeySize))
+	if !table.MatchesKey(position, content) {
+		return publicKey, k.file.resolveError(codec.ErrCorrupt)
+	}
+	return duty.PublicKey(content), nil
+}

@@ -1,0 +1,186 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
+	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/keytable"
+)
+
+// stateSaver remembers which files hold which values, so that SaveState writes only what has changed.
+type stateSaver struct {
+	// generation is that of the key table cache when the files were written.
+	generation uint64
+	manifest   manifestWriter
+	list       savedList
+	// previousListID is kept because its commit can still be on its way when the next list is saved.
+	previousListID record.ListID
+	setDigests     map[*dutyset.Set]record.SetDigest
+
+	// inheritedTableIDs names the key tables of the previous process until they are verified.
+	inheritedTableIDs []uint64
+	// keyTables names the confirmed validators of keyTableSource.
+	keyTables      keytable.Stack
+	keyTableSource *dutyset.Registry
+
+	// hasUnlinkedFiles is true if a file was written after the last sync of the directory.
+	hasUnlinkedFiles bool
+	// keptFiles is the argument of the last successful removeUnusedFiles.
+	keptFiles []string
+}
+
+// savedList is the content of a list file and its ID.
+type savedList struct {
+	stored.List
+	// chain is the chain of the lookup results. It is zero if there are none.
+	chain record.ChainID
+	id    record.ListID
+}
+
+// SaveState replaces the state that the next start loads. It writes each list and set once, and deletes those that
+// neither state nor a commit names. A crash leaves this state or the previous one.
+func (s *Store) SaveState(state stored.State) (result stored.SaveResult) {
+	if err := s.runWriter(func() (err error) { result, err = s.saveState(&state); return err }); err != nil {
+		result.Err = fmt.Errorf("save state: %w", err)
+	}
+	return result
+}
+
+func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err error) {
+	saver := &s.saver
+	generation := s.catalog.keyTables.getGeneration()
+	if generation != saver.generation { // Commit has found the directory deleted, so the files may be gone.
+		*saver = stateSaver{generation: generation, manifest: manifestWriter{syncedSequence: saver.manifest.syncedSequence}, setDigests: map[*dutyset.Set]record.SetDigest{}}
+	}
+	err = s.saveList(state)
+	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed}
+	var sets []stored.Set
+	for _, set := range state.Sets {
+		var setErr error
+		if set.Digest, setErr = s.saveSet(set.Duties); setErr != nil {
+			err = errors.Join(err, setErr)
+			continue
+		}
+		sets, m.Sets = append(sets, set), append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
+	}
+	err = errors.Join(err, s.saveKeyTables(state.List.Registry))
+	if saver.hasUnlinkedFiles {
+		if syncErr := s.directory.syncEntries(); syncErr != nil {
+			return result, errors.Join(err, syncErr, s.removeUnusedFiles(sets))
+		}
+		saver.hasUnlinkedFiles = false
+	}
+	s.catalog.keyTables.setCurrent(saver.keyTables, generation)
+	if result.Sets = sets; saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
+		result.List, result.ListID = state.List, saver.list.id
+	}
+	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
+	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m), s.removeUnusedFiles(sets))
+}
+
+func (s *Store) writeStateFile(name string, write func(io.Writer) error) error {
+	err := s.directory.writeFile(name, write)
+	s.saver.hasUnlinkedFiles = s.saver.hasUnlinkedFiles || err == nil
+	return err
+}
+
+func getLookupChain(state *stored.State) record.ChainID {
+	if state.Spec == nil || state.List.Registry == nil || len(state.List.Registry.GetIndices()) == 0 {
+		return record.ChainID{}
+	}
+	return record.NewChainID(state.Spec)
+}
+
+func (s *Store) saveList(state *stored.State) error {
+	list := savedList{state.List, getLookupChain(state), s.saver.list.id}
+	if list.Registry == nil || list == s.saver.list {
+		return nil
+	}
+	list.id = record.ListID(s.directory.fileSystem.GenerateID() | 1)
+	err := s.writeStateFile(getListName(list.id), func(writer io.Writer) error {
+		header := codec.AppendUint64s(slices.Concat(list.SourceDigest[:], list.chain.GenesisValidatorsRoot[:]), uint64(list.chain.GenesisUnixSeconds), uint64(list.id))
+		stream := &codec.Stream{Writer: writer}
+		_, stream.Err = writer.Write(codec.AppendChecksum(header, 0))
+		dutyset.WriteRegistry(stream, list.Registry)
+		return stream.Err
+	})
+	if err == nil {
+		s.saver.previousListID, s.saver.list = s.saver.list.id, list
+	}
+	return err
+}
+
+func (s *Store) saveSet(set *dutyset.Set) (record.SetDigest, error) {
+	digest, isSaved := s.saver.setDigests[set]
+	if isSaved {
+		return digest, nil
+	}
+	content := set.Encode()
+	// A lock may name the file of an equal set, so that is never written again.
+	if digest = sha256.Sum256(content); !slices.Contains(slices.Collect(maps.Values(s.saver.setDigests)), digest) {
+		if err := s.writeStateFile(getSetName(digest), func(writer io.Writer) error { _, err := writer.Write(content); return err }); err != nil {
+			return digest, err
+		}
+	}
+	s.saver.setDigests[set] = digest
+	return digest, nil
+}
+
+// removeUnusedFiles deletes the lists, sets and key tables that neither the saver, sets nor the log refers to.
+func (s *Store) removeUnusedFiles(sets []stored.Set) error {
+	saver := &s.saver
+	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
+	s.catalog.runLocked(func() {
+		kept = append(kept, s.shared.committedFiles...)
+		tables := frame.Contents{KeyTables: slices.Concat(saver.keyTables.ListIDs(), saver.inheritedTableIDs, s.catalog.keyTables.getCurrent().ListIDs())}
+		for _, segment := range s.catalog.segments {
+			tables.IncludeContents(segment.Contents)
+		}
+		for _, id := range tables.KeyTables {
+			kept = append(kept, getKeyTableName(id))
+		}
+	})
+	maps.DeleteFunc(saver.setDigests, func(set *dutyset.Set, digest record.SetDigest) bool {
+		isLockedOnly := slices.Contains(kept, getSetName(digest)) && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Digest == digest })
+		return !isLockedOnly && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Duties == set })
+	})
+	for _, set := range sets {
+		kept = append(kept, getSetName(set.Digest))
+	}
+	if slices.Equal(kept, saver.keptFiles) {
+		return nil
+	}
+	entries, err := s.directory.listFiles()
+	var size int64
+	for _, entry := range entries {
+		switch {
+		case !isStateFile(entry.Name):
+		case slices.Contains(kept, entry.Name):
+			size += entry.Size
+		default:
+			err = errors.Join(err, s.directory.removeFile(entry.Name))
+		}
+	}
+	if err == nil {
+		saver.keptFiles = kept
+		s.stateSize.Store(size)
+	}
+	return err
+}
+
+// isStateFile reports whether name has the form of a list, a set or a key table. Other files are not the store's.
+func isStateFile(name string) bool {
+	extension := strings.TrimLeft(name, "0123456789abcdef")
+	return len(name)-len(extension) >= 16 && slices.Contains([]string{listExtension, setExtension, keyTableExtension}, extension)
+}

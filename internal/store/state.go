@@ -1,0 +1,63 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/frame"
+)
+
+// fenceLifetimeEpochs is how long after its epoch a fence or a lock is kept: recovery starts one epoch back, and a
+// fence can bar duties in the epoch after its LastEpoch.
+const fenceLifetimeEpochs = 2
+
+// coversHistoryLoss reports whether one of fences bars everything that a lost record could have spent.
+func coversHistoryLoss(fences []record.Fence) bool {
+	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsGlobal() && !fence.IsDueOnly })
+}
+
+// applyCommit advances state by one frame of a log, after its sync or during recovery.
+func applyCommit(state *frame.State, segmentNumber uint64, metadata *frame.Metadata) {
+	if metadata.Checkpoint != nil {
+		*state = metadata.Checkpoint.State
+	}
+	if coversHistoryLoss(metadata.Fences) {
+		state.NeedsFence, state.FencedSegment = false, segmentNumber
+	}
+	var newestEpoch duty.Epoch
+	for index := range metadata.Events {
+		newestEpoch = max(newestEpoch, metadata.Events[index].Header.Epoch)
+		// A duty has fired for a list that the store does not have yet, so the next start cannot tell which validators are new.
+		if !metadata.Events[index].IsOutcome && state.ListOrigin == stored.ListNeverUsed {
+			state.ListOrigin = stored.ListUnknown
+		}
+	}
+	firstEpoch := max(newestEpoch, fenceLifetimeEpochs) - fenceLifetimeEpochs
+	state.Fences = append(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool { return fence.LastEpoch < firstEpoch }), metadata.Fences...)
+	state.Locks = slices.DeleteFunc(state.Locks, func(lock record.Lock) bool { return lock.Epoch < firstEpoch })
+	for _, lock := range metadata.Locks {
+		if index := slices.IndexFunc(state.Locks, func(other record.Lock) bool { return other.LockID == lock.LockID }); index < 0 {
+			state.Locks = append(state.Locks, lock)
+		} else if lock.IsConfirmed {
+			state.Locks[index] = lock
+		}
+	}
+	if metadata.List != 0 {
+		state.List, state.ListOrigin = metadata.List, stored.ListLoaded
+	}
+	state.Earliest = cmp.Or(metadata.Earliest, state.Earliest)
+}
+
+// listReferencedFiles returns the names of the list and the sets that changes refers to.
+func listReferencedFiles(changes *frame.Changes) (names []string) {
+	if changes.List != 0 {
+		names = append(names, getListName(changes.List))
+	}
+	for _, lock := range changes.Locks {
+		names = append(names, getSetName(lock.Set))
+	}
+	return names
+}

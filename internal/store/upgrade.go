@@ -1,0 +1,40 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/format1"
+)
+
+// Release 0.1.0 kept the names of its validators in the runtime directory, and their lookups in the data directory.
+const listRecordExtension, lookupCacheName = ".list", "validators.cache"
+
+// importListRecord reads the validators of a store of format 1.
+func (s *Store) importListRecord(start *stored.Start) error {
+	content, err := s.listRecord.readContent(format1.MaxListRecordSize)
+	if errors.Is(err, fs.ErrNotExist) && start.Chain == (record.ChainID{}) {
+		start.ListOrigin = stored.ListNeverUsed
+		return nil
+	}
+	if ignoreMissing(err) != nil {
+		return err
+	}
+	if start.ImportedNames, err = format1.DecodeListRecord(content); err != nil {
+		start.ListOrigin = stored.ListUnknown
+	}
+	return nil
+}
+
+// removeImportedFiles deletes the files that a committed list replaces.
+func (s *Store) removeImportedFiles() error {
+	var hasImportedFiles bool
+	if s.catalog.runLocked(func() { hasImportedFiles = s.shared.hasImportedFiles }); !hasImportedFiles {
+		return nil
+	}
+	err := errors.Join(ignoreMissing(s.listRecord.fileSystem.RemoveFile(s.listRecord.path)), s.directory.removeFile(lookupCacheName))
+	s.catalog.runLocked(func() { s.shared.hasImportedFiles = err != nil })
+	return err
+}
