@@ -7,24 +7,25 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 const (
 	clockRecordExtension = ".clock"
-	clockRecordSize      = sha256.Size + 4*8 + checksumSize
+	clockRecordSize      = sha256.Size + 4*8 + codec.ChecksumSize
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
 // unreadable, torn or from another boot, and for the shorter record of release 0.1.0, which is on a slewed clock.
 func (s *Store) ReadClockRecord() clock.Record {
 	block, _ := s.clockRecord.readContent(clockRecordSize) // The checksum rejects the result of a failed read.
-	d := newDecoder(block)
+	d := codec.NewBlockDecoder(block)
 	var bootDigest [sha256.Size]byte
-	d.readBytes(bootDigest[:])
+	d.ReadBytes(bootDigest[:])
 	clockRecord := clock.Record{
-		ID: clock.ID(d.readUint64()), Offset: time.Duration(d.readUint64()), ValidAt: clock.Counter(d.readUint64()), IsAccepted: d.readUint64() == 1,
+		ID: clock.ID(d.ReadUint64()), Offset: time.Duration(d.ReadUint64()), ValidAt: clock.Counter(d.ReadUint64()), IsAccepted: d.ReadUint64() == 1,
 	}
-	if d.failed || bootDigest != s.clockRecord.bootDigest {
+	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
 	}
 	return clockRecord
