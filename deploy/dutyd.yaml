@@ -1,6 +1,10 @@
 # /etc/dutyd/dutyd.yaml, for the systemd unit and the container. Each key is a flag: see docs/configuration.md.
 beacon-nodes:
   - http://127.0.0.1:5052
+  # The fallback: a node on another host, preferably of another client. Replace this address, or delete the line.
+  - http://fallback.example:5052
+# Name the chain, so that a beacon node of another one is never used:
+# network: mainnet
 validators: /etc/dutyd/validators
 data-dir: /var/lib/dutyd
 runtime-dir: /run/dutyd

@@ -1,64 +1,160 @@
-# docs/operations.md says what to do about each alert. The durations assume 12 s slots and 32 slots per epoch.
+# The durations assume 12 s slots and 32 slots per epoch. Each runbook_url is relative to the repository or release
+# archive: replace "docs/" with the address at which you serve that directory.
 groups:
+  # The view of "dutyd quorum", for a Prometheus that scrapes the operators of each cluster in the job "dutyd".
+  - name: dutyd-quorum
+    rules:
+      # The number of operators that must fire a duty.
+      - record: dutyd:threshold
+        expr: vector(3)
+      # 0 for an operator that is not ready, cannot be scraped, or has left the list of targets in the last hour.
+      - record: dutyd:operator:ready
+        expr: |
+          max by (instance) (dutyd_ready{job="dutyd"})
+          or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
+      # 1 for each operator of a cluster with an active validator. One that is down keeps its clusters. Without the
+      # scrape parameter clusters=true, all operators form one cluster without an ID.
+      - record: dutyd:cluster_operator:member
+        expr: |
+          group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} > 0)
+          or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
+          or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0)
+      # Ready operators per cluster and root. Operators are scraped at different times, so only the roots of one
+      # epoch are compared.
+      - record: dutyd:cluster_root:operators
+        expr: |
+          sum by (cluster_id, epoch_number, root) (
+            (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
+            * on (instance) group_left (epoch_number, root) dutyd_dependent_root_info{job="dutyd"})
+      # Ready operators that are not on the root of most.
+      - record: dutyd:cluster:dissenting_operators
+        expr: |
+          sum by (cluster_id) (sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators))
+          or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
+      # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
+      # operator monitors only its own node. A target that has never answered can belong to any cluster.
+      - record: dutyd:cluster:margin
+        expr: |
+          (
+            sum by (cluster_id) (dutyd:cluster_operator:member * on (instance) group_left dutyd:operator:ready)
+            - dutyd:cluster:dissenting_operators - scalar(dutyd:threshold)
+          ) and (
+            count by (cluster_id) (dutyd:cluster_operator:member)
+            + scalar(count(dutyd:operator:ready == 0 unless on (instance) dutyd:cluster_operator:member) or vector(0))
+            >= scalar(dutyd:threshold)
+          )
+      - alert: DutydMarginLost
+        expr: dutyd:cluster:margin <= 0
+        labels: {severity: warning}
+        annotations: {summary: "The cluster cannot lose another operator.", runbook_url: "docs/operations.md#dutydmarginlost"}
+      # The second evaluation excludes a reorg that falls between the scrapes of two operators.
+      - alert: DutydQuorumLost
+        expr: dutyd:cluster:margin < 0
+        for: 6s
+        labels: {severity: critical}
+        annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
+      - alert: DutydOperatorSplit
+        expr: dutyd:cluster:dissenting_operators > 0
+        for: 6s
+        labels: {severity: critical}
+        annotations: {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
   - name: dutyd
     rules:
       - alert: DutydDown
         expr: up{job="dutyd"} == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Prometheus cannot scrape dutyd."}
+        annotations: {summary: "Prometheus cannot scrape dutyd.", runbook_url: "docs/operations.md#dutyddown"}
       - alert: DutydNotReady
         expr: dutyd_ready == 0
         for: 8m
         labels: {severity: critical}
-        annotations: {summary: "dutyd has not been ready for longer than a fence lasts."}
+        annotations: {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
       - alert: DutydMissedProposal
-        expr: increase(dutyd_duties_missed_total{type="proposer",reason!="unresolved"}[10m]) > 0
+        expr: increase(dutyd_duties_missed_total{type="proposer",reason!="unresolved"}[10m]) > 0 or increase(dutyd_proposals_lost_unresolved_total[10m]) > 0
         labels: {severity: critical}
-        annotations: {summary: "A proposal did not fire."}
+        annotations: {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
       - alert: DutydMissedDuty
         expr: sum without (type) (increase(dutyd_duties_missed_total{reason!~"history_unknown|already_fired"}[10m])) > 0
         labels: {severity: warning}
-        annotations: {summary: "Duties did not fire."}
+        annotations: {summary: "Duties did not fire.", runbook_url: "docs/operations.md#dutydmissedduty"}
       - alert: DutydLateProposal
         expr: increase(dutyd_duties_late_total{type="proposer"}[10m]) > 0
         labels: {severity: warning}
-        annotations: {summary: "A proposal fired late."}
+        annotations: {summary: "A proposal fired late.", runbook_url: "docs/operations.md#dutydlateproposal"}
       - alert: DutydNextEpochUnresolved
         expr: min without (type, epoch) (dutyd_epoch_resolved{epoch="next"}) == 0 and dutyd_epoch_progress_ratio > 0.6
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "The next epoch's duties are still unresolved."}
+        annotations: {summary: "The next epoch's duties are still unresolved.", runbook_url: "docs/operations.md#dutydnextepochunresolved"}
       - alert: DutydClock
-        expr: dutyd_clock_problem == 1
+        expr: dutyd_clock_problem == 1 and ignoring (kind) dutyd_warning{kind="clock_suspect"} == 1
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "The wall clock or the time sources have a fault."}
+        annotations: {summary: "The upstreams or the time sources contradict the wall clock.", runbook_url: "docs/operations.md#dutydclock"}
+      - alert: DutydTimeSourcesFailing
+        expr: dutyd_clock_problem == 1 unless ignoring (kind) dutyd_warning{kind="clock_suspect"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The time sources fail, so proposals wait for max-drift.", runbook_url: "docs/operations.md#dutydtimesourcesfailing"}
       - alert: DutydStoreFailing
         expr: dutyd_store_failing == 1
         labels: {severity: critical}
-        annotations: {summary: "Writes fail or stall, so no duty fires."}
+        annotations: {summary: "Writes fail or stall, so no duty fires.", runbook_url: "docs/operations.md#dutydstorefailing"}
+      - alert: DutydSlowSync
+        expr: sum without (le) (rate(dutyd_store_sync_duration_seconds_bucket{le="0.05"}[15m])) / rate(dutyd_store_sync_duration_seconds_count[15m]) < 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over 10% of the syncs take more than 50 ms.", runbook_url: "docs/operations.md#dutydslowsync"}
       - alert: DutydNoVotingUpstream
         expr: sum without (upstream, state) (dutyd_upstream_state{state="voting"}) == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No upstream confirms the chain."}
+        annotations: {summary: "No upstream confirms the chain.", runbook_url: "docs/operations.md#dutydnovotingupstream"}
       - alert: DutydUpstreamNotVoting
         expr: sum without (state) (dutyd_upstream_state{state="voting"}) == 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "An upstream has no vote."}
+        annotations: {summary: "An upstream has no vote.", runbook_url: "docs/operations.md#dutydupstreamnotvoting"}
+      - alert: DutydOldHead
+        expr: dutyd_warning{kind="old_head"} == 1
+        labels: {severity: critical}
+        annotations: {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/operations.md#dutydoldhead"}
+      - alert: DutydUpstreamSplit
+        expr: dutyd_warning{kind="split"} == 1
+        for: 24s
+        labels: {severity: warning}
+        annotations: {summary: "The upstreams follow different forks.", runbook_url: "docs/operations.md#dutydupstreamsplit"}
+      - alert: DutydUpstreamStreamClosed
+        expr: dutyd_warning{kind="stream_closed"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "An upstream answers but sends no events.", runbook_url: "docs/operations.md#dutydupstreamstreamclosed"}
+      - alert: DutydUnverifiedFirings
+        expr: sum without (type) (increase(dutyd_duties_unverified_total[10m])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Duties fired under a root that no upstream confirmed.", runbook_url: "docs/operations.md#dutydunverifiedfirings"}
+      # A node cannot tell a wrong key from a deposit that is still queued, so this must not page.
+      - alert: DutydUnknownValidator
+        expr: dutyd_validators{state="unknown"} > 0
+        for: 1h
+        labels: {severity: info}
+        annotations: {summary: "The chain does not know a listed validator.", runbook_url: "docs/operations.md#dutydunknownvalidator"}
+      - alert: DutydReloadFailed
+        expr: dutyd_reload_failed == 1
+        labels: {severity: warning}
+        annotations: {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
       - alert: DutydSubscriberLagging
         expr: dutyd_subscriber_max_lag_slots > 1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "A subscriber receives its duties after their deadline."}
+        annotations: {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/operations.md#dutydsubscriberlagging"}
       - alert: DutydNoSubscriber
-        expr: dutyd_subscribers == 0
+        expr: dutyd_subscribers == 0 and ignoring (state) dutyd_validators{state="active"} > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "No subscriber receives the fired duties."}
+        annotations: {summary: "No subscriber receives the fired duties.", runbook_url: "docs/operations.md#dutydnosubscriber"}
       - alert: DutydFaultInjection
         expr: dutyd_fault_injection == 1
         labels: {severity: warning}
-        annotations: {summary: "dutyd runs with a fault file."}
+        annotations: {summary: "dutyd runs with a fault file.", runbook_url: "docs/operations.md#dutydfaultinjection"}

@@ -1,5 +1,5 @@
 # Run with: promtool test rules alerts_test.yaml
-# Samples are one minute apart. In each test, only the instance "bad" must alert.
+# Samples are one minute apart. In each test of one node's alert, only the instance "bad" must alert.
 rule_files: [alerts.yaml]
 tests:
   - interval: 1m
@@ -11,7 +11,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "Prometheus cannot scrape dutyd."}
+            exp_annotations: &DutydDown {summary: "Prometheus cannot scrape dutyd.", runbook_url: "docs/operations.md#dutyddown"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_ready{job="dutyd",instance="bad"}', values: "0x10"}
@@ -21,7 +21,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "dutyd has not been ready for longer than a fence lasts."}
+            exp_annotations: &DutydNotReady {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_missed_total{job="dutyd",instance="bad",type="proposer",reason="deadline"}', values: "0x8 1 1"}
@@ -32,7 +32,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical, type: proposer, reason: deadline}
-            exp_annotations: {summary: "A proposal did not fire."}
+            exp_annotations: &DutydMissedProposal {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_missed_total{job="dutyd",instance="bad",type="attester",reason="store_error"}', values: "0x8 9 9"}
@@ -43,7 +43,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, reason: store_error}
-            exp_annotations: {summary: "Duties did not fire."}
+            exp_annotations: &DutydMissedDuty {summary: "Duties did not fire.", runbook_url: "docs/operations.md#dutydmissedduty"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_duties_late_total{job="dutyd",instance="bad",type="proposer"}', values: "0x8 1 1"}
@@ -54,7 +54,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, type: proposer}
-            exp_annotations: {summary: "A proposal fired late."}
+            exp_annotations: &DutydLateProposal {summary: "A proposal fired late.", runbook_url: "docs/operations.md#dutydlateproposal"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_epoch_resolved{job="dutyd",instance="bad",type="attester",epoch="next"}', values: "0x10"}
@@ -67,17 +67,20 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "The next epoch's duties are still unresolved."}
+            exp_annotations: &DutydNextEpochUnresolved {summary: "The next epoch's duties are still unresolved.", runbook_url: "docs/operations.md#dutydnextepochunresolved"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_clock_problem{job="dutyd",instance="bad"}', values: "1x10"}
       - {series: 'dutyd_clock_problem{job="dutyd",instance="recovered"}', values: "1x8 0 0"}
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="clock_suspect"}', values: "1x10"}
+      - {series: 'dutyd_warning{job="dutyd",instance="recovered",kind="clock_suspect"}', values: "1x8 0 0"}
+      - {series: 'dutyd_clock_problem{job="dutyd",instance="unsynchronized"}', values: "1x10"}
     alert_rule_test:
       - alertname: DutydClock
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "The wall clock or the time sources have a fault."}
+            exp_annotations: &DutydClock {summary: "The upstreams or the time sources contradict the wall clock.", runbook_url: "docs/operations.md#dutydclock"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_store_failing{job="dutyd",instance="bad"}', values: "0x9 1"}
@@ -87,7 +90,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "Writes fail or stall, so no duty fires."}
+            exp_annotations: &DutydStoreFailing {summary: "Writes fail or stall, so no duty fires.", runbook_url: "docs/operations.md#dutydstorefailing"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_upstream_state{job="dutyd",instance="bad",upstream="a",state="voting"}', values: "0x10"}
@@ -99,7 +102,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "No upstream confirms the chain."}
+            exp_annotations: &DutydNoVotingUpstream {summary: "No upstream confirms the chain.", runbook_url: "docs/operations.md#dutydnovotingupstream"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_upstream_state{job="dutyd",instance="bad",upstream="a",state="voting"}', values: "0x10"}
@@ -109,7 +112,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning, upstream: a}
-            exp_annotations: {summary: "An upstream has no vote."}
+            exp_annotations: &DutydUpstreamNotVoting {summary: "An upstream has no vote.", runbook_url: "docs/operations.md#dutydupstreamnotvoting"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_subscriber_max_lag_slots{job="dutyd",instance="bad"}', values: "0+5x10"}
@@ -119,17 +122,21 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "A subscriber receives its duties after their deadline."}
+            exp_annotations: &DutydSubscriberLagging {summary: "A subscriber receives its duties after their deadline.", runbook_url: "docs/operations.md#dutydsubscriberlagging"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_subscribers{job="dutyd",instance="bad"}', values: "0x10"}
       - {series: 'dutyd_subscribers{job="dutyd",instance="reconnecting"}', values: "1x9 0"}
+      - {series: 'dutyd_subscribers{job="dutyd",instance="awaiting-deposit"}', values: "0x10"}
+      - {series: 'dutyd_validators{job="dutyd",instance="bad",state="active"}', values: "4x10"}
+      - {series: 'dutyd_validators{job="dutyd",instance="reconnecting",state="active"}', values: "4x10"}
+      - {series: 'dutyd_validators{job="dutyd",instance="awaiting-deposit",state="active"}', values: "0x10"}
     alert_rule_test:
       - alertname: DutydNoSubscriber
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: {summary: "No subscriber receives the fired duties."}
+            exp_annotations: &DutydNoSubscriber {summary: "No subscriber receives the fired duties.", runbook_url: "docs/operations.md#dutydnosubscriber"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_fault_injection{job="dutyd",instance="bad"}', values: "1x10"}
@@ -139,4 +146,225 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
-            exp_annotations: {summary: "dutyd runs with a fault file."}
+            exp_annotations: &DutydFaultInjection {summary: "dutyd runs with a fault file.", runbook_url: "docs/operations.md#dutydfaultinjection"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_proposals_lost_unresolved_total{job="dutyd",instance="bad"}', values: "0x8 1 1"}
+      - {series: 'dutyd_proposals_lost_unresolved_total{job="dutyd",instance="earlier"}', values: "1x10"}
+    alert_rule_test:
+      - alertname: DutydMissedProposal
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: critical}
+            exp_annotations: *DutydMissedProposal
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_clock_problem{job="dutyd",instance="bad"}', values: "1x10"}
+      - {series: 'dutyd_clock_problem{job="dutyd",instance="suspect"}', values: "1x10"}
+      - {series: 'dutyd_warning{job="dutyd",instance="suspect",kind="clock_suspect"}', values: "1x10"}
+      - {series: 'dutyd_clock_problem{job="dutyd",instance="rebooted"}', values: "0x5 1x4"}
+    alert_rule_test:
+      - alertname: DutydTimeSourcesFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: &DutydTimeSourcesFailing {summary: "The time sources fail, so proposals wait for max-drift.", runbook_url: "docs/operations.md#dutydtimesourcesfailing"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_store_sync_duration_seconds_bucket{job="dutyd",instance="bad",le="0.05"}', values: "0+8x10"}
+      - {series: 'dutyd_store_sync_duration_seconds_count{job="dutyd",instance="bad"}', values: "0+10x10"}
+      - {series: 'dutyd_store_sync_duration_seconds_bucket{job="dutyd",instance="outlier",le="0.05"}', values: "0+19x10"}
+      - {series: 'dutyd_store_sync_duration_seconds_count{job="dutyd",instance="outlier"}', values: "0+20x10"}
+      - {series: 'dutyd_store_sync_duration_seconds_bucket{job="dutyd",instance="idle",le="0.05"}', values: "0x10"}
+      - {series: 'dutyd_store_sync_duration_seconds_count{job="dutyd",instance="idle"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: DutydSlowSync
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: &DutydSlowSync {summary: "Over 10% of the syncs take more than 50 ms.", runbook_url: "docs/operations.md#dutydslowsync"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="old_head"}', values: "0x9 1"}
+      - {series: 'dutyd_warning{job="dutyd",instance="recovered",kind="old_head"}', values: "1x9 0"}
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="split"}', values: "0x8 1 1"}
+      - {series: 'dutyd_warning{job="dutyd",instance="reorg",kind="split"}', values: "0x9 1"}
+      - {series: 'dutyd_warning{job="dutyd",instance="bad",kind="stream_closed"}', values: "1x10"}
+      - {series: 'dutyd_warning{job="dutyd",instance="restarting",kind="stream_closed"}', values: "0x8 1 1"}
+    alert_rule_test:
+      - alertname: DutydOldHead
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: critical, kind: old_head}
+            exp_annotations: &DutydOldHead {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/operations.md#dutydoldhead"}
+      - alertname: DutydUpstreamSplit
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: split}
+            exp_annotations: &DutydUpstreamSplit {summary: "The upstreams follow different forks.", runbook_url: "docs/operations.md#dutydupstreamsplit"}
+      - alertname: DutydUpstreamStreamClosed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: stream_closed}
+            exp_annotations: &DutydUpstreamStreamClosed {summary: "An upstream answers but sends no events.", runbook_url: "docs/operations.md#dutydupstreamstreamclosed"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_duties_unverified_total{job="dutyd",instance="bad",type="attester"}', values: "0x8 5 5"}
+      - {series: 'dutyd_duties_unverified_total{job="dutyd",instance="earlier",type="attester"}', values: "5x10"}
+    alert_rule_test:
+      - alertname: DutydUnverifiedFirings
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: &DutydUnverifiedFirings {summary: "Duties fired under a root that no upstream confirmed.", runbook_url: "docs/operations.md#dutydunverifiedfirings"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_validators{job="dutyd",instance="bad",state="unknown"}', values: "1x70"}
+      - {series: 'dutyd_validators{job="dutyd",instance="added",state="unknown"}', values: "0x40 1x30"}
+      - {series: 'dutyd_validators{job="dutyd",instance="queued",state="pending"}', values: "1x70"}
+    alert_rule_test:
+      - alertname: DutydUnknownValidator
+        eval_time: 70m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: info, state: unknown}
+            exp_annotations: &DutydUnknownValidator {summary: "The chain does not know a listed validator.", runbook_url: "docs/operations.md#dutydunknownvalidator"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_reload_failed{job="dutyd",instance="bad"}', values: "0x9 1"}
+      - {series: 'dutyd_reload_failed{job="dutyd",instance="corrected"}', values: "1x9 0"}
+    alert_rule_test:
+      - alertname: DutydReloadFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: &DutydReloadFailed {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
+  # Cluster x loses two operators: c is down, and d leaves the list of targets. Cluster y has never reached its fourth.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="awaiting-deposit"}', values: "0x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1 1 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "1 1 stale"}
+      - {series: 'up{job="dutyd",instance="e"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="e"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="e",cluster_id="y"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="e",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="f"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: DutydMarginLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: warning}
+            exp_annotations: &DutydMarginLost {summary: "The cluster cannot lose another operator.", runbook_url: "docs/operations.md#dutydmarginlost"}
+          - exp_labels: {cluster_id: y, severity: warning}
+            exp_annotations: *DutydMarginLost
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: critical}
+            exp_annotations: &DutydQuorumLost {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
+      - alertname: DutydOperatorSplit
+        eval_time: 10m
+        exp_alerts: []
+  # Three operators are on a fork.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xb"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="7",root="0xb"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="7",root="0xb"}', values: "1x10"}
+    alert_rule_test:
+      - alertname: DutydMarginLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: warning}
+            exp_annotations: *DutydMarginLost
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts: []
+      - alertname: DutydOperatorSplit
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: critical}
+            exp_annotations: &DutydOperatorSplit {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
+  # One operator is already in the next epoch, one confirms no root, and cluster z is monitored by one of its operators only.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="z"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="8",root="0xb"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
+    alert_rule_test:
+      - alertname: DutydMarginLost
+        eval_time: 10m
+        exp_alerts: []
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts: []
+      - alertname: DutydOperatorSplit
+        eval_time: 10m
+        exp_alerts: []
+  # Without clusters=true, two operators have never answered.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "4x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "4x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "0x10"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "0x10"}
+    alert_rule_test:
+      - alertname: DutydMarginLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: *DutydMarginLost
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: *DutydQuorumLost
+      - alertname: DutydOperatorSplit
+        eval_time: 10m
+        exp_alerts: []
