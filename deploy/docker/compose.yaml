@@ -9,6 +9,9 @@ services:
     restart: unless-stopped
     # The API stays on the host's loopback address, beside the signer and the beacon node.
     network_mode: host
+    environment:
+      # This overrides time-sources in dutyd.yaml; an empty value does not. Docker's default seccomp profile allows adjtimex.
+      DUTYD_TIME_SOURCES: ${DUTYD_TIME_SOURCES-kernel}
     read_only: true
     cap_drop: [ALL]
     security_opt: ["no-new-privileges:true"]

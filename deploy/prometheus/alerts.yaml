@@ -101,6 +101,11 @@ groups:
         expr: dutyd_store_failing == 1
         labels: {severity: critical}
         annotations: {summary: "Writes fail or stall, so no duty fires.", runbook_url: "docs/operations.md#dutydstorefailing"}
+      - alert: DutydLowDiskSpace
+        expr: dutyd_store_free_bytes < 2^30
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/operations.md#dutydlowdiskspace"}
       - alert: DutydSlowSync
         expr: sum without (le) (rate(dutyd_store_sync_duration_seconds_bucket{le="0.05"}[15m])) / rate(dutyd_store_sync_duration_seconds_count[15m]) < 0.9
         for: 5m
@@ -118,7 +123,7 @@ groups:
         annotations: {summary: "An upstream has no vote.", runbook_url: "docs/operations.md#dutydupstreamnotvoting"}
       - alert: DutydOldHead
         expr: dutyd_warning{kind="old_head"} == 1
-        labels: {severity: critical}
+        labels: {severity: warning}
         annotations: {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/operations.md#dutydoldhead"}
       - alert: DutydUpstreamSplit
         expr: dutyd_warning{kind="split"} == 1

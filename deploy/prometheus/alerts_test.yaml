@@ -195,7 +195,7 @@ tests:
       - alertname: DutydOldHead
         eval_time: 10m
         exp_alerts:
-          - exp_labels: {job: dutyd, instance: bad, severity: critical, kind: old_head}
+          - exp_labels: {job: dutyd, instance: bad, severity: warning, kind: old_head}
             exp_annotations: &DutydOldHead {summary: "The newest known block is 8 or more slots old.", runbook_url: "docs/operations.md#dutydoldhead"}
       - alertname: DutydUpstreamSplit
         eval_time: 10m
@@ -238,6 +238,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
             exp_annotations: &DutydReloadFailed {summary: "The last reload failed, so the files are not in use.", runbook_url: "docs/operations.md#dutydreloadfailed"}
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_store_free_bytes{job="dutyd",instance="bad"}', values: "1000000000x10"}
+      - {series: 'dutyd_store_free_bytes{job="dutyd",instance="starting"}', values: "2000000000x9 0"}
+    alert_rule_test:
+      - alertname: DutydLowDiskSpace
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning}
+            exp_annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/operations.md#dutydlowdiskspace"}
   # Cluster x loses two operators: c is down, and d leaves the list of targets. Cluster y has never reached its fourth.
   - interval: 1m
     input_series:

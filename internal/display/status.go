@@ -66,7 +66,10 @@ func describeClock(clock *duty.ClockStatus) string {
 }
 
 func describeStore(store *duty.StoreStatus) string {
-	text := fmt.Sprintf("%.1f MiB", float64(store.SizeBytes)/(1<<20))
+	text := fmt.Sprintf("%.1f MiB, %.1f GiB free", float64(store.SizeBytes)/(1<<20), float64(store.FreeBytes)/(1<<30))
+	if store.IsMarkerOnDisk {
+		text += "; runtime-dir is not on tmpfs"
+	}
 	if !store.FencedUntil.IsZero() {
 		text += "; history unknown, all firing resumes at " + formatTime(store.FencedUntil)
 	}

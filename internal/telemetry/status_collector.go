@@ -51,6 +51,10 @@ func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber.", getMaxSubscriberLag)
 	c.addGauge("dutyd_store_size_bytes", "Size of the durable records.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Store.SizeBytes) })
+	c.addGauge("dutyd_store_free_bytes", "Free space of the data directory's file system.",
+		func(s *duty.NodeStatus) float64 { return float64(s.Store.FreeBytes) })
+	c.addGauge("dutyd_store_marker_on_disk", "1 if the runtime directory is not on tmpfs.",
+		func(s *duty.NodeStatus) float64 { return convertBool(s.Store.IsMarkerOnDisk) })
 	c.addGauge("dutyd_store_failing", "1 while writes fail or a sync is stalled.",
 		func(s *duty.NodeStatus) float64 { return convertBool(s.Store.Error != "") })
 	c.addGauge("dutyd_store_fenced", "1 while duties that an earlier process could have fired are barred.",
