@@ -4,28 +4,73 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
+
+	"bifrost.internal/dutyd/duty"
 )
 
-// columnLayout says which fields of a row are read. clusterColumn is -1 if there is none.
+// noColumn is the index of a column that the file lacks.
+const noColumn = -1
+
+// columnLayout says which fields of a row are read.
 type columnLayout struct {
 	validatorColumn, clusterColumn, columnCount int
+	// rivalColumn has a name that fits an index as well as that of validatorColumn does, as in "Validator,Index".
+	rivalColumn int
+	// hasUnnamedCluster is true after a line that can be a header but does not say which of two columns is the validator.
+	hasUnnamedCluster bool
+	rowCount          uint64
 }
 
 func getDefaultLayout() columnLayout {
-	return columnLayout{validatorColumn: 0, clusterColumn: 1, columnCount: 2}
+	return columnLayout{validatorColumn: 0, clusterColumn: 1, columnCount: 2, rivalColumn: noColumn}
 }
 
-func (l columnLayout) getCluster(fields []string) (string, error) {
-	if len(fields) > l.columnCount {
-		return "", fmt.Errorf("%d fields, expected at most %d; list one validator per line, or add a header row that names every column", len(fields), l.columnCount)
+func (l *columnLayout) isIgnored(column int) bool {
+	return column != l.validatorColumn && column != l.clusterColumn
+}
+
+// canStartComment is false where the rest of the line has a column that is read.
+func (l *columnLayout) canStartComment(column int) bool {
+	return column == l.validatorColumn || column >= max(l.validatorColumn, l.clusterColumn, l.rivalColumn)
+}
+
+// getValidator reads the next row. The error wraps errNoValidator if fields can be a header or a title.
+func (l *columnLayout) getValidator(fields []string) (duty.Validator, error) {
+	validator, err := ParseValidator(getField(fields, l.validatorColumn))
+	if err != nil {
+		return validator, fmt.Errorf("column %d: %w", l.validatorColumn+1, err)
 	}
-	cluster := getField(fields, l.clusterColumn)
-	if len(cluster) >= publicKeyDigitCount && countHexDigits(cluster) == publicKeyDigitCount {
-		return "", errors.New(`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`)
+	l.rowCount++
+	switch validator.Cluster = getField(fields, l.clusterColumn); {
+	case len(fields) > l.columnCount:
+		return validator, fmt.Errorf("%d fields, expected at most %d; list one validator per line, or add a header row that names every column", len(fields), l.columnCount)
+	case len(validator.Cluster) >= publicKeyDigitCount && countHexDigits(validator.Cluster) == publicKeyDigitCount:
+		return validator, errors.New(`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`)
+	case l.hasUnnamedCluster && validator.Cluster != "" && strings.Trim(validator.Cluster, "0123456789") == "":
+		return validator, errors.New(`either column can be the validator index; name the columns in a header row such as "validator,cluster"`)
+	case l.rivalColumn != noColumn && validator.PublicKey.IsZero():
+		validator.Index, err = l.selectIndex(uint64(validator.Index), getField(fields, l.rivalColumn))
 	}
-	return cluster, nil
+	return validator, err
+}
+
+// selectIndex returns the value of validatorColumn or rivalColumn: the right one, if only the left one numbers the rows.
+func (l *columnLayout) selectIndex(index uint64, rivalText string) (duty.ValidatorIndex, error) {
+	rival, err := strconv.ParseUint(rivalText, 10, 64)
+	if err != nil || rival == index {
+		return duty.ValidatorIndex(index), nil
+	}
+	left, right := index, rival
+	if l.rivalColumn < l.validatorColumn {
+		left, right = rival, index
+	}
+	if isRowNumber := func(value uint64) bool { return l.rowCount-value <= 1 }; isRowNumber(left) && !isRowNumber(right) {
+		return duty.ValidatorIndex(right), nil
+	}
+	return 0, fmt.Errorf(`either column %d or %d can be the validator index; name one of them "validator index"`, l.validatorColumn+1, l.rivalColumn+1)
 }
 
 func getField(fields []string, column int) string {
@@ -37,39 +82,48 @@ func getField(fields []string, column int) string {
 
 // parseHeader returns the layout of a row that names a validator column.
 func parseHeader(fields []string) (layout columnLayout, isHeader bool) {
-	// A public key is preferred, because a column named "index" can hold row numbers.
-	validatorNames := []string{
-		"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey",
-		"validatorindex", "validatorid", "validator", "index",
-	}
+	// A public key is preferred, and the vague names come last, because such a column can hold row numbers.
+	exactNames := []string{"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex"}
+	vagueNames := []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
+	validatorNames := slices.Concat(exactNames, vagueNames)
 	layout = columnLayout{
 		validatorColumn: findColumn(fields, validatorNames),
 		clusterColumn:   findColumn(fields, []string{"clusterid", "cluster", "clustername", "lockhash"}),
-		columnCount:     len(fields),
+		columnCount:     len(fields), rivalColumn: noColumn,
 	}
-	if layout.validatorColumn == 0 && len(fields) <= 2 && findColumn(fields[1:], validatorNames) < 0 {
-		return getDefaultLayout(), true
+	if layout.validatorColumn == noColumn {
+		return layout, false
 	}
-	return layout, layout.validatorColumn >= 0
+	otherFields := slices.Clone(fields)
+	otherFields[layout.validatorColumn] = ""
+	if layout.validatorColumn == 0 && len(fields) <= 2 && findColumn(otherFields, validatorNames) == noColumn {
+		layout = getDefaultLayout()
+		layout.hasUnnamedCluster = len(fields) == 1
+	} else if findColumn(fields, exactNames) == noColumn {
+		layout.rivalColumn = findColumn(otherFields, vagueNames)
+	}
+	return layout, true
 }
 
-// findColumn returns the index of the field that matches the earliest of names, or -1. Case and separators are ignored.
+// findColumn returns the index of the field that matches the earliest of names, or noColumn. Case, separators and
+// a comment are ignored.
 func findColumn(fields, names []string) int {
 	for _, name := range names {
 		for column, field := range fields {
-			words := strings.FieldsFunc(field, func(character rune) bool { return strings.ContainsRune(" _-.:#", character) })
+			field, _, _ = strings.Cut(field, " #")
+			words := strings.FieldsFunc(field, func(character rune) bool { return isPadding(character) || strings.ContainsRune("_-.:#", character) })
 			if strings.EqualFold(strings.Join(words, ""), name) {
 				return column
 			}
 		}
 	}
-	return -1
+	return noColumn
 }
 
 // isTitle reports whether a row is prose, which can be skipped, and not a mistyped validator.
 func isTitle(fields []string) bool {
 	words := strings.Fields(strings.Join(fields, " "))
-	if slices.ContainsFunc(words, func(word string) bool { return len(word) > publicKeyDigitCount/2 }) {
+	if len(words) == 0 || slices.ContainsFunc(words, func(word string) bool { return len(word) > publicKeyDigitCount/2 }) {
 		return false
 	}
 	// The first word is free of digits ("Validators"), or has them after a name ("Q3 validators", "Sheet1").

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"strconv"
@@ -52,9 +53,9 @@ func parseJSON(reader *bufio.Reader, list *validatorList, logger *slog.Logger) e
 
 func (p *jsonParser) decodeDocument() (err error) {
 	if p.decoder.Next() == jx.Array {
-		err = p.decodeKeyArray("pubkey")
+		err = p.decodeKeyArray("pubkey", "validating_pubkey")
 	} else {
-		err = p.decodeLockOrKeyshares()
+		err = p.decodeTopLevelObject()
 	}
 	if err == nil && (p.decoder.Next() != jx.Invalid || !errors.Is(p.decoder.Skip(), io.EOF)) {
 		return errors.New("invalid JSON: data after the end of the document")
@@ -62,26 +63,36 @@ func (p *jsonParser) decodeDocument() (err error) {
 	return err
 }
 
-func (p *jsonParser) decodeLockOrKeyshares() error {
-	var isLock, isKeyshares bool
+func (p *jsonParser) decodeTopLevelObject() error {
+	var isLock, isKeyshares, isKeyList bool
 	var lockHash string
-	err := p.decodeObject(memberDecoders{
-		"lock_hash": p.newStringDecoder(&lockHash),
-		"distributed_validators": func() error {
-			isLock = true
-			return p.decodeKeyArray("distributed_public_key")
-		},
-		"shares": func() error {
-			isKeyshares = true
-			return p.decodeArray(p.decodeShare)
-		},
-	})
-	switch {
+	// ssv-keys up to 1.0.4 writes one share at the top level. In the Keymanager API's list, "data" is an array.
+	var single share
+	decoders := p.newShareDecoders(&single)
+	decodeShareData := decoders["data"]
+	decoders["data"] = func() error {
+		if isKeyList = p.decoder.Next() == jx.Array; isKeyList {
+			return p.decodeKeyArray("validating_pubkey", "pubkey")
+		}
+		return decodeShareData()
+	}
+	decoders["lock_hash"] = p.newStringDecoder(&lockHash)
+	decoders["distributed_validators"] = func() error {
+		isLock = true
+		return p.decodeKeyArray("distributed_public_key")
+	}
+	decoders["shares"] = func() error {
+		isKeyshares = true
+		return p.decodeArray(p.decodeShare)
+	}
+	switch err := p.decodeObject(decoders); {
 	case err != nil:
 		return err
-	case isLock == isKeyshares:
-		return errors.New(`unknown JSON format, expected a cluster lock ("distributed_validators"), keyshares ("shares") or an array of deposit data`)
-	case isKeyshares:
+	case single.line != 0 && !isLock && !isKeyshares && !isKeyList:
+		return p.addShare(&single)
+	case isLock == (isKeyshares || isKeyList):
+		return errors.New(`unknown JSON format, expected a cluster lock ("distributed_validators"), keyshares ("shares" or "payload"), a key list ("data"), or an array of keys or deposit data`)
+	case !isLock:
 		return nil
 	case lockHash == "":
 		return errors.New(`cluster lock has no "lock_hash"`)
@@ -93,60 +104,79 @@ func (p *jsonParser) decodeLockOrKeyshares() error {
 	return nil
 }
 
-// decodeKeyArray decodes an array of objects that have a public key in memberName.
-func (p *jsonParser) decodeKeyArray(memberName string) error {
-	return p.decodeArray(func() error {
-		var entry jsonEntry
-		if err := p.decodeObject(memberDecoders{memberName: p.newKeyDecoder(&entry)}); err != nil {
-			return err
+// decodeKeyArray decodes an array of public keys, or of objects that have one in a member of memberNames.
+func (p *jsonParser) decodeKeyArray(memberNames ...string) error {
+	var entry jsonEntry
+	decodeKey, decoders := p.newKeyDecoder(&entry), memberDecoders{}
+	for _, name := range memberNames {
+		decoders[name] = decodeKey
+	}
+	return p.decodeArray(func() (err error) {
+		if entry = (jsonEntry{}); p.decoder.Next() == jx.String {
+			err = decodeKey()
+		} else {
+			err = p.decodeObject(decoders)
 		}
-		if entry.line == 0 {
-			return fmt.Errorf("object has no %q", memberName)
+		if err != nil {
+			return err
+		} else if entry.line == 0 {
+			return fmt.Errorf("object has no %q", memberNames[0])
 		}
 		p.entries = append(p.entries, entry)
 		return nil
 	})
 }
 
-// decodeShare decodes an SSV share. Its cluster ID is the owner's address and the sorted operator IDs.
-func (p *jsonParser) decodeShare() error {
-	var entry jsonEntry
-	var owner string
-	var operatorIDs []uint64
+// share is an SSV share. Its cluster ID is the owner's address and the sorted operator IDs.
+type share struct {
+	jsonEntry
+	owner       string
+	operatorIDs []uint64
+}
+
+func (p *jsonParser) newShareDecoders(s *share) memberDecoders {
 	decodeOperatorID := func() error {
 		number, err := p.decoder.Num()
 		if err != nil {
 			return wrapSyntaxError(err)
 		}
 		id, err := number.Uint64()
-		operatorIDs = append(operatorIDs, id)
+		s.operatorIDs = append(s.operatorIDs, id)
 		return wrapSyntaxError(err)
 	}
-	err := p.decodeObject(memberDecoders{
-		"data": func() error { return p.decodeObject(memberDecoders{"ownerAddress": p.newStringDecoder(&owner)}) },
+	return memberDecoders{
+		"data": func() error { return p.decodeObject(memberDecoders{"ownerAddress": p.newStringDecoder(&s.owner)}) },
 		"payload": func() error {
 			return p.decodeObject(memberDecoders{
-				"publicKey":   p.newKeyDecoder(&entry),
+				"publicKey":   p.newKeyDecoder(&s.jsonEntry),
 				"operatorIds": func() error { return p.decodeArray(decodeOperatorID) },
 			})
 		},
-	})
-	if err != nil {
+	}
+}
+
+func (p *jsonParser) decodeShare() error {
+	var s share
+	if err := p.decodeObject(p.newShareDecoders(&s)); err != nil {
 		return err
 	}
-	if entry.line == 0 || owner == "" || len(operatorIDs) == 0 {
+	return p.addShare(&s)
+}
+
+func (p *jsonParser) addShare(s *share) error {
+	if s.line == 0 || s.owner == "" || len(s.operatorIDs) == 0 {
 		return errors.New("a share needs payload.publicKey, payload.operatorIds and data.ownerAddress")
 	}
-	if countHexDigits(owner) != addressDigitCount {
-		return fmt.Errorf("data.ownerAddress %.60q is not an address of %d hex digits", owner, addressDigitCount)
+	if countHexDigits(s.owner) != addressDigitCount {
+		return fmt.Errorf("data.ownerAddress is not an address of %d hex digits", addressDigitCount)
 	}
-	cluster := []byte(normalizeHex(owner))
-	slices.Sort(operatorIDs)
-	for _, id := range operatorIDs {
+	cluster := []byte(normalizeHex(s.owner))
+	slices.Sort(s.operatorIDs)
+	for _, id := range s.operatorIDs {
 		cluster = strconv.AppendUint(append(cluster, '-'), id, 10)
 	}
-	entry.validator.Cluster = string(cluster)
-	p.entries = append(p.entries, entry)
+	s.validator.Cluster = string(cluster)
+	p.entries = append(p.entries, s.jsonEntry)
 	return nil
 }
 
@@ -166,7 +196,7 @@ func (p *jsonParser) newKeyDecoder(entry *jsonEntry) func() error {
 		}
 		entry.line = p.input.line
 		if entry.validator, err = ParseValidator(strings.TrimSpace(text)); err != nil || entry.validator.PublicKey.IsZero() {
-			return fmt.Errorf("%.100q is not a non-zero public key of %d hex digits", text, publicKeyDigitCount)
+			return fmt.Errorf("the value is not a non-zero public key of %d hex digits", publicKeyDigitCount)
 		}
 		return nil
 	}
@@ -213,9 +243,15 @@ func (p *jsonParser) decodeArray(decodeElement func() error) error {
 	return wrapSyntaxError(elements.Err())
 }
 
+// wrapSyntaxError drops the decoder's text, which quotes the unexpected byte.
 func wrapSyntaxError(err error) error {
-	if err == nil {
+	switch {
+	case err == nil:
 		return nil
+	case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, io.EOF):
+		return errors.New("invalid JSON: the file ends inside a value")
+	case errors.As(err, new(*fs.PathError)):
+		return err
 	}
-	return fmt.Errorf("invalid JSON: %w", err)
+	return errors.New("invalid JSON: a syntax error, or a value of another type than this format has")
 }

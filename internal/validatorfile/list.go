@@ -1,6 +1,7 @@
 package validatorfile
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -25,11 +26,14 @@ type validatorList struct {
 
 type location struct{ pathIndex, line int32 }
 
-// newValidatorList allocates for capacity validators, because growing allocates five times the final size.
-func newValidatorList(capacity int) *validatorList {
-	return &validatorList{
-		validators: make([]duty.Validator, 0, capacity), locations: make([]location, 0, capacity),
-		positions: make(map[uint32]int32, capacity), seed: maphash.MakeSeed(),
+func newValidatorList() *validatorList {
+	return &validatorList{positions: map[uint32]int32{}, seed: maphash.MakeSeed()}
+}
+
+// reserve allocates an empty list for capacity validators, because growing allocates five times the final size.
+func (l *validatorList) reserve(capacity int) {
+	if capacity = min(capacity, dutyset.MaxValidatorCount); cap(l.validators) == 0 {
+		l.validators, l.locations, l.positions = make([]duty.Validator, 0, capacity), make([]location, 0, capacity), make(map[uint32]int32, capacity)
 	}
 }
 
@@ -82,9 +86,9 @@ func validateCluster(cluster string) error {
 	case len(cluster) > dutyset.MaxClusterIDLength:
 		return fmt.Errorf("cluster ID of %d bytes exceeds the limit of %d", len(cluster), dutyset.MaxClusterIDLength)
 	case !utf8.ValidString(cluster):
-		return fmt.Errorf("cluster ID %q is not valid UTF-8; save the file as UTF-8", cluster)
+		return errors.New("the cluster ID is not valid UTF-8; save the file as UTF-8")
 	case strings.ContainsFunc(cluster, unicode.IsControl):
-		return fmt.Errorf("cluster ID %q contains a control character", cluster)
+		return errors.New("the cluster ID contains a line break or another control character")
 	}
 	return nil
 }

@@ -1,11 +1,11 @@
-// Package validatorfile reads validator lists: plain text and CSV, Charon's cluster-lock.json, SSV's keyshares.json
-// and deposit data. The format is detected from the content. Errors name the file and the line.
+// Package validatorfile reads validator lists: plain text and CSV, Charon's cluster-lock.json, SSV's keyshares.json,
+// deposit data and signers' key lists. The format is detected from the content. Errors name the file and the line, and
+// quote no text, because the file may hold a secret.
 package validatorfile
 
 import (
 	"bufio"
 	"bytes"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,7 +13,6 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/textfile"
 )
 
@@ -29,7 +28,7 @@ func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, reader := newValidatorList(estimateValidatorCount(paths)), bufio.NewReaderSize(nil, maxLineLength)
+	list, reader := newValidatorList(), bufio.NewReaderSize(nil, maxLineLength)
 	for _, path := range paths {
 		file, err := textfile.Open(path, maxFileSize)
 		if err != nil {
@@ -64,13 +63,11 @@ func listFiles(path string, logger *slog.Logger) ([]string, error) {
 		}
 	}
 	if len(skippedNames) > 0 {
-		if len(paths) == 0 {
-			return nil, fmt.Errorf("%s: no validator file; subdirectories and backup files such as %q are not read", path, skippedNames[0])
-		}
 		logger.Warn("skipped subdirectories and backup files", "directory", path, "count", len(skippedNames), "first", skippedNames[0])
-	} else if len(paths) == 0 {
+	}
+	if len(paths) == 0 {
 		// An error would keep the last removed file's validators firing after they have moved to another node.
-		logger.Warn("the validator directory is empty, so no validator is scheduled", "directory", path)
+		logger.Warn("the validator directory has no list, so no validator is scheduled", "directory", path)
 	}
 	return paths, nil
 }
@@ -87,25 +84,6 @@ func isBackupName(name string) bool {
 	})
 }
 
-// estimateValidatorCount returns the line count of a list that is one text file, and otherwise 0.
-// The parser reports any read error.
-func estimateValidatorCount(paths []string) (count int) {
-	if len(paths) != 1 {
-		return 0
-	}
-	file, err := textfile.Open(paths[0], maxFileSize)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	if reader := bufio.NewReader(file); !isJSON(reader) {
-		for ; err == nil && count < dutyset.MaxValidatorCount; count++ {
-			_, err = reader.ReadSlice('\n')
-		}
-	}
-	return count
-}
-
 func isJSON(reader *bufio.Reader) bool {
 	prefix, _ := reader.Peek(512) // The next read reports an error again.
 	prefix = bytes.TrimSpace(prefix)
@@ -117,5 +95,9 @@ func parseFile(path string, reader *bufio.Reader, list *validatorList, logger *s
 	if isJSON(reader) {
 		return parseJSON(reader, list, logger)
 	}
-	return parseText(reader, list, logger)
+	var size int64
+	if info, err := os.Stat(path); err == nil {
+		size = min(info.Size(), maxFileSize)
+	}
+	return parseText(reader, int(size), list, logger)
 }

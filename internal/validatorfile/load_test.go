@@ -77,6 +77,14 @@ func TestLoadText(t *testing.T) {
 		"empty first TSV field": {"cluster\tindex\tbalance\n\t1\t32\n", "1="},
 		"empty first column":    {",index,cluster\n,1,a\n", "1=a"},
 		"key before row number": {"index,pubkey\n1,0x$a\n", "0x$a="},
+		"row number header":     {"#,Validator\n1,500\n", "500="},
+		"row numbers first":     {"Index,Validator,Cluster\n0,500,a\n1,7,b\n", "500=a|7=b"},
+		"keys beside indices":   {"Validator,Index\n$a,500\n", "0x$a="},
+		"number sign in header": {"Validator #,Node #,Cluster # the name\n1,x #y,a # z, w\n", "1=a"},
+		"comments in a table":   {"note,index\n# x,1\n#,,\n//y\n#N/A,2\n#tag,3\n#only text\n", "2=|3="},
+		"commented-out row":     {"index,cluster\n#1,a\n#,\"\n2,b\n", "2=b"},
+		"cluster before index":  {"cluster,index\n#a,1\nteam #blue,2\n", "2=team #blue"},
+		"line break in header":  {"\"Notes\r\n(optional)\";\"Validator\r\nIndex\"\r\n\"a\r\n\r\n7\";1\r\n", "1="},
 		"concatenated files":    {"index,cluster\n1,a\n\ufeffcluster,index\nb,2\n", "1=a|2=b"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -98,43 +106,47 @@ func TestLoadSamples(t *testing.T) {
 
 func TestErrorNamesFileAndLine(t *testing.T) {
 	for name, test := range map[string]struct{ content, location, cause string }{
-		"only white space":      {" \r\n\n", "list:1:", "file is empty"},
-		"empty":                 {"", "list:1:", "file is empty"},
-		"word after a row":      {"1\r\n\r\nseven\r\n", "list:3:", `"seven"`},
-		"only prose":            {"\nnot a validator\n", "list:2:", `"not a validator"`},
-		"too many title lines":  {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
-		"mistyped first index":  {"12x\n1\n", "list:1:", `"12x"`},
-		"letter before digits":  {"l23\n1\n", "list:1:", `"l23"`},
-		"negative index":        {"-1\n1\n", "list:1:", `"-1"`},
-		"index overflow":        {"18446744073709551616\n", "list:1:", "18446744073709551616"},
-		"scientific notation":   {"1.05E+06\n", "list:1:", "1.05E+06"},
-		"truncated first key":   {strings.Repeat("abc1", 23) + "\n1\n", "list:1:", "92 hex digits"},
-		"mistyped first key":    {"zz" + strings.Repeat("a1", 47) + "\n1\n", "list:1:", "neither"},
-		"zero key":              {"0x" + strings.Repeat("0", 96), "list:1:", "all zeros"},
-		"swapped columns":       {"alpha,0x$a\n1\n", "list:1:", `"alpha"`},
-		"indices on one line":   {"1,2,3\n", "list:1:", "3 fields"},
-		"row number header":     {"#,Validator\n1,500\n", "list:2:", "either 1 or 500"},
-		"unknown header":        {"cluster,validators\n1,500\n", "list:2:", "either 1 or 500"},
-		"thousands separator":   {"validator\n48,576\n", "list:2:", "either 48 or 576"},
-		"index and key":         {"1,0x$a\n", "list:1:", "header row"},
-		"open quote":            {"1\n2,\"a\n", "list:2:", "quote"},
-		"conflicting clusters":  {"1,a\n2\n1,b\n", "list:3:", "list:1)"},
-		"Latin-1 cluster":       {"1,Z\xfcrich\n", "list:1:", "UTF-8"},
-		"control character":     {"1,a\x1b[0m\n", "list:1:", "control character"},
-		"long cluster":          {"1," + strings.Repeat("z", 257), "list:1:", "limit of 256"},
-		"long line":             {"1\n" + strings.Repeat("z", maxLineLength+1), "list:2:", "limit of 16384"},
-		"binary":                {"PK\x03\x04\x00\x00", "list:1:", "CSV"},
-		"truncated JSON":        {"[\n{\"pubkey\":\"$a\"},\n", "list:2:", "invalid JSON"},
-		"concatenated JSON":     {"[]\n[]", "list:2:", "after the end"},
-		"text after JSON":       {"[]\nx", "list:2:", "after the end"},
-		"short key in JSON":     {"[\n{\"pubkey\":\"$a\"},\n{\"pubkey\":\"12\"}\n]", "list:3:", "element 1: pubkey"},
-		"missing key":           {`[{"amount":1}]`, "list:1:", `no "pubkey"`},
-		"tab in a CSV field":    {"1,a\n2\tx,b\n", "list:2:", "neither"},
-		"comment before JSON":   {"// lock\n{\n}", "list:2:", "JSON after other text"},
-		"invalid owner":         {`{"shares":[{"data":{"ownerAddress":"me"},"payload":{"publicKey":"$a","operatorIds":[1]}}]}`, "list:1:", `ownerAddress "me"`},
-		"keystore":              {`{"crypto":{},"pubkey":"$a"}`, "list:1:", "unknown JSON format"},
-		"lock without hash":     {`{"distributed_validators":[]}`, "list:1:", "lock_hash"},
-		"share without payload": {`{"shares":[{"data":{}}]}`, "list:1:", "payload.publicKey"},
+		"only white space":       {" \r\n\n", "list:1:", "file is empty"},
+		"empty":                  {"", "list:1:", "file is empty"},
+		"word after a row":       {"1\r\n\r\nseven\r\n", "list:3:", "column 1: expected a decimal validator index"},
+		"only prose":             {"\nnot a validator\n", "list:2:", "column 1: expected a decimal validator index"},
+		"too many title lines":   {strings.Repeat("title\n", 6) + "1\n", "list:6:", "no validator or header"},
+		"mistyped first index":   {"12x\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"letter before digits":   {"l23\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"negative index":         {"-1\n1\n", "list:1:", "format the column as text"},
+		"index overflow":         {"18446744073709551616\n", "list:1:", "format the column as text"},
+		"scientific notation":    {"1.05E+06\n", "list:1:", "format the column as text"},
+		"truncated first key":    {strings.Repeat("abc1", 23) + "\n1\n", "list:1:", "92 hex digits"},
+		"mistyped first key":     {"zz" + strings.Repeat("a1", 47) + "\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"zero key":               {"0x" + strings.Repeat("0", 96), "list:1:", "all zeros"},
+		"swapped columns":        {"alpha,0x$a\n1\n", "list:1:", "column 1: expected a decimal validator index"},
+		"indices on one line":    {"1,2,3\n", "list:1:", "3 fields"},
+		"unknown row numbers":    {"#,Nummer\n1,500\n", "list:2:", "either column"},
+		"two index columns":      {"Validator,Index\n7,500\n", "list:2:", "either column 1 or 2"},
+		"failed lookup":          {"index,cluster\n1,a\n#N/A,a\n", "list:3:", "column 1"},
+		"open quote in a note":   {"index,cluster,note\n1,a,\"x\n2,b,\"y\"\n", "list:2:", "quote"},
+		"line after a long cell": {"index,cluster,note\n1,a,\"x\ny\"\nz\n", "list:4:", "column 1"},
+		"unknown header":         {"cluster,validators\n1,500\n", "list:2:", "either column"},
+		"thousands separator":    {"validator\n48,576\n", "list:2:", "either column"},
+		"index and key":          {"1,0x$a\n", "list:1:", "header row"},
+		"open quote":             {"1\n2,\"a\n", "list:2:", "quote"},
+		"conflicting clusters":   {"1,a\n2\n1,b\n", "list:3:", "list:1)"},
+		"Latin-1 cluster":        {"1,Z\xfcrich\n", "list:1:", "UTF-8"},
+		"control character":      {"1,a\x1b[0m\n", "list:1:", "control character"},
+		"long cluster":           {"1," + strings.Repeat("z", 257), "list:1:", "limit of 256"},
+		"long line":              {"1\n" + strings.Repeat("z", maxLineLength+1), "list:2:", "limit of 16384"},
+		"binary":                 {"PK\x03\x04\x00\x00", "list:1:", "CSV"},
+		"truncated JSON":         {"[\n{\"pubkey\":\"$a\"},\n", "list:2:", "invalid JSON"},
+		"concatenated JSON":      {"[]\n[]", "list:2:", "after the end"},
+		"text after JSON":        {"[]\nx", "list:2:", "after the end"},
+		"short key in JSON":      {"[\n{\"pubkey\":\"$a\"},\n{\"pubkey\":\"12\"}\n]", "list:3:", "element 1: pubkey"},
+		"missing key":            {`[{"amount":1}]`, "list:1:", `no "pubkey"`},
+		"tab in a CSV field":     {"1,a\n2\tx,b\n", "list:2:", "column 1: expected a decimal validator index"},
+		"comment before JSON":    {"// lock\n{\n}", "list:2:", "JSON after other text"},
+		"invalid owner":          {`{"shares":[{"data":{"ownerAddress":"me"},"payload":{"publicKey":"$a","operatorIds":[1]}}]}`, "list:1:", "ownerAddress is not"},
+		"keystore":               {`{"crypto":{},"pubkey":"$a"}`, "list:1:", "unknown JSON format"},
+		"lock without hash":      {`{"distributed_validators":[]}`, "list:1:", "lock_hash"},
+		"share without payload":  {`{"shares":[{"data":{}}]}`, "list:1:", "payload.publicKey"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			assertError(t, writeFile(t, t.TempDir(), "list", test.content), test.location, test.cause)
@@ -148,7 +160,7 @@ func TestLoadDirectory(t *testing.T) {
 	for _, name := range []string{".hidden", "c.txt~", "c.txt.bak", "old/c.txt"} {
 		writeFile(t, directory, name, "666\n")
 	}
-	assertError(t, directory, "no validator file")
+	assertValidators(t, directory, "")
 	writeFile(t, directory, "a.json", `[{"pubkey":"$a"}]`)
 	writeFile(t, directory, "b.json", `{"lock_hash":"0x01","distributed_validators":[{"distributed_public_key":"0x$a"}]}`)
 	require.NoError(t, os.Symlink(writeFile(t, t.TempDir(), "target", "5,x\n"), filepath.Join(directory, "c.txt")))
@@ -171,7 +183,7 @@ func TestLimits(t *testing.T) {
 	require.NoError(t, os.Truncate(path, maxFileSize+1))
 	assertError(t, path, "limit of 256 MiB")
 
-	list := newValidatorList(0)
+	list := newValidatorList()
 	list.locations = make([]location, dutyset.MaxValidatorCount)
 	if err := list.addValidator(duty.Validator{}, 1); err == nil || !strings.Contains(err.Error(), "limit of 2000000") {
 		t.Errorf("addValidator to a full list = %v, expected the limit", err)
@@ -181,7 +193,7 @@ func TestLimits(t *testing.T) {
 // About ten pairs of 300,000 names have equal 32-bit hashes.
 func TestCollidingNamesAreMergedExactly(t *testing.T) {
 	const count = 300_000
-	list := newValidatorList(count)
+	list := newValidatorList()
 	for index := range duty.ValidatorIndex(2 * count) {
 		require.NoError(t, list.addValidator(duty.Validator{Index: index % count}, 1))
 	}
@@ -202,7 +214,7 @@ func FuzzParseFile(f *testing.F) {
 	}
 	f.Add("title\r\"cluster\";index\r\na;1 # comment\r")
 	f.Fuzz(func(t *testing.T, content string) {
-		list, bytewiseList, logger := newValidatorList(0), newValidatorList(0), slog.New(slog.DiscardHandler)
+		list, bytewiseList, logger := newValidatorList(), newValidatorList(), slog.New(slog.DiscardHandler)
 		err := parseFile("list", bufio.NewReader(strings.NewReader(content)), list, logger)
 		bytewiseErr := parseFile("list", bufio.NewReaderSize(iotest.OneByteReader(strings.NewReader(content)), 512), bytewiseList, logger)
 		if (err == nil) != (bytewiseErr == nil) || !slices.Equal(list.validators, bytewiseList.validators) {

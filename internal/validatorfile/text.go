@@ -3,10 +3,12 @@ package validatorfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,42 +16,43 @@ import (
 // maxTitleLines bounds the lines before the first row that are neither comments nor a header.
 const maxTitleLines = 5
 
-// textParser reads one validator per line.
+// spreadsheetError matches a cell such as #N/A, #REF! or #NAME?, which is not a comment.
+var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
+
+// textParser reads a plain list or a CSV file.
 type textParser struct {
-	list                    *validatorList
-	splitter                fieldSplitter
-	layout                  columnLayout
+	list    *validatorList
+	records *recordReader
+	layout  columnLayout
+	// delimiter is that of the previous record, or 0.
+	delimiter               byte
 	line                    int
 	hasValidator, hasHeader bool
-	hasText                 bool
 	titleCount              int
 	// titleErr says why the first title line is not a validator.
 	titleErr error
-	// hasUnknownHeader is true after a line that can be a header but does not say which of two columns is the validator.
-	hasUnknownHeader bool
 	// cluster is the previous row's cluster ID, which consecutive rows share.
 	cluster string
 }
 
-func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error {
-	parser := textParser{list: list, layout: getDefaultLayout()}
-	scanner := bufio.NewScanner(reader)
-	scanner.Buffer(nil, maxLineLength)
-	scanner.Split(splitLines)
-	for scanner.Scan() {
-		parser.line++
-		if err := parser.parseLine(scanner.Text()); err != nil {
-			return list.locateError(parser.line, err)
-		}
-	}
-	switch err := scanner.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return list.locateError(parser.line+1, fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength))
-	case err != nil:
-		return list.locateError(parser.line+1, err)
-	case !parser.hasText:
+func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Logger) error {
+	text, err := readLines(reader, size)
+	if err != nil {
+		return list.locateError(strings.Count(text, "\n")+1, err)
+	} else if strings.TrimSpace(text) == "" {
 		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
 		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
+	}
+	list.reserve(strings.Count(text, "\n"))
+	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1}
+	for text != "" {
+		length, err := parser.parseRecord(text)
+		if err != nil {
+			return list.locateError(parser.line, err)
+		}
+		parser.line, text = parser.line+strings.Count(text[:length], "\n"), text[length:]
+	}
+	switch {
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
@@ -58,6 +61,26 @@ func parseText(reader io.Reader, list *validatorList, logger *slog.Logger) error
 		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
 	}
 	return nil
+}
+
+// readLines returns the lines up to any error, each without trailing padding and with a final LF.
+func readLines(reader io.Reader, size int) (string, error) {
+	var text strings.Builder
+	scanner := bufio.NewScanner(reader)
+	scanner.Buffer(nil, maxLineLength)
+	scanner.Split(splitLines)
+	for scanner.Scan() {
+		if bytes.IndexByte(scanner.Bytes(), 0) >= 0 {
+			return text.String(), errors.New("binary data, expected text; save a spreadsheet as UTF-8 CSV")
+		}
+		text.Grow(max(size+1-text.Len(), 0))
+		text.Write(bytes.TrimRightFunc(scanner.Bytes(), isPadding))
+		text.WriteByte('\n')
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return text.String(), fmt.Errorf("line exceeds the limit of %d bytes; expected one validator per line", maxLineLength)
+	}
+	return text.String(), scanner.Err()
 }
 
 // splitLines is bufio.ScanLines that also ends a line at a lone CR, as spreadsheets on macOS write it.
@@ -76,61 +99,84 @@ func splitLines(data []byte, atEOF bool) (int, []byte, error) {
 // hasRow reports whether a header or a validator has been read. Title lines can only precede both.
 func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
 
-func (p *textParser) parseLine(line string) error {
-	p.hasText = p.hasText || strings.TrimFunc(line, isPadding) != ""
-	fields, err := p.splitter.splitFields(line)
-	if err != nil || len(fields) == 0 {
-		p.hasUnknownHeader = p.hasUnknownHeader || !p.hasRow() && isRowNumberHeader(line)
-		return err
+// parseRecord reads the comment, title, header or row at the start of text, and returns its length.
+func (p *textParser) parseRecord(text string) (length int, err error) {
+	line, _, _ := strings.Cut(text, "\n")
+	start := strings.TrimPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
+	isMarked := strings.HasPrefix(start, "#") || strings.HasPrefix(start, "//")
+	if line == "" || (isMarked && !p.canBeRecord(start)) {
+		return len(line) + 1, nil
 	}
-	row := fields
-	if !p.hasHeader && p.splitter.delimiter == "\t" && slices.Contains(fields, "") {
+	delimiter := p.delimiter
+	if delimiter == 0 || p.layout.columnCount <= 2 { // A plain list can change its delimiter.
+		delimiter = findDelimiter(cutComment(line, 0, func(int) bool { return true }), delimiter)
+	}
+	row := text
+	if uncommented := cutComment(line, cmp.Or(delimiter, ','), p.layout.canStartComment); uncommented != line || !strings.Contains(line, `"`) {
+		row = uncommented + "\n"
+	}
+	fields, length, err := p.records.readRecord(row, cmp.Or(delimiter, ','))
+	if length = max(length, len(line)+1); err == nil && len(fields) == 0 {
+		return length, nil
+	}
+	if !p.hasHeader && delimiter == '\t' {
 		// Without a header, repeated tabs are indentation or alignment.
-		row = slices.DeleteFunc(slices.Clone(fields), func(field string) bool { return field == "" })
+		fields = slices.DeleteFunc(fields, func(field string) bool { return field == "" })
 	}
-	validator, err := ParseValidator(getField(row, p.layout.validatorColumn))
-	if err != nil {
-		return p.parseHeading(fields, err)
+	if err == nil {
+		if err = p.parseRow(fields); !errors.Is(err, errNoValidator) {
+			p.delimiter = delimiter
+			return length, err
+		}
 	}
-	p.hasValidator = true
-	cluster, err := p.layout.getCluster(row)
+	return p.parseHeading(text, line, isMarked, err)
+}
+
+// canBeRecord reports whether a line that starts like a comment can be a row whose ignored first column starts with #,
+// or a header whose first column is named #.
+func (p *textParser) canBeRecord(start string) bool {
+	next, _ := strings.CutPrefix(start, "#")
+	if strings.IndexAny(strings.TrimPrefix(next, `"`), delimiters) == 0 && !p.hasRow() {
+		return true
+	}
+	return spreadsheetError.MatchString(start) || (p.layout.isIgnored(0) && !strings.HasPrefix(next, " ") && !strings.HasPrefix(next, "// "))
+}
+
+func (p *textParser) parseRow(fields []string) error {
+	validator, err := p.layout.getValidator(fields)
 	if err != nil {
 		return err
 	}
-	if p.hasUnknownHeader && cluster != "" && strings.Trim(cluster, "0123456789") == "" {
-		return fmt.Errorf("either %s or %s can be the validator index; name the columns in a header row such as \"validator,cluster\"", row[0], cluster)
+	if validator.Cluster != p.cluster {
+		p.cluster = strings.Clone(validator.Cluster) // A substring would retain the whole line.
 	}
-	if cluster != p.cluster {
-		p.cluster = strings.Clone(cluster) // A substring would retain the whole line.
-	}
-	validator.Cluster = p.cluster
+	validator.Cluster, p.hasValidator = p.cluster, true
 	return p.list.addValidator(validator, p.line)
 }
 
-// parseHeading accepts fields as a header or a title, and otherwise returns validatorErr.
-func (p *textParser) parseHeading(fields []string, validatorErr error) error {
-	if layout, isHeader := parseHeader(fields); isHeader {
-		p.layout, p.hasHeader, p.hasUnknownHeader = layout, true, len(fields) == 1
-		return nil
+// parseHeading accepts the record at the start of text as a header, a comment or a title, and otherwise returns rowErr.
+func (p *textParser) parseHeading(text, line string, isMarked bool, rowErr error) (length int, err error) {
+	delimiter := findDelimiter(line, 0)
+	fields, length, err := p.records.readRecord(text, cmp.Or(delimiter, ','))
+	if layout, isHeader := parseHeader(fields); isHeader && !(isMarked && p.hasRow()) {
+		p.layout, p.delimiter, p.hasHeader = layout, delimiter, true
+		return length, nil
 	}
-	if fields[0] == "[" || strings.HasPrefix(fields[0], "{") {
-		return errors.New("JSON after other text; remove the lines before it")
-	}
-	if p.hasRow() || !isTitle(fields) {
-		return validatorErr
+	switch {
+	case isMarked && !spreadsheetError.MatchString(line):
+		p.layout.hasUnnamedCluster = p.layout.hasUnnamedCluster || !p.hasRow()
+		return len(line) + 1, nil
+	case err != nil || len(fields) == 0:
+		return 0, rowErr
+	case fields[0] == "[" || strings.HasPrefix(fields[0], "{"):
+		return 0, errors.New("JSON after other text; remove the lines before it")
+	case p.hasRow() || !isTitle(fields):
+		return 0, rowErr
 	}
 	if p.titleCount++; p.titleCount > maxTitleLines {
-		return fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, validatorErr)
+		return 0, fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, rowErr)
 	}
-	p.hasUnknownHeader = len(fields) > 1
-	if p.titleErr == nil {
-		p.titleErr = p.list.locateError(p.line, validatorErr)
-	}
-	return nil
-}
-
-// isRowNumberHeader reports whether a comment line is a header whose first column is named "#".
-func isRowNumberHeader(line string) bool {
-	rest, found := strings.CutPrefix(strings.ReplaceAll(line, `"`, ""), "#")
-	return found && strings.IndexAny(rest, ",;\t") == 0
+	p.layout.hasUnnamedCluster = len(fields) > 1
+	p.titleErr = cmp.Or(p.titleErr, p.list.locateError(p.line, rowErr))
+	return length, nil
 }

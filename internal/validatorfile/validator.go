@@ -14,7 +14,10 @@ const (
 	maxIndexDigitCount  = 20
 )
 
-// ParseValidator parses a decimal index, or a public key in either letter case with or without 0x.
+var errNoValidator = errors.New("expected a decimal validator index or a public key of 96 hex digits")
+
+// ParseValidator parses a decimal index, or a public key in either letter case with or without 0x. No error quotes text:
+// it can be a password, a mnemonic or a private key, in a directory that was given by mistake.
 func ParseValidator(text string) (duty.Validator, error) {
 	var validator duty.Validator
 	if len(text) >= publicKeyDigitCount && validator.PublicKey.UnmarshalText([]byte(text)) == nil {
@@ -26,11 +29,13 @@ func ParseValidator(text string) (duty.Validator, error) {
 	if index, err := strconv.ParseUint(text, 10, 64); err == nil && len(text) <= maxIndexDigitCount {
 		return duty.Validator{Index: duty.ValidatorIndex(index)}, nil
 	}
-	// Long hex is not quoted: it can be a private key in a directory that was given by mistake.
 	if count := countHexDigits(text); count > maxIndexDigitCount {
-		return validator, fmt.Errorf("value has %d hex digits, expected a public key of %d or a decimal index", count, publicKeyDigitCount)
+		return validator, fmt.Errorf("%w, but the value has %d hex digits", errNoValidator, count)
 	}
-	return validator, fmt.Errorf("%.100q is neither a decimal validator index nor a public key of %d hex digits", text, publicKeyDigitCount)
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		return validator, fmt.Errorf("%w, but the number is too large or has a sign, a fraction or an exponent; format the column as text", errNoValidator)
+	}
+	return validator, errNoValidator
 }
 
 // countHexDigits returns the length of text without its 0x prefix, or 0 if text is not hex.
