@@ -38,6 +38,7 @@ const (
 	ReasonBeyondLookahead  Reason = "beyond_lookahead"  // The chain has not determined the duties yet.
 	ReasonPruned           Reason = "pruned"            // The epoch is no longer held.
 	ReasonUnknownValidator Reason = "unknown_validator" // This node does not manage the validator.
+	ReasonInvalidType      Reason = "invalid_type"      // The library was asked for a Type that does not exist.
 )
 
 // Reasons in events.

@@ -42,3 +42,18 @@ read, and the reader's line count is then the decoder's position. This needs no 
 
 The chunks were meant to avoid the cost of growing a slice, but the profile had 18% of a load in the final copy. Reading
 the file twice is cheaper. The two changes were measured only together.
+
+## Ignored columns
+
+Release 0.1.0 split each line by itself and removed comments first, so the text of an ignored column could drop a row (`#N/A`), drop its
+cluster (`gm #staking`) or refuse the list (a line break, `19" rack`). One `encoding/csv` reader now reads every record, and a comment can
+start only where no column that is read follows.
+
+| Option | Result |
+|-|-|
+| `ReadAll` with `Comment = '#'` | Drops `#N/A,12,a`, and cannot follow the inline comments and mixed delimiters that 0.1.0 reads |
+| `LazyQuotes` for the whole file | An unclosed quote in a note silently takes all later rows into that note |
+| **Strict first, then lazy for that one line** | Reads both kinds of cell, and an unclosed quote is an error |
+
+`#text,12,a` under an ignored first column can be a row or a commented-out one. It is read as a row, and `# text` stays a comment.
+Errors quote nothing. Quoting only after a valid row was considered, but a secret can follow a line of digits.

@@ -98,5 +98,5 @@ func (c Config) validate() error {
 			return fmt.Errorf("duty-offsets: offset %s of %s is negative", offset, dutyType)
 		}
 	}
-	return nil
+	return checkUnsetKeys(c.Validators)
 }

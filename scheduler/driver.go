@@ -32,6 +32,7 @@ type driver struct {
 	workers       sync.WaitGroup
 	queues        [actor.QueueCount]chan actor.Task
 	observations  observationQueue
+	stopLogQueue  func()
 	cancelRequest map[uint64]context.CancelFunc
 	cancelStream  map[int]context.CancelFunc
 }
@@ -48,6 +49,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 		Scheduler: s, ctx: ctx, timer: timer, observations: newObservationQueue(),
 		cancelRequest: map[uint64]context.CancelFunc{}, cancelStream: map[int]context.CancelFunc{},
 	}
+	d.stopLogQueue = s.logQueue.Start()
 	for queue := range d.queues {
 		d.queues[queue] = make(chan actor.Task, actor.MaxQueueLength)
 		d.workers.Go(func() { d.runTasks(d.queues[queue]) })
@@ -129,6 +131,7 @@ func (d *driver) joinWorkers() {
 	joined := make(chan struct{})
 	go func() {
 		d.workers.Wait()
+		d.stopLogQueue()
 		close(joined)
 	}()
 	select {

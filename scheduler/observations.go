@@ -7,10 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// maxQueuedObservations bounds the memory that a blocked log handler costs. Beyond it, events are not logged or counted.
-const maxQueuedObservations = 1024
-
-// observationQueue carries published events from the actor to the logs and metrics, whose handlers can block.
+// observationQueue carries published events from the actor to the logs and metrics, off the firing path.
 type observationQueue struct {
 	mutex  sync.Mutex
 	events []record.Record
@@ -23,7 +20,7 @@ func newObservationQueue() observationQueue { return observationQueue{wakeup: ne
 func (q *observationQueue) addEvents(events []record.Record) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, event := range events[:min(len(events), maxQueuedObservations-len(q.events))] {
+	for _, event := range events {
 		q.events = append(q.events, record.Record{Header: event.Header, Rows: event.Rows.StripDefinitions()})
 	}
 }

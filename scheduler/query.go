@@ -9,7 +9,14 @@ import (
 // QueryDuty returns a validator's duty in slot: assigned, not assigned, or unresolved. The previous, current and
 // next epoch can be answered. It never blocks, allocates or causes a fetch.
 func (s *Scheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
-	return s.actor.QueryDuty(dutyType, slot, duty.Validator{Index: index})
+	return s.queryDuty(dutyType, slot, duty.Validator{Index: index})
+}
+
+func (s *Scheduler) queryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	if dutyType >= duty.TypeCount {
+		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonInvalidType}
+	}
+	return s.actor.QueryDuty(dutyType, slot, validator)
 }
 
 // QueryDutyByPublicKey is QueryDuty for a validator that is named by its public key.
@@ -17,7 +24,7 @@ func (s *Scheduler) QueryDutyByPublicKey(dutyType duty.Type, slot duty.Slot, pub
 	if publicKey.IsZero() { // In a duty.Validator, the zero key would name index 0.
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
-	return s.actor.QueryDuty(dutyType, slot, duty.Validator{PublicKey: publicKey})
+	return s.queryDuty(dutyType, slot, duty.Validator{PublicKey: publicKey})
 }
 
 // QueryDuties returns a view of all managed validators' duties in slot. It is unresolved while any of them is.
@@ -27,6 +34,9 @@ func (s *Scheduler) QueryDuties(dutyType duty.Type, slot duty.Slot) duty.SetResu
 
 // QueryClusterDuties is QueryDuties for the validators of one cluster. An empty clusterID selects all validators.
 func (s *Scheduler) QueryClusterDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	if dutyType >= duty.TypeCount {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonInvalidType}
+	}
 	return s.actor.QueryDuties(dutyType, slot, clusterID)
 }
 

@@ -33,6 +33,7 @@ type Scheduler struct {
 	upstreams   *upstreamPool
 	log         *eventlog.Log
 	telemetry   *telemetry.Telemetry
+	logQueue    *telemetry.LogQueue
 
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
@@ -62,7 +63,9 @@ func New(config Config) (*Scheduler, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	s := &Scheduler{config: config, inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
+	logQueue, logger := telemetry.NewLogQueue(config.Logger)
+	config.Logger = logger
+	s := &Scheduler{config: config, logQueue: logQueue, inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
 	var err error
 	if config.LoadValidators != nil {
 		if s.config.Validators, _, err = config.LoadValidators([32]byte{}); err != nil {

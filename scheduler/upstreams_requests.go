@@ -38,11 +38,13 @@ func (d *driver) executeRequest(ctx context.Context, request exchange.Request) {
 		timer.Reset(exchange.RequestTimeout)
 		d.sendInput(core.ResponseStarted{RequestID: request.ID})
 	})
+	duration := time.Since(startedAt)
 	if ctx.Err() == nil {
-		duration := time.Since(startedAt)
 		d.sendInput(response)
-		d.telemetry.ObserveRequest(d.upstreams.names[request.Upstream], request, response, duration)
+	} else {
+		response = exchange.Response{Err: context.Canceled}
 	}
+	d.telemetry.ObserveRequest(d.upstreams.names[request.Upstream], request, response, duration)
 }
 
 // CancelRequest cancels a request's context, or releases it after the response.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -18,6 +19,9 @@ type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, d
 // and no duty that is already due. A removed one fires nothing after the return. A removal waits for one unsynced
 // write to Config.RuntimeDir, so that the validator is fenced if it returns across a restart.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
+	if err := checkUnsetKeys(validators); err != nil {
+		return duty.ValidatorChanges{}, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.replaceValidators(slices.Clone(validators), [32]byte{}) // A task can still read the list after ErrStopped.
@@ -59,4 +63,16 @@ func (s *Scheduler) replaceValidators(validators []duty.Validator, _ [32]byte) (
 	case <-s.stopped: // After cancellation, the actor discards an input that it has received.
 		return duty.ValidatorChanges{}, ErrStopped
 	}
+}
+
+// checkUnsetKeys refuses a Validator with neither field set in a list that otherwise has only public keys. It names
+// index 0, which in such a list is far more likely a key that failed to load.
+func checkUnsetKeys(validators []duty.Validator) error {
+	hasKey := func(validator duty.Validator) bool { return !validator.PublicKey.IsZero() }
+	hasIndex := func(validator duty.Validator) bool { return !hasKey(validator) && validator.Index != 0 }
+	position := slices.IndexFunc(validators, func(validator duty.Validator) bool { return !hasKey(validator) })
+	if position >= 0 && !slices.ContainsFunc(validators, hasIndex) && slices.ContainsFunc(validators, hasKey) {
+		return fmt.Errorf("validators: element %d has no PublicKey, but the others do; in such a list, name validator 0 by its key too", position)
+	}
+	return nil
 }

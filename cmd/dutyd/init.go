@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bifrost.internal/dutyd/internal/display"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -22,7 +23,7 @@ After a lost disk or a move to a new host, skip it: "dutyd run" then waits until
 			if err := scheduler.InitStore(config); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintln(command.OutOrStdout(), "created an empty store in", config.DataDir)
+			_, err := fmt.Fprintln(display.NewEscapingWriter(command.OutOrStdout()), "created an empty store in", config.DataDir)
 			return err
 		},
 	}

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,11 +11,19 @@ import (
 	"github.com/spf13/pflag"
 
 	"bifrost.internal/dutyd/internal/daemon"
+	"bifrost.internal/dutyd/internal/display"
+	"bifrost.internal/dutyd/internal/settings"
 )
 
 func main() {
-	if err := newRootCommand().Execute(); err != nil {
-		fmt.Fprintln(os.Stderr, "dutyd:", err)
+	root := newRootCommand()
+	command, _, _ := root.Find(os.Args[1:]) // Execute reports an unknown command.
+	err := cmp.Or(settings.RequireFlagValues(command.Flags(), os.Args), settings.RequireFlagValues(root.PersistentFlags(), os.Args))
+	if err == nil {
+		err = root.Execute()
+	}
+	if err != nil {
+		fmt.Fprintln(display.NewEscapingWriter(os.Stderr), "dutyd:", settings.RedactURLs(err.Error()))
 		os.Exit(daemon.GetExitStatus(err))
 	}
 }

@@ -2,15 +2,24 @@
 package main
 
 import (
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"bifrost.internal/dutyd/internal/display"
 )
 
 func main() {
-	root := &cobra.Command{Use: "dutysim", Short: "Simulate beacon nodes and operator clusters", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newBeaconCommand(), newCheckCommand())
-	if root.Execute() != nil {
+	if newRootCommand(os.Stdout, os.Stderr).Execute() != nil {
 		os.Exit(1)
 	}
+}
+
+func newRootCommand(stdout, stderr io.Writer) *cobra.Command {
+	root := &cobra.Command{Use: "dutysim", Short: "Simulate beacon nodes and operator clusters", SilenceUsage: true}
+	root.AddCommand(newRunCommand(), newBeaconCommand(), newCheckCommand())
+	root.SetOut(display.NewEscapingWriter(stdout))
+	root.SetErr(display.NewEscapingWriter(stderr))
+	return root
 }

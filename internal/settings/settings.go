@@ -47,6 +47,10 @@ func LoadSources(keys map[string]bool, configPath string, getenv func(string) st
 }
 
 func (s *Sources) loadFile(keys map[string]bool, path string) error {
+	path, err := expandPath(path)
+	if err != nil {
+		return fmt.Errorf("--config: %w", err)
+	}
 	return visitYAMLFile(path, func(key, value *yaml.Node) error {
 		if !keys[key.Value] {
 			return describeUnknownKey(keys, key.Value)
@@ -93,7 +97,7 @@ func flattenValue(node *yaml.Node) (string, error) {
 // GetValue returns the text of key, or "" if no source sets it.
 func (s *Sources) GetValue(key string) string { return s.values[key].text }
 
-// SetFlags sets each of flags that the command line has not set and a source has.
+// SetFlags sets each of flags that the command line has not set and a source has. It then expands ~ in paths.
 func (s *Sources) SetFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
@@ -103,7 +107,7 @@ func (s *Sources) SetFlags(flags *pflag.FlagSet) error {
 			}
 		}
 	})
-	return errors.Join(errs...)
+	return errors.Join(append(errs, expandPathFlags(flags))...)
 }
 
 func (v sourcedValue) setFlag(flag *pflag.Flag) error {

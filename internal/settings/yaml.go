@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -45,6 +46,8 @@ func decodeMapping(content []byte) (*yaml.Node, error) {
 		var document yaml.Node
 		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 			return root, nil
+		} else if err != nil && strings.Contains(err.Error(), "anchor") { // The decoder quotes the value, and has no error type.
+			return nil, errors.New("a value that starts with * needs quotes")
 		} else if err != nil {
 			return nil, err
 		}

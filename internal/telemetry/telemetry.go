@@ -73,7 +73,9 @@ func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request
 	if response.Err == nil {
 		t.metrics.requestDuration.WithLabelValues(upstreamName, kind).Observe(duration.Seconds())
 	}
-	t.upstreamLog.observeRequest(upstreamName, &request, &response)
+	if result != "cancelled" {
+		t.upstreamLog.observeRequest(upstreamName, &request, &response)
+	}
 	if t.logger.Enabled(context.Background(), slog.LevelDebug) {
 		t.logger.Debug("upstream request completed", "upstream", upstreamName, "kind", kind, "epoch", uint64(request.Epoch),
 			"result", result, "duration", duration, "error", response.Err)

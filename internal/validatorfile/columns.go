@@ -60,7 +60,7 @@ func (l *columnLayout) getValidator(fields []string) (duty.Validator, error) {
 // selectIndex returns the value of validatorColumn or rivalColumn: the right one, if only the left one numbers the rows.
 func (l *columnLayout) selectIndex(index uint64, rivalText string) (duty.ValidatorIndex, error) {
 	rival, err := strconv.ParseUint(rivalText, 10, 64)
-	if err != nil || rival == index {
+	if isNumber := err == nil; !isNumber || rival == index {
 		return duty.ValidatorIndex(index), nil
 	}
 	left, right := index, rival

@@ -57,14 +57,16 @@ func (r *recordReader) read(text string, isLazy bool) (fields []string, length i
 	return fields, int(r.csv.InputOffset() - start), err
 }
 
-// findDelimiter returns preferred if line contains it, or else the first delimiter after the indentation and outside
-// quotes, or else preferred.
-func findDelimiter(line string, preferred byte) byte {
+// findDelimiter returns preferred if the first record of text contains it, or else the first delimiter after the
+// indentation and outside quotes, or else preferred.
+func findDelimiter(text string, preferred byte) byte {
 	var first byte
 	isQuoted := false
-	for _, character := range []byte(strings.TrimLeftFunc(line, isPadding)) {
+	for _, character := range []byte(strings.TrimLeftFunc(text, isPadding)) {
 		switch isQuoted = isQuoted != (character == '"'); {
 		case isQuoted:
+		case character == '\n':
+			return cmp.Or(first, preferred)
 		case character == preferred:
 			return preferred
 		case first == 0 && strings.IndexByte(delimiters, character) >= 0:

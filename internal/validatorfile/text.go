@@ -108,12 +108,12 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 		return len(line) + 1, nil
 	}
 	delimiter := p.delimiter
-	if delimiter == 0 || p.layout.columnCount <= 2 { // A plain list can change its delimiter.
+	if delimiter == 0 || (p.layout.columnCount <= 2 && (strings.IndexByte(line, delimiter) < 0 || strings.Contains(line, `"`))) { // A plain list can change its delimiter.
 		delimiter = findDelimiter(cutComment(line, 0, func(int) bool { return true }), delimiter)
 	}
 	row := text
 	if uncommented := cutComment(line, cmp.Or(delimiter, ','), p.layout.canStartComment); uncommented != line || !strings.Contains(line, `"`) {
-		row = uncommented + "\n"
+		row = uncommented
 	}
 	fields, length, err := p.records.readRecord(row, cmp.Or(delimiter, ','))
 	if length = max(length, len(line)+1); err == nil && len(fields) == 0 {
@@ -156,9 +156,9 @@ func (p *textParser) parseRow(fields []string) error {
 
 // parseHeading accepts the record at the start of text as a header, a comment or a title, and otherwise returns rowErr.
 func (p *textParser) parseHeading(text, line string, isMarked bool, rowErr error) (length int, err error) {
-	delimiter := findDelimiter(line, 0)
+	delimiter := findDelimiter(text, 0)
 	fields, length, err := p.records.readRecord(text, cmp.Or(delimiter, ','))
-	if layout, isHeader := parseHeader(fields); isHeader && !(isMarked && p.hasRow()) {
+	if layout, isHeader := parseHeader(fields); isHeader && (!isMarked || !p.hasRow()) {
 		p.layout, p.delimiter, p.hasHeader = layout, delimiter, true
 		return length, nil
 	}
