@@ -36,6 +36,7 @@ type Options struct {
 // Run runs the daemon until ctx is cancelled or the process receives SIGTERM or SIGINT, and then returns nil.
 // The process must exit after Run returns: a start-up or reload that is in progress is not awaited.
 func Run(ctx context.Context, options Options) error {
+	limitProcessors()
 	increaseMonitorTimerSlack()
 	ctx, signals := installSignalHandlers(ctx)
 	logs := startLogWriter(options.LogOutput)
