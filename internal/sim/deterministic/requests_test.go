@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/test/require"
@@ -89,10 +91,30 @@ func TestReorgAtConstantLatencyCostsAboutOneRequestPerSet(t *testing.T) {
 	for _, latency := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(latency.String(), func(t *testing.T) {
 			t.Parallel()
-			scenario, err := plan.Load("testdata/reorg_at_constant_latency.yaml", fmt.Sprintf("upstreams={latency_p50: %s, latency_p99: %[1]s}", latency))
-			require.NoError(t, err)
+			scenario := loadPlan(t, "reorg_at_constant_latency", fmt.Sprintf("upstreams={latency_p50: %s, latency_p99: %[1]s}", latency))
 			// The reorg changes the proposers and the attesters of two epochs.
 			reportError(t, measureRequests(t, scenario, 4).checkSum("requests per set", 1.25, func(key requestKey) bool { return key.kind == exchange.FetchDuties }))
 		})
 	}
+}
+
+// The upstream blocks for 0.8 s per request, as Lodestar does for the payload attesters of 40,000 validators.
+func TestGloasForkCostsOnePTCRequestAfterTheProposal(t *testing.T) {
+	s := startSimulation(t, loadPlan(t, "gloas_fork_with_costly_ptc_requests",
+		"clocks.max_error=0s", "faults=[{kind: kill, targets: [1, 2, 3], slot: 0}]"))
+	countRequests := func(until time.Duration) (count uint64) {
+		require.NoError(t, s.runUntil(until))
+		for _, second := range s.nodes[0].GetRequestCounts() {
+			count += second.Requests[beacontest.EndpointPTC]
+		}
+		return count
+	}
+	// With an exact clock, the proposal is due max-drift into the slot.
+	forkTime := s.chain.GetSlotStart(128)
+	earlyCount := countRequests(forkTime + s.plan.Scenario.Daemon.MaxDrift)
+	var err error
+	if count := countRequests(s.chain.GetDueTime(duty.PayloadAttester, 128)); earlyCount > 0 || count != 1 {
+		err = fmt.Errorf("%d requests precede the proposal and %d the payload attestation, expected 0 and 1", earlyCount, count)
+	}
+	reportError(t, err)
 }
