@@ -24,10 +24,12 @@ type driver struct {
 	ctx   context.Context
 	timer *host.Timer
 
-	workers       sync.WaitGroup
-	queues        [actor.QueueCount]chan actor.Task
-	observations  observationQueue
-	stopLogQueue  func()
+	workers      sync.WaitGroup
+	queues       [actor.QueueCount]chan actor.Task
+	observations observationQueue
+	stopLogQueue func()
+	// pool is the one in use. Scheduler.upstreams is the first, and owns the HTTP client.
+	pool          *upstreamPool
 	cancelRequest map[uint64]context.CancelFunc
 	cancelStream  map[int]context.CancelFunc
 }
@@ -41,7 +43,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 	}
 	defer timer.Close()
 	d := &driver{
-		Scheduler: s, ctx: ctx, timer: timer, observations: newObservationQueue(),
+		Scheduler: s, ctx: ctx, timer: timer, pool: s.upstreams, observations: newObservationQueue(),
 		cancelRequest: map[uint64]context.CancelFunc{}, cancelStream: map[int]context.CancelFunc{},
 	}
 	d.stopLogQueue = s.logQueue.Start()
@@ -69,6 +71,14 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 
 func (d *driver) processInputs() error {
 	for input := d.receiveInput(); d.ctx.Err() == nil; input = d.receiveInput() {
+		switch received := input.(type) {
+		case *upstreamPool:
+			input = d.replacePool(received)
+		case upstreamInput:
+			if input = received.input; received.pool != d.pool {
+				continue
+			}
+		}
 		if response, ok := input.(exchange.Response); ok {
 			d.CancelRequest(response.RequestID)
 		}

@@ -20,10 +20,11 @@ type Upstream struct {
 
 // upstreamPool holds a client and a unique name per configured beacon node.
 type upstreamPool struct {
-	clients []upstream.Client
-	names   []string
-	// ownedClient is nil if the host supplied the HTTP client.
-	ownedClient *http.Client
+	clients    []upstream.Client
+	names      []string
+	httpClient *http.Client
+	// ownsClient is false if the host or an earlier pool supplied httpClient.
+	ownsClient bool
 }
 
 func newUpstreamPool(config Config) (*upstreamPool, error) {
@@ -32,10 +33,9 @@ func newUpstreamPool(config Config) (*upstreamPool, error) {
 			return nil, errors.New("a key of BeaconHeaders is not an element of BeaconNodes")
 		}
 	}
-	pool, httpClient := &upstreamPool{}, config.HTTPClient
-	if httpClient == nil {
-		httpClient = beaconhttp.NewHTTPClient()
-		pool.ownedClient = httpClient
+	pool := &upstreamPool{httpClient: config.HTTPClient, ownsClient: config.HTTPClient == nil}
+	if pool.ownsClient {
+		pool.httpClient = beaconhttp.NewHTTPClient()
 	}
 	for index, node := range config.Upstreams {
 		if node.Name == "" || node.Client == nil || slices.Contains(pool.names, node.Name) {
@@ -48,7 +48,7 @@ func newUpstreamPool(config Config) (*upstreamPool, error) {
 		if firstIndex := slices.IndexFunc(config.BeaconNodes, isSameURL); firstIndex < index {
 			return nil, fmt.Errorf("beacon-nodes: URL %d repeats URL %d, which would give one node two votes", index+1, firstIndex+1)
 		}
-		client, err := beaconhttp.NewClient(rawURL, config.BeaconHeaders[rawURL], httpClient)
+		client, err := beaconhttp.NewClient(rawURL, config.BeaconHeaders[rawURL], pool.httpClient)
 		if err != nil {
 			return nil, fmt.Errorf("beacon-nodes: URL %d: %w", index+1, err)
 		}
@@ -62,7 +62,7 @@ func newUpstreamPool(config Config) (*upstreamPool, error) {
 }
 
 func (p *upstreamPool) closeConnections() {
-	if p.ownedClient != nil {
-		p.ownedClient.CloseIdleConnections()
+	if p.ownsClient {
+		p.httpClient.CloseIdleConnections()
 	}
 }

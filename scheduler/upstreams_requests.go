@@ -27,24 +27,25 @@ func startRequestTimer(parent context.Context) (ctx context.Context, timer *time
 func (d *driver) SendRequest(request exchange.Request) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancelRequest[request.ID] = cancel
-	d.workers.Go(func() { d.executeRequest(ctx, request) })
+	pool := d.pool
+	d.workers.Go(func() { d.executeRequest(ctx, pool, request) })
 }
 
-func (d *driver) executeRequest(ctx context.Context, request exchange.Request) {
+func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request exchange.Request) {
 	timedCtx, timer, release := startRequestTimer(ctx)
 	defer release()
 	startedAt := time.Now()
-	response := adapter.Execute(timedCtx, d.upstreams.clients[request.Upstream], request, func() {
+	response := adapter.Execute(timedCtx, pool.clients[request.Upstream], request, func() {
 		timer.Reset(exchange.RequestTimeout)
-		d.sendInput(core.ResponseStarted{RequestID: request.ID})
+		d.sendInput(upstreamInput{pool, core.ResponseStarted{RequestID: request.ID}})
 	})
 	duration := time.Since(startedAt)
 	if ctx.Err() == nil {
-		d.sendInput(response)
+		d.sendInput(upstreamInput{pool, response})
 	} else {
 		response = exchange.Response{Err: context.Canceled}
 	}
-	d.telemetry.ObserveRequest(d.upstreams.names[request.Upstream], request, response, duration)
+	d.telemetry.ObserveRequest(pool.names[request.Upstream], request, response, duration)
 }
 
 // CancelRequest cancels a request's context, or releases it after the response.
@@ -60,15 +61,16 @@ func (d *driver) CancelRequest(requestID uint64) {
 func (d *driver) OpenStream(subscription exchange.Subscription) {
 	ctx, cancel := context.WithCancel(d.ctx)
 	d.cancelStream[subscription.Upstream] = cancel
+	pool := d.pool
 	d.workers.Go(func() {
 		defer cancel()
 		timedCtx, timer, release := startRequestTimer(ctx)
 		defer release()
-		adapter.FollowEvents(timedCtx, d.upstreams.clients[subscription.Upstream], subscription, func(event exchange.Event) {
+		adapter.FollowEvents(timedCtx, pool.clients[subscription.Upstream], subscription, func(event exchange.Event) {
 			timer.Stop()
-			d.sendInput(event)
+			d.sendInput(upstreamInput{pool, event})
 			if d.ctx.Err() == nil {
-				d.telemetry.ObserveStreamEvent(d.upstreams.names[subscription.Upstream], event)
+				d.telemetry.ObserveStreamEvent(pool.names[subscription.Upstream], event)
 			}
 		})
 	})

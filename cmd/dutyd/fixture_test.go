@@ -31,8 +31,12 @@ type node struct {
 func newNode(t *testing.T, beaconURL string) *node {
 	n := &node{t, t.TempDir(), []string{runMainVariable + "=1", "DUTYD_CONFIG=dutyd.yaml", "GORACE=atexit_sleep_ms=0"}}
 	n.writeFile("validators.txt", harness.ValidatorList)
-	n.writeFile("dutyd.yaml", "validators: validators.txt\nruntime-dir: runtime\nlisten: 127.0.0.1:0\nbeacon-nodes: "+beaconURL+"\n")
+	n.writeConfig(beaconURL)
 	return n
+}
+
+func (n *node) writeConfig(beaconURL string) {
+	n.writeFile("dutyd.yaml", "validators: validators.txt\nruntime-dir: runtime\nlisten: 127.0.0.1:0\nbeacon-nodes: "+beaconURL+"\n")
 }
 
 func newNodeWithUpstream(t *testing.T) *node {

@@ -92,6 +92,33 @@ func TestReload(t *testing.T) {
 	daemon.Stop(syscall.SIGINT)
 }
 
+func TestReloadAppliesTheBeaconNodesOfTheConfigurationFile(t *testing.T) {
+	t.Parallel()
+	upstream := harness.NewBeaconNode(t)
+	first, second := harness.ServeHandler(t, upstream), harness.ServeHandler(t, upstream)
+	n, fixed := newNode(t, first), newNode(t, first)
+	n.runCommand("init")
+	daemon, url := n.startDaemon("")
+	fixedDaemon, _ := fixed.startDaemon("--beacon-nodes " + first)
+	harness.WaitForOK(t, url+"/readyz")
+
+	n.writeConfig(second + ",ftp://user:secret@" + harness.FindFreeAddress(t))
+	output := n.runFailingCommand("reload")
+	harness.AssertContains(t, output, "beacon-nodes: URL 2")
+	assertNoCredential(t, output+daemon.ReadOutput())
+	for _, n := range []*node{n, fixed} {
+		n.writeConfig(second)
+		n.runCommand("reload")
+	}
+	daemon.WaitForOutput(`(?s)upstream=` + second + ` state=voting.*"proposal fired"[^\n]*verified=true`)
+	if status := n.runCommand("status"); strings.Contains(status, first) {
+		t.Errorf("the status has the removed node:\n%s", status)
+	}
+	harness.AssertContains(t, fixed.runCommand("status"), first) // The command line overrides the file.
+	daemon.Stop(syscall.SIGTERM)
+	fixedDaemon.Stop(syscall.SIGTERM)
+}
+
 func TestRecordsExplainAMissedProposal(t *testing.T) {
 	t.Parallel()
 	n := newNodeWithUpstream(t)

@@ -21,9 +21,16 @@ func newRunCommand() *cobra.Command {
 		Short: "Run the scheduler and its HTTP API",
 		Long: `Run the scheduler and its HTTP API.
 
-SIGHUP rereads --validators, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT stop the daemon.`,
+SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT stop the daemon.`,
 		Example: "  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators cluster-lock.json",
 		Args:    rejectArguments,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			options.ReadBeaconNodes = func() ([]string, error) { return readBeaconNodes(command) }
+			if command.Flag(beaconNodesFlag).Changed {
+				options.ReadBeaconNodes = func() ([]string, error) { return options.Scheduler.BeaconNodes, nil }
+			}
+			return applySettings(command)
+		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			options.LogOutput, options.Version = command.ErrOrStderr(), command.Root().Version
 			return daemon.Run(command.Context(), options)
@@ -31,7 +38,7 @@ SIGHUP rereads --validators, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), "beacon-nodes", "comma-separated `URLS` of the upstreams, in order of preference (required)")
+	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag, "comma-separated `URLS` of the upstreams, in order of preference (required)")
 	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
 	flags.StringVar(&options.BeaconHeadersFile, "beacon-headers-file", "", "YAML `FILE` of request headers per upstream")
 	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress, "`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
@@ -39,7 +46,7 @@ SIGHUP rereads --validators, SIGUSR1 rereads --fault-file, and SIGTERM or SIGINT
 	addSchedulerFlags(flags, &options.Scheduler)
 	flags.Var(settings.NewValue(&options.LogJSON, "text", isJSONFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
 	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
-	cobra.CheckErr(command.MarkFlagRequired("beacon-nodes"))
+	cobra.CheckErr(command.MarkFlagRequired(beaconNodesFlag))
 	cobra.CheckErr(command.MarkFlagRequired("validators"))
 	return command
 }

@@ -12,18 +12,35 @@ import (
 )
 
 const (
-	authTokenFlag = "auth-token-file"
-	configFlag    = "config"
-	listenFlag    = "listen"
-	urlFlag       = "url"
+	authTokenFlag   = "auth-token-file"
+	beaconNodesFlag = "beacon-nodes"
+	configFlag      = "config"
+	listenFlag      = "listen"
+	urlFlag         = "url"
 
 	defaultListenAddress = "127.0.0.1:3700"
 )
 
+func loadSources(command *cobra.Command) (*settings.Sources, error) {
+	configPath := cmp.Or(command.Flag(configFlag).Value.String(), os.Getenv(settings.GetVariableName(configFlag)))
+	return settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
+}
+
+// readBeaconNodes reads the setting again from the environment and the configuration file.
+func readBeaconNodes(command *cobra.Command) (urls []string, err error) {
+	sources, err := loadSources(command)
+	if err != nil {
+		return nil, err
+	}
+	var flags pflag.FlagSet
+	flags.Var(settings.NewStringsValue(&urls), beaconNodesFlag, "")
+	err = sources.SetFlags(&flags)
+	return urls, err
+}
+
 // applySettings completes command's flags from the environment and the configuration file.
 func applySettings(command *cobra.Command) error {
-	configPath := cmp.Or(command.Flag(configFlag).Value.String(), os.Getenv(settings.GetVariableName(configFlag)))
-	sources, err := settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
+	sources, err := loadSources(command)
 	if err != nil {
 		return err
 	}

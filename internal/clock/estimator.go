@@ -286,6 +286,11 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 	return isEarly
 }
 
+// ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
+func (e *Estimator) ResetUpstreams(upstreamCount int) {
+	e.heads.upstreams = newHeadSet(upstreamCount, e.config.MaxDrift).upstreams
+}
+
 // RemoveUpstream discards the reports of an upstream that has failed or left the chain.
 func (e *Estimator) RemoveUpstream(upstream int) { e.heads.upstreams[upstream].reset() }
 

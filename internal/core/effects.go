@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, exchange.Response, exchange.Event,
+// Input is one of Wakeup, Cancel, ReplaceValidators, ReplaceUpstreams, ResponseStarted, exchange.Response, exchange.Event,
 // record.Result and clock.Measurement.
 type Input any
 

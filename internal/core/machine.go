@@ -162,6 +162,8 @@ func (m *Machine) applyInput(input Input) {
 	case ReplaceValidators:
 		m.schedule.ReplaceRegistry(input.Registry, m.now.Elapsed)
 		m.firer.ChangeList(input.Change)
+	case ReplaceUpstreams:
+		m.replaceUpstreams(input.Names)
 	case Cancel:
 		m.isStopped = true
 		m.firer.Cancel()

@@ -23,6 +23,9 @@ type Options struct {
 	// Scheduler is completed with validators, upstream headers, a logger and a registerer.
 	Scheduler scheduler.Config
 
+	// ReadBeaconNodes returns the present value of the setting Scheduler.BeaconNodes, for a reload.
+	ReadBeaconNodes func() ([]string, error)
+
 	ValidatorsPath    string
 	BeaconHeadersFile string
 	AuthTokenFile     string
@@ -45,8 +48,8 @@ func Run(ctx context.Context, options Options) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	d := &daemon{options: options, logger: newLogger(logs, &options)}
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
-	d.reloader = &reloader{scheduler: d.scheduler, logger: d.logger}
-	d.reloads, d.registry = newReloadQueue(d.reloader.reloadValidators), newMetricsRegistry(options.Version, logs, d.reloader)
+	d.reloader = &reloader{options: &d.options, scheduler: d.scheduler, logger: d.logger}
+	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
 	lockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err

@@ -2,32 +2,50 @@ package daemon
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
 )
 
 // reloader applies changed files to a running scheduler and logs the outcome.
 type reloader struct {
+	options   *Options
 	scheduler *startingScheduler
 	logger    *slog.Logger
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed atomic.Bool
 }
 
-func (r *reloader) reloadValidators() (changes duty.ValidatorChanges, err error) {
-	current, err := r.scheduler.waitForScheduler()
+func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
+	current, err := r.scheduler.waitForStart()
 	if err != nil {
 		return changes, err
 	}
-	changes, err = current.ReloadValidators()
+	if err = r.reloadBeaconNodes(current); err == nil {
+		changes, err = current.ReloadValidators()
+	}
 	if r.hasFailed.Store(err != nil); err != nil {
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
 		return changes, err
 	}
 	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added), "removed", len(changes.Removed), "pending", len(changes.Pending))
 	return changes, nil
+}
+
+func (r *reloader) reloadBeaconNodes(current *scheduler.Scheduler) error {
+	urls, err := r.options.ReadBeaconNodes()
+	if err != nil {
+		return err
+	}
+	headers, err := settings.ReadHeaders(r.options.BeaconHeadersFile, urls)
+	if err != nil {
+		return fmt.Errorf("--beacon-headers-file: %w", err)
+	}
+	return current.SetBeaconNodes(urls, headers)
 }
 
 func (r *reloader) reloadFaults() {

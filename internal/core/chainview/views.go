@@ -89,6 +89,11 @@ func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
 	return s
 }
 
+// ResetViews replaces the views by upstreamCount new ones, and keeps the known blocks. SetEpoch must follow.
+func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
+	s.views = New(s.spec, upstreamCount, random).views
+}
+
 // GetLeaseDuration returns how long evidence confirms a root.
 func (s *Views) GetLeaseDuration() time.Duration { return s.spec.SlotDuration + AnswerTimeout }
 

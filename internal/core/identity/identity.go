@@ -73,6 +73,11 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 	return t
 }
 
+// ResetUpstreams replaces the upstreams by upstreamCount unknown ones. The spec in use stays.
+func (t *Tracker) ResetUpstreams(upstreamCount int, now clock.Instant) {
+	t.nodes, t.selectionDeadline = make([]node, upstreamCount), now.Add(selectionTimeout)
+}
+
 // GetSpec returns the spec in use, or nil. The pointer changes only when the spec does.
 func (t *Tracker) GetSpec() *duty.ChainSpec { return t.spec }
 
