@@ -23,7 +23,7 @@ const (
 //	provisional --current head--> accepted --large step--> spanning --probes--> wallSelected --3 s--> accepted
 //	                                                                 '--------> keptSelected <--> wallReturned
 //
-// A further large step leads from the last four to accepted if it ends near the kept clock, and otherwise to spanning.
+// From the last four, a step that ends near the kept clock leads to accepted, and any other large step to spanning.
 type state string
 
 const (
@@ -94,13 +94,18 @@ func (e *Estimator) Read(sample Sample) Reading {
 	wallOffset := computeOffset(sample.Wall, sample.Counter)
 	if e.reading.Elapsed == 0 {
 		e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
-	} else if sample.HasSteppedSince(e.reading.Sample) {
+	}
+	hasStepped := sample.HasSteppedSince(e.reading.Sample)
+	if hasStepped {
 		e.sources.observeStep(wallOffset-e.wallOffset, sample.Counter)
 	}
 	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
 	e.sources.observeKernel(sample, wallOffset)
 	if e.wall.ID == 0 || !e.canExplainWall(e.wall) {
 		e.applyLargeStep()
+	}
+	if hasStepped && e.hasTwoClocks() && e.canExplainWall(e.kept) {
+		e.state, e.wall = accepted, e.kept
 	}
 	e.updateState()
 	e.updateReading()
@@ -118,14 +123,12 @@ func (e *Estimator) applyLargeStep() {
 	}
 	e.wall = newRecord(e.wallOffset, e.reading.Counter)
 	e.heads.requestProbes(e.reading.Elapsed)
-	switch {
-	case e.state == provisional:
-	case e.canExplainWall(e.kept):
-		e.state, e.wall = accepted, e.kept
-	default:
+	if e.state != provisional {
 		e.state, e.selectionEnd = spanning, Never
 	}
 }
+
+func (e *Estimator) hasTwoClocks() bool { return e.state != provisional && e.state != accepted }
 
 // updateState makes the transitions that need no new head.
 func (e *Estimator) updateState() {
@@ -158,7 +161,7 @@ func (e *Estimator) updateState() {
 // heads stop the kept clock.
 func (e *Estimator) selectClock() {
 	keptBounds := e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
-	if e.state == provisional || e.state == accepted || (e.reading.Elapsed >= e.selectionEnd && !e.heads.areMostEarly(keptBounds)) {
+	if !e.hasTwoClocks() || (e.reading.Elapsed >= e.selectionEnd && !e.heads.areMostEarly(keptBounds)) {
 		return
 	}
 	wallRank, keptRank := e.heads.rankClock(e.getWallBounds(), false), e.heads.rankClock(keptBounds, true)
@@ -193,7 +196,7 @@ func (e *Estimator) getClockInUse() (interval, ID, Record) {
 func (e *Estimator) updateReading() {
 	r := &e.reading
 	clockBounds, id, record := e.getClockInUse()
-	bounds, estimate := e.narrowBounds(clockBounds)
+	bounds, estimate := e.narrowBounds(clockBounds, id == r.Accepted.ID && e.state == e.boundsState && e.state != spanning)
 	e.bounds, e.boundsState = timedBounds{bounds, r.Counter}, e.state
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(bounds.lower), e.getTime(bounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
@@ -207,8 +210,9 @@ func (e *Estimator) getTime(offset time.Duration) time.Time {
 	return e.reading.Wall.Add(offset - e.wallOffset)
 }
 
-// narrowBounds applies the time sources to the bounds of the clock in use.
-func (e *Estimator) narrowBounds(bounds interval) (_ interval, estimate time.Duration) {
+// narrowBounds applies the time sources to the bounds of the clock in use. isSameClock is true if the last reading
+// used that clock too.
+func (e *Estimator) narrowBounds(bounds interval, isSameClock bool) (_ interval, estimate time.Duration) {
 	now, maxDrift, slack := e.reading.Counter, e.config.MaxDrift, e.getWindowSlack()
 	estimate = bounds.getMidpoint()
 	if agreed := e.getAgreedBounds(bounds); !agreed.isEmpty() {
@@ -223,7 +227,7 @@ func (e *Estimator) narrowBounds(bounds interval) (_ interval, estimate time.Dur
 	}
 	// The last interval contained true time, so Latest need not jump when the wall clock steps forward by up to
 	// 2 × MaxDrift or the sources fail.
-	if slack < 3*maxDrift && e.state == e.boundsState && e.state != spanning && e.reading.Accepted.ID == e.getID() {
+	if slack < 3*maxDrift && isSameClock {
 		bounds.upper = bounds.clamp(e.bounds.extrapolate(now, 0, catchUpRate).upper)
 	}
 	if slack < 2*maxDrift {
@@ -231,11 +235,6 @@ func (e *Estimator) narrowBounds(bounds interval) (_ interval, estimate time.Dur
 	}
 	// In a wider interval, no duty is due earlier than drift explains.
 	return bounds, bounds.clamp(min(estimate, bounds.lower+maxDrift))
-}
-
-func (e *Estimator) getID() ID {
-	_, id, _ := e.getClockInUse()
-	return id
 }
 
 // getAgreedBounds returns the bounds of the sources' majority if they overlap clockBounds. Sources never select a clock

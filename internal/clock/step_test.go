@@ -159,6 +159,17 @@ func (f *fixture) assertNearlyContainsTrueTime() {
 	}
 }
 
+func TestStepWithinTheBoundIsFollowedAfterARejectedStepWasSlewedAway(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift)
+	f.stepWall(-5 * time.Second)
+	f.probe(0, 0, 0)
+	f.slew = 0.05
+	f.run(100 * time.Second)
+	f.assertState("wall_returned", true)
+	f.stepWall(2 * maxDrift)
+	f.assertState("accepted", true)
+}
+
 func TestSeriesOfSmallStepsCountsAsALargeOne(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	for range 3 {
