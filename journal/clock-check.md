@@ -32,6 +32,8 @@ by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's
 ## What it gives up
 
 - A clock that is seconds fast at a reboot, or that steps between `init` and the first start, is only reported.
+- If every node's clock is 1.2 s slow and the host's was too, their `Date` headers reject the host's correction (1 of 207 drawn plans with clock
+  faults; proposals fired 1.3 s into the slot). Right nodes beside a wrong step of 1.2 s give the same evidence, so no rule was added.
 - Without `Date` headers the kept clock is never selected. Accepting it on a head alone was considered when a test transport sent none:
   after a virtual machine's pause the kept clock is slow and a frozen node's head is current on it, so a right wall clock would fire late.
 
