@@ -71,11 +71,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
       - alert: DutydMissedProposal
-        expr: increase(dutyd_duties_missed_total{type="proposer",reason!="unresolved"}[10m]) > 0 or increase(dutyd_proposals_lost_unresolved_total[10m]) > 0
+        expr: increase(dutyd_duties_missed_total{type="proposer",reason!~"unresolved|unknown_validator"}[10m]) > 0 or increase(dutyd_proposals_lost_unresolved_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
       - alert: DutydMissedDuty
-        expr: sum without (type) (increase(dutyd_duties_missed_total{reason!~"history_unknown|already_fired"}[10m])) > 0
+        expr: sum without (type) (increase(dutyd_duties_missed_total{reason!~"history_unknown|already_fired|unknown_validator"}[10m])) > 0
         labels: {severity: warning}
         annotations: {summary: "Duties did not fire.", runbook_url: "docs/operations.md#dutydmissedduty"}
       - alert: DutydLateProposal

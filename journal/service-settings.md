@@ -1,0 +1,27 @@
+# The service's start and priorities
+
+**Invalid settings.** With `Type=exec` and `Restart=always`, `systemctl start` exited 0 and the unit restarted twice a second.
+`Type=notify` fails the start. dutyd notifies once it has read the list and opened the store. Waiting for readiness would make an
+upstream's outage fail the start, and then systemd would kill a process that can fire its stored duties.
+
+A start limit, or no restart after status 1, would also give up on a port or a store that an exiting process still holds. So invalid
+settings have their own status, 78. It applies only with `NOTIFY_SOCKET`, because release 0.1.0 documents status 1 for every error.
+
+**Time synchronization.** `After=time-sync.target` waits for nothing unless a waiting service is enabled, and `systemd-time-wait-sync`
+has no timeout: an unreachable NTP server would stop all duties. `ExecStartPre` would delay every restart on such a host. A separate
+oneshot unit waits once per boot, for at most 30 s.
+
+**Memory and CPU.** These figures are from release 0.1.0 on a loaded host with four cores, each change by itself, and were not repeated
+with the shipped unit.
+
+| Change | Before | After |
+|-|-|-|
+| `mlockall` with `MCL_ONFAULT`, under page cache pressure | Slowest query 1,076 ms | 6 ms, with 25 MiB locked |
+| A CPU cgroup of its own, under bursts at the due times | Lag p90 29 ms | 7 ms |
+| `SCHED_FIFO` instead; not adopted | | 5 ms, for 21% more CPU time |
+
+`MCL_FUTURE` counts each later mapping against `RLIMIT_MEMLOCK`, and the Go runtime cannot survive a refused one, so dutyd locks
+nothing under a finite limit.
+
+**Reloads.** Each request used to run its own reload, also after its client had gone: one behind 50 abandoned requests took 29 s at
+400,000 validators. Sharing the reload in progress would miss an edit made after it began, so waiting requests share the next one.
