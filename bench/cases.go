@@ -34,6 +34,8 @@ func listBurstCases() []benchmarkCase {
 		{"restart-40k", 40_000, 1, measureRestarts},
 		{"restart-400k", 400_000, 1, measureRestarts},
 		{"restart-1m", 1_000_000, 1, measureRestarts},
+		{"first-firing-40k", 40_000, 1, measureFirstFirings},
+		{"first-firing-1m", 1_000_000, 1, measureFirstFirings},
 		{"exit-1m", 1_000_000, 1, measureExitsDuringStart},
 		{"exit-subscribers", 40_000, 1, measureExitsWithSubscribers},
 		{"cli", 40_000, 1, measureCommands},

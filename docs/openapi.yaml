@@ -446,3 +446,5 @@ components:
         marker_on_disk: {type: boolean, description: The runtime directory is not on tmpfs.}
         error: {type: string}
         fenced_until: {$ref: "#/components/schemas/Time"}
+        reboot_cost: {type: string, description: Why a reboot would cost the rest of this epoch's attestations.}
+        reboot_safe_until: {$ref: "#/components/schemas/Time"}

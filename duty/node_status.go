@@ -111,4 +111,9 @@ type StoreStatus struct {
 	Error string `json:"error,omitempty"`
 	// FencedUntil is set while duties are reported missed with ReasonHistoryUnknown. All firing resumes then.
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
+	// RebootCost says why a reboot would cost the rest of this epoch's attestations. It is empty if it would not.
+	RebootCost string `json:"reboot_cost,omitempty"`
+	// RebootSafeUntil is the time on the node's wall clock by which a rebooted node must have started again for that to
+	// hold. It is zero with RebootCost, and if there is no such limit.
+	RebootSafeUntil time.Time `json:"reboot_safe_until,omitzero"`
 }

@@ -49,6 +49,8 @@ const (
 	ReasonStoreError     Reason = "store_error"     // The disk failed, was full or was stalled.
 	ReasonHistoryUnknown Reason = "history_unknown" // An earlier process could have fired the duty.
 	ReasonCancelled      Reason = "cancelled"       // The scheduler stopped while the record was being written.
+	ReasonEpochLocked    Reason = "epoch_locked"    // The attestation is not at the instant that the store has locked for its epoch.
+	ReasonDowntime       Reason = "downtime"        // No process was running.
 	ReasonNoRecord       Reason = "no_record"       // The slot precedes this process and the store has nothing on it.
 )
 

@@ -47,10 +47,15 @@ type Config struct {
 	RuntimeDir string
 	// Retention is how long records are kept.
 	Retention time.Duration
-	// TrustStore treats an intact store as complete after a reboot, which saves the rest of one epoch's
-	// attestations. It is off because a restored host looks like a rebooted one, and would attest twice.
-	// Turn it on only if DataDir is never restored from a backup or snapshot. See journal/rollback-marker.md.
+	// TrustStore treats an intact store as complete after a reboot. That saves the rest of an epoch's attestations if
+	// the epoch is not locked, or if the reboot spans an epoch boundary. It is off because a restored host looks like a
+	// rebooted one, and would attest twice. Turn it on only if DataDir is never restored from a backup or snapshot.
+	// See journal/rollback-marker.md.
 	TrustStore bool
+	// CommitLead saves each batch this long before its due time, at most one slot ahead, which takes the disk's sync
+	// off the firing path. It is off because a saved duty counts as fired, so a stop, a crash or a reorg within the lead
+	// costs that batch. Set it to the sync's p99 if DataDir shares a busy disk. See journal/commit-lead.md.
+	CommitLead time.Duration
 
 	// MaxDrift bounds the error of the wall clock.
 	MaxDrift time.Duration
@@ -90,6 +95,10 @@ func (c Config) validate() error {
 		return fmt.Errorf("beacon-nodes has %d URLs, the limit is %d", len(c.BeaconNodes)+len(c.Upstreams), maxBeaconNodeCount)
 	case c.Retention < 0:
 		return fmt.Errorf("retention %s is negative", c.Retention)
+	case c.CommitLead < 0:
+		return fmt.Errorf("commit-lead %s is negative", c.CommitLead)
+	case c.LoadValidators != nil && len(c.Validators) > 0:
+		return errors.New("both Validators and LoadValidators are set")
 	case c.MaxDrift < 0:
 		return fmt.Errorf("max-drift %s is negative", c.MaxDrift)
 	}

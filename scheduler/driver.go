@@ -26,7 +26,6 @@ type driver struct {
 
 	workers       sync.WaitGroup
 	queues        [actor.QueueCount]chan actor.Task
-	observations  observationQueue
 	stopLogQueue  func()
 	cancelRequest map[uint64]context.CancelFunc
 	cancelStream  map[int]context.CancelFunc
@@ -41,7 +40,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 	}
 	defer timer.Close()
 	d := &driver{
-		Scheduler: s, ctx: ctx, timer: timer, observations: newObservationQueue(),
+		Scheduler: s, ctx: ctx, timer: timer,
 		cancelRequest: map[uint64]context.CancelFunc{}, cancelStream: map[int]context.CancelFunc{},
 	}
 	d.stopLogQueue = s.logQueue.Start()
@@ -49,7 +48,7 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 		d.queues[queue] = make(chan actor.Task, actor.MaxQueueLength)
 		d.workers.Go(func() { d.runTasks(d.queues[queue]) })
 	}
-	if err = s.actor.Start(ctx, d); err == nil {
+	if err = d.startActor(); err == nil {
 		close(s.started)
 		d.workers.Go(d.reportObservations)
 		d.workers.Go(func() {
@@ -65,6 +64,30 @@ func runDriver(ctx context.Context, s *Scheduler) error {
 	d.joinWorkers()
 	s.upstreams.closeConnections()
 	return err
+}
+
+// startActor opens the store on a worker, so that a cancellation does not wait for a large list to be parsed.
+func (d *driver) startActor() error {
+	opened := make(chan error)
+	d.workers.Go(func() {
+		err := d.actor.Open(d.ctx)
+		select {
+		case opened <- err:
+		case <-d.ctx.Done():
+			if err == nil {
+				_ = d.actor.Close() // Nothing has been written.
+			}
+		}
+	})
+	select {
+	case err := <-opened:
+		if err != nil {
+			return err
+		}
+		return d.actor.Start(d.ctx, d)
+	case <-d.ctx.Done():
+		return d.ctx.Err()
+	}
 }
 
 func (d *driver) processInputs() error {

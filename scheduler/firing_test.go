@@ -74,7 +74,7 @@ func TestSubscriber150SlotsBehindReceivesEverySlotOnce(t *testing.T) {
 
 func TestMovedAttestationDoesNotFireAgain(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(boundarySlot+16, 0)
 			if restarts {
@@ -98,7 +98,7 @@ func TestMovedAttestationDoesNotFireAgain(t *testing.T) {
 }
 
 func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 		f.setFaults(`{"sync_latency_ms": 50}`)
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 690*time.Millisecond)

@@ -14,7 +14,7 @@ type observationQueue struct {
 	wakeup wakeupChannel
 }
 
-func newObservationQueue() observationQueue { return observationQueue{wakeup: newWakeupChannel()} }
+func newObservationQueue() *observationQueue { return &observationQueue{wakeup: newWakeupChannel()} }
 
 // addEvents does not wake the reporter, which would compete with the subscribers of these events.
 func (q *observationQueue) addEvents(events []record.Record) {

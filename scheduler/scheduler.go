@@ -27,14 +27,15 @@ import (
 
 // Scheduler is one operator's duty scheduler. Its methods are safe for concurrent use.
 type Scheduler struct {
-	config      Config
-	faults      *fault.Injector
-	clock       *host.Clock
-	timeSources []timesource.Source
-	upstreams   *upstreamPool
-	log         *eventlog.Log
-	telemetry   *telemetry.Telemetry
-	logQueue    *telemetry.LogQueue
+	config       Config
+	faults       *fault.Injector
+	clock        *host.Clock
+	timeSources  []timesource.Source
+	upstreams    *upstreamPool
+	log          *eventlog.Log
+	telemetry    *telemetry.Telemetry
+	logQueue     *telemetry.LogQueue
+	observations *observationQueue
 
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
@@ -66,13 +67,8 @@ func New(config Config) (*Scheduler, error) {
 	}
 	logQueue, logger := telemetry.NewLogQueue(config.Logger)
 	config.Logger = logger
-	s := &Scheduler{config: config, logQueue: logQueue, inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
+	s := &Scheduler{config: config, logQueue: logQueue, observations: newObservationQueue(), inputs: make(chan core.Input), started: make(chan struct{}), stopped: make(chan struct{})}
 	var err error
-	if config.LoadValidators != nil {
-		if s.config.Validators, _, err = config.LoadValidators([32]byte{}); err != nil {
-			return nil, err
-		}
-	}
 	if s.upstreams, err = newUpstreamPool(config); err != nil {
 		return nil, err
 	}
@@ -135,11 +131,13 @@ func (s *Scheduler) ReloadFaults() error {
 func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	c := &s.config
 	machine := core.Config{UpstreamNames: s.upstreams.names, Network: network, MaxDrift: c.MaxDrift, DutyOffsets: c.DutyOffsets, Retention: c.Retention, Seed: rand.Uint64()}
+	machine.Firing.CommitLead = c.CommitLead
 	for _, source := range s.timeSources {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, source.GetName())
 	}
 	return actor.Config{
-		Machine: machine, Validators: c.Validators, Clock: s.clock, Logger: c.Logger,
-		Store: store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, TrustStore: c.TrustStore, Faults: s.faults},
+		Machine: machine, Validators: c.Validators, LoadValidators: c.LoadValidators, Clock: s.clock, Logger: c.Logger,
+		ObserveDowntime: s.observations.addEvents,
+		Store:           store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, TrustStore: c.TrustStore, Faults: s.faults},
 	}
 }

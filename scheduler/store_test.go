@@ -29,7 +29,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 		"reboot":     func(f *fixture) error { return os.RemoveAll(f.config.RuntimeDir) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 				f.startScheduler()
 				f.sleepUntil(startSlot+2, 0)
 				f.stopScheduler()

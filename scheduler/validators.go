@@ -16,8 +16,9 @@ type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, d
 
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
 // stays in use. An added validator may come from another node, so it fires no attestation of the epoch in progress
-// and no duty that is already due. A removed one fires nothing after the return. A removal waits for one unsynced
-// write to Config.RuntimeDir, so that the validator is fenced if it returns across a restart.
+// and no duty that is already due. A removed one fires nothing after the return. A removal waits until it is stored, so
+// that the validator is fenced if it returns across a restart. On a failing disk it waits for about a second, and a
+// restart before the disk recovers fences all validators.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	if err := checkUnsetKeys(validators); err != nil {
 		return duty.ValidatorChanges{}, err
@@ -43,7 +44,7 @@ func (s *Scheduler) ReloadValidators() (duty.ValidatorChanges, error) {
 	return s.replaceValidators(validators, digest)
 }
 
-func (s *Scheduler) replaceValidators(validators []duty.Validator, _ [32]byte) (duty.ValidatorChanges, error) {
+func (s *Scheduler) replaceValidators(validators []duty.Validator, digest [32]byte) (duty.ValidatorChanges, error) {
 	if !s.hasStarted {
 		return s.actor.SetInitialValidators(validators)
 	}
@@ -52,7 +53,7 @@ func (s *Scheduler) replaceValidators(validators []duty.Validator, _ [32]byte) (
 		err     error
 	}
 	results := make(chan result, 1)
-	reload := actor.Reload{Validators: validators, Done: func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }}
+	reload := actor.Reload{Validators: validators, SourceDigest: digest, Done: func(changes duty.ValidatorChanges, err error) { results <- result{changes, err} }}
 	select {
 	case s.inputs <- reload:
 	case <-s.stopped:

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,65 +27,74 @@ type Config struct {
 	Machine    core.Config
 	Store      store.Options
 	Validators []duty.Validator
-	Clock      Clock
+	// LoadValidators replaces Validators, unless it is nil. If the digest that it returns is storedDigest and not zero,
+	// the stored list is used, and validators can be nil.
+	LoadValidators func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
+	Clock          Clock
+	// ObserveDowntime can be nil. A task passes it the records of the duties that were missed before the start.
+	ObserveDowntime func([]record.Record)
 	// Logger can be nil. Only tasks use it, so a blocked handler never delays a step.
 	Logger *slog.Logger
 }
 
-// Actor owns the state machine. GetSnapshot, GetLog and ReadClock are safe for concurrent use. One goroutine at a
+// machine is a core.Machine. The tests of restarts replace it by one that has scripted duties and no upstreams.
+type machine interface {
+	Step(clock.Sample, core.Input) *core.Effects
+	GetStatus() duty.NodeStatus
+	CheckInvariants() error
+}
+
+// Actor owns the state machine. The queries, GetSnapshot, GetLog and ReadClock are safe for concurrent use. One goroutine at a
 // time calls the other methods.
 type Actor struct {
-	config   Config
-	log      *eventlog.Log
-	snapshot atomic.Pointer[Snapshot]
-	reading  atomic.Pointer[clock.Reading]
+	config     Config
+	newMachine func(core.Config) machine
+	log        *eventlog.Log
+	snapshot   atomic.Pointer[Snapshot]
+	reading    atomic.Pointer[clock.Reading]
 
-	// Start sets these.
-	ctx     context.Context
+	// hasList is false until Open has called Config.LoadValidators.
+	hasList atomic.Bool
+
+	// Open sets these.
+	ctx         context.Context
+	store       *store.Store
+	machine     machine
+	firstChange firing.ListChange
+	// downtime is nil from the first slot event on.
+	downtime *downtimeReport
+
 	driver  Driver
-	store   *store.Store
-	machine *core.Machine
+	archive archive
+	// logChain is the chain of the event log.
+	logChain record.ChainID
+	// hasStoredList is false until the first list of an initialized store is committed.
+	hasStoredList atomic.Bool
+	reloads       []Reload
+	storingReload *storingReload
+	// committedGeneration is that of the list that the store has.
+	committedGeneration uint64
+	stateWriter         stateWriter
+	downtimeWriter      downtimeWriter
+	writtenClockRecord  clock.Record
+	optionalTaskCounts  [QueueCount]atomic.Int32
 
-	encodeTaskCount atomic.Int32
-	reloads         []Reload
-	listRecord      listRecord
-	lookupCache     lookupCache
-	clockRecord     clockRecord
+	maintenanceErrorLog, markerErrorLog, clockErrorLog errorLog
 }
 
 // New validates the validator list and returns an actor that answers queries as unresolved.
 func New(config Config) (*Actor, error) {
-	validators := config.Validators
-	config.Validators, config.Logger = nil, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	a := &Actor{config: config}
+	config.Validators, config.Logger = slices.Clone(config.Validators), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	a := &Actor{config: config, newMachine: func(config core.Config) machine { return core.New(config) }}
 	a.log = eventlog.New(a.ReadClock)
 	a.reading.Store(new(clock.NewEstimator(clock.Config{MaxDrift: config.Machine.MaxDrift}).Read(config.Clock.Now())))
-	registry, err := dutyset.NewRegistry(validators)
+	registry, err := dutyset.NewRegistry(config.Validators)
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
-	a.listRecord.listed = dutyset.NewListDigest(validators)
+	a.hasList.Store(config.LoadValidators == nil)
 	a.publishSnapshot(core.NewSnapshot(registry))
 	return a, nil
-}
-
-// Start opens the store and takes the machine's first step. Cancelling ctx interrupts it and all tasks. After a nil
-// result the caller must call Stop.
-func (a *Actor) Start(ctx context.Context, driver Driver) (err error) {
-	a.ctx, a.driver = ctx, driver
-	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
-		return fmt.Errorf("open store: %w", err)
-	}
-	addedFence, err := a.loadListRecord()
-	if err != nil {
-		return cmp.Or(a.store.Close(), err)
-	}
-	a.loadLookupCache()
-	config := a.config.Machine
-	config.Registry, config.ClockRecord = a.GetSnapshot().Registry, a.store.ReadClockRecord()
-	config.Start.Chain, config.Firing.HistoryLoss = a.store.GetChain(), a.store.GetHistoryLoss()
-	a.machine = core.New(config)
-	return a.stepMachine(core.ReplaceValidators{Registry: config.Registry, Change: firing.ListChange{Added: addedFence}})
 }
 
 // Step applies an input of the machine, a Reload or the result of a task. An error is fatal: the caller calls Stop.
@@ -100,17 +110,24 @@ func (a *Actor) Step(input core.Input) error {
 	}
 }
 
-// Stop ends all subscriptions and the machine. Its last task, on CommitQueue, closes the store, so the data
-// directory stays locked for as long as a sync can still complete. The results of all remaining tasks are discarded.
+// Stop ends all subscriptions and the machine. The last task to finish closes the store, so the data directory stays
+// locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
+	a.storingReload = nil
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
-	a.runTask(CommitQueue, func() continuation {
-		if err := a.store.Close(); err != nil {
-			a.config.Logger.Warn("close store", "error", err)
-		}
-		return nil
-	})
+	var finishedCount atomic.Int32
+	for queue := range QueueCount {
+		a.runTask(queue, func() continuation {
+			if finishedCount.Add(1) < int32(QueueCount) {
+				return nil
+			}
+			if err := a.store.Close(); err != nil {
+				a.config.Logger.Warn("close store", "error", err)
+			}
+			return nil
+		})
+	}
 }
 
 // GetStatus describes the machine and the store as of the last step.

@@ -39,24 +39,30 @@ type Queue uint8
 
 // The queues.
 const (
-	// CommitQueue writes the history.
+	// CommitQueue writes commits. No other write delays them.
 	CommitQueue Queue = iota
-	// StateQueue writes what only makes the next start faster.
+	// BackgroundQueue appends outcomes and maintains the store.
+	BackgroundQueue
+	// StateQueue writes the validator list, the duty sets and the records of a downtime.
 	StateQueue
-	// ListQueue builds and records validator lists.
+	// ListQueue builds validator lists.
 	ListQueue
-	// ClockQueue writes the clock record.
-	ClockQueue
+	// RuntimeQueue writes the marker's refreshes and the clock record.
+	RuntimeQueue
 	// EncodeQueue encodes batches ahead of their due time.
 	EncodeQueue
 	QueueCount
 )
 
-// MaxQueueLength bounds the tasks that wait in one queue. It holds the batches of two slots.
-const MaxQueueLength = 16
+const (
+	// MaxQueueLength bounds the tasks that wait in one queue.
+	MaxQueueLength = 16
+	// maxRuntimeTaskCount bounds the writes that wait for a stalled runtime directory.
+	maxRuntimeTaskCount = 4
+)
 
 // UsesDataDirectory reports whether the queue's tasks wait for the disk of the data directory.
-func (q Queue) UsesDataDirectory() bool { return q == CommitQueue || q == StateQueue }
+func (q Queue) UsesDataDirectory() bool { return q <= StateQueue }
 
 // Task is work that can block or take long, and so runs outside Step.
 type Task struct {
@@ -77,4 +83,29 @@ func (a *Actor) runTask(queue Queue, run func() continuation) {
 		}
 		return nil
 	}})
+}
+
+// runOptionalTask runs a task without a result, unless queue holds limit such tasks. It reports whether it does.
+func (a *Actor) runOptionalTask(queue Queue, limit int32, run func()) bool {
+	count := &a.optionalTaskCounts[queue]
+	if count.Load() >= limit {
+		return false
+	}
+	count.Add(1)
+	a.runTask(queue, func() continuation {
+		defer count.Add(-1)
+		run()
+		return nil
+	})
+	return true
+}
+
+// errorLog remembers whether a repeated task has failed, so that only the first error of a series is logged.
+type errorLog struct{ isFailing bool }
+
+func (a *Actor) logError(log *errorLog, message string, err error) {
+	if err != nil && !log.isFailing && a.ctx.Err() == nil {
+		a.config.Logger.Warn(message, "error", err)
+	}
+	log.isFailing = err != nil
 }

@@ -1,7 +1,13 @@
 package actor
 
 import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -9,28 +15,62 @@ import (
 func (a *Actor) stepMachine(input core.Input) error {
 	effects := a.machine.Step(a.sampleClock(), input)
 	a.reading.Store(new(effects.Reading))
-	if snapshot := effects.Snapshot; snapshot != nil {
-		if snapshot.Spec != nil && a.GetSnapshot().Spec == nil {
-			a.log.Start(snapshot.Spec, a.store)
-		}
-		a.publishSnapshot(snapshot)
+	if effects.Snapshot != nil {
+		a.installSnapshot(effects.Snapshot)
 	}
-	a.log.Publish(effects.Publish)
+	if len(effects.Publish) > 0 {
+		if a.downtime != nil {
+			a.beginDowntimeReport(effects.Publish[0].Header.ID)
+		}
+		a.log.Publish(effects.Publish)
+	}
 	if effects.Store != nil {
-		a.submitOperation(effects.Store)
+		a.submitCommit(effects.Store)
+	}
+	if effects.Background != nil {
+		a.submitBackgroundOperation(effects.Background)
 	}
 	for _, rows := range effects.Prepare {
 		a.encodeRows(rows)
 	}
 	a.applyUpstreamEffects(effects)
-	if !IsFiringStep(effects) {
-		a.maintainClockRecord()
-		a.maintainListRecord()
-		a.maintainLookupCache()
+	if effects.State != nil {
+		a.stateWriter.setState(*effects.State)
 	}
+	if effects.RefreshesMarker {
+		a.refreshMarker(time.Duration(effects.Reading.Counter))
+	}
+	if !IsFiringStep(effects) {
+		a.saveClockRecord(effects)
+		a.saveState(effects.Reading.Elapsed)
+		a.saveDowntime()
+	}
+	a.finishStoringReload(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
 	return effects.Fatal
+}
+
+// sampleClock returns the sample for a step. The kernel's state is part of it, so that a proposal never fires on the
+// margin of a host that has just lost its synchronization.
+func (a *Actor) sampleClock() clock.Sample {
+	if slices.Contains(a.config.Machine.TimeSourceNames, clock.KernelSourceName) {
+		return a.config.Clock.NowWithKernel()
+	}
+	return a.config.Clock.Now()
+}
+
+func (a *Actor) installSnapshot(snapshot *core.Snapshot) {
+	if spec := snapshot.Spec; spec != nil && record.NewChainID(spec) != a.logChain {
+		if a.logChain != (record.ChainID{}) {
+			a.downtime = nil
+			a.archive.downtime.Store(nil)
+		}
+		a.logChain, a.archive.store = record.NewChainID(spec), a.store
+		a.log.Start(spec, &a.archive)
+	}
+	a.stateWriter.setRegistry(snapshot.Registry)
+	a.publishSnapshot(snapshot)
 }
 
 func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
@@ -48,29 +88,64 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 	}
 }
 
-func (a *Actor) submitOperation(operation *record.Operation) {
+func (a *Actor) submitCommit(operation *record.Operation) {
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
-		if count := len(operation.Outcomes); count > 0 && result.Err == nil {
-			a.log.MarkStored(operation.Outcomes[count-1].Header.ID)
+		if result.Err == nil && operation.Commit.List != 0 {
+			a.hasStoredList.Store(true)
 		}
-		return result
+		return continuation(func() error {
+			if a.markStored(operation.Commit.Outcomes, result.Err); result.Err == nil {
+				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
+			}
+			return a.stepMachine(result)
+		})
 	}})
 }
 
-// encodeRows builds the stored and the JSON form of a batch ahead of its due time. If EncodeQueue is full, the rows
+func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
+	a.driver.RunTask(Task{Queue: BackgroundQueue, Operation: operation, Run: func() core.Input {
+		err := operation.Execute(a.store).Err
+		if operation.Kind == record.MaintainStore {
+			a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
+		}
+		return continuation(func() error {
+			a.markStored(operation.Outcomes, err)
+			return a.stepMachine(firing.BackgroundResult{Err: err})
+		})
+	}})
+}
+
+// markStored lets the event log free the events up to the last of outcomes.
+func (a *Actor) markStored(outcomes []record.Record, err error) {
+	if len(outcomes) > 0 && err == nil {
+		a.log.MarkStored(outcomes[len(outcomes)-1].Header.ID)
+	}
+}
+
+// encodeRows builds the stored and the JSON form of a batch ahead of its due time. Beyond two slots' batches, the rows
 // are encoded when they are first needed.
 func (a *Actor) encodeRows(rows *record.Rows) {
-	if a.encodeTaskCount.Load() >= MaxQueueLength {
-		return
-	}
-	a.encodeTaskCount.Add(1)
-	a.runTask(EncodeQueue, func() continuation {
-		defer a.encodeTaskCount.Add(-1)
+	a.runOptionalTask(EncodeQueue, 2*int32(duty.TypeCount), func() {
 		if a.ctx.Err() == nil {
 			a.store.PrepareRows(rows)
 			a.log.PrepareRows(rows)
 		}
-		return nil
 	})
+}
+
+func (a *Actor) refreshMarker(uptime time.Duration) {
+	a.runOptionalTask(RuntimeQueue, maxRuntimeTaskCount, func() {
+		a.logError(&a.markerErrorLog, "rollback marker is outdated; the next start may be fenced", a.store.RefreshMarker(uptime))
+	})
+}
+
+func (a *Actor) saveClockRecord(effects *core.Effects) {
+	next := effects.Reading.Record
+	isQueued := next.Supersedes(a.writtenClockRecord) && a.runOptionalTask(RuntimeQueue, maxRuntimeTaskCount, func() {
+		a.logError(&a.clockErrorLog, "clock record is outdated; the next start may need a recent head", a.store.WriteClockRecord(next))
+	})
+	if isQueued {
+		a.writtenClockRecord = next
+	}
 }

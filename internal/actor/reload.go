@@ -1,26 +1,42 @@
 package actor
 
 import (
+	"slices"
+	"time"
+
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
+
+// removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, a restart is fenced.
+const removalTimeout = time.Second
+
+// storingReload is a reload whose list is in use, and whose marker is empty.
+type storingReload struct {
+	changes    duty.ValidatorChanges
+	generation uint64
+	deadline   clock.Instant
+}
 
 // Reload is the input that replaces the validator list. Reloads are applied one at a time, in order.
 type Reload struct {
 	Validators []duty.Validator
-	// Done is called by a later Step, once the machine uses the list. After an error the old list stays in use.
+	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
+	SourceDigest [32]byte
+	// Done is called by a later Step, once the machine uses the list and a removal is stored. After an error the old list stays in use.
 	// It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
 }
 
-// listChange is a registry that a task has built. It is built again if a lookup replaces base before it is installed.
+// listChange is a registry that a task has built. It is built again if a lookup replaces its base meanwhile.
 type listChange struct {
-	base, registry *dutyset.Registry
-	changes        duty.ValidatorChanges
-	digest         dutyset.ListDigest
+	registry *dutyset.Registry
+	changes  duty.ValidatorChanges
 	// added is nil if the change adds no validator.
 	added *record.Fence
 }
@@ -30,21 +46,22 @@ func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listCh
 	if err != nil {
 		return nil, err
 	}
-	change := &listChange{base: base, registry: registry, changes: registry.ListChanges(base), digest: dutyset.NewListDigest(validators)}
+	change := &listChange{registry: registry, changes: registry.ListChanges(base)}
 	if len(change.changes.Added) > 0 {
 		change.added = new(record.NewFence(change.changes.Added))
 	}
 	return change, nil
 }
 
-// SetInitialValidators replaces Config.Validators. It must precede Start.
+// SetInitialValidators replaces Config.Validators and Config.LoadValidators. It must precede Open.
 func (a *Actor) SetInitialValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	change, err := newListChange(a.GetSnapshot().Registry, validators)
 	if err != nil {
 		return duty.ValidatorChanges{}, err
 	}
-	a.listRecord.listed = change.digest
+	a.config.Validators, a.config.LoadValidators = slices.Clone(validators), nil
 	a.publishSnapshot(core.NewSnapshot(change.registry))
+	a.hasList.Store(true)
 	return change.changes, nil
 }
 
@@ -54,43 +71,55 @@ func (a *Actor) enqueueReload(reload Reload) {
 	}
 }
 
+// buildListChange empties the marker for a removal, because the validator may attest on another node as soon as the
+// reload has returned, and return before this node has stored that it left. The same holds for an addition while the
+// store has no list, since a start then counts no validator as added.
 func (a *Actor) buildListChange() {
-	base, validators := a.GetSnapshot().Registry, a.reloads[0].Validators
+	reload, base, sets, generation := a.reloads[0], a.GetSnapshot().Registry, a.stateWriter.state.Sets, a.stateWriter.generation+1
 	a.runTask(ListQueue, func() continuation {
-		change, err := newListChange(base, validators)
-		return a.continueReload(base, err, func() error { return a.recordListChange(change) })
-	})
-}
-
-// recordListChange requests the fence before it records the list, so that the list is not recorded without it.
-func (a *Actor) recordListChange(change *listChange) error {
-	err := a.stepMachine(core.ReplaceValidators{Registry: change.base, Change: firing.ListChange{Added: change.added}})
-	a.runTask(ListQueue, func() continuation {
-		err := a.listRecord.setList(a.store, change.digest)
-		return a.continueReload(change.base, err, func() error {
-			defer a.finishReload(change.changes, nil)
-			a.listRecord.dueAt = 0
-			return a.stepMachine(core.ReplaceValidators{Registry: change.registry})
-		})
-	})
-	return err
-}
-
-// continueReload returns next, unless err ends the reload or a lookup has replaced base.
-func (a *Actor) continueReload(base *dutyset.Registry, err error, next continuation) continuation {
-	return func() error {
-		switch {
-		case err != nil:
-			a.finishReload(duty.ValidatorChanges{}, err)
-		case base != a.GetSnapshot().Registry:
-			a.buildListChange()
-		default:
-			return next()
+		change, err := newListChange(base, reload.Validators)
+		var isEmptied bool
+		if err == nil {
+			for _, set := range sets {
+				set.Duties.Prepare(change.registry)
+			}
+			if isEmptied = len(change.changes.Removed) > 0 || change.added != nil && !a.hasStoredList.Load(); isEmptied {
+				err = a.emptyMarker(generation)
+			}
 		}
-		return nil
+		return func() error {
+			switch {
+			case err != nil: // This attempt or an earlier one may have emptied the marker, and only a commit of this generation writes it again.
+				defer a.finishReload(duty.ValidatorChanges{}, err)
+				return a.installList(a.stateWriter.state.List, nil)
+			case a.GetSnapshot().Registry != base:
+				a.buildListChange()
+				return nil
+			case isEmptied:
+				a.storingReload = &storingReload{change.changes, generation, a.ReadClock().Elapsed.Add(removalTimeout)}
+			default:
+				defer a.finishReload(change.changes, nil)
+			}
+			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, change.added)
+		}
+	})
+}
+
+// finishStoringReload ends the wait once the removals are stored, or at the first step after removalTimeout.
+func (a *Actor) finishStoringReload(now clock.Instant) {
+	if r := a.storingReload; r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
+		a.storingReload = nil
+		a.finishReload(r.changes, nil)
 	}
 }
 
+// installList steps the machine with the list of the next generation.
+func (a *Actor) installList(list stored.List, added *record.Fence) error {
+	a.stateWriter.setList(list, a.stateWriter.generation+1)
+	return a.stepMachine(core.ReplaceValidators{Registry: list.Registry, Change: firing.ListChange{Added: added, Generation: a.stateWriter.generation}})
+}
+
+// finishReload reports the result of the first reload, and starts the next one.
 func (a *Actor) finishReload(changes duty.ValidatorChanges, err error) {
 	a.reloads[0].Done(changes, err)
 	a.reloads[0] = Reload{}

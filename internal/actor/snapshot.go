@@ -29,10 +29,16 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 
 // QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
 func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
+	if !a.hasList.Load() {
+		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
+	}
 	return a.GetSnapshot().QueryDuty(a.ReadClock().Elapsed, dutyType, slot, validator)
 }
 
 // QueryDuties is QueryDuty for the validators of one cluster, or for all if clusterID is empty.
 func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
+	if !a.hasList.Load() {
+		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
+	}
 	return a.GetSnapshot().QueryDuties(a.ReadClock().Elapsed, dutyType, slot, clusterID)
 }

@@ -62,6 +62,7 @@ func (m *Machine) replaceChain(spec *duty.ChainSpec) {
 	for index := range m.upstreams {
 		m.closeStream(index)
 	}
+	m.firer.ReplaceChain()
 }
 
 // advanceEpoch moves the boundaries and the tracks forward to epoch. The first call loads the saved sets.

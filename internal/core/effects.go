@@ -12,13 +12,13 @@ import (
 )
 
 // Input is one of Wakeup, Cancel, ReplaceValidators, ResponseStarted, exchange.Response, exchange.Event,
-// record.Result and clock.Measurement.
+// record.Result, firing.Input and clock.Measurement.
 type Input any
 
 // Wakeup says that time may have passed. It can arrive early, late or without cause.
 type Wakeup struct{}
 
-// Cancel is the last input. Its effects can hold one store operation, to run after the one in flight.
+// Cancel is the last input. Its effects can hold one operation for each lane of the store, to run after the one in flight.
 type Cancel struct{}
 
 // ReplaceValidators installs a new validator list.

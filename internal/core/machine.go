@@ -150,6 +150,8 @@ func (m *Machine) applyInput(input Input) {
 	case Wakeup:
 	case record.Result:
 		m.firer.CompleteOperation(input)
+	case firing.Input:
+		m.firer.Apply(input)
 	case exchange.Event:
 		m.applyStreamEvent(&input)
 	case exchange.Response:

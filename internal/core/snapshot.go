@@ -23,8 +23,6 @@ type content struct {
 	// Spec is nil until the chain is known.
 	Spec     *duty.ChainSpec
 	Registry *dutyset.Registry
-	// HasUnsavedFence is true while a restart would lose a fence.
-	HasUnsavedFence bool
 
 	isStarted bool
 	// isLookupRecent is true if the validators that the last lookup did not find have no duties.
@@ -48,7 +46,6 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
-	next.HasUnsavedFence = m.firer.HasUnsavedFence()
 	if next.isStarted {
 		next.epoch, next.isLookupRecent = m.getEpoch(), m.schedule.IsLookupRecent()
 	}

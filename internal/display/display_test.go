@@ -30,7 +30,7 @@ func TestFormatStatusQuotesControlCharacters(t *testing.T) {
 	assertText(t, FormatStatus(duty.NodeStatus{
 		NotReadyReasons: []string{"a", "b"},
 		Clock:           duty.ClockStatus{Estimate: time.Unix(0, 0), UncertaintySeconds: 0.5},
-		Store:           duty.StoreStatus{SizeBytes: 3 << 19, FreeBytes: 2 << 30, IsMarkerOnDisk: true, FencedUntil: time.Unix(60, 0)},
+		Store:           duty.StoreStatus{SizeBytes: 3 << 19, FreeBytes: 2 << 30, IsMarkerOnDisk: true, FencedUntil: time.Unix(60, 0), RebootSafeUntil: time.Unix(90, 0)},
 		Subscribers:     []duty.SubscriberStatus{{Name: "signer", Slot: 9}, {Name: "\x1b[2J", Slot: 4, LagSlots: 5}},
 	}), `Ready        no: a; b
 Slot         unknown until an upstream answers
@@ -38,6 +38,7 @@ Clock        1970-01-01T00:00:00.000Z ± 500ms, not in use
 Validators   0: 0 active, 0 pending, 0 exited, 0 unknown
 Subscribers  2
 Store        1.5 MiB, 2.0 GiB free; runtime-dir is not on tmpfs; history unknown, all firing resumes at 1970-01-01T00:01:00.000Z
+Reboot       costs only the duties of the downtime if dutyd runs again by 1970-01-01T00:01:30.000Z
 
 SUBSCRIBER  SLOT  LAG IN SLOTS
 "\x1b[2J"   4     5

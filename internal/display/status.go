@@ -35,6 +35,7 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Validators", fmt.Sprintf("%d: %d active, %d pending, %d exited, %d unknown", counts.Total, counts.Active, counts.Pending, counts.Exited, counts.Unknown)},
 		{"Subscribers", strconv.Itoa(len(status.Subscribers))},
 		{"Store", describeStore(&status.Store)},
+		{"Reboot", describeReboot(&status.Store)},
 	}
 	if len(status.DisabledTypes) > 0 {
 		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})
@@ -77,6 +78,16 @@ func describeStore(store *duty.StoreStatus) string {
 		text += "; " + store.Error
 	}
 	return text
+}
+
+func describeReboot(store *duty.StoreStatus) string {
+	switch {
+	case store.RebootCost != "":
+		return "would cost the rest of this epoch's attestations: " + store.RebootCost
+	case store.RebootSafeUntil.IsZero():
+		return "costs only the duties of the downtime"
+	}
+	return "costs only the duties of the downtime if dutyd runs again by " + formatTime(store.RebootSafeUntil)
 }
 
 func listUpstreamRows(upstreams []duty.UpstreamStatus) [][]string {

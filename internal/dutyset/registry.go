@@ -247,3 +247,8 @@ func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
 	_, found := r.clusterNames[cluster]
 	return found
 }
+
+// HasSameLookups reports whether other certainly has the same lookup results.
+func (r *Registry) HasSameLookups(other *Registry) bool {
+	return r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes)
+}

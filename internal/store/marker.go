@@ -35,7 +35,6 @@ type position struct {
 type marker struct {
 	position
 	stored.Marker
-	isEmptied bool
 }
 
 // markerSet holds the rollback markers of one data directory. It is safe for concurrent use.
@@ -167,7 +166,7 @@ func (f *markerFile) readMarker() (*marker, error) {
 		return nil, fmt.Errorf("read rollback marker: %w", err)
 	}
 	if len(content) == emptiedMarkerSize {
-		return &marker{isEmptied: true}, nil
+		return &marker{Marker: stored.Marker{IsEmptied: true}}, nil
 	}
 	d := codec.NewBlockDecoder(content[:min(len(content), positionBlockSize)])
 	m := &marker{Marker: stored.Marker{IsOfThisBoot: slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])}}

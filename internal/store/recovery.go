@@ -137,7 +137,7 @@ func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
 		return lossCorrupt
 	case r.checkpointSegment == nil:
 		return lossWiped
-	case lastMarker != nil && lastMarker.isEmptied:
+	case lastMarker != nil && lastMarker.IsEmptied:
 		return lossEmptied
 	case lastMarker != nil && lastMarker.storeID != r.state.StoreID:
 		return lossReplaced

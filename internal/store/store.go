@@ -160,7 +160,7 @@ func (s *Store) recoverState(trustStore bool) error {
 	// Each marker can prove a loss, but only the last, that of the resolved path, can prove a complete history.
 	var lastMarker *marker
 	for _, file := range s.markers.files {
-		if lastMarker != nil && (lastMarker.isEmptied || !recovered.reachesMarker(lastMarker)) {
+		if lastMarker != nil && (lastMarker.IsEmptied || !recovered.reachesMarker(lastMarker)) {
 			s.historyLoss = lossRelinked
 		}
 		if lastMarker, err = file.readMarker(); err != nil {
@@ -173,7 +173,7 @@ func (s *Store) recoverState(trustStore bool) error {
 	}
 	// The last frame may be unsynced, so a power loss can bring back the list before it until this process has committed.
 	s.shared.committedFiles = recovered.stateFiles
-	if lastMarker != nil && lastMarker.IsOfThisBoot {
+	if lastMarker != nil && (lastMarker.IsOfThisBoot || lastMarker.IsEmptied) {
 		s.lastMarker, s.markers.uptime = lastMarker.Marker, lastMarker.Uptime
 	}
 	switch {

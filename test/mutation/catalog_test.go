@@ -89,12 +89,12 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "record is published before its sync",
-			replacements: []replacement{{"internal/core/firing/write.go", "write == nil || !write.isDurable ||", "write == nil ||"}},
+			replacements: []replacement{{"internal/core/firing/write.go", "case p.durability != saved:", "case p.durability == unsaved:"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
 			name:         "deadline ignores the clock error",
-			replacements: []replacement{{"internal/core/firing/slots.go", "(f.cursor.slot + 1).Sub(f.now.Latest)", "(f.cursor.slot + 1).Sub(f.now.Estimate)"}},
+			replacements: []replacement{{"internal/core/firing/slots.go", "(slot + 1).Sub(f.now.Latest)", "(slot + 1).Sub(f.now.Estimate)"}},
 			scenario:     "timing", rule: "P2 fired_after_deadline",
 		},
 		{
@@ -171,9 +171,9 @@ func listMutants() []mutant {
 		},
 		{
 			name: "intact store is fenced after a restart",
-			replacements: []replacement{{"internal/core/firing/recovery.go", "f.storage.isHistoryLoaded = true", `f.storage.isHistoryLoaded = true
+			replacements: []replacement{{"internal/core/firing/recovery.go", "f.history.isLoaded = true", `f.history.isLoaded = true
 				if len(result.History.Records) > 0 {
-					f.requestFence(record.Fence{})
+					f.requestFence(record.Fence{}, f.startedAt, "mutant")
 				}`}},
 			scenario: "restart", rule: "P5 not_fired",
 		},

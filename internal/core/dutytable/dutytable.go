@@ -64,6 +64,12 @@ func GetDependency(spec *duty.ChainSpec, endpoint dutyset.Endpoint, epoch duty.E
 	return result
 }
 
+// ExistsInSlot reports whether the chain can assign a duty of dutyType in slot. Slot 0 holds the genesis block, although
+// beacon nodes list a proposer for it.
+func ExistsInSlot(spec *duty.ChainSpec, dutyType duty.Type, slot duty.Slot) bool {
+	return GetDependency(spec, GetEndpoint(dutyType), spec.EpochOf(slot)).Exists && (slot > 0 || dutyType != duty.Proposer)
+}
+
 // GetSetEpoch returns the epoch whose set holds the duties of slot. A sync committee member signs in slot s if it
 // is in the committee of slot s+1, so the last slot of a period belongs to the next epoch's set.
 func GetSetEpoch(spec *duty.ChainSpec, endpoint dutyset.Endpoint, slot duty.Slot) duty.Epoch {

@@ -14,27 +14,44 @@ type exclusion uint8
 
 const (
 	notExcluded exclusion = iota
+	excludedByLock
 	excludedByFence
 	excludedAsReserved
+	excludedAsRemoved
 	// excludedAsReported produces no event, because the slot already has one for the duty.
 	excludedAsReported
 )
 
+var exclusionReasons = [excludedAsReported]duty.Reason{
+	excludedByLock: duty.ReasonEpochLocked, excludedByFence: duty.ReasonHistoryUnknown,
+	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsRemoved: duty.ReasonUnknownValidator,
+}
+
+// partition holds rows by their exclusion. An element without rows is nil.
+type partition [excludedAsReported]*record.Rows
+
 // exclusionList holds an exclusion per row. It allocates only once a row is marked.
 type exclusionList struct {
-	rowCount int
-	values   []exclusion
+	rows   *record.Rows
+	values []exclusion
 }
 
 func (l *exclusionList) markRow(rowIndex int, value exclusion) {
 	if l.values == nil {
-		l.values = make([]exclusion, l.rowCount)
+		l.values = make([]exclusion, l.rows.Len())
 	}
 	l.values[rowIndex] = max(l.values[rowIndex], value)
 }
 
-func (l *exclusionList) selectRows(rows *record.Rows, value exclusion) *record.Rows {
-	return rows.SelectRows(func(rowIndex int) bool { return l.values[rowIndex] == value }, value == notExcluded)
+// partitionRows returns the rows themselves, with their encodings, if none is marked.
+func (l *exclusionList) partitionRows() (parts partition) {
+	if l.values == nil {
+		return partition{notExcluded: l.rows}
+	}
+	for value := range excludedAsReported {
+		parts[value] = l.rows.SelectRows(func(rowIndex int) bool { return l.values[rowIndex] == value }, value == notExcluded)
+	}
+	return parts
 }
 
 // rowsKey identifies one slot's duties.
@@ -47,16 +64,14 @@ type rowsKey struct {
 // batchKey holds everything that a batch was computed from. A batch with another key is computed again.
 type batchKey struct {
 	rowsKey
-	identityVersion, fenceVersion int
+	identityVersion, barVersion int
 }
 
-// batch holds the duties of one type and slot that have no event yet. Each part can be nil.
+// batch holds the duties of one type and slot that have no record or event yet.
 type batch struct {
-	key                        batchKey
-	fireable, fenced, reserved *record.Rows
+	key   batchKey
+	parts partition
 }
-
-func (b *batch) isEmpty() bool { return b.fireable == nil && b.fenced == nil && b.reserved == nil }
 
 // batchCache holds the batches of the cursor's slot and of the next one, indexed by the slot's parity.
 type batchCache [2]slotBatches
@@ -70,14 +85,10 @@ type slotBatches struct {
 	}
 }
 
-// getBatch returns the current batch of a type and slot, or nil if its duties are not known.
+// getBatch returns the current batch of a type and slot for which hasDuties is true.
 func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
-	set := f.schedule.GetDuties(dutyType, slot).Set
-	if set == nil {
-		return nil
-	}
-	registry, cache := f.schedule.GetRegistry(), &f.batches[slot%2]
-	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.fences.version}
+	set, registry, cache := f.schedule.GetDuties(dutyType, slot).Set, f.schedule.GetRegistry(), &f.batches[slot%2]
+	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.barVersion}
 	b := &cache.byType[dutyType]
 	if b.key == key {
 		return b
@@ -86,40 +97,67 @@ func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	if shared.key != key.rowsKey {
 		shared.key, shared.rows = key.rowsKey, set.GetView(registry, slot).BuildRows(registry)
 	}
-	*b = batch{key: key, fireable: shared.rows}
-	if rows := shared.rows; rows != nil {
-		exclusions := exclusionList{rowCount: len(rows.Validators)}
-		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, rows.Validators, &exclusions)
-		f.markFenced(dutyType, slot, rows, &exclusions)
-		if exclusions.values != nil {
-			b.fireable, b.fenced, b.reserved = exclusions.selectRows(rows, notExcluded), exclusions.selectRows(rows, excludedByFence), exclusions.selectRows(rows, excludedAsReserved)
-		}
+	exclusions := exclusionList{rows: shared.rows}
+	if shared.rows != nil {
+		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, &exclusions)
+		f.markBarred(dutyType, slot, set, &exclusions)
 	}
-	if b.fireable != nil {
-		f.effects.Prepare = append(f.effects.Prepare, b.fireable)
+	*b = batch{key, exclusions.partitionRows()}
+	if rows := b.parts[notExcluded]; rows != nil {
+		f.effects.Prepare = append(f.effects.Prepare, rows)
 	}
 	return b
 }
 
-// prepareBatches computes a slot's batches in one step shortly before it starts, and again if their key changes.
+// takeRows moves one part of a batch into the identity index, and returns it. The result can be nil.
+func (f *Firer) takeRows(dutyType duty.Type, b *batch, part exclusion, isReserved bool) *record.Rows {
+	rows := b.parts[part]
+	if rows != nil {
+		f.identities.addEntry(dutyType, identityEntry{b.key.slot, rows.Validators, isReserved, b.key.set})
+		b.parts[part], b.key.identityVersion = nil, f.identities.versions[dutyType]
+	}
+	return rows
+}
+
+// reportExcluded publishes the excluded duties of a batch of the cursor's slot as missed.
+func (f *Firer) reportExcluded(dutyType duty.Type, b *batch) {
+	for part := notExcluded + 1; part < excludedAsReported; part++ {
+		if rows := f.takeRows(dutyType, b, part, false); rows != nil {
+			f.publishMissed(dutyType, exclusionReasons[part], rows)
+		}
+	}
+}
+
+// prepareBatches computes a slot's batches in one step shortly before its first commit, and again if their key changes.
 func (f *Firer) prepareBatches() {
-	for _, slot := range [...]duty.Slot{f.cursor.slot, f.cursor.slot + 1} {
+	for _, slot := range f.listSlots() {
+		if f.getPrepareDelay(slot) > 0 {
+			return
+		}
 		for dutyType := range duty.TypeCount {
-			if f.getPrepareDelay(slot) <= 0 && f.hasDuties(dutyType, slot) {
+			if f.hasDuties(dutyType, slot) {
 				f.getBatch(dutyType, slot)
 			}
 		}
 	}
 }
 
+// listSlots returns the slots that can have batches.
+func (f *Firer) listSlots() [2]duty.Slot { return [...]duty.Slot{f.cursor.slot, f.cursor.slot + 1} }
+
 func (f *Firer) getPrepareDelay(slot duty.Slot) time.Duration {
-	return f.getStartDelay(slot) - min(f.spec.SlotDuration/7, time.Second)
+	return f.getStartDelay(slot) - f.config.CommitLead - min(f.spec.SlotDuration/7, time.Second)
+}
+
+// isEnabled reports whether the type can have a duty in slot, and has a window.
+func (f *Firer) isEnabled(dutyType duty.Type, slot duty.Slot) bool {
+	return dutytable.ExistsInSlot(f.spec, dutyType, slot) && dutytable.HasWindow(f.spec, dutyType, f.spec.EpochOf(slot), f.config.MaxDrift)
 }
 
 // hasDuties reports whether the type is enabled and its usable set has a duty in slot.
 func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
 	set := f.schedule.GetDuties(dutyType, slot).Set
-	return set != nil && set.HasDuties(slot) && dutytable.HasWindow(f.spec, dutyType, f.spec.EpochOf(slot), f.config.MaxDrift)
+	return set != nil && set.HasDuties(slot) && f.isEnabled(dutyType, slot)
 }
 
 // getIdealTime returns the true time at which a duty is due.

@@ -7,68 +7,104 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// fenceState holds the fences that bar duties with an unknown history.
-type fenceState struct {
-	// requested holds the fences that wait for a confirmed clock to date them.
-	requested []requestedFence
-	active    []record.Fence
-	// unsaved holds the fences that are not durable yet. Each commit carries them.
-	unsaved []record.Fence
-	// version counts the fences that have become active.
-	version int
+const (
+	// maxMarkerAgeSlots is the age of the marker from which a standby may have run in place of this node.
+	maxMarkerAgeSlots = 2
+	// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
+	fenceRetentionEpochs = 2
+)
+
+// fence bars duties whose history is unknown. It has no times until a clock is in use.
+type fence struct {
+	record.Fence
+	durability durability
+	// cause completes the status's "history_unknown: ".
+	cause string
 }
 
-type requestedFence struct {
-	fence record.Fence
-	// requestedAt may be unconfirmed.
-	requestedAt clock.Reading
-}
+// isDated is true for a fence of format 1, which has times but no clock.
+func (f *fence) isDated() bool { return !f.DueBefore.IsZero() }
 
-// computeLatest returns the latest true time of the request, given the confirmed reading now.
-func (r *requestedFence) computeLatest(now clock.Reading) time.Time {
-	return now.GetLatestAt(r.requestedAt.Counter)
-}
-
-func (f *Firer) requestFence(fence record.Fence) {
-	f.fences.requested = append(f.fences.requested, requestedFence{fence, f.now})
-}
-
-func (f *Firer) activateFences() {
-	for _, requested := range f.fences.requested {
-		latest := requested.computeLatest(f.now)
-		requested.fence.DueBefore, requested.fence.LastEpoch = latest.Add(f.config.MaxDrift), f.spec.EpochOf(f.spec.SlotAt(latest))
-		f.fences.addFence(requested.fence)
+// loadFences takes over the stored fences, and requests that of this start.
+func (f *Firer) loadFences() {
+	start := &f.config.Start
+	for _, stored := range start.Fences {
+		f.fences = append(f.fences, fence{stored, saved, "an earlier process lost its history"})
 	}
-	f.fences.requested = nil
-	f.fences.active = slices.DeleteFunc(f.fences.active, func(fence record.Fence) bool {
-		return !f.getFenceEnd(&fence).After(f.spec.SlotStart(f.cursor.slot))
+	switch {
+	case start.Marker.IsEmptied:
+		// The stored list can hold a validator that has been on another node since, so it counts as added.
+		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
+	case start.HistoryLoss != "":
+		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
+	case f.mayFollowStandby():
+		f.requestFence(record.Fence{IsDueOnly: true}, f.startedAt, "a standby may have run while this node was stopped")
+	}
+}
+
+// mayFollowStandby reports whether the node was stopped for over a slot, or for an unknown time.
+func (f *Firer) mayFollowStandby() bool {
+	start := &f.config.Start
+	if f.config.IsFirstStart || !start.Marker.IsOfThisBoot {
+		return !f.config.IsFirstStart
+	}
+	return start.Marker.GetAge(time.Duration(f.startedAt), f.startWall) > maxMarkerAgeSlots*f.spec.SlotDuration
+}
+
+// requestFence adds a fence that covers whatever another process could have fired until requestedAt.
+func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
+	requested.Clock = record.FenceClock{BootID: f.config.Start.BootID, Counter: time.Duration(requestedAt)}
+	f.fences = append(f.fences, fence{requested, unsaved, cause})
+}
+
+// dateFences dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
+// a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected.
+func (f *Firer) dateFences() {
+	for index := range f.fences {
+		fence, clockID := &f.fences[index], int64(f.now.Accepted.ID)
+		if fence.isDated() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == clockID) {
+			continue
+		}
+		// The other process's clock can be MaxDrift fast, so it has fired what is due up to that much after latest.
+		latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
+		if dueBefore := latest.Add(f.config.MaxDrift + time.Nanosecond); dueBefore.After(fence.DueBefore) {
+			fence.DueBefore, fence.LastEpoch, fence.durability = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), unsaved
+			f.barVersion++
+		}
+		fence.Clock.ClockID = clockID
+	}
+	f.fences = slices.DeleteFunc(f.fences, func(fence fence) bool {
+		return fence.durability == saved && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
 	})
 }
 
-func (s *fenceState) addFence(fence record.Fence) {
-	s.active, s.unsaved = append(s.active, fence), append(s.unsaved, fence)
-	s.version++
+func (f *Firer) hasUndatedFence() bool {
+	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.isDated() })
 }
 
-// getFenceEnd returns the instant from which the fence bars nothing.
-func (f *Firer) getFenceEnd(fence *record.Fence) time.Time {
-	if epochEnd := f.spec.SlotStart(f.spec.FirstSlot(fence.LastEpoch + 1)); fence.DueBefore.After(f.spec.GenesisTime) && epochEnd.After(fence.DueBefore) {
-		return epochEnd
+// getFenceEnd returns the due time from which the fence bars no attestation. A fence from before genesis has no epoch.
+func (f *Firer) getFenceEnd(fence *fence) time.Time {
+	isExempt := fence.Exemption.Epoch == fence.LastEpoch && f.findLock(fence.Exemption) != nil
+	epochEnd := f.spec.SlotStart(f.spec.FirstSlot(fence.LastEpoch + 1))
+	if fence.IsDueOnly || isExempt || !fence.DueBefore.After(f.spec.GenesisTime) || epochEnd.Before(fence.DueBefore) {
+		return fence.DueBefore
 	}
-	return fence.DueBefore
+	return epochEnd
 }
 
-// markFenced excludes the rows that a fence bars.
-func (f *Firer) markFenced(dutyType duty.Type, slot duty.Slot, rows *record.Rows, exclusions *exclusionList) {
+// markBarred excludes the rows that a fence or a lock bars. set is their source, or nil.
+func (f *Firer) markBarred(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
+	rows := exclusions.rows
 	dueTime := f.getIdealTime(dutyType, slot)
 	if dutytable.IsFencedFromSlotStart(dutyType) {
 		dueTime = f.spec.SlotStart(slot)
 	}
-	for index := range f.fences.active {
-		fence := &f.fences.active[index]
+	for index := range f.fences {
+		fence := &f.fences[index]
 		end := fence.DueBefore
 		if dutytable.IsUniquePerEpoch(dutyType) {
 			end = f.getFenceEnd(fence)
@@ -81,5 +117,8 @@ func (f *Firer) markFenced(dutyType duty.Type, slot duty.Slot, rows *record.Rows
 				exclusions.markRow(rowIndex, excludedByFence)
 			}
 		}
+	}
+	if dutytable.IsUniquePerEpoch(dutyType) {
+		f.markLocked(slot, set, exclusions)
 	}
 }

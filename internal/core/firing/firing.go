@@ -1,10 +1,11 @@
-// Package firing turns duty sets into events. It owns the slot cursor, the reserved identities, the fences and the
-// write that is on its way to the store.
+// Package firing turns duty sets into events. It owns the slot cursor, the reserved identities, the fences, the
+// epoch locks and the records that are on their way to the store.
 //
 // Invariant: an identity is reserved before its write, and published only if it is durable before the deadline.
 package firing
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // Schedule is what the rest of the machine knows. Its methods have no side effect.
@@ -56,9 +58,14 @@ const (
 type Config struct {
 	MaxDrift  time.Duration
 	Retention time.Duration
-	// HistoryLoss is empty if the store's history is complete, and otherwise describes why it is not.
-	HistoryLoss string
-	Random      *rand.Rand
+	// CommitLead is how long before its due time a record is saved.
+	CommitLead time.Duration
+	// TrustsStore is true if a reboot causes no history loss.
+	TrustsStore bool
+	Start       stored.Start
+	// IsFirstStart is true if the store was initialized and no process has used it.
+	IsFirstStart bool
+	Random       *rand.Rand
 }
 
 // Effects lists what the caller must do after a step, in the order of the fields.
@@ -67,6 +74,10 @@ type Effects struct {
 	Publish []record.Record
 	// Store is executed, and its result is passed to CompleteOperation. At most one operation is in flight.
 	Store *record.Operation
+	// Background is executed beside Store, and its result is a BackgroundResult. At most one is in flight.
+	Background *record.Operation
+	// RefreshesMarker is true if the marker must record that the process is running now.
+	RefreshesMarker bool
 	// Prepare holds rows that are due soon. Encoding them ahead of time is optional.
 	Prepare []*record.Rows
 }
@@ -75,6 +86,29 @@ type Effects struct {
 type ListChange struct {
 	// Added names the new validators. It is nil if there is none.
 	Added *record.Fence
+	// Generation numbers the lists of this process. That of the store is 0.
+	Generation uint64
+}
+
+// Input is a BackgroundResult or a StateSaved.
+type Input interface{ applyTo(*Firer) }
+
+// BackgroundResult completes Effects.Background.
+type BackgroundResult struct{ Err error }
+
+// StateSaved says that a validator list and duty sets are durable.
+type StateSaved struct {
+	ListID record.ListID
+	// Generation is that of the ListChange that the list belongs to.
+	Generation uint64
+	Sets       []stored.Set
+}
+
+func (s StateSaved) applyTo(f *Firer) {
+	if s.ListID != f.list.id || s.Generation != f.list.savedGeneration {
+		f.list.id, f.list.savedGeneration, f.list.durability = s.ListID, s.Generation, unsaved
+	}
+	f.applySavedSets(s.Sets)
 }
 
 // Firer holds the package's state. A step is BeginStep, at most one input, StartCursor, Advance and GetEffects.
@@ -85,30 +119,67 @@ type Firer struct {
 	spec    *duty.ChainSpec
 	now     clock.Reading
 	effects Effects
-	// startedAt is the time of the first step, on the monotonic clock, which a step of the wall clock does not advance.
-	startedAt time.Duration
+	// startedAt and startWall are the times of the first step.
+	startedAt clock.Counter
+	startWall time.Time
 
+	storage    storageState
+	background backgroundState
+	list       listState
+	chainState
+}
+
+// chainState is the state that belongs to one chain.
+type chainState struct {
 	cursor     slotCursor
+	history    historyState
 	batches    batchCache
 	identities identityIndex
-	fences     fenceState
-	write      *pendingWrite
-	storage    storageState
+	// pending is in the order of publication.
+	pending []pendingRecord
+	fences  []fence
+	locks   []lock
+	// savedSets holds the durable attester sets.
+	savedSets []stored.Set
+	// barVersion changes whenever a fence or a lock bars other duties.
+	barVersion int
 }
 
 // New returns a Firer whose cursor has not started.
-func New(config Config, schedule Schedule) *Firer { return &Firer{config: config, schedule: schedule} }
+func New(config Config, schedule Schedule) *Firer {
+	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID, durability: saved}}
+	f.applySavedSets(config.Start.Sets)
+	f.config.Start.State = stored.State{}
+	return f
+}
+
+// loadStoredState applies Config.Start when the cursor starts, and releases its sets.
+func (f *Firer) loadStoredState() {
+	f.loadLocks()
+	f.loadFences()
+	f.config.Start.Locks = nil
+}
 
 // BeginStep discards the effects of the last step.
 func (f *Firer) BeginStep(now clock.Reading) {
 	clear(f.effects.Publish)
 	f.effects, f.now = Effects{Publish: f.effects.Publish[:0]}, now
-	if f.startedAt == 0 {
-		f.startedAt = now.Monotonic
-		if f.config.HistoryLoss != "" {
-			f.requestFence(record.Fence{})
-		}
+	if f.startWall.IsZero() {
+		f.startedAt, f.startWall = now.Counter, now.Wall
 	}
+}
+
+// Apply applies the result of work that ran outside the machine.
+func (f *Firer) Apply(input Input) { input.applyTo(f) }
+
+// ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
+func (f *Firer) ReplaceChain() {
+	f.chainState, f.effects.Publish = chainState{history: historyState{isLoaded: true}}, nil
+	f.storage.outcomes, f.storage.probe, f.storage.rebinds = outcomeQueue{}, unsaved, true
+	f.background.maintenanceAt, f.background.maintenanceSlot = 0, 0
+	f.list.id, f.list.durability = 0, saved
+	f.config.Start = stored.Start{BootID: f.config.Start.BootID, HistoryLoss: "the beacon nodes' majority has replaced the store's chain"}
+	f.config.IsFirstStart, f.startedAt = false, f.now.Counter
 }
 
 // SetReading replaces the reading of the current step.
@@ -116,51 +187,59 @@ func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 
 // ChangeList fences the added validators. Schedule.GetRegistry returns the new list from this step on.
 func (f *Firer) ChangeList(change ListChange) {
-	if change.Added != nil {
-		f.requestFence(*change.Added)
+	if f.list.generation = change.Generation; change.Added != nil {
+		f.requestFence(*change.Added, f.now.Counter, "validators were added")
 	}
 }
 
-// Cancel is the last input. Its effects can hold one store operation, to run after the one in flight.
+// Cancel is the last input. Its effects can hold one more operation for each lane, to run after the one in flight.
 func (f *Firer) Cancel() {
-	f.abandonWrite(duty.ReasonCancelled)
-	f.submitFinalOutcomes()
+	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)
+	if f.cursor.state == cursorUnset || f.storage.rebinds {
+		return
+	}
+	f.effects.Background, f.effects.RefreshesMarker = f.storage.outcomes.startAppend(), f.storage.hasCommitted
+	if f.history.isLoaded && f.hasUnsavedPromise() && !f.hasUndatedFence() {
+		// The commit in flight can fail, so the last one repeats its content.
+		f.completeCommit(&record.Commit{}, errCancelled)
+		f.effects.Store = f.newCommit()
+	}
 }
+
+var errCancelled = errors.New("the process is stopping")
 
 // Advance does whatever is due. It closes at most one slot, and returns false while the cursor may be behind.
 func (f *Firer) Advance() (isCurrent bool) {
-	if f.spec = f.schedule.GetSpec(); f.cursor.state == cursorUnset {
-		return true
+	f.spec, isCurrent = f.schedule.GetSpec(), true
+	if f.cursor.state != cursorUnset {
+		isCurrent = f.advanceCursor()
+		f.submitBackgroundWork()
 	}
-	isCurrent = f.advanceCursor()
-	f.submitStoreOperation()
+	f.submitCommit()
 	return isCurrent
 }
 
 // GetEffects returns the effects of the current step. They are valid until the next one.
 func (f *Firer) GetEffects() Effects { return f.effects }
 
-// NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is awaited.
-func (f *Firer) NeedsJustification(duty.Epoch) bool { return false }
-
 // NextDeadline returns the time at which Advance next has work without an input.
 func (f *Firer) NextDeadline() clock.Instant {
-	next := deadline{now: f.getInstant(), at: clock.Never}
+	next := deadline{now: f.now.Elapsed, at: clock.Never}
 	if f.cursor.state != cursorUnset {
 		f.addCursorDeadlines(&next)
-		next.addInstant(f.storage.retryAt)
-		next.addInstant(f.storage.maintenanceAt)
+		next.addInstant(f.background.maintenanceAt)
+		next.addInstant(f.background.retryAt)
+		next.addInstant(f.background.markerRefreshAt)
 	}
+	next.addInstant(f.storage.retryAt)
 	return next.at
 }
 
 // CheckInvariants returns an error if the current step has broken the package's invariant.
 func (f *Firer) CheckInvariants() error {
-	if f.write != nil {
-		for _, r := range f.write.records {
-			if isUndecided(r) && !f.identities.isReserved(r) {
-				return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved", r.Header.Type, r.Header.ID)
-			}
+	for _, p := range f.pending {
+		if isUndecided(&p.Record) && !f.identities.isReserved(p.Record) {
+			return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved", p.Header.Type, p.Header.ID)
 		}
 	}
 	for _, r := range f.effects.Publish {
@@ -170,8 +249,6 @@ func (f *Firer) CheckInvariants() error {
 	}
 	return nil
 }
-
-func (f *Firer) getInstant() clock.Instant { return f.now.Elapsed }
 
 // deadline finds the earliest of several times that are still ahead.
 type deadline struct{ now, at clock.Instant }

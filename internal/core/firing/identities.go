@@ -60,7 +60,7 @@ func getIdentitySlot(spec *duty.ChainSpec, dutyType duty.Type, slot duty.Slot) d
 }
 
 // markRecorded excludes the validators that have an event in the batch's slot, or whose identity is reserved.
-func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, key rowsKey, validators []duty.ValidatorIndex, exclusions *exclusionList) {
+func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, key rowsKey, exclusions *exclusionList) {
 	for _, entry := range i.entries[dutyType] {
 		exclusion := excludedAsReported
 		if entry.slot != key.slot {
@@ -71,7 +71,7 @@ func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, k
 			exclusion = excludedAsReserved
 		}
 		recorded := entry.validators
-		for rowIndex, validator := range validators {
+		for rowIndex, validator := range exclusions.rows.Validators {
 			for len(recorded) > 0 && recorded[0] < validator {
 				recorded = recorded[1:]
 			}

@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -8,83 +9,74 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// applyHistory takes over what earlier processes stored about the current epoch and later ones.
-func (f *Firer) applyHistory(result record.Result) {
-	f.storage.isHistoryLoaded = true
-	if result.Err != nil {
-		f.config.HistoryLoss = result.Err.Error()
-		f.requestFence(record.Fence{})
+// historyState holds what earlier processes recorded.
+type historyState struct {
+	isLoaded bool
+	// lastIncarnation is the highest one among the loaded records.
+	lastIncarnation uint64
+	// recovered holds the stored records of slots that have yet to open.
+	recovered []record.Record
+}
+
+// applyHistory takes over the records of the current epoch and of later ones. It returns an error that a repeated
+// read can overcome.
+func (f *Firer) applyHistory(result record.Result) error {
+	switch {
+	case f.history.isLoaded: // The records are of a replaced chain.
+		return nil
+	case errors.Is(result.Err, record.ErrIncompleteHistory):
+		// No lock exempts from this fence, because a lost record can be older than the lock and have another instant.
+		f.requestFence(record.Fence{}, f.startedAt, result.Err.Error())
+	case result.Err != nil:
+		return result.Err
 	}
-	for _, fence := range result.History.Fences {
-		if f.getFenceEnd(&fence).After(f.spec.SlotStart(f.cursor.slot)) {
-			f.fences.active = append(f.fences.active, fence)
-		}
-	}
+	f.history.isLoaded = true
 	for _, r := range result.History.Records {
 		header := &r.Header
-		f.storage.lastIncarnation = max(f.storage.lastIncarnation, header.ID.Incarnation)
+		f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
 		if r.Rows != nil {
 			f.identities.addEntry(header.Type, identityEntry{slot: header.Slot, validators: r.Rows.Validators, isReserved: header.Status != duty.Missed || header.Voided})
 		}
 		if header.Slot >= f.cursor.slot {
-			f.storage.recovered = append(f.storage.recovered, r)
+			f.history.recovered = append(f.history.recovered, r)
 		}
 	}
+	return nil
 }
 
 // getIncarnationDelay returns the time until the process can have an incarnation. Each one is below the true time of
 // its first use. After a lost history the next is above the true time of the start, so it exceeds those that the store
 // has lost. That takes at most 2 × MaxDrift, during which the fence bars every duty.
 func (f *Firer) getIncarnationDelay() (delay time.Duration) {
-	for index := range f.fences.active {
-		if fence := &f.fences.active[index]; fence.IsGlobal() && f.cursor.incarnation == 0 {
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.incarnation == 0 {
 			delay = max(delay, fence.DueBefore.Add(-f.config.MaxDrift).Sub(f.now.Earliest))
 		}
 	}
-	return min(delay, f.startedAt+2*f.config.MaxDrift-f.now.Monotonic)
+	return min(delay, f.startedAt.Add(2*f.config.MaxDrift).Sub(f.now.Counter))
 }
 
 func (f *Firer) assignIncarnation() {
 	if f.cursor.incarnation == 0 {
 		// The random part keeps incarnations distinct if a restored disk and a wrong clock repeat the same maximum.
-		f.cursor.incarnation = max(uint64(max(f.now.Earliest.UnixNano(), 0)), f.storage.lastIncarnation) + 1 + f.config.Random.Uint64N(1<<20)
+		f.cursor.incarnation = max(uint64(max(f.now.Earliest.UnixNano(), 0)), f.history.lastIncarnation) + 1 + f.config.Random.Uint64N(1<<20)
 	}
 }
 
-// resumeRecoveredRecords makes the stored records of the opening slot the pending write. Those with an outcome are
-// published again as they are. The others are synced again and then decided under their old IDs.
+// resumeRecoveredRecords makes the stored records of the opening slot pending. Those with an outcome are published
+// again as they are. The others are synced again and then decided under their old IDs, except one that was saved
+// ahead: the earlier process may have delivered it under an ID that the store lacks.
 func (f *Firer) resumeRecoveredRecords() {
-	recovered, count := f.storage.recovered, 0
-	for count < len(recovered) && recovered[count].Header.Slot == f.cursor.slot {
-		count++
-	}
-	if count == 0 {
-		return
-	}
-	records := slices.Clone(recovered[:count])
-	f.storage.recovered = slices.Delete(recovered, 0, count)
-	f.write = &pendingWrite{records: records, startedAt: f.getInstant(), isRecovered: true, isDurable: !slices.ContainsFunc(records, isUndecided)}
-}
-
-// canDecideRecovered reports whether each undecided record is due on this process's clock and has a root to be
-// compared with, and whether each validator has been looked up.
-func (f *Firer) canDecideRecovered(write *pendingWrite) bool {
-	return !slices.ContainsFunc(write.records, func(r record.Record) bool {
-		if !isUndecided(r) {
-			return false
+	var resumed []pendingRecord
+	for len(f.history.recovered) > 0 && f.history.recovered[0].Header.Slot == f.cursor.slot {
+		p := pendingRecord{Record: f.history.recovered[0], durability: saved, isRecovered: true, reservedAt: f.now.Elapsed}
+		if isUndecided(&p.Record) && p.IsAhead {
+			p.Header.Reason = duty.ReasonHistoryUnknown
+		} else if isUndecided(&p.Record) {
+			p.durability = unsaved
 		}
-		header := &r.Header
-		return f.schedule.GetRegistry().IsLookupPending() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown ||
-			f.awaitsVote(header.Type) || f.getDueDelay(header.Type, header.Slot) > 0
-	})
-}
-
-// canRefire reports whether all validators of a recovered record are still managed and none is fenced.
-func (f *Firer) canRefire(r *record.Record) bool {
-	exclusions := exclusionList{rowCount: len(r.Rows.Validators)}
-	f.markFenced(r.Header.Type, r.Header.Slot, r.Rows, &exclusions)
-	return exclusions.values == nil && !slices.ContainsFunc(r.Rows.Validators, func(index duty.ValidatorIndex) bool {
-		_, isManaged := f.schedule.GetRegistry().FindIndex(duty.Validator{Index: index})
-		return !isManaged
-	})
+		resumed, f.history.recovered = append(resumed, p), f.history.recovered[1:]
+		f.cursor.hasRecoveredRecord[p.Header.Type] = true
+	}
+	f.pending = slices.Insert(f.pending, 0, resumed...)
 }

@@ -6,7 +6,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -31,6 +30,10 @@ type slotCursor struct {
 	incarnation uint64
 	// sequence is the last sequence number used in the slot.
 	sequence uint32
+	// provisionalCount counts the records that this process has saved ahead.
+	provisionalCount uint32
+	// hasRecoveredRecord is true for each type that an earlier process has a record of in the slot.
+	hasRecoveredRecord [duty.TypeCount]bool
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
 	resumeAt clock.Instant
 	// closedAt is the time of the step that closed the previous slot, until the next step.
@@ -44,7 +47,7 @@ func (f *Firer) GetSlot() (slot duty.Slot, ok bool) {
 
 // NotePause tells the cursor that the process has not run for a while.
 func (f *Firer) NotePause() {
-	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.getInstant().Add(bufferedEventDelay))
+	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.now.Elapsed.Add(bufferedEventDelay))
 }
 
 // StartCursor selects the first slot once a clock is in use, and dates the requested fences. No earlier process can
@@ -55,8 +58,9 @@ func (f *Firer) StartCursor() {
 	}
 	if f.cursor.state == cursorUnset {
 		f.cursor = slotCursor{state: cursorBeforeSlot, slot: f.spec.SlotAt(f.now.Latest)}
+		f.loadStoredState()
 	}
-	f.activateFences()
+	f.dateFences()
 }
 
 func (f *Firer) getEpoch() duty.Epoch { return f.spec.EpochOf(f.cursor.slot) }
@@ -66,69 +70,73 @@ func (f *Firer) getStartDelay(slot duty.Slot) time.Duration {
 	return f.spec.SlotStart(slot).Sub(f.now.Earliest)
 }
 
-// getDeadlineDelay returns the time until the cursor's slot may have ended.
-func (f *Firer) getDeadlineDelay() time.Duration {
-	return f.spec.SlotStart(f.cursor.slot + 1).Sub(f.now.Latest)
+// getDeadlineDelay returns the time until slot may have ended.
+func (f *Firer) getDeadlineDelay(slot duty.Slot) time.Duration {
+	return f.spec.SlotStart(slot + 1).Sub(f.now.Latest)
 }
 
-func (f *Firer) canAdvance() bool { return f.now.Confirmed && f.storage.isHistoryLoaded }
+func (f *Firer) canAdvance() bool { return f.now.Confirmed && f.history.isLoaded }
 
 // advanceCursor opens the slot, fires what is due and closes the slot at its deadline.
 func (f *Firer) advanceCursor() (isCurrent bool) {
 	if f.cursor.closedAt = 0; !f.canAdvance() {
 		return true
 	}
-	if f.getInstant() < f.cursor.resumeAt {
+	if f.now.Elapsed < f.cursor.resumeAt {
 		return false
 	}
 	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
 		f.openSlot()
 	}
-	switch {
-	case f.cursor.state == cursorBeforeSlot:
-	case f.getDeadlineDelay() > 0:
-		f.publishWrite()
-		f.startWrite()
-	case !f.now.Ambiguous || f.getStartDelay(f.cursor.slot+1) <= 0:
-		// An ambiguous interval can narrow again, which reopens the window.
+	isInWindow := f.getDeadlineDelay(f.cursor.slot) > 0
+	// An ambiguous interval can narrow again, which reopens the window.
+	if f.cursor.state == cursorInSlot && !isInWindow && (!f.now.Ambiguous || f.getStartDelay(f.cursor.slot+1) <= 0) {
 		f.closeSlot()
 		return false
 	}
 	f.cursor.resumeAt = 0
+	f.updateLocks()
+	if f.cursor.state == cursorInSlot && isInWindow {
+		if f.publishRecords(); f.canPublishNewEvent() {
+			f.reportDueExclusions()
+		}
+	}
+	if f.cursor.incarnation != 0 && isInWindow {
+		f.reserveRecords()
+	}
 	f.prepareBatches()
 	return true
 }
 
 // addCursorDeadlines adds each time at which a condition of advanceCursor changes.
 func (f *Firer) addCursorDeadlines(next *deadline) {
-	slot := f.cursor.slot
-	switch {
-	case f.cursor.closedAt != 0:
+	if f.cursor.closedAt != 0 {
 		next.at = f.cursor.closedAt
+	}
+	if f.cursor.closedAt != 0 || !f.canAdvance() {
 		return
-	case !f.canAdvance():
-		return
-	case f.cursor.state == cursorBeforeSlot:
+	}
+	next.addInstant(f.cursor.resumeAt)
+	next.addDelay(f.getIncarnationDelay())
+	next.addDelay(f.getDeadlineDelay(f.cursor.slot))
+	for _, slot := range f.listSlots() {
 		next.addDelay(f.getStartDelay(slot))
-		next.addDelay(f.getIncarnationDelay())
-		next.addDelay(f.getPrepareDelay(slot))
-	default:
-		next.addDelay(f.getDeadlineDelay())
-		next.addDelay(f.getStartDelay(slot + 1))
+		if next.addDelay(f.getPrepareDelay(slot)); f.getPrepareDelay(slot) > 0 {
+			break
+		}
 		for dutyType := range duty.TypeCount {
-			if f.hasDuties(dutyType, slot) || f.write != nil {
-				next.addDelay(f.getDueDelay(dutyType, slot))
+			if len(f.pending) > 0 || f.hasDuties(dutyType, slot) {
+				next.addDelay(f.getCommitDelay(dutyType, slot))
+				next.addDelay(f.getFiringDelay(dutyType, slot))
 			}
 		}
 	}
-	next.addInstant(f.cursor.resumeAt)
-	next.addDelay(f.getPrepareDelay(slot + 1))
 }
 
 func (f *Firer) openSlot() {
 	f.assignIncarnation()
 	f.cursor.state = cursorInSlot
-	f.effects.Publish = append(f.effects.Publish, record.Record{Header: f.newHeader(duty.SlotEvent)})
+	f.effects.Publish = append(f.effects.Publish, record.Record{Header: f.newHeader(duty.SlotEvent, f.cursor.slot)})
 	f.resumeRecoveredRecords()
 }
 
@@ -138,8 +146,8 @@ func (f *Firer) closeSlot() {
 	if f.storage.lastError != nil {
 		reason = duty.ReasonStoreError
 	}
-	f.abandonWrite(reason)
-	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.getInstant().Sub(s.submittedAt) > duty.LateThreshold {
+	f.voidRecords(f.cursor.slot, reason)
+	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.now.Elapsed.Sub(s.submittedAt) > duty.LateThreshold {
 		reason = duty.ReasonStoreError
 	}
 	slot := f.cursor.slot
@@ -148,31 +156,35 @@ func (f *Firer) closeSlot() {
 		duties := f.schedule.GetDuties(dutyType, slot)
 		isInDoubt := f.cursor.resumeAt != 0 && duties.IsDisputed
 		if f.hasDuties(dutyType, slot) && !isInDoubt {
-			if rows := f.takeBatch(dutyType, false); rows != nil {
+			b := f.getBatch(dutyType, slot)
+			f.reportExcluded(dutyType, b)
+			if rows := f.takeRows(dutyType, b, notExcluded, false); rows != nil {
 				f.publishMissed(dutyType, reason, rows)
 			}
 		}
-		if f.isEnabled(dutyType, f.getEpoch()) && (isInDoubt || !duties.IsComplete) {
+		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
+		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (isInDoubt || !duties.IsComplete) {
 			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
-	f.cursor.slot, f.cursor.state, f.cursor.sequence, f.cursor.closedAt = slot+1, cursorBeforeSlot, 0, f.getInstant()
+	f.cursor.slot, f.cursor.state, f.cursor.sequence, f.cursor.closedAt = slot+1, cursorBeforeSlot, 0, f.now.Elapsed
+	clear(f.cursor.hasRecoveredRecord[:])
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
 }
 
-// isEnabled reports whether the type exists in epoch and has a window.
-func (f *Firer) isEnabled(dutyType duty.Type, epoch duty.Epoch) bool {
-	return dutytable.GetDependency(f.spec, dutytable.GetEndpoint(dutyType), epoch).Exists && dutytable.HasWindow(f.spec, dutyType, epoch, f.config.MaxDrift)
+// takeEventID returns the ID of the next duty event of the cursor's slot.
+func (f *Firer) takeEventID() duty.EventID {
+	f.cursor.sequence++
+	return duty.EventID{Slot: f.cursor.slot, Incarnation: f.cursor.incarnation, Sequence: f.cursor.sequence}
 }
 
-// newHeader returns the header of the slot's event with the cursor's current sequence number.
-func (f *Firer) newHeader(kind duty.EventKind) duty.Event {
-	slot := f.cursor.slot
+// newHeader returns the header of an event of slot, with sequence number 0.
+func (f *Firer) newHeader(kind duty.EventKind, slot duty.Slot) duty.Event {
 	slotEnd := f.spec.SlotStart(slot + 1)
 	return duty.Event{
-		ID:   duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: f.cursor.sequence},
-		Kind: kind, Slot: slot, Epoch: f.getEpoch(),
+		ID:   duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation},
+		Kind: kind, Slot: slot, Epoch: f.spec.EpochOf(slot),
 		SlotStart: f.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: f.now.GetDeadline(slotEnd),
 	}
 }

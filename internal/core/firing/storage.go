@@ -6,127 +6,187 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
 const (
-	// writeRetryDelay separates attempts to commit due duties, and idleRetryDelay all other attempts after an error.
+	// writeRetryDelay separates attempts to commit reserved duties, and idleRetryDelay all other attempts after an error.
 	writeRetryDelay = 100 * time.Millisecond
 	idleRetryDelay  = 500 * time.Millisecond
-	// maxQueuedOutcomes bounds the memory that a failing disk costs. Beyond it, new outcomes are not stored: a
-	// record then reads as unconfirmed, and a missed duty is left out of later replays.
-	maxQueuedOutcomes = 4096
-	// maintenanceDelay is the least time between a slot's last due time and its maintenance.
-	maintenanceDelay = 60 * time.Millisecond
 )
 
-// storageState tracks the store, which runs one operation at a time.
+// durability is the state of a record, fence, lock or list. Each commit carries everything that is unsaved.
+type durability uint8
+
+const (
+	unsaved durability = iota
+	// saving is in the commit that is in flight.
+	saving
+	saved
+)
+
+// startSaving reports whether the commit that is being built must carry the value.
+func (d *durability) startSaving() bool {
+	if *d != unsaved {
+		return false
+	}
+	*d = saving
+	return true
+}
+
+// finishSaving reports whether the commit that has ended with err made the value durable.
+func (d *durability) finishSaving(err error) bool {
+	if *d != saving {
+		return false
+	}
+	if *d = saved; err != nil {
+		*d = unsaved
+	}
+	return err == nil
+}
+
+// listState follows the validator list into the store. The state writer makes a list durable, and a commit names it.
+type listState struct {
+	// generation counts the changes of the list, and savedGeneration is that of the list that id names.
+	generation, savedGeneration uint64
+	id                          record.ListID
+	durability                  durability
+}
+
+// isCurrent reports whether the next commit leaves the store with the list in use.
+func (l *listState) isCurrent() bool { return l.savedGeneration == l.generation }
+
+// storageState tracks the store's commit lane, which runs one operation at a time.
 type storageState struct {
 	inFlight    *record.Operation
 	submittedAt clock.Instant
-	// committing is the write that the operation in flight covers, if any.
-	committing *pendingWrite
+	// lastDuration is that of the last commit.
+	lastDuration time.Duration
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
-
-	isHistoryLoaded bool
-	// lastIncarnation is the highest one among the loaded records.
-	lastIncarnation uint64
-	// recovered holds the stored records of slots that have yet to open.
-	recovered []record.Record
-	// isWritable is true if a commit has succeeded since the start and since lastError.
-	isWritable bool
-	lastError  error
-	retryAt    clock.Instant
-
-	outcomes []record.Record
-	// maintenanceAt is zero while no maintenance is scheduled, and maintenanceSlot is the next slot to get one.
-	maintenanceAt   clock.Instant
-	maintenanceSlot duty.Slot
+	// probe is unsaved while a commit is needed for its own sake: at the start, after an error, and for idle outcomes.
+	probe durability
+	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
+	hasCommitted bool
+	// rebinds is true from ReplaceChain until a commit has bound the store to the new chain.
+	rebinds   bool
+	lastError error
+	retryAt   clock.Instant
+	outcomes  outcomeQueue
 }
 
-func (f *Firer) queueOutcome(outcome record.Record) {
-	if len(f.storage.outcomes) < maxQueuedOutcomes {
-		f.storage.outcomes = append(f.storage.outcomes, outcome)
-	}
-}
-
-// submitStoreOperation starts the most urgent operation if the store is idle.
-func (f *Firer) submitStoreOperation() {
+// submitCommit starts the next operation of the commit lane, if that is idle.
+func (f *Firer) submitCommit() {
 	s := &f.storage
-	f.scheduleMaintenance()
-	if s.inFlight != nil || f.getInstant() < s.retryAt {
-		return
-	}
 	switch {
-	case !s.isHistoryLoaded:
+	case s.inFlight != nil || f.now.Elapsed < s.retryAt:
+		return
+	case f.cursor.state != cursorUnset && !f.history.isLoaded:
 		epoch := f.getEpoch()
 		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(epoch), FromEpoch: epoch, DefinitionsFromSlot: f.cursor.slot}
 		s.inFlight = &record.Operation{Kind: record.LoadHistory, History: request}
-	case f.write != nil && !f.write.isDurable:
-		undecided := slices.DeleteFunc(slices.Clone(f.write.records), func(r record.Record) bool { return !isUndecided(r) })
-		s.inFlight, s.committing = f.newCommit(undecided), f.write
-	case s.maintenanceAt != 0 && f.getInstant() >= s.maintenanceAt:
-		// Maintenance precedes the test of a failed disk, because pruning can be what frees a full one.
-		retainedSlotCount := duty.Slot(f.config.Retention / f.spec.SlotDuration)
-		pruneBefore := min(f.cursor.slot-min(retainedSlotCount, f.cursor.slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.getEpoch())))
-		s.inFlight, s.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: pruneBefore}, 0
-	case !s.isWritable || len(f.fences.unsaved) > 0:
-		s.inFlight = f.newCommit(nil)
-	case len(s.outcomes) > 0:
-		s.inFlight = &record.Operation{Kind: record.AppendOutcomes, Outcomes: slices.Clip(s.outcomes)}
+	case f.hasUndatedFence():
+		return
+	case f.cursor.state == cursorUnset:
+		// A first start records its list at once, so that the next start fences additions even if no upstream answers.
+		if !f.config.IsFirstStart || f.list.durability != unsaved {
+			return
+		}
+		s.inFlight = f.newCommit()
+	case slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.durability == unsaved }),
+		(s.probe == unsaved || f.hasUnsavedPromise()) && !f.isCommitImminent():
+		s.inFlight = f.newCommit()
 	}
-	f.effects.Store, s.submittedAt = s.inFlight, f.getInstant()
+	f.effects.Store, s.submittedAt = s.inFlight, f.now.Elapsed
 }
 
-func (f *Firer) newCommit(records []record.Record) *record.Operation {
-	commit := record.Commit{Chain: record.NewChainID(f.spec), Fences: slices.Clip(f.fences.unsaved), Records: records}
+// hasUnsavedPromise reports whether a fence, a lock or the list waits for a commit.
+func (f *Firer) hasUnsavedPromise() bool {
+	return f.list.durability == unsaved || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.durability == unsaved }) ||
+		slices.ContainsFunc(f.locks, func(l lock) bool { return l.durability == unsaved && f.canWriteLock(l.Epoch) })
+}
+
+// isCommitImminent reports whether a commit without records would probably still be in flight when duties need the
+// disk. Their commit then carries its content.
+func (f *Firer) isCommitImminent() bool {
+	horizon := min(2*f.storage.lastDuration, f.spec.SlotDuration/6)
+	for _, slot := range f.listSlots() {
+		for dutyType := range duty.TypeCount {
+			if delay := f.getCommitDelay(dutyType, slot); delay > 0 && delay < horizon && f.hasDuties(dutyType, slot) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// newCommit returns a commit of everything that is unsaved. No fence may be undated.
+func (f *Firer) newCommit() *record.Operation {
+	s := &f.storage
+	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit()}
+	if f.cursor.state != cursorUnset {
+		s.probe.startSaving()
+		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.rebinds, time.Duration(f.now.Counter)
+		if f.now.Confirmed {
+			commit.Earliest = f.now.Accepted.Earliest
+		}
+		for index := range f.locks {
+			if l := &f.locks[index]; f.canWriteLock(l.Epoch) && l.durability.startSaving() {
+				commit.Locks = append(commit.Locks, l.Lock)
+			}
+		}
+	}
+	if f.list.durability.startSaving() {
+		commit.List = f.list.id
+	}
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.durability.startSaving() {
+			commit.Fences = append(commit.Fences, fence.Fence)
+		}
+	}
+	for index := range f.pending {
+		if p := &f.pending[index]; p.durability.startSaving() {
+			commit.Records = append(commit.Records, p.Record)
+		}
+	}
 	return &record.Operation{Kind: record.CommitRecords, Commit: commit}
 }
 
-// scheduleMaintenance schedules one maintenance per slot, at the start of the longest gap between firing instants.
-func (f *Firer) scheduleMaintenance() {
-	s := &f.storage
-	if s.maintenanceAt == 0 && f.cursor.state == cursorInSlot && f.cursor.slot >= s.maintenanceSlot {
-		var delay time.Duration
-		for dutyType := range duty.TypeCount {
-			if f.isEnabled(dutyType, f.getEpoch()) {
-				delay = max(delay, min(f.getDueDelay(dutyType, f.cursor.slot), f.spec.SlotDuration))
-			}
-		}
-		jitter := time.Duration(f.config.Random.Float64() * float64(maintenanceDelay) / 2)
-		s.maintenanceAt, s.maintenanceSlot = f.getInstant().Add(delay+maintenanceDelay+jitter), f.cursor.slot+1
-	}
-}
-
-// CompleteOperation applies the result of the operation in flight.
+// CompleteOperation applies the result of Effects.Store.
 func (f *Firer) CompleteOperation(result record.Result) {
-	s := &f.storage
-	operation, write := s.inFlight, s.committing
-	s.inFlight, s.committing, s.hasBlockedWrite = nil, nil, false
-	switch {
-	case operation.Kind == record.LoadHistory:
-		f.applyHistory(result)
-	case result.Err != nil:
-		s.lastError, s.isWritable, s.retryAt = result.Err, false, f.getInstant().Add(idleRetryDelay)
-		if f.write != nil {
-			s.retryAt = f.getInstant().Add(writeRetryDelay)
+	s, err := &f.storage, result.Err
+	operation := s.inFlight
+	s.inFlight, s.hasBlockedWrite = nil, false
+	if operation.Kind == record.LoadHistory {
+		err = f.applyHistory(result)
+	} else {
+		f.completeCommit(&operation.Commit, err)
+	}
+	if s.lastError = err; err != nil {
+		s.probe, s.retryAt = unsaved, f.now.Elapsed.Add(idleRetryDelay)
+		if len(f.pending) > 0 {
+			s.retryAt = f.now.Elapsed.Add(writeRetryDelay)
 		}
-	case operation.Kind == record.CommitRecords:
-		s.lastError, s.isWritable = nil, true
-		f.fences.unsaved = slices.Delete(f.fences.unsaved, 0, len(operation.Commit.Fences))
-		if write != nil {
-			write.isDurable = true
-		}
-	case operation.Kind == record.AppendOutcomes:
-		s.outcomes = append([]record.Record(nil), s.outcomes[len(operation.Outcomes):]...)
 	}
 }
 
-// submitFinalOutcomes hands over the outcomes that are still queued at cancellation.
-func (f *Firer) submitFinalOutcomes() {
-	if len(f.storage.outcomes) > 0 {
-		f.effects.Store = &record.Operation{Kind: record.AppendOutcomes, Outcomes: f.storage.outcomes}
+func (f *Firer) completeCommit(commit *record.Commit, err error) {
+	s := &f.storage
+	s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
+	s.outcomes.finishCommit(err)
+	if s.probe.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
+		s.hasCommitted, s.rebinds = true, s.rebinds && !commit.Rebinds
+	}
+	f.list.durability.finishSaving(err)
+	for index := range f.fences {
+		f.fences[index].durability.finishSaving(err)
+	}
+	for index := range f.locks {
+		f.locks[index].durability.finishSaving(err)
+	}
+	for index := range f.pending {
+		if p := &f.pending[index]; p.durability.finishSaving(err) {
+			p.Header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
+		}
 	}
 }

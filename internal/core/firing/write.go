@@ -1,143 +1,265 @@
 package firing
 
 import (
+	"slices"
+	"time"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// pendingWrite holds the records that are on their way to the disk. While it exists the slot gets no other event,
-// so events are published in the order of their IDs.
-type pendingWrite struct {
-	records   []record.Record
-	startedAt clock.Instant
-	isDurable bool
-	// isRecovered is true if an earlier process created the records. It may have published them.
+const (
+	// voteWaitTimeout is how long a due duty waits after its root became pending, and voteWaitMargin is the end of its
+	// window in which it no longer waits.
+	voteWaitTimeout = time.Second
+	voteWaitMargin  = 100 * time.Millisecond
+	// firstProvisionalSequence starts the IDs of records that are saved ahead. No slot has that many events.
+	firstProvisionalSequence = 1 << 31
+)
+
+// pendingRecord is a record that has been reserved or recovered, and not published.
+type pendingRecord struct {
+	record.Record
+	durability durability
+	// isRecovered is true if an earlier process created the record. It may have published it.
 	isRecovered bool
+	// key is that of the batch whose exclusions the record has passed. It is zero in a recovered record.
+	key        batchKey
+	reservedAt clock.Instant
 }
 
 // isUndecided reports whether a record has no outcome yet.
-func isUndecided(r record.Record) bool {
+func isUndecided(r *record.Record) bool {
 	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
 }
 
-// startWrite reserves the identities of all duties that are due, for submitStoreOperation to commit in this step.
-func (f *Firer) startWrite() {
-	var fireable [duty.TypeCount]*record.Rows
+// canPublishNewEvent is false while a pending record has its final ID, because events are published in the order of
+// their IDs.
+func (f *Firer) canPublishNewEvent() bool {
+	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.isRecovered || !p.IsAhead })
+}
+
+// getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
+// or that of the fastest upstream, may be orphaned, and a record under it would reserve the identities for good.
+func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	pendingSince := f.schedule.GetDuties(dutyType, slot).PendingSince
+	if pendingSince == 0 {
+		return 0
+	}
+	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin)
+}
+
+// getFiringDelay returns the time until the duties of a type and slot can be published.
+func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot))
+}
+
+// getCommitDelay returns the time until the duties of a type and slot can be reserved.
+func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot))
+}
+
+// reportDueExclusions publishes the excluded duties that are due as missed.
+func (f *Firer) reportDueExclusions() {
 	for dutyType := range duty.TypeCount {
-		if !f.hasDuties(dutyType, f.cursor.slot) || f.getDueDelay(dutyType, f.cursor.slot) > 0 ||
-			f.getBatch(dutyType, f.cursor.slot).isEmpty() || f.awaitsVote(dutyType) {
-			continue
+		if slot := f.cursor.slot; f.hasDuties(dutyType, slot) && f.getFiringDelay(dutyType, slot) <= 0 {
+			f.reportExcluded(dutyType, f.getBatch(dutyType, slot))
 		}
-		if f.write != nil || f.storage.inFlight != nil {
-			f.storage.hasBlockedWrite = true
-			return
-		}
-		fireable[dutyType] = f.takeBatch(dutyType, true)
-	}
-	var records []record.Record
-	for dutyType, rows := range fireable {
-		if rows != nil {
-			records = append(records, record.Record{Header: f.newDutyHeader(duty.Type(dutyType), duty.Unconfirmed), Rows: rows})
-		}
-	}
-	if records != nil {
-		f.write, f.storage.retryAt = &pendingWrite{records: records, startedAt: f.getInstant()}, 0
 	}
 }
 
-// awaitsVote holds due duties back while their root is pending. The fastest upstream may be on a minority fork, and
-// a record under its root would reserve the identities.
-func (f *Firer) awaitsVote(dutyType duty.Type) bool {
-	return f.schedule.GetDuties(dutyType, f.cursor.slot).PendingSince != 0
+// reserveRecords reserves the identities of the duties whose commit is due, for submitCommit to write in this step.
+// It reserves nothing while the disk is busy, so that the duties of a stall are missed but not voided.
+func (f *Firer) reserveRecords() {
+	isAhead := f.config.CommitLead > 0
+	canReserve := f.storage.inFlight == nil && (isAhead || f.canPublishNewEvent())
+	for _, slot := range f.listSlots() {
+		for dutyType := range duty.TypeCount {
+			if f.getDueDelay(dutyType, slot) > f.config.CommitLead || !f.hasDuties(dutyType, slot) || f.getVoteDelay(dutyType, slot) > 0 {
+				continue
+			}
+			switch b := f.getBatch(dutyType, slot); {
+			case b.parts[notExcluded] == nil, !isAhead && slot != f.cursor.slot:
+			case !canReserve:
+				f.storage.hasBlockedWrite = true
+			default:
+				f.reserveRecord(dutyType, b, isAhead)
+			}
+		}
+	}
 }
 
-// takeBatch enters the batch of the cursor's slot in the identity index, reports its excluded duties as missed, and returns
-// the others. They are reserved if willWrite is true.
-func (f *Firer) takeBatch(dutyType duty.Type, willWrite bool) *record.Rows {
-	b := f.getBatch(dutyType, f.cursor.slot)
-	for _, rows := range [...]*record.Rows{b.fireable, b.fenced, b.reserved} {
-		if rows != nil {
-			f.identities.addEntry(dutyType, identityEntry{f.cursor.slot, rows.Validators, willWrite && rows == b.fireable, b.key.set})
-		}
+func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
+	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.takeRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
+	r.Header.Status = duty.Unconfirmed
+	if isAhead {
+		f.cursor.provisionalCount++
+		r.Header.ID.Sequence = firstProvisionalSequence | f.cursor.provisionalCount
+	} else {
+		r.Header.ID = f.takeEventID()
 	}
-	if b.fenced != nil {
-		f.publishMissed(dutyType, duty.ReasonHistoryUnknown, b.fenced)
-	}
-	if b.reserved != nil {
-		f.publishMissed(dutyType, duty.ReasonAlreadyFired, b.reserved)
-	}
-	fireable := b.fireable
-	*b = batch{key: b.key}
-	b.key.identityVersion = f.identities.versions[dutyType]
-	return fireable
+	f.pending, f.storage.retryAt = append(f.pending, pendingRecord{Record: r, key: b.key, reservedAt: f.now.Elapsed}), 0
 }
 
-// publishWrite decides and publishes the durable records. The caller has checked that the deadline has not passed.
-func (f *Firer) publishWrite() {
-	write := f.write
-	if write == nil || !write.isDurable || (write.isRecovered && !f.canDecideRecovered(write)) {
-		return
+// canDecide reports whether a pending record of the cursor's slot can be published now.
+func (f *Firer) canDecide(p *pendingRecord) bool {
+	header := &p.Header
+	switch {
+	case !isUndecided(&p.Record):
+		return true
+	case p.durability != saved:
+		return false
+	case p.isRecovered:
+		registry := f.schedule.GetRegistry()
+		awaitsLookup := registry.IsLookupPending() && len(registry.GetIndices()) == 0
+		if awaitsLookup || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown {
+			return false
+		}
 	}
-	f.finishWrite(func(r *record.Record) duty.Reason {
-		header := &r.Header
-		if f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
-			return duty.ReasonReorg
+	return !p.isRecovered && !p.IsAhead || f.getFiringDelay(header.Type, header.Slot) <= 0
+}
+
+// publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
+func (f *Firer) publishRecords() {
+	var voided []record.Record
+	isInOrder := true
+	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool {
+		if p.Header.Slot != f.cursor.slot || !isInOrder {
+			return false
 		}
-		if write.isRecovered && !f.canRefire(r) {
-			return duty.ReasonHistoryUnknown
+		if !f.canDecide(&p) {
+			isInOrder = p.IsAhead && !p.isRecovered
+			return false
 		}
+		voided = append(voided, f.decideRecord(&p)...)
+		return true
+	})
+	for _, r := range voided {
+		r.Header.ID = f.takeEventID()
+		f.publishOutcome(r, r.Rows)
+	}
+}
+
+// decideRecord publishes p. If only some of its duties can fire, it returns voided records of the others, without IDs.
+func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
+	header := &p.Header
+	if !isUndecided(&p.Record) || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
+		f.voidRecord(p, duty.ReasonReorg)
+		return nil
+	}
+	parts := f.recheckRows(p)
+	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
+	if p.isRecovered && parts[notExcluded] != p.Rows {
+		f.voidRecord(p, duty.ReasonHistoryUnknown) // Its ID may have been delivered with all rows.
+		return nil
+	}
+	var outcomeRows *record.Rows
+	if parts[firstPart] != p.Rows {
+		p.Rows, outcomeRows = parts[firstPart], parts[firstPart]
+	}
+	f.stampOutcome(p)
+	for part := firstPart + 1; part < len(parts); part++ {
+		if parts[part] != nil {
+			voided = append(voided, record.Record{Header: newVoidHeader(*header, exclusionReasons[part]), Rows: parts[part]})
+		}
+	}
+	if exclusion(firstPart) != notExcluded {
+		*header = newVoidHeader(*header, exclusionReasons[firstPart])
+	} else {
 		header.Status, header.FiredAt, header.Verified = duty.Fired, f.now.Wall, f.schedule.GetDuties(header.Type, header.Slot).IsVerified
 		header.Late = header.Late || f.getDueDelay(header.Type, header.Slot) < -duty.LateThreshold
-		return ""
+	}
+	f.publishOutcome(p.Record, outcomeRows)
+	return voided
+}
+
+// recheckRows applies the removals, fences and locks that have appeared since p was reserved.
+func (f *Firer) recheckRows(p *pendingRecord) partition {
+	exclusions, registry := exclusionList{rows: p.Rows}, f.schedule.GetRegistry()
+	if p.key.registry != registry || p.key.barVersion != f.barVersion {
+		f.markBarred(p.Header.Type, p.Header.Slot, p.key.set, &exclusions)
+		for rowIndex, index := range p.Rows.Validators {
+			if _, isListed := registry.FindIndex(duty.Validator{Index: index}); !isListed {
+				exclusions.markRow(rowIndex, excludedAsRemoved)
+			}
+		}
+	}
+	return exclusions.partitionRows()
+}
+
+// voidRecords voids the pending records up to lastSlot. Their identities stay reserved, since they may become durable.
+func (f *Firer) voidRecords(lastSlot duty.Slot, reason duty.Reason) {
+	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool {
+		if p.Header.Slot <= lastSlot {
+			f.voidRecord(&p, reason)
+		}
+		return p.Header.Slot <= lastSlot
 	})
 }
 
-// abandonWrite voids the pending records, if any. Their identities stay reserved, since they may become durable.
-func (f *Firer) abandonWrite(reason duty.Reason) {
-	if f.write != nil {
-		f.finishWrite(func(*record.Record) duty.Reason { return reason })
+// voidRecord publishes p without firing it. A recovered record stays unconfirmed, or keeps its stored outcome.
+func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
+	if !isUndecided(&p.Record) {
+		f.effects.Publish = append(f.effects.Publish, p.Record)
+		return
+	}
+	var outcomeRows *record.Rows
+	f.stampOutcome(p)
+	if p.Header.Reason = reason; !p.isRecovered {
+		if p.Header = newVoidHeader(p.Header, reason); p.durability != saved {
+			outcomeRows = p.Rows.StripDefinitions()
+		}
+	}
+	f.publishOutcome(p.Record, outcomeRows)
+}
+
+func newVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
+	header.Status, header.Reason, header.Voided = duty.Missed, reason, true
+	return header
+}
+
+// isOpen reports whether slot's event is the last slot event that was published.
+func (f *Firer) isOpen(slot duty.Slot) bool {
+	return f.cursor.state == cursorInSlot && slot == f.cursor.slot
+}
+
+// stampOutcome sets the times of the decision, and the final ID of a record that was saved ahead. That keeps its
+// provisional ID if the process stops before its slot.
+func (f *Firer) stampOutcome(p *pendingRecord) {
+	header := &p.Header
+	if p.durability != saved {
+		header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
+	}
+	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
+	if p.IsAhead && !p.isRecovered && f.isOpen(header.Slot) {
+		p.IsAhead, p.SavedAs, header.ID = false, header.ID, f.takeEventID()
+		header.DueAt = f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
 	}
 }
 
-// finishWrite publishes the pending records. decide either marks a record fired, or returns why it is void.
-func (f *Firer) finishWrite(decide func(*record.Record) duty.Reason) {
-	write := f.write
-	f.write = nil
-	for index := range write.records {
-		r := &write.records[index]
-		if isUndecided(*r) {
-			header := &r.Header
-			header.Reason = decide(r)
-			if header.Reason != "" && !write.isRecovered {
-				header.Status, header.Voided = duty.Missed, true
-			}
-			header.SyncDuration = f.getInstant().Sub(write.startedAt)
-			header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
-			outcome := record.Record{Header: *header}
-			if !write.isDurable && !write.isRecovered {
-				outcome.Rows = r.Rows.StripDefinitions()
-			}
-			f.queueOutcome(outcome)
-		}
-		f.effects.Publish = append(f.effects.Publish, *r)
+// publishOutcome publishes r and stores its outcome. Nil outcomeRows keep the rows that were committed.
+func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
+	if f.isOpen(r.Header.Slot) {
+		f.effects.Publish = append(f.effects.Publish, r)
 	}
+	r.Rows = outcomeRows
+	f.storage.outcomes.addOutcome(r)
 }
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
-	missed := record.Record{Header: f.newDutyHeader(dutyType, duty.Missed), Rows: rows.StripDefinitions()}
-	missed.Header.Reason, missed.Header.Late = reason, false
-	f.effects.Publish = append(f.effects.Publish, missed)
-	f.queueOutcome(missed)
+	missed := record.Record{Header: f.newDutyHeader(dutyType, f.cursor.slot), Rows: rows.StripDefinitions()}
+	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.takeEventID(), duty.Missed, reason, false
+	f.publishOutcome(missed, missed.Rows)
 }
 
-func (f *Firer) newDutyHeader(dutyType duty.Type, status duty.Status) duty.Event {
-	f.cursor.sequence++
-	header, dueDelay := f.newHeader(duty.DutyEvent), f.getDueDelay(dutyType, f.cursor.slot)
-	header.Type, header.Status, header.DueAt = dutyType, status, f.now.Wall.Add(dueDelay)
+// newDutyHeader returns a header without a status and a sequence number.
+func (f *Firer) newDutyHeader(dutyType duty.Type, slot duty.Slot) duty.Event {
+	header, dueDelay := f.newHeader(duty.DutyEvent, slot), f.getDueDelay(dutyType, slot)
+	header.Type, header.DueAt = dutyType, f.now.Wall.Add(dueDelay)
 	header.ClockEarliest, header.ClockLatest = f.now.Earliest, f.now.Latest
-	if duties := f.schedule.GetDuties(dutyType, f.cursor.slot); duties.Set != nil {
-		header.DependentRoot, header.Late = duties.Set.DependentRoot, duties.UsableSince > f.getInstant().Add(dueDelay)
+	if duties := f.schedule.GetDuties(dutyType, slot); duties.Set != nil {
+		header.DependentRoot, header.Late = duties.Set.DependentRoot, duties.UsableSince > f.now.Elapsed.Add(dueDelay)
 	}
 	return header
 }

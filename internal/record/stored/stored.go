@@ -102,6 +102,8 @@ type LoadedLock struct {
 type Marker struct {
 	// IsOfThisBoot is false if the marker is missing, empty, torn or from another boot.
 	IsOfThisBoot bool
+	// IsEmptied is true if an earlier process stopped before it had stored a change of its list.
+	IsEmptied bool
 	// Uptime is the host's uptime at the refresh.
 	Uptime time.Duration
 	// ModifiedAt is set instead of Uptime if release 0.1.0 wrote the marker. It is the file's modification time.

@@ -175,6 +175,7 @@ func (o *operator) newActorConfig() actor.Config {
 	for index := range o.plan.Scenario.TimeServers {
 		machine.TimeSourceNames = append(machine.TimeSourceNames, fmt.Sprint("ntp://time-server-", index))
 	}
+	machine.Firing.CommitLead = daemon.CommitLead
 	if daemon.KnowsNetwork {
 		machine.Network.GenesisValidatorsRoot = o.chain.GetSpec().GenesisValidatorsRoot
 	}

@@ -1,0 +1,251 @@
+package actor
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+// Each test is the shortest trace to a second attestation if one rule of the fence or the lock is changed.
+// test/mutation plants each change and requires that its test fails.
+
+// runTrace requires exactly one attestation of testValidator: a trace that fires none has tested nothing.
+func runTrace(t *testing.T, trace func(*host)) {
+	t.Helper()
+	h := newHost(t)
+	h.script.attesterSlot = 1
+	trace(h)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+// startAt starts a process with a clock that is as slow as it may be, which gives the shortest fence.
+func (h *host) startAt(ticks int) {
+	h.advanceTo(convertTicks(ticks))
+	h.startProcess(-1)
+}
+
+// attestAfterRestore restores backup, and offers the attestation in slot 1.
+func (h *host) attestAfterRestore(backup memfs.Snapshot) {
+	h.restoreBackup(backup)
+	h.startProcess(-1)
+	h.attestInSecondSlot()
+}
+
+func (h *host) attestInSecondSlot() {
+	h.script.attesterSlot = 1
+	h.advanceTo(convertTicks(5))
+	h.offerAttestation(1)
+}
+
+func (h *host) restartProcess() {
+	h.killProcess()
+	h.startProcess(-1)
+}
+
+func hasLockEntry(isConfirmed bool) func(*record.Commit) bool {
+	return func(commit *record.Commit) bool {
+		return len(commit.Locks) > 0 && commit.Locks[0].IsConfirmed == isConfirmed
+	}
+}
+
+// runEarlyLockTrace offers a lock before the epoch. A successor on a wiped disk is then not fenced for the epoch.
+func runEarlyLockTrace(t *testing.T, startTicks, clockErrorTicks int) {
+	runTrace(t, func(h *host) {
+		h.startAt(startTicks)
+		h.offerLock(1, clockErrorTicks)
+		backup := h.takeBackup()
+		h.restoreBackup(nil)
+		h.startProcess(-1)
+		h.advanceTo(convertTicks(1))
+		h.offerAttestation(0)
+		h.attestAfterRestore(backup)
+	})
+}
+
+func TestLockIsNotWrittenInThePreviousEpoch(t *testing.T) { runEarlyLockTrace(t, -3, -1) }
+
+func TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch(t *testing.T) { runEarlyLockTrace(t, -1, +1) }
+
+func TestLockDoesNotLiftAStoredFence(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		h.offerAttestation(0)
+		h.restoreBackup(nil)
+		h.startProcess(-1)
+		h.offerLock(1, +1)
+		h.rebootHost()
+		h.startProcess(-1)
+		h.attestInSecondSlot()
+	})
+}
+
+func TestLockIsNotConfirmedOutsideItsEpoch(t *testing.T) {
+	for _, isCorrectedByReboot := range []bool{false, true} {
+		runTrace(t, func(h *host) {
+			h.startAt(0)
+			backup := h.loseCommit(hasLockEntry(false), func() { h.offerLock(0, +1) })
+			h.spec.Offsets[duty.Attester] = tick
+			h.startProcess(-1)
+			h.offerAttestation(0)
+			h.rebootHost()
+			h.restoreBackup(backup)
+			h.spec.Offsets[duty.Attester], h.clockError = 2*tick, slowClockError
+			h.startProcess(0)
+			if isCorrectedByReboot {
+				h.rebootHost()
+				h.clockError = 0
+				h.startProcess(-1)
+			}
+			h.setClockError(-1)
+			h.advanceTo(convertTicks(1))
+			h.offerAttestation(0)
+		})
+	}
+}
+
+func TestLockBindsAProcessWithACompleteHistory(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		h.offerLock(1, 0)
+		backup := h.takeBackup()
+		h.restartProcess()
+		h.offerAttestation(0)
+		h.attestAfterRestore(backup)
+	})
+}
+
+func TestLockBindsTheOffset(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(0)
+		h.offerLock(0, +1)
+		backup := h.takeBackup()
+		h.spec.Offsets[duty.Attester] = tick
+		h.restartProcess()
+		h.offerAttestation(0)
+		h.restoreBackup(backup)
+		h.spec.Offsets[duty.Attester] = 2 * tick
+		h.startProcess(-1)
+		h.advanceTo(convertTicks(1))
+		h.offerAttestation(0)
+	})
+}
+
+func runLostLockEntryTrace(t *testing.T, isConfirmed bool) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		backup := h.loseCommit(hasLockEntry(isConfirmed), func() { h.offerLock(1, 0) })
+		h.startProcess(-1)
+		h.offerAttestation(0)
+		h.attestAfterRestore(backup)
+	})
+}
+
+func TestUnconfirmedLockDoesNotLiftTheFence(t *testing.T) { runLostLockEntryTrace(t, false) }
+
+func TestUnconfirmedLockBinds(t *testing.T) { runLostLockEntryTrace(t, true) }
+
+// The fence reaches 2 × max-drift past the slow clock of the start, which is exactly as far as the fast clock was.
+func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		h.offerLock(0, 0)
+		backup := h.takeBackup()
+		h.restartProcess()
+		h.offerAttestation(0)
+		h.restoreBackup(backup)
+		h.startProcess(-1)
+		h.offerAttestation(0)
+	})
+}
+
+func TestFenceIsDatedAgainByACorrectedClock(t *testing.T) {
+	for _, isCorrectedAcrossARestart := range []bool{false, true} {
+		runTrace(t, func(h *host) {
+			h.startAt(1)
+			h.offerAttestation(0)
+			h.rebootHost()
+			h.restoreBackup(nil)
+			h.clockError = slowClockError
+			h.startProcess(0)
+			if isCorrectedAcrossARestart {
+				h.killProcess()
+				h.setClockError(-1)
+				h.startProcess(-1)
+			}
+			h.offerAttestation(0)
+			h.attestInSecondSlot()
+		})
+	}
+}
+
+func TestRemovalIsRecordedBeforeTheReloadReturns(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startProcess(-1)
+		h.isHeld[StateQueue] = true
+		h.reloadValidators(otherValidator)
+		h.advanceTo(convertTicks(1))
+		h.killProcess()
+		h.attestOnPeer()
+		h.reloadValidators(testValidator, otherValidator)
+		h.startProcess(-1)
+		h.offerAttestation(0)
+	})
+}
+
+func TestAdditionIsStoredWithItsFence(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.reloadValidators(otherValidator)
+		h.startProcess(-1)
+		h.advanceTo(convertTicks(1))
+		h.attestOnPeer()
+		h.reloadValidators(testValidator, otherValidator)
+		h.restartProcess()
+		h.offerAttestation(0)
+	})
+}
+
+// The set was fetched before the removal in the real machine, so it still names the validator.
+func TestLockWaitsUntilARemovalIsStored(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startProcess(-1)
+		h.script.keepsSets, h.isHeld[StateQueue] = true, true
+		h.reloadValidators(otherValidator)
+		h.advanceTo(convertTicks(1))
+		h.offerLock(1, 0)
+		h.rebootHost()
+		h.attestOnPeer()
+		h.reloadValidators(testValidator, otherValidator)
+		h.startProcess(-1)
+		h.attestInSecondSlot()
+	})
+}
+
+func (h *host) attestOnPeer() { h.addAttestation(testValidator, duty.EventID{Incarnation: 1}) }
+
+func TestMarkerIsWrittenBeforeAFiringIsPublished(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		backup := h.takeBackup()
+		h.killsAtFiring = true
+		h.offerAttestation(0)
+		h.restoreBackup(backup)
+		h.startProcess(-1)
+		h.offerAttestation(0)
+	})
+}
+
+// The runtime directory is on a disk, which loses the marker's last write with the power.
+func TestMarkerOfAnEarlierBootDoesNotCount(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(1)
+		backup, marker := h.takeBackup(), h.fileSystem.TakeSnapshot(runtimeDirectory)
+		h.offerAttestation(0)
+		h.rebootHost()
+		h.fileSystem.RestoreSnapshot(runtimeDirectory, marker)
+		h.restoreBackup(backup)
+		h.startProcess(-1)
+		h.offerAttestation(0)
+	})
+}

@@ -1,0 +1,142 @@
+package actor
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store"
+)
+
+// downtimeReport reports the stored duties between the last commit and this process's first slot as missed. It is
+// immutable once it has begun. Its records follow from it and from the store, so a subscriber that resumes gets them
+// at once, and the first firing waits neither for them to be built nor for them to be written.
+type downtimeReport struct {
+	spec     *duty.ChainSpec
+	registry *dutyset.Registry
+	sets     []stored.Set
+	reason   duty.Reason
+	// firstSlot and endSlot are inclusive and exclusive.
+	firstSlot, endSlot duty.Slot
+	incarnation        uint64
+	maxDrift           time.Duration
+}
+
+// newDowntimeReport returns nil if the store has no duty sets.
+func newDowntimeReport(start *stored.Start) *downtimeReport {
+	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
+	if start.Spec == nil || start.List.Registry == nil || start.LastEarliest.IsZero() || len(sets) == 0 {
+		return nil
+	}
+	r := &downtimeReport{registry: start.List.Registry, sets: sets, reason: duty.ReasonDowntime, firstSlot: start.Spec.SlotAt(start.LastEarliest)}
+	if start.HistoryLoss != "" {
+		r.reason = duty.ReasonHistoryUnknown
+	}
+	firstEpoch := duty.FarFutureEpoch
+	for _, set := range sets {
+		firstEpoch, r.endSlot = min(firstEpoch, set.Epoch), max(r.endSlot, start.Spec.FirstSlot(set.Epoch+1))
+	}
+	r.firstSlot = max(r.firstSlot, start.Spec.FirstSlot(firstEpoch))
+	return r
+}
+
+// listMissed returns a record for each type with duties in slot that recorded lacks.
+func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (missed []record.Record) {
+	if slot < r.firstSlot || slot >= r.endSlot {
+		return nil
+	}
+	epoch, slotEnd := r.spec.EpochOf(slot), r.spec.SlotStart(slot+1)
+	for dutyType := range duty.TypeCount {
+		set := r.findSet(dutyType, slot)
+		isRecorded := slices.ContainsFunc(recorded, func(other record.Record) bool { return other.Header.Type == dutyType })
+		if set == nil || isRecorded || !dutytable.ExistsInSlot(r.spec, dutyType, slot) || !dutytable.HasWindow(r.spec, dutyType, epoch, r.maxDrift) {
+			continue
+		}
+		if rows := set.GetView(r.registry, slot).BuildRows(r.registry); rows != nil {
+			missed = append(missed, record.Record{Rows: rows.StripDefinitions(), Header: duty.Event{
+				ID:   duty.EventID{Slot: slot, Incarnation: r.incarnation, Sequence: 1 + uint32(dutyType)},
+				Kind: duty.DutyEvent, Slot: slot, Epoch: epoch, Type: dutyType, Status: duty.Missed, Reason: r.reason, DependentRoot: set.DependentRoot,
+				SlotStart: r.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: slotEnd.Add(-r.maxDrift), DueAt: r.spec.SlotStart(slot).Add(r.spec.Offset(dutyType, epoch)),
+			}})
+		}
+	}
+	return missed
+}
+
+func (r *downtimeReport) findSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
+	endpoint := dutytable.GetEndpoint(dutyType)
+	for _, set := range r.sets {
+		if set.Endpoint == endpoint && set.Epoch == dutytable.GetSetEpoch(r.spec, endpoint, slot) {
+			return set.Duties
+		}
+	}
+	return nil
+}
+
+// archive is the store, with the records of the downtime that it does not have yet.
+type archive struct {
+	store *store.Store
+	// downtime is nil once the store has all of its records.
+	downtime atomic.Pointer[downtimeReport]
+}
+
+func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
+	report := a.downtime.Load() // It must be loaded first: the store can get the records after it has been read.
+	records, err := a.store.ReadSlot(slot)
+	if report != nil && err == nil {
+		records = append(records, report.listMissed(slot, records)...)
+	}
+	return records, err
+}
+
+// beginDowntimeReport must precede the publication of firstEvent, which is the process's first slot event.
+func (a *Actor) beginDowntimeReport(firstEvent duty.EventID) {
+	report := a.downtime
+	a.downtime = nil
+	report.spec, report.maxDrift, report.incarnation = a.GetSnapshot().Spec, a.config.Machine.MaxDrift, firstEvent.Incarnation
+	if report.endSlot = min(report.endSlot, firstEvent.Slot); report.firstSlot < report.endSlot {
+		a.archive.downtime.Store(report)
+		a.downtimeWriter.slot = report.firstSlot
+	}
+}
+
+// downtimeWriter stores the downtime's records one slot per task, so that no commit has to carry many of them.
+type downtimeWriter struct {
+	slot      duty.Slot
+	isWriting bool
+	errorLog  errorLog
+}
+
+func (a *Actor) saveDowntime() {
+	report, w := a.archive.downtime.Load(), &a.downtimeWriter
+	if report == nil || w.isWriting {
+		return
+	}
+	slot := w.slot
+	w.isWriting = true
+	a.runTask(StateQueue, func() continuation {
+		recorded, err := a.store.ReadSlot(slot)
+		var missed []record.Record
+		if err == nil { // After a failed read it is unknown which duties fired.
+			missed = report.listMissed(slot, recorded)
+			err = a.store.AppendOutcomes(missed)
+		}
+		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed", err)
+		if len(missed) > 0 && a.config.ObserveDowntime != nil {
+			a.config.ObserveDowntime(missed)
+		}
+		return func() error {
+			if w.slot, w.isWriting = slot+1, false; w.slot < report.endSlot {
+				a.saveDowntime()
+			} else {
+				a.archive.downtime.Store(nil)
+			}
+			return nil
+		}
+	})
+}

@@ -1,0 +1,153 @@
+package actor
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// script is what the upstreams and the clock check of a real machine would conclude.
+type script struct {
+	// attesterSlot is the slot of the epoch in which every validator attests, counted from the epoch's start.
+	attesterSlot int
+	// proposer proposes in every slot of the epoch. Validator 0 is never listed.
+	proposer duty.ValidatorIndex
+	// keepsSets leaves the sets as they are when the list changes.
+	keepsSets    bool
+	isJustified  bool
+	isIncomplete bool
+	pendingSince clock.Instant
+}
+
+// scriptedMachine runs the real firing logic on a script. The root of its sets changes with script.attesterSlot.
+type scriptedMachine struct {
+	*host
+	firer    *firing.Firer
+	spec     duty.ChainSpec
+	registry *dutyset.Registry
+	// sets was built from builtFrom and builtRegistry.
+	sets          []stored.Set
+	builtFrom     script
+	builtRegistry *dutyset.Registry
+	version       uint64
+}
+
+func newScriptedMachine(h *host, config core.Config) machine {
+	m := &scriptedMachine{host: h, spec: h.spec, registry: config.Registry}
+	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = maxDrift, time.Hour, rand.New(rand.NewPCG(h.random.Uint64(), 0))
+	m.firer = firing.New(config.Firing, m)
+	return m
+}
+
+func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
+	effects := &core.Effects{Reading: m.readClock()}
+	m.firer.BeginStep(effects.Reading)
+	switch input := input.(type) {
+	case record.Result:
+		m.firer.CompleteOperation(input)
+	case firing.Input:
+		m.firer.Apply(input)
+	case core.ReplaceValidators:
+		m.registry = lookUpValidators(input.Registry)
+		m.firer.ChangeList(input.Change)
+	case core.Cancel:
+		m.firer.Cancel()
+		effects.Effects = m.firer.GetEffects()
+		return effects
+	}
+	if m.builtRegistry != m.registry || m.builtFrom.attesterSlot != m.script.attesterSlot || m.builtFrom.proposer != m.script.proposer {
+		if !m.script.keepsSets || m.sets == nil {
+			m.buildSets()
+		}
+		m.builtFrom, m.builtRegistry = m.script, m.registry
+		m.version++
+		effects.State, effects.Snapshot = &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: m.sets}, core.NewSnapshot(m.registry)
+		effects.Snapshot.Spec, effects.Snapshot.Version = &m.spec, m.version
+	}
+	m.firer.StartCursor()
+	m.firer.Advance()
+	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
+	return effects
+}
+
+func getPublicKey(index duty.ValidatorIndex) duty.PublicKey {
+	return duty.PublicKey{1, byte(index), byte(index >> 8), byte(index >> 16)}
+}
+
+func lookUpValidators(registry *dutyset.Registry) *dutyset.Registry {
+	var rows []dutyset.LookupRow
+	for validator := range registry.GetLookupIDs(nil) {
+		rows = append(rows, dutyset.LookupRow{Index: validator.Index, PublicKey: getPublicKey(validator.Index), ExitEpoch: duty.FarFutureEpoch})
+	}
+	if rows == nil {
+		return registry
+	}
+	return dutysettest.ApplyLookup(registry, rows)
+}
+
+func (m *scriptedMachine) getRoot() duty.Root { return duty.Root{1, byte(m.script.attesterSlot)} }
+
+func (m *scriptedMachine) buildSets() {
+	m.sets = nil
+	for _, endpoint := range [...]dutyset.Endpoint{dutyset.AttesterEndpoint, dutyset.ProposerEndpoint} {
+		builder := dutyset.NewBuilder(&m.spec, m.registry, endpoint, m.epoch)
+		addDuty := func(index duty.ValidatorIndex, slotIndex int) {
+			require.NoError(m.t, builder.AddDuty(&duty.Definition{
+				PublicKey: getPublicKey(index), ValidatorIndex: index, Slot: m.getSlot(slotIndex), CommitteeLength: 1, CommitteesAtSlot: 1,
+			}))
+		}
+		if endpoint == dutyset.AttesterEndpoint {
+			for _, index := range m.registry.GetIndices() {
+				addDuty(index, m.script.attesterSlot)
+			}
+		} else {
+			for slotIndex := range slotsPerEpoch {
+				addDuty(m.script.proposer, slotIndex)
+			}
+		}
+		set, err := builder.BuildSet(m.getRoot())
+		require.NoError(m.t, err)
+		m.sets = append(m.sets, stored.Set{Endpoint: endpoint, Epoch: m.epoch, Root: m.getRoot(), IsFinal: true, Duties: set})
+	}
+}
+
+func (m *scriptedMachine) GetStatus() (status duty.NodeStatus) {
+	status.Store, status.NotReadyReasons = m.firer.GetStatus()
+	status.Ready = len(status.NotReadyReasons) == 0
+	return status
+}
+
+func (m *scriptedMachine) CheckInvariants() error { return m.firer.CheckInvariants() }
+
+func (m *scriptedMachine) GetSpec() *duty.ChainSpec { return &m.spec }
+
+func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
+
+func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.script.isJustified }
+
+func (m *scriptedMachine) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
+	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.pendingSince == 0, PendingSince: m.script.pendingSince}
+	for _, set := range m.sets {
+		if set.Endpoint == dutytable.GetEndpoint(dutyType) && set.Epoch == m.spec.EpochOf(slot) {
+			duties.Set = set.Duties
+		}
+	}
+	return duties
+}
+
+func (m *scriptedMachine) GetRootState(_ duty.Type, _ duty.Slot, root duty.Root) firing.RootState {
+	if root == m.getRoot() {
+		return firing.RootInUse
+	}
+	return firing.RootReplaced
+}

@@ -1,0 +1,285 @@
+package actor
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+func enableProposals(h *host) { h.script.proposer = testValidator }
+
+// runUntil runs a process with an exact clock until target.
+func (h *host) runUntil(target time.Duration) {
+	if h.actor == nil {
+		h.startProcess(0)
+	}
+	h.advanceTo(target)
+}
+
+func (h *host) assertNotReadyReason(expectedPrefix string) {
+	h.t.Helper()
+	if reasons := strings.Join(h.actor.GetStatus().NotReadyReasons, "\n"); !strings.HasPrefix(reasons, expectedPrefix) || (reasons == "") != (expectedPrefix == "") {
+		h.t.Fatalf("the not-ready reasons are %q, expected the prefix %q", reasons, expectedPrefix)
+	}
+}
+
+func TestRebootCostsNoAttestationOnceTheEpochIsLocked(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 4
+	h.runUntil(slotDuration)
+	if status := h.actor.GetStatus().Store; !strings.Contains(status.RebootCost, "justified") || !status.RebootSafeUntil.IsZero() {
+		t.Fatalf("before the lock, RebootCost is %q and RebootSafeUntil is %s", status.RebootCost, status.RebootSafeUntil)
+	}
+	h.offerLock(4, 0)
+	expected := h.spec.SlotStart(h.getSlot(slotsPerEpoch)).Add(-maxDrift)
+	if status := h.actor.GetStatus().Store; status.RebootCost != "" || !status.RebootSafeUntil.Equal(expected) {
+		t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected none and %s", status.RebootCost, status.RebootSafeUntil, expected)
+	}
+	for slotIndex := range 2 { // The second start has the first one's stored exemption.
+		h.rebootHost()
+		h.runUntil(time.Duration(slotIndex+2) * slotDuration)
+		h.assertNotReadyReason("")
+	}
+	h.restartProcess()
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "4 fired [1 2]")
+}
+
+func TestRebootWithoutALockCostsTheEpoch(t *testing.T) {
+	for name, spoil := range map[string]func(*host){
+		"not justified":  func(h *host) { h.script.isJustified = false },
+		"incomplete set": func(h *host) { h.script.isIncomplete = true },
+		"unverified set": func(h *host) { h.script.pendingSince = 1 },
+		"unsaved set":    func(h *host) { h.isHeld[StateQueue], h.script.attesterSlot = true, 4 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.script.attesterSlot = 3
+			h.runUntil(-tick)
+			h.script.isJustified = true
+			spoil(h)
+			h.runUntil(slotDuration)
+			h.rebootHost()
+			h.script, h.published = script{attesterSlot: 4}, nil
+			h.runUntil(6 * slotDuration)
+			h.assertNotReadyReason("history_unknown")
+			h.assertEvents(duty.Attester, "4 missed history_unknown [1 2]")
+		})
+	}
+}
+
+func TestAttestationThatMovesAfterTheLockIsMissed(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 3
+	h.runUntil(slotDuration)
+	h.offerLock(3, 0)
+	h.script.attesterSlot = 2
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "2 missed epoch_locked [1 2]")
+}
+
+func TestChangedOffsetUnderALockIsReported(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.offerLock(3, 0)
+	h.spec.Offsets[duty.Attester] = tick
+	h.restartProcess()
+	h.assertNotReadyReason("epoch_locked")
+}
+
+func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
+	for downtime, expected := range map[time.Duration]string{slotDuration: "3 fired [1]", 2*slotDuration + tick: "3 missed history_unknown [1]"} {
+		h := newHost(t, enableProposals)
+		h.script.attesterSlot = 5
+		h.runUntil(3*slotDuration + tick - downtime)
+		h.killProcess()
+		h.advanceTo(3*slotDuration + tick)
+		h.published = nil
+		h.runUntil(6 * slotDuration)
+		h.assertEvents(duty.Proposer, expected, "4 fired [1]", "5 fired [1]")
+		h.assertEvents(duty.Attester, "5 fired [1 2]")
+	}
+}
+
+func TestIdleProcessKeepsItsMarkerFresh(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 5
+	h.runUntil(5*slotDuration + tick)
+	h.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+	h.runUntil(5*slotDuration + tick + time.Millisecond)
+	h.script.attesterSlot = 6
+	h.runUntil(6*slotDuration + tick)
+	h.killProcess()
+	h.runUntil(7 * slotDuration)
+	h.assertEvents(duty.Attester, "6 fired [1 2]")
+}
+
+func TestValidatorAddedAcrossARestartIsFenced(t *testing.T) {
+	for name, stop := range map[string]func(*host){
+		"deleted runtime directory": func(h *host) {
+			h.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+			h.runUntil(h.now + slotDuration)
+			h.stopProcess()
+		},
+		"reboot with a trusted store": func(h *host) {
+			h.options.TrustStore = true
+			h.rebootHost()
+		},
+		"reboot under a lock": func(h *host) {
+			h.offerLock(5, 0)
+			h.rebootHost()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.script.attesterSlot = 5
+			h.runUntil(slotDuration)
+			stop(h)
+			h.reloadValidators(1, 2, 3)
+			h.runUntil(4 * slotDuration)
+			h.assertNotReadyReason("")
+			h.runUntil(6 * slotDuration)
+			h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+		})
+	}
+}
+
+func TestRemovalCostsNoRestartOnceItIsStored(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(slotDuration)
+	h.reloadValidators(otherValidator)
+	h.restartProcess()
+	h.runUntil(3 * slotDuration)
+	h.assertEvents(duty.Attester, "2 fired [2]")
+}
+
+func TestValidatorRemovedDuringTheSyncDoesNotFire(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * tick)
+	h.reloadValidators(otherValidator)
+	h.isHeld[CommitQueue] = false
+	h.runUntil(slotDuration)
+	expected := []string{"0 fired [2]", "0 missed unknown_validator voided [1]"}
+	h.assertEvents(duty.Attester, expected...)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, expected...)
+}
+
+func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 7
+	h.startProcess(0)
+	h.isHeld[BackgroundQueue] = true
+	h.runUntil(3*slotDuration + tick)
+	h.rebootHost()
+	h.startProcess(0)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 fired [1]", "2 fired [1]")
+}
+
+func TestOutcomeBecomesDurableWithoutALaterDuty(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(2 * slotDuration)
+	h.rebootHost()
+	h.startProcess(0)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+}
+
+func TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(3*tick - time.Millisecond)
+	h.killProcess()
+	h.script.isIncomplete, h.published = true, nil
+	h.runUntil(slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]")
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
+	for reason, stop := range map[string]func(*host){"downtime": (*host).killProcess, "history_unknown": (*host).rebootHost} {
+		h := newHost(t, enableProposals)
+		h.script.attesterSlot = 2
+		h.runUntil(3 * tick)
+		stop(h)
+		h.advanceTo(3 * slotDuration)
+		h.isHeld[StateQueue] = true
+		h.runUntil(3*slotDuration + 3*tick)
+		missed := []string{"1 missed " + reason + " [1]", "2 missed " + reason + " [1]"}
+		expected := slices.Concat([]string{"0 fired [1]"}, missed)
+		h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, expected...)
+		h.isHeld[StateQueue] = false
+		h.runTasks()
+		h.killProcess()
+		h.runUntil(5 * slotDuration)
+		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, expected...)
+		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 3, "2 missed "+reason+" [1 2]")
+		if len(h.downtime) != 3 {
+			t.Errorf("ObserveDowntime received %d records, expected 3", len(h.downtime))
+		}
+	}
+}
+
+func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
+	const validatorCount, maxRowCount = 100_000, 400_000
+	h := newHost(t, func(h *host) {
+		for index := range duty.ValidatorIndex(validatorCount - 2) {
+			h.validators = append(h.validators, duty.Validator{Index: index + 3})
+		}
+	})
+	h.runUntil(tick)
+	h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
+	for slotIndex := range slotsPerEpoch { // Each slot misses an attestation of every validator.
+		h.script.attesterSlot = slotIndex
+		h.runUntil(time.Duration(slotIndex+1) * slotDuration)
+	}
+	var rowCount int
+	h.interceptCommit = func(task Task) bool {
+		for _, outcome := range task.Operation.Commit.Outcomes {
+			rowCount += outcome.Rows.Len()
+		}
+		return false
+	}
+	h.isHeld = [QueueCount]bool{}
+	h.runUntil(h.now + 2*slotDuration)
+	if h.assertNotReadyReason(""); rowCount == 0 || rowCount > maxRowCount {
+		t.Errorf("the backlog has %d rows, expected 1 to %d", rowCount, maxRowCount)
+	}
+}
+
+func TestFailedReadOfTheHistoryIsRepeatedWithoutAFence(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 1
+	h.runUntil(tick)
+	h.killProcess()
+	h.interceptCommit = func(task Task) bool {
+		if task.Operation.Kind == record.LoadHistory {
+			h.interceptCommit = nil
+			h.stepActor(record.Result{Err: syscall.EIO})
+		}
+		return h.interceptCommit == nil
+	}
+	h.startProcess(0)
+	h.assertNotReadyReason("store_error")
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Attester, "1 fired [1 2]")
+}
+
+func TestFailedSyncIsRepeatedInsideTheWindow(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Sync && h.now < 2*tick+150*time.Millisecond {
+			return syscall.EIO
+		}
+		return nil
+	})
+	h.runUntil(slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]")
+}

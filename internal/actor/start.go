@@ -1,0 +1,146 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store"
+)
+
+// Open locks the store, and builds the machine from what it holds and from the validator list. It takes long for a
+// large list, so it can run on another goroutine before Start. Cancelling ctx interrupts it and all later tasks.
+// After a nil result the caller must call Start or Close.
+func (a *Actor) Open(ctx context.Context) (err error) {
+	a.ctx = ctx
+	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
+		return fmt.Errorf("open store: %w", err)
+	}
+	if err := cmp.Or(a.loadMachine(), ctx.Err()); err != nil {
+		return errors.Join(err, a.Close())
+	}
+	return nil
+}
+
+// Close releases the store of an actor that has been opened and not started.
+func (a *Actor) Close() error { return a.store.Close() }
+
+// Start calls Open unless the caller has, and takes the machine's first step. After a nil result the caller must
+// call Stop.
+func (a *Actor) Start(ctx context.Context, driver Driver) error {
+	if a.machine == nil {
+		if err := a.Open(ctx); err != nil {
+			return err
+		}
+	}
+	a.driver = driver
+	change := a.firstChange
+	a.firstChange = firing.ListChange{}
+	if err := a.stepMachine(core.ReplaceValidators{Registry: a.GetSnapshot().Registry, Change: change}); err != nil {
+		a.Stop()
+		return err
+	}
+	return nil
+}
+
+func (a *Actor) loadMachine() error {
+	start, err := a.store.Load(a.ctx)
+	if err != nil {
+		return fmt.Errorf("load store: %w", err)
+	}
+	list, err := a.loadList(&start)
+	if err != nil {
+		return err
+	}
+	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start)
+	a.stateWriter.setList(list, a.firstChange.Generation)
+	a.hasStoredList.Store(start.ListOrigin != stored.ListNeverUsed)
+	a.writtenClockRecord = a.store.ReadClockRecord()
+	config := a.config.Machine
+	config.Registry, config.Start, config.ClockRecord = list.Registry, start, a.writtenClockRecord
+	config.Firing.Start, config.Firing.IsFirstStart, config.Firing.TrustsStore = start, start.ListOrigin == stored.ListNeverUsed, a.config.Store.TrustStore
+	a.machine = a.newMachine(config)
+	a.publishSnapshot(core.NewSnapshot(list.Registry))
+	a.hasList.Store(true)
+	return nil
+}
+
+// loadList returns the configured list with the stored lookup results, and sets a.firstChange.
+func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
+	validators := a.config.Validators
+	a.config.Validators = nil
+	if load := a.config.LoadValidators; load != nil {
+		if validators, list.SourceDigest, err = load(start.List.SourceDigest); err != nil {
+			return list, err
+		}
+		if list.SourceDigest == start.List.SourceDigest && list.SourceDigest != ([32]byte{}) {
+			return start.List, nil
+		}
+	}
+	var hasRemovals bool
+	if start.ListOrigin == stored.ListLoaded {
+		change, err := newStartChange(start.List.Registry, validators)
+		if err != nil {
+			return list, fmt.Errorf("validators: %w", err)
+		}
+		list.Registry, a.firstChange.Added, hasRemovals = change.registry, change.added, len(change.changes.Removed) > 0
+	} else if list.Registry = a.GetSnapshot().Registry; a.config.LoadValidators != nil {
+		if list.Registry, err = dutyset.NewRegistry(validators); err != nil {
+			return list, fmt.Errorf("validators: %w", err)
+		}
+	}
+	switch start.ListOrigin {
+	case stored.ListUnknown:
+		a.firstChange.Added = &record.Fence{}
+	case stored.ListImported:
+		hasRemovals = len(start.ImportedNames.Intersect(dutyset.NewListDigest(validators))) < len(start.ImportedNames)
+		if a.firstChange.Added, err = start.ImportedNames.NewFenceOfAdded(a.ctx, list.Registry); err != nil {
+			return list, err
+		}
+	}
+	if list != start.List {
+		a.firstChange.Generation = 1
+	}
+	if hasRemovals {
+		err = a.emptyMarker(a.firstChange.Generation)
+	}
+	return list, err
+}
+
+// newStartChange is newListChange for a list that has no predecessor to fall back to. If it names a validator by public
+// key and by index in different clusters, a reload is refused. A start drops the stored lookup results instead, and its
+// own lookup then reports the conflict.
+func newStartChange(base *dutyset.Registry, validators []duty.Validator) (*listChange, error) {
+	if change, err := newListChange(base, validators); err == nil {
+		return change, nil
+	}
+	registry, err := dutyset.NewRegistry(validators)
+	if err != nil {
+		return nil, err
+	}
+	names := slices.Clone(validators)
+	for index := range names {
+		names[index].Cluster = ""
+	}
+	change, err := newListChange(base, names)
+	if err == nil {
+		change.registry = registry
+	}
+	return change, err
+}
+
+// emptyMarker makes a start fence every validator, until a commit names the list of generation or a later one.
+func (a *Actor) emptyMarker(generation uint64) error {
+	if err := a.store.EmptyMarker(generation); err != nil {
+		return fmt.Errorf("record the change of the validator list: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package actor
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+const stateRetryDelay = 500 * time.Millisecond
+
+// stateWriter saves what the next start needs besides records. One write is in flight, and only the newest state
+// follows it.
+type stateWriter struct {
+	state stored.State
+	// generation is that of state.List.
+	generation         uint64
+	isDirty, isWriting bool
+	retryAt            clock.Instant
+
+	// The tasks of StateQueue own these. savedList is the last list that was passed to the store.
+	savedList       stored.List
+	savedGeneration uint64
+	errorLog        errorLog
+}
+
+func (w *stateWriter) setList(list stored.List, generation uint64) {
+	w.state.List, w.generation, w.isDirty = list, generation, true
+}
+
+// setRegistry applies a lookup's results.
+func (w *stateWriter) setRegistry(registry *dutyset.Registry) {
+	if registry != w.state.List.Registry {
+		w.state.List.Registry, w.isDirty = registry, true
+	}
+}
+
+func (w *stateWriter) setState(state stored.State) {
+	state.List = w.state.List
+	w.state, w.isDirty = state, true
+}
+
+func (a *Actor) saveState(now clock.Instant) {
+	w := &a.stateWriter
+	if !w.isDirty || w.isWriting || now < w.retryAt {
+		return
+	}
+	w.isDirty, w.isWriting = false, true
+	state, generation := w.state, w.generation
+	a.runTask(StateQueue, func() continuation {
+		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found something.
+		if previous := w.savedList.Registry; previous != nil && generation == w.savedGeneration && state.List.Registry.HasSameLookups(previous) {
+			state.List = w.savedList
+		}
+		w.savedList, w.savedGeneration = state.List, generation
+		result := a.store.SaveState(state)
+		a.logError(&w.errorLog, "duty sets and validator list are not saved; a restart would fetch them again", result.Err)
+		return func() error {
+			if w.isWriting = false; result.Err != nil {
+				w.isDirty, w.retryAt = true, a.reading.Load().Elapsed.Add(stateRetryDelay)
+			}
+			if result.ListID == 0 { // A stored set covers only the validators that the stored list has confirmed.
+				return nil
+			}
+			return a.stepMachine(firing.StateSaved{ListID: result.ListID, Generation: generation, Sets: result.Sets})
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+func enableCommitLead(h *host) { h.commitLead = 3 * tick }
+
+// assertFiredAt checks the true time of the first fired event of a type.
+func (h *host) assertFiredAt(dutyType duty.Type, expected time.Duration) {
+	h.t.Helper()
+	for _, p := range h.published {
+		if p.Header.Type == dutyType && p.Header.Status == duty.Fired {
+			if p.at != expected {
+				h.t.Fatalf("the %s duty fired at %s, expected %s", dutyType, p.at, expected)
+			}
+			return
+		}
+	}
+	h.t.Fatalf("no %s duty fired; the events are %q", dutyType, h.listEvents(dutyType))
+}
+
+func TestDueDutyWaitsForAPendingRoot(t *testing.T) {
+	for _, configure := range []func(*host){func(*host) {}, enableCommitLead} {
+		for pendingAt, expected := range map[time.Duration]time.Duration{
+			-tick:                  2 * tick,
+			200 * time.Millisecond: 1200 * time.Millisecond,
+			900 * time.Millisecond: 1400 * time.Millisecond, // 100 ms before the deadline.
+		} {
+			h := newHost(t, configure)
+			h.runUntil(pendingAt)
+			h.script.pendingSince = h.readClock().Elapsed
+			h.runUntil(slotDuration)
+			h.assertFiredAt(duty.Attester, expected)
+		}
+	}
+}
+
+func TestProposerOfTheGenesisSlotDoesNotFire(t *testing.T) {
+	h := newHost(t, enableProposals, func(h *host) { h.epoch = 0 })
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Proposer, "1 fired [1]")
+}
+
+func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
+	h := newHost(t, enableProposals, enableCommitLead)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration - tick)
+	h.isHeld[CommitQueue], h.published = true, nil
+	h.runUntil(slotDuration + 3*tick)
+	h.assertFiredAt(duty.Proposer, slotDuration+tick)
+	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
+	for sequence, p := range h.published {
+		if id := p.Header.ID; id.Slot != h.getSlot(1) || id.Sequence != uint32(sequence) {
+			t.Errorf("event %d has ID %s, expected sequence %d of slot %d", sequence, id, sequence, h.getSlot(1))
+		}
+	}
+	h.isHeld[CommitQueue] = false
+	h.runUntil(2 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+}
+
+func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
+	for name, test := range map[string]struct {
+		overtake func(*host)
+		expected []string
+	}{
+		"reorg":   {func(h *host) { h.script.attesterSlot = 2 }, []string{"1 missed reorg voided [1 2]", "2 missed already_fired [1 2]"}},
+		"removal": {func(h *host) { h.reloadValidators(otherValidator) }, []string{"1 fired [2]", "1 missed unknown_validator voided [1]"}},
+		"removal and return": {func(h *host) {
+			h.reloadValidators(otherValidator)
+			h.reloadValidators(testValidator, otherValidator)
+		}, []string{"1 fired [2]", "1 missed history_unknown voided [1]"}},
+		"crash": {(*host).killProcess, []string{"1 unconfirmed history_unknown [1 2]"}},
+		"stop":  {(*host).stopProcess, []string{"1 missed cancelled voided [1 2]"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, enableCommitLead)
+			h.script.attesterSlot = 1
+			h.runUntil(slotDuration - tick/2)
+			test.overtake(h)
+			h.runUntil(3 * slotDuration)
+			h.assertEvents(duty.Attester, test.expected...)
+		})
+	}
+}
+
+func TestRecordThatWasSavedAheadIsNotDeliveredAgainAfterACrash(t *testing.T) {
+	h := newHost(t, enableCommitLead)
+	h.killsAtFiring = true
+	h.runUntil(2 * tick)
+	h.runUntil(slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]", "0 unconfirmed history_unknown [1 2]")
+}

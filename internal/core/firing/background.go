@@ -1,0 +1,136 @@
+package firing
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+const (
+	// maxQueuedOutcomes and maxQueuedRows bound the memory and the backlog that a failing disk costs. Beyond
+	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
+	maxQueuedOutcomes = 4096
+	maxQueuedRows     = 1 << 18
+	// maintenanceDelay is the least time between a slot's last due time and its maintenance.
+	maintenanceDelay = 60 * time.Millisecond
+)
+
+// outcomeQueue holds the outcomes that are not durable. Each is appended to an unsynced file at once, where readers and
+// a restart find it, and is part of the next commit, so a power loss hides only the outcomes of the last commit.
+type outcomeQueue struct {
+	records  []record.Record
+	rowCount int
+	// appendedCount and committingCount are lengths of prefixes of records.
+	appendedCount, committingCount int
+}
+
+func (q *outcomeQueue) addOutcome(outcome record.Record) {
+	// A fired outcome keeps its rows, or the committed ones would count as fired. It needs a disk that works.
+	if q.rowCount >= maxQueuedRows && outcome.Header.Status != duty.Fired {
+		outcome.Rows = nil
+	}
+	if len(q.records) < maxQueuedOutcomes || outcome.Header.Status == duty.Fired {
+		q.records, q.rowCount = append(q.records, outcome), q.rowCount+outcome.Rows.Len()
+	}
+}
+
+func (q *outcomeQueue) startCommit() []record.Record {
+	q.committingCount = len(q.records)
+	return slices.Clip(q.records)
+}
+
+func (q *outcomeQueue) finishCommit(err error) {
+	if err == nil {
+		for _, outcome := range q.records[:q.committingCount] {
+			q.rowCount -= outcome.Rows.Len()
+		}
+		// The background lane may still read the old array.
+		q.records, q.appendedCount = append([]record.Record(nil), q.records[q.committingCount:]...), max(q.appendedCount-q.committingCount, 0)
+	}
+	q.committingCount = 0
+}
+
+// startAppend returns nil if every outcome has been appended.
+func (q *outcomeQueue) startAppend() *record.Operation {
+	outcomes := slices.Clip(q.records[q.appendedCount:])
+	if q.appendedCount = len(q.records); len(outcomes) == 0 {
+		return nil
+	}
+	return &record.Operation{Kind: record.AppendOutcomes, Outcomes: outcomes}
+}
+
+// backgroundState tracks the store's background lane, which runs one operation at a time and never delays a commit.
+type backgroundState struct {
+	isBusy  bool
+	retryAt clock.Instant
+	// maintenanceAt is zero while no maintenance is scheduled, and maintenanceSlot is the next slot to get one.
+	maintenanceAt   clock.Instant
+	maintenanceSlot duty.Slot
+	// markerRefreshAt is when the marker is refreshed next.
+	markerRefreshAt clock.Instant
+}
+
+// submitBackgroundWork starts the most urgent operation if the lane is idle, and keeps the marker fresh.
+func (f *Firer) submitBackgroundWork() {
+	b := &f.background
+	if f.storage.hasCommitted && f.now.Elapsed >= b.markerRefreshAt {
+		f.effects.RefreshesMarker, b.markerRefreshAt = true, f.now.Elapsed.Add(f.spec.SlotDuration/2)
+	}
+	f.scheduleMaintenance()
+	switch {
+	case b.isBusy:
+		return
+	case b.maintenanceAt != 0 && f.now.Elapsed >= b.maintenanceAt:
+		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
+		retainedSlotCount := duty.Slot(f.config.Retention / f.spec.SlotDuration)
+		pruneBefore := min(f.cursor.slot-min(retainedSlotCount, f.cursor.slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.getEpoch())))
+		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: pruneBefore}, 0
+		if f.hasIdleOutcomes() {
+			f.storage.probe = unsaved
+		}
+	case f.now.Elapsed >= b.retryAt && !f.storage.rebinds:
+		f.effects.Background = f.storage.outcomes.startAppend()
+	}
+	b.isBusy = f.effects.Background != nil
+}
+
+// hasIdleOutcomes reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring.
+func (f *Firer) hasIdleOutcomes() bool {
+	outcomes := f.storage.outcomes.records
+	if len(outcomes) == 0 || outcomes[0].Header.Slot < f.cursor.slot {
+		return len(outcomes) > 0
+	}
+	for dutyType := range duty.TypeCount {
+		if f.hasDuties(dutyType, f.cursor.slot+1) {
+			return false
+		}
+	}
+	return true
+}
+
+// scheduleMaintenance schedules one maintenance per slot, at the start of the longest gap between firing instants.
+func (f *Firer) scheduleMaintenance() {
+	b := &f.background
+	if b.maintenanceAt != 0 || f.cursor.state != cursorInSlot || f.cursor.slot < b.maintenanceSlot {
+		return
+	}
+	var delay time.Duration
+	for dutyType := range duty.TypeCount {
+		if f.isEnabled(dutyType, f.cursor.slot) {
+			delay = max(delay, min(f.getDueDelay(dutyType, f.cursor.slot), f.spec.SlotDuration))
+		}
+	}
+	jitter := time.Duration(f.config.Random.Float64() * float64(maintenanceDelay) / 2)
+	b.maintenanceAt, b.maintenanceSlot = f.now.Elapsed.Add(delay+maintenanceDelay+jitter), f.cursor.slot+1
+}
+
+// applyTo makes a commit test the disk after an error, which then decides whether the node is ready.
+func (r BackgroundResult) applyTo(f *Firer) {
+	if f.background.isBusy = false; r.Err != nil {
+		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.probe = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
+	}
+}

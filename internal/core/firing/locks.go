@@ -1,0 +1,127 @@
+package firing
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+// lock is the store's promise to attest in one epoch only at the instants of one set. A second attestation needs a
+// second instant, so a start that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
+// a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
+type lock struct {
+	record.Lock
+	// durability is that of the entry with the current IsConfirmed.
+	durability durability
+	// set is nil while no stored set has the digest. The lock then bars every attestation of its epoch.
+	set *dutyset.Set
+}
+
+// loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
+func (f *Firer) loadLocks() {
+	for _, loaded := range f.config.Start.Locks {
+		durability := unsaved
+		if loaded.IsConfirmed {
+			durability = saved
+		}
+		f.locks = append(f.locks, lock{loaded.Lock, durability, loaded.Duties})
+	}
+}
+
+// findExemption returns the newest confirmed lock of the store, or zero.
+func (f *Firer) findExemption() (newest record.LockID) {
+	for _, loaded := range f.config.Start.Locks {
+		if loaded.IsConfirmed && loaded.Epoch >= newest.Epoch {
+			newest = loaded.LockID
+		}
+	}
+	return newest
+}
+
+func (f *Firer) findLock(id record.LockID) *lock {
+	if index := slices.IndexFunc(f.locks, func(l lock) bool { return l.LockID == id }); index >= 0 {
+		return &f.locks[index]
+	}
+	return nil
+}
+
+func (f *Firer) hasLock(epoch duty.Epoch) bool {
+	return slices.ContainsFunc(f.locks, func(l lock) bool { return l.Epoch == epoch })
+}
+
+// NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is awaited.
+func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
+	return f.cursor.state != cursorUnset && epoch == f.getEpoch() && !f.hasLock(epoch) && len(f.schedule.GetRegistry().GetIndices()) > 0
+}
+
+// applySavedSets notes the attester sets that a lock can name.
+func (f *Firer) applySavedSets(sets []stored.Set) {
+	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool { return set.Endpoint != dutyset.AttesterEndpoint })
+	for index := range f.locks {
+		for _, set := range f.savedSets {
+			if l := &f.locks[index]; l.set == nil && l.Set == set.Digest {
+				l.set = set.Duties
+				f.barVersion++
+			}
+		}
+	}
+}
+
+// canWriteLock reports whether a commit can carry a lock entry for epoch. The epoch must have certainly begun: in the
+// previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
+// for another node before the epoch may attest there.
+func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
+	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.SlotStart(f.spec.FirstSlot(epoch))) && f.list.isCurrent()
+}
+
+// updateLocks creates the lock of the cursor's epoch, and confirms a lock whose first entry is durable.
+func (f *Firer) updateLocks() {
+	epoch := f.getEpoch()
+	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
+	if !f.canWriteLock(epoch) {
+		return
+	}
+	for index := range f.locks {
+		if l := &f.locks[index]; l.Epoch == epoch && l.durability == saved && !l.IsConfirmed {
+			l.IsConfirmed, l.durability = true, unsaved
+		}
+	}
+	// An assignment that changes after the lock costs all operators the same attestations, so it must be settled.
+	if f.hasLock(epoch) || !f.schedule.IsPreviousEpochJustified(epoch) {
+		return
+	}
+	duties := f.schedule.GetDuties(duty.Attester, f.cursor.slot)
+	index := slices.IndexFunc(f.savedSets, func(set stored.Set) bool { return set.Duties == duties.Set })
+	if index >= 0 && duties.IsComplete && duties.IsVerified {
+		id := record.LockID{Epoch: epoch, Set: f.savedSets[index].Digest, Offset: f.spec.Offset(duty.Attester, epoch)}
+		f.locks = append(f.locks, lock{record.Lock{LockID: id}, unsaved, duties.Set})
+		f.barVersion++
+	}
+}
+
+// isUsable reports whether this process can attest at the instants that the lock names.
+func (l *lock) isUsable(spec *duty.ChainSpec) bool {
+	return l.set != nil && l.Offset == spec.Offset(duty.Attester, l.Epoch)
+}
+
+// markLocked excludes each attestation that a lock of its epoch does not name, also of a validator that the set lacks.
+func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
+	for index := range f.locks {
+		l := &f.locks[index]
+		if l.Epoch != f.spec.EpochOf(slot) || l.isUsable(f.spec) && l.set == set {
+			continue
+		}
+		for rowIndex, validator := range exclusions.rows.Validators {
+			isNamed := l.isUsable(f.spec)
+			if isNamed {
+				_, isNamed = l.set.FindDuty(slot, validator)
+			}
+			if !isNamed {
+				exclusions.markRow(rowIndex, excludedByLock)
+			}
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package scheduler_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// preventLocks hides the justified checkpoint, so that no epoch is locked.
+func preventLocks(config *beacontest.Config) {
+	config.MissingEndpoints = []beacontest.Endpoint{beacontest.EndpointFinality}
+}
+
+// runUntilStop runs a scheduler until the end of slot's window.
+func (f *fixture) runUntilStop(slot duty.Slot) {
+	f.startScheduler()
+	f.sleepUntil(slot, 1600*time.Millisecond)
+	f.stopScheduler()
+}
+
+func TestRestartFiresStoredDutiesWhileTheUpstreamIsUnusable(t *testing.T) {
+	for _, fault := range []beacontest.Fault{{Kind: beacontest.FaultCutOff}, {Kind: beacontest.FaultHang}, {Kind: beacontest.FaultSlow, Delay: 3 * time.Second}} {
+		t.Run(string(fault.Kind), func(t *testing.T) {
+			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				f.runUntilStop(startSlot + 3)
+				require.NoError(t, f.nodes[0].AddFault(fault))
+				f.runUntilStop(boundarySlot + 2)
+				f.assertFired(startSlot+1, boundarySlot+2, defaultTypes...)
+			})
+		})
+	}
+}
+
+func TestSetThatWasOrphanedDuringTheDowntimeDoesNotFire(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot-1, 1600*time.Millisecond)
+		f.stopScheduler()
+		f.sleepUntil(boundarySlot, 700*time.Millisecond)
+		f.injectReorg()
+		f.runUntilStop(boundarySlot)
+		var fired []duty.ValidatorIndex
+		for _, event := range f.listDutyEvents(duty.Attester, boundarySlot) {
+			if event.Status == duty.Fired {
+				fired = append(fired, event.Validators...)
+			}
+		}
+		if expected := f.listAssigned(duty.Attester, boundarySlot, f.getElapsed()); !slices.Equal(fired, expected) {
+			t.Errorf("validators %v attested, expected %v", fired, expected)
+		}
+	})
+}
+
+func TestLostMarkerCostsNoAttestationOfALockedEpoch(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.runUntilStop(startSlot + 2)
+		if status := f.scheduler.GetStatus().Store; status.RebootCost != "" || status.RebootSafeUntil.IsZero() {
+			t.Fatalf("RebootCost is %q and RebootSafeUntil is %s, expected a locked epoch", status.RebootCost, status.RebootSafeUntil)
+		}
+		require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+		f.sleepUntil(startSlot+5, 0)
+		f.runUntilStop(startSlot + 8)
+		f.assertMissed(duty.Attester, startSlot+4, duty.ReasonHistoryUnknown, false)
+		f.assertMissed(duty.Attester, startSlot+5, duty.ReasonHistoryUnknown, false)
+		f.assertFired(startSlot+6, startSlot+8, defaultTypes...)
+	})
+}
+
+func TestSubscriberThatResumesReceivesTheDutiesOfTheDowntime(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.runUntilStop(startSlot + 2)
+		f.sleepUntil(boundarySlot+3, 0)
+		f.runUntilStop(boundarySlot + 4)
+		for slot := startSlot + 3; slot < boundarySlot+3; slot++ {
+			f.assertMissed(duty.Attester, slot, duty.ReasonDowntime, false)
+			if actual, expected := f.listDutyEvents(duty.Attester, slot)[0].Validators, f.listAssigned(duty.Attester, slot, f.getElapsed()); !slices.Equal(actual, expected) {
+				t.Errorf("slot %d: validators %v are missed, expected %v", slot, actual, expected)
+			}
+		}
+		f.assertFired(boundarySlot+4, boundarySlot+4, defaultTypes...)
+	})
+}
+
+func TestListWithTheStoredDigestIsNotParsed(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		validators, parseCount := f.config.Validators, 0
+		f.config.Validators = nil
+		f.config.LoadValidators = func(storedDigest [32]byte) ([]duty.Validator, [32]byte, error) {
+			digest := [32]byte{byte(len(validators))}
+			if digest == storedDigest {
+				return nil, digest, nil
+			}
+			parseCount++
+			return validators, digest, nil
+		}
+		f.runUntilStop(startSlot + 1)
+		f.runUntilStop(startSlot + 3)
+		f.assertFired(startSlot+1, startSlot+3, defaultTypes...)
+		validators = validators[1:]
+		f.runUntilStop(startSlot + 4)
+		if total := f.scheduler.GetStatus().Validators.Total; parseCount != 2 || total != len(validators) {
+			t.Errorf("the list was parsed %d times and has %d validators, expected 2 and %d", parseCount, total, len(validators))
+		}
+	})
+}
+
+func TestCommitLeadHidesASlowSync(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.config.CommitLead = time.Second
+		f.setFaults(`{"sync_latency_ms": 250}`)
+		f.runUntilStop(boundarySlot + 2)
+		f.assertFired(startSlot+3, boundarySlot+2, defaultTypes...)
+		for _, event := range f.listDeliveries() {
+			if event.Status == duty.Fired && event.Slot >= startSlot+3 && !event.receivedAt.Equal(event.DueAt) {
+				t.Errorf("%s of slot %d arrived %s after its due time", event.Type, event.Slot, event.receivedAt.Sub(event.DueAt))
+			}
+		}
+	})
+}

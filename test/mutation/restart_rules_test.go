@@ -1,0 +1,94 @@
+package mutation
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// restartMutant changes one rule of the fence or of the epoch lock. Its test, in internal/actor, runs a trace that then
+// attests twice.
+type restartMutant struct {
+	name, test   string
+	replacements []replacement
+}
+
+func listRestartMutants() []restartMutant {
+	const fences, locks, storage = "internal/core/firing/fences.go", "internal/core/firing/locks.go", "internal/core/firing/storage.go"
+	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.SlotStart(f.spec.FirstSlot(epoch)))"
+	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
+	ignoreEpochStart := replacement{locks, epochHasBegun, "true"}
+	return []restartMutant{
+		{"lock is written in the previous epoch", "TestLockIsNotWrittenInThePreviousEpoch", []replacement{
+			ignoreEpochStart,
+			{locks, "epoch := f.getEpoch()", "epoch := f.spec.EpochOf(f.cursor.slot + 1)"},
+			{locks, "GetDuties(duty.Attester, f.cursor.slot)", "GetDuties(duty.Attester, f.cursor.slot+1)"},
+		}},
+		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
+			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
+		}},
+		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
+			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
+		}},
+		{"any later commit confirms the lock", "TestLockIsNotConfirmedOutsideItsEpoch", []replacement{
+			ignoreEpochStart, {locks, "l.Epoch == epoch && l.durability == saved", "l.durability == saved"},
+		}},
+		{"lock does not bind a complete history", "TestLockBindsAProcessWithACompleteHistory", []replacement{
+			{fences, "f.markLocked(slot, set, exclusions)", `if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`},
+		}},
+		{"lock omits the offset", "TestLockBindsTheOffset", []replacement{{locks, " && l.Offset == spec.Offset(duty.Attester, l.Epoch)", ""}}},
+		{"unconfirmed lock lifts the fence", "TestUnconfirmedLockDoesNotLiftTheFence", []replacement{
+			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
+		}},
+		{"unconfirmed lock does not bind", "TestUnconfirmedLockBinds", []replacement{
+			{locks, "durability := unsaved", "if !loaded.IsConfirmed { continue }\ndurability := unsaved"},
+		}},
+		{"lock lifts the fence of earlier duties", dueTest, []replacement{
+			{fences, "	if fence.IsDueOnly || isExempt", "if isExempt { return time.Time{} }\nif fence.IsDueOnly || isExempt"},
+		}},
+		{"fence's instant is the estimate", dueTest, []replacement{
+			{fences, "clock.Counter(fence.Clock.Counter))", "clock.Counter(fence.Clock.Counter)).Add(-f.config.MaxDrift)"},
+		}},
+		{"fence's instant has no margin", dueTest, []replacement{{fences, "f.config.MaxDrift + time.Nanosecond", "time.Nanosecond"}}},
+		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
+			{fences, "fence.Clock.ClockID == clockID", "true"},
+		}},
+		{"removal is stored in the background", "TestRemovalIsRecordedBeforeTheReloadReturns", []replacement{
+			{"internal/actor/reload.go", "len(change.changes.Removed) > 0 || ", ""},
+		}},
+		{"list is stored before its fence", "TestAdditionIsStoredWithItsFence", []replacement{
+			{storage, "fence.durability.startSaving() {", "fence.durability.startSaving() && fence.IsGlobal() {"},
+		}},
+		{"publishing precedes the marker", "TestMarkerIsWrittenBeforeAFiringIsPublished", []replacement{
+			{"internal/store/commit.go", "if !s.state.NeedsFence {", "if !s.state.NeedsFence && len(commit.Records) == 0 {"},
+		}},
+		{"marker of an earlier boot counts", "TestMarkerOfAnEarlierBootDoesNotCount", []replacement{
+			{"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])", "!slices.Equal(d.ReadSlice(sha256.Size), nil)"},
+		}},
+		{"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored", []replacement{{locks, " && f.list.isCurrent()", ""}}},
+	}
+}
+
+func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
+	for _, defect := range listRestartMutants() {
+		if _, err := applyReplacements(defect.replacements); err != nil {
+			t.Errorf("mutant %q: %v", defect.name, err)
+		}
+	}
+}
+
+func TestEveryRestartMutantAttestsTwice(t *testing.T) {
+	if !*runMutants {
+		t.Skip("run `make test-mutation`")
+	}
+	for _, defect := range listRestartMutants() {
+		t.Run(defect.name, func(t *testing.T) {
+			overlayPath := writeOverlay(t, t.TempDir(), defect.replacements)
+			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+defect.test+"$", "./internal/actor")
+			command.Dir = moduleDirectory
+			if output, err := command.CombinedOutput(); !strings.Contains(string(output), "has 2 attestations") {
+				t.Errorf("%s found no second attestation (exit error: %v):\n%.4000s", defect.test, err, output)
+			}
+		})
+	}
+}
