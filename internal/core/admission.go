@@ -2,16 +2,13 @@ package core
 
 import (
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/exchange"
 )
-
-// maxExclusiveHold is how long a held response keeps its need from the other upstreams.
-const maxExclusiveHold = time.Second
 
 // heldInput is an event or a response that names no known block. An address can start to lead to another chain's node
 // at any time, so the input is applied only once its upstream has shown this chain again.
@@ -64,7 +61,7 @@ func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 // findProofNeed returns the time from which a genesis request would release the upstream's oldest held input, or zero.
 func (m *Machine) findProofNeed(upstream int) clock.Instant {
 	for index := range m.held {
-		if h := &m.held[index]; h.upstream == upstream && h.since != 0 && !m.identity.HasShownChain(upstream, h.since) {
+		if h := &m.held[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
 			return h.since
 		}
 	}
@@ -78,7 +75,7 @@ func (m *Machine) excludeHeldSources(need *dispatch.Need) clock.Instant {
 	for index := range m.held {
 		h := &m.held[index]
 		if a := h.attempt; a != nil && a.Kind == need.Request.Kind && a.Endpoint == need.Request.Endpoint && a.Epoch == need.Request.Epoch && a.Scope == need.Scope {
-			exclusiveUntil := h.receivedAt.Add(maxExclusiveHold)
+			exclusiveUntil := h.receivedAt.Add(chainview.AnswerTimeout)
 			need.Sources = slices.DeleteFunc(need.Sources, func(upstream int) bool { return upstream == h.upstream || m.now.Elapsed < exclusiveUntil })
 			next = next.GetNext(m.now.Elapsed, exclusiveUntil)
 		}

@@ -22,7 +22,7 @@ const (
 	AnswerTimeout = 3 * time.Second
 	// BurstDuration is the time in which the events arrive that an upstream has sent together, such as a chain_reorg
 	// and its head event, or those that were buffered during a pause.
-	BurstDuration = 20 * time.Millisecond
+	BurstDuration = 50 * time.Millisecond
 	// propagationTime is how much later than another a healthy upstream may import a block.
 	propagationTime = time.Second
 )

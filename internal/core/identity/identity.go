@@ -106,6 +106,9 @@ func (t *Tracker) HasShownChain(upstream int, since clock.Instant) bool {
 	return t.GetState(upstream) == Matching && t.nodes[upstream].shownAt >= since
 }
 
+// GetShownTime returns the latest time at which the upstream has shown its genesis or a block of this chain.
+func (t *Tracker) GetShownTime(upstream int) clock.Instant { return t.nodes[upstream].shownAt }
+
 // MarkShown records that a request or a connection that began at shownAt has named a block of this chain.
 func (t *Tracker) MarkShown(upstream int, shownAt clock.Instant) {
 	t.nodes[upstream].shownAt = max(t.nodes[upstream].shownAt, shownAt)

@@ -70,6 +70,10 @@ func (s *Schedule) getFetchTime(t *track, maxDrift time.Duration) (fetchTime tim
 	switch start := s.getEpochTime(0); {
 	case t.epoch > s.epoch:
 		fetchTime = s.getEpochTime(s.prefetchPhase)
+		if current := s.findTrack(t.endpoint, s.epoch); current != nil && current.inUse == nil {
+			// After a start or a reorg all processes fetch at once, so the duties that are due sooner go first.
+			fetchTime = s.getEpochTime(0.75)
+		}
 	case t.Boundary != t.epoch || t.epoch == 0:
 	case t.endpoint == dutyset.PTCEndpoint:
 		// The request blocks some servers, so it follows the proposal of the fork's first slot.
