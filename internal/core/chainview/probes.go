@@ -30,7 +30,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	isHeaderCurrent := v.headerReceivedAt >= v.doubtedAt && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		if probe.DueAt = min(probe.DueAt, e.leaseEnd); e.leaseEnd > s.now.Add(lead) && e.datedAt >= v.doubtedAt {
+		if probe.DueAt = min(probe.DueAt, e.leaseEnd); e.leaseEnd > s.now.Add(lead) && e.datedAt >= max(v.doubtedAt, v.streamChangedAt) {
 			continue
 		}
 		probe.IsNeeded = true
@@ -49,7 +49,7 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 }
 
 // RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
-func (s *Views) RequestProbe(upstream int) { s.views[upstream].doubtedAt = s.now }
+func (s *Views) RequestProbe(upstream int) { s.views[upstream].streamChangedAt = s.now }
 
 // FailProbe ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
 // from an outage of all would otherwise decide alone.

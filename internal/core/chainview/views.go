@@ -61,8 +61,10 @@ type view struct {
 
 	// probeLead is how long before its end a lease is renewed.
 	probeLead time.Duration
-	// doubtedAt is when a lease last ended early, or the stream opened or closed. A later probe is needed.
+	// doubtedAt is when a lease last ended early. The probes in flight then cannot renew it.
 	doubtedAt clock.Instant
+	// streamChangedAt is when the stream last opened or closed. It has no replay, so a later probe is needed.
+	streamChangedAt clock.Instant
 	// isFailing is true if the last probe has failed.
 	isFailing bool
 }

@@ -19,8 +19,8 @@ const (
 	// costPerValidator is how much longer a server takes for each validator that a request names.
 	costPerValidator = 2 * time.Microsecond
 
-	// The retry budget starts with initialTokens. A success adds tokensPerSuccess, and a hedge or a rejection takes one.
-	initialTokens, maxTokens, tokensPerSuccess = 4.0, 16.0, 0.5
+	// The retry budget starts with initialTokens. A success adds tokensPerSuccess, and a hedge takes one.
+	initialTokens, maxTokens, tokensPerSuccess = 3.0, 16.0, 0.5
 	// maxConcurrency is the highest limit on the attempts in flight. A rejection halves the limit, and a success adds one.
 	maxConcurrency = 16
 )
@@ -57,7 +57,7 @@ func (c *controller) addSuccess(latency time.Duration) {
 	c.tokens, c.limit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.limit+1, maxConcurrency)
 }
 
-func (c *controller) addRejection() { c.tokens, c.limit = max(c.tokens-1, 0), max(c.limit/2, 1) }
+func (c *controller) addRejection() { c.limit = max(c.limit/2, 1) }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
 // with a constant latency gets no hedge.

@@ -102,11 +102,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 		d.getJob(&needs[index]).listedAt = now
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
-	d.cancelAttempts(changes, func(a *Attempt) bool {
-		// A probe's answer is newer evidence than the one that has overtaken it, and cancelling it would save nothing.
-		isProbe := a.Kind == exchange.FetchHead || a.Kind == exchange.ProbeRoot
-		return a.job.listedAt != now && (!isProbe || a.lostAt <= now)
-	})
+	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
 	d.deadline = clock.Never
 	for _, isRepeat := range [...]bool{false, true} { // No hedge takes the place of a first attempt.
 		for index := range needs {
