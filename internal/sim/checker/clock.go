@@ -16,6 +16,8 @@ type timeSourceModel struct {
 	// canBePlain stands for the wall clock ± max-drift, and canBeAligned for true time ± uncertainty.
 	canBePlain, canBeAligned bool
 	uncertainty              time.Duration
+	// From misledAt on, a majority of wrong sources can have moved the interval by up to maxError.
+	misledAt, maxError time.Duration
 }
 
 func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
@@ -27,9 +29,62 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 			sources.uncertainty = max(sources.uncertainty, sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
 		}
 	}
+	sources.misledAt, sources.maxError = findMisleadingSources(p)
 	sources.canBeAligned = 2*correctCount > len(p.Scenario.TimeServers)
 	sources.canBePlain = !sources.canBeAligned || hasFault
 	return sources
+}
+
+// findMisleadingSources returns when most time servers are first wrong, and their largest error that an interval of the
+// wall clock can contain. No operator can tell that from correct servers and another wall clock error.
+func findMisleadingSources(p *plan.Plan) (misledAt, maxError time.Duration) {
+	instants := []time.Duration{-infinity}
+	for _, fault := range p.Faults {
+		instants = append(instants, fault.Start)
+	}
+	misledAt = infinity
+	for _, instant := range instants {
+		wrongCount := 0
+		for index, server := range p.Scenario.TimeServers {
+			for _, fault := range p.ListFaults(plan.TargetTimeServer, index) {
+				if fault.IsActive(instant) {
+					server.Error += fault.Step
+				}
+			}
+			if server.Error.Abs() > sourceUncertainty {
+				wrongCount, maxError = wrongCount+1, max(maxError, server.Error.Abs()+sourceUncertainty)
+			}
+		}
+		if 2*wrongCount > len(p.Scenario.TimeServers) {
+			misledAt = min(misledAt, instant)
+		}
+	}
+	return misledAt, min(maxError, 2*p.Scenario.Daemon.MaxDrift)
+}
+
+// getSourceErrors returns by how much wrong time sources can advance or delay a due time and the deadline of slot.
+func (m *model) getSourceErrors(slot duty.Slot) (dueError, deadlineError time.Duration) {
+	if m.getSlotInterval(slot).end < m.timeSources.misledAt {
+		return 0, 0
+	} else if m.canSourcesMoveDeadline(slot) {
+		return m.timeSources.maxError, m.timeSources.maxError
+	}
+	return m.timeSources.maxError, 0
+}
+
+// getPermittedPeriod returns when a duty of slot may fire: in the slot, unless time sources are wrong.
+func (m *model) getPermittedPeriod(slot duty.Slot) interval {
+	dueError, deadlineError := m.getSourceErrors(slot)
+	return interval{m.getSlotInterval(slot).start - dueError, m.getSlotInterval(slot).end + deadlineError}
+}
+
+// canSourcesMoveDeadline reports whether slot is too short for its last duty without time sources.
+func (m *model) canSourcesMoveDeadline(slot duty.Slot) bool {
+	lastOffset := m.truth.GetOffset(duty.Aggregator, m.truth.GetEpoch(slot))
+	if m.truth.IsEnabled(duty.PayloadAttester, m.truth.GetEpoch(slot)) {
+		lastOffset = m.truth.GetOffset(duty.PayloadAttester, m.truth.GetEpoch(slot))
+	}
+	return lastOffset+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.SlotDuration
 }
 
 // clockSegment is a period in which a wall clock's error is linear.
@@ -175,34 +230,35 @@ func (m *model) getPlainWindow(t *timeline, dutyType duty.Type, slot duty.Slot) 
 }
 
 // listWindows returns the windows that an operator can have. The first is that of a zero-latency scheduler.
-func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) []intervalSet {
+func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (windows []intervalSet) {
 	plain, period, sources := m.getPlainWindow(t, dutyType, slot), m.getSlotInterval(slot), m.timeSources
-	if !sources.canBeAligned || m.getWallWindow(dutyType, slot).getLength() <= 0 {
+	dueError, deadlineError := m.getSourceErrors(slot)
+	if m.getWallWindow(dutyType, slot).getLength() <= 0 || len(m.scenario.TimeServers) == 0 {
 		return []intervalSet{plain}
 	}
 	aligned := interval{m.truth.GetDueTime(dutyType, slot), period.end - sources.uncertainty}
-	// Time sources move the deadline only in slots that are too short for the last duty without them.
-	lastOffset := m.truth.GetOffset(duty.Aggregator, m.truth.GetEpoch(slot))
-	if len(plain) > 0 && lastOffset+2*m.scenario.Daemon.MaxDrift+minActionTime <= period.getLength() {
+	if len(plain) > 0 && !m.canSourcesMoveDeadline(slot) {
 		aligned.end = min(aligned.end, plain.getBounds().end)
 	}
-	// Until its time sources have answered, every process uses the plain interval.
-	if sources.canBePlain || !t.active.covers(interval{period.start - m.lease, period.end}) || t.clock.stepping.overlaps(interval{period.start - m.lease, period.end}) {
-		return []intervalSet{{aligned}, plain}
+	if sources.canBeAligned {
+		windows = append(windows, intervalSet{aligned})
 	}
-	return []intervalSet{{aligned}}
+	// Until its time sources have answered, every process uses the plain interval.
+	if recent := (interval{period.start - m.lease, period.end}); sources.canBePlain || !t.active.covers(recent) || t.clock.stepping.overlaps(recent) {
+		windows = append(windows, plain)
+	}
+	if dueError > 0 {
+		windows = append(windows, mergeIntervals([]interval{{aligned.start + dueError, aligned.end - deadlineError}}))
+	}
+	return windows
 }
 
 // getDueBounds returns the earliest and the latest time at which a duty can be due on an operator's clock.
 func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) interval {
 	bounds, period := interval{infinity, -infinity}, m.getSlotInterval(slot)
 	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
-		// A wrong majority of time sources can move the estimate to either end of the wall clock's interval.
-		uncertainty := m.timeSources.uncertainty
-		if m.timeSources.canBePlain {
-			uncertainty += 2 * m.scenario.Daemon.MaxDrift
-		}
-		bounds = interval{idealTime - uncertainty, idealTime + uncertainty}
+		dueError, _ := m.getSourceErrors(slot)
+		bounds = interval{idealTime - m.timeSources.uncertainty - dueError, idealTime + m.timeSources.uncertainty + dueError}
 	}
 	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {
 		dueTime := segment.findTime(m.getWallWindow(dutyType, slot).start)

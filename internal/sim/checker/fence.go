@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // fence is a period in which another process or host may have fired. P2 then bars duties.
@@ -21,6 +22,11 @@ func (m *model) buildFences(t *timeline) {
 		stop := t.responsive.findLastEnd(run.start - 1)
 		if index > 0 && run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
 			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}})
+		}
+	}
+	for _, fault := range t.faults {
+		if next := t.findRun(fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
+			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}})
 		}
 	}
 	for _, event := range t.historyLosses {

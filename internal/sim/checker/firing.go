@@ -35,8 +35,10 @@ func (c *checker) checkFiring(event *observation, digests digestCache) {
 	if !event.isDurable() && !event.Voided || c.mayBeOtherChain(event) {
 		return
 	}
-	c.checkDefinitions(event, digests)
 	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
+	if !c.isMisnamed(use) {
+		c.checkDefinitions(event, digests)
+	}
 	// The promises assume a wall clock within max-drift.
 	if use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
 		return
@@ -55,7 +57,7 @@ func (c *checker) checkFiring(event *observation, digests digestCache) {
 }
 
 func (c *checker) checkFiringTime(event *observation, firedAt interval) {
-	operator, slot := event.operator, c.getSlotInterval(event.Slot)
+	operator, slot := event.operator, c.getPermittedPeriod(event.Slot)
 	add := func(violated rule, limit string) {
 		c.addViolation(violated, operator, event.Slot, "%s: fired at %s, %s", c.describeEvent(event), c.formatOffset(event.Slot, firedAt.start), limit)
 	}
@@ -94,7 +96,9 @@ func (c *checker) checkListing(event *observation, firedAt interval) {
 // getRemovedPeriod returns when the validators of fault are certainly not listed.
 func (m *model) getRemovedPeriod(t *timeline, fault appliedFault) interval {
 	reload, _ := t.responsive.findFirstFit(fault.startedBy, m.delays.start+minActionTime)
-	if !t.running.contains(fault.Start) {
+	if reload.start+m.delays.start+minActionTime >= fault.End {
+		return interval{infinity, -infinity}
+	} else if !t.running.contains(fault.Start) {
 		return interval{fault.startedBy + m.delays.start, fault.End}
 	}
 	return interval{reload.start + m.delays.start + minActionTime, fault.End}

@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // identity is what must not fire twice among the duties of one type and epoch: the low 32 bits of a slot, then a validator.
@@ -41,12 +42,12 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		delivered := c.indexIdentities(operator, bySubscriber[subscriber])
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
 		for _, event := range bySubscriber[subscriber] {
-			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing {
+			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() {
 				c.checkMissingRecord(operator, event, validator)
 			}
 		}
 		for _, event := range bySubscriber[fromStore] {
-			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && c.mustBeDelivered(subscriber, event) {
+			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) {
 				c.addViolation(ruleNotDelivered, operator, event.Slot, "%s: %s never received validator %d",
 					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
 			}
@@ -64,7 +65,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		isReported := false
 		for _, validator := range event.Validators {
 			key := getIdentity(event, validator)
-			if earlier := index[key]; earlier != nil && !isReported {
+			if earlier := index[key]; earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) {
 				isReported = true
 				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -72,6 +73,16 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		}
 	}
 	return index
+}
+
+// isHiddenByStandby reports whether a standby can have fired one of two events without its primary's knowledge. The
+// primary cannot tell a standby of up to two slots from a restart, nor know which attestations a longer one has fired.
+func (c *checker) isHiddenByStandby(a, b *observation) bool {
+	period := c.getSlotInterval(min(a.Slot, b.Slot))
+	return slices.ContainsFunc(c.operators[a.operator].faults, func(fault appliedFault) bool {
+		return fault.Kind == plan.FaultStandby && period.overlaps(interval{fault.Start, fault.endedBy}) && c.getSlotInterval(max(a.Slot, b.Slot)).end > fault.End &&
+			(a.Slot != b.Slot || fault.End-fault.Start <= 2*c.scenario.Chain.SlotDuration)
+	})
 }
 
 // checkMissingRecord judges a delivered firing that no listing of the store contains.

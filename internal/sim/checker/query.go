@@ -100,7 +100,7 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	}
 	if problem := c.describeStaleAnswer(use); problem != "" {
 		c.addQueryViolation(ruleStaleAnswer, query, "%s", problem)
-	} else if query.Status != status || query.Digest != sum {
+	} else if (query.Status != status || query.Digest != sum) && !c.isMisnamed(use) {
 		c.addQueryViolation(ruleWrongAnswer, query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
 	}
 }

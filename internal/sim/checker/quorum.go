@@ -209,7 +209,7 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	switch {
 	case q.attestations != nil && q.attestations[validator].hasRecord[seat]:
 		return classMovedAttestation
-	case q.operators[counts.operator].earlySlots.contains(period.start):
+	case q.operators[counts.operator].earlySlots.contains(period.start), event != nil && event.Status == duty.Fired && q.getPermittedPeriod(q.slot) != period:
 		return classClock
 	case event != nil && event.isOverruled:
 		return ""

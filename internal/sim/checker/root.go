@@ -29,6 +29,11 @@ func (c *checker) isOverruled(use rootUse) bool {
 	return !c.truth.isCanonicalDuring(use.key, use.root, period) && c.isSettled(use.timeline, use.key.dutyType, use.slot, period)
 }
 
+// isMisnamed reports whether an upstream has served other duties under the root, so that it does not determine them.
+func (c *checker) isMisnamed(use rootUse) bool {
+	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.isMisnamed(c.truth.getBoundary(use.key), use.root, use.period.end)
+}
+
 // findLastConfirmation returns the last time from which an upstream can have confirmed the root, or -infinity if that
 // precedes since.
 func (c *checker) findLastConfirmation(use rootUse, since time.Duration) time.Duration {
@@ -104,7 +109,7 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 		}
 		since := interval{notice.ReceivedAt - c.plan.RequestBound, use.period.start}
 		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
-			u.getState(since.start).getLowestSlot() >= c.truth.GetFirstSlot(boundary)
+			min(u.getState(since.start).getLowestSlot(), u.getState(notice.ReceivedAt).getLowestSlot()) >= c.truth.GetFirstSlot(boundary)
 	})
 	if position >= 0 && notices[position].IsEvent {
 		toldAt = min(toldAt, notices[position].ReceivedAt)

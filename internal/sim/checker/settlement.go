@@ -199,17 +199,32 @@ func (v *voter) servesOnly(root duty.Root) bool {
 	return len(v.roots.served) > 0 && !slices.ContainsFunc(v.roots.served, func(served duty.Root) bool { return served != root })
 }
 
+// getReportedSlot returns the head slot of which an upstream has certainly informed the operator. Until an event or a
+// probe arrives, one that has caught up cannot be told from one that is still behind.
+func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
+	delay := s.lease
+	if s.hasElapsed(s.getStart(u.announcing), s.lease) {
+		delay = eventLatency
+	}
+	state := u.getState(s.now - delay)
+	s.scheduleStep(state.Until + delay)
+	return state.getLowestSlot()
+}
+
 func (s *sweep) updateVoters() {
-	var highestSlot, supportedSlot duty.Slot
+	// highestSlot is that of any head, and rivalSlot that of any head with another root.
+	var highestSlot, rivalSlot, supportedSlot duty.Slot
 	for index, u := range s.upstreams.members {
 		v := &s.voters[index]
 		if v.state == nil || v.state.Until <= s.now {
 			v.state = u.getState(s.now)
 		}
-		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.IsOtherChain {
+		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.hasOtherBlocks {
 			highestSlot = max(highestSlot, v.state.ImportedHead.Slot)
-			for _, head := range v.state.Heads {
-				highestSlot = max(highestSlot, head.Slot)
+			for position, head := range v.state.Heads {
+				if highestSlot = max(highestSlot, head.Slot); v.roots.served[position] != s.root.root {
+					rivalSlot = max(rivalSlot, head.Slot)
+				}
 			}
 		}
 		s.scheduleStep(v.state.Until)
@@ -218,7 +233,8 @@ func (s *sweep) updateVoters() {
 	for index := range s.voters {
 		v := &s.voters[index]
 		slot := v.state.getLowestSlot()
-		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root && (slot+lagLimit > highestSlot || s.isFinalMajority(s.root.root, true))
+		isLagging := slot+lagLimit <= highestSlot || rivalSlot > 0 && s.getReportedSlot(s.upstreams.members[index])+lagLimit <= rivalSlot
+		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root && (!isLagging || s.isFinalMajority(s.root.root, true))
 		s.updateSince(&v.supportSince, isSupporting)
 		s.updateSince(&v.finalSince, isSupporting && slot >= s.firstSlot)
 		s.updateSince(&v.justifiedSince, isSupporting && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
@@ -241,6 +257,11 @@ func (s *sweep) updateVoters() {
 		v.isOpposing = false
 		for position, root := range v.roots.served {
 			v.isOpposing = v.isOpposing || isOpposing(v.state.Heads[position].Slot, root)
+		}
+		// A misnamed root is a probe's only evidence until an event has named the head.
+		if announcement := (interval{v.state.headSince - s.longSettleTime, s.now}); !v.roots.misnamed.IsZero() &&
+			(!s.upstreams.members[index].announcing.covers(announcement) || !s.active.covers(announcement)) {
+			v.isOpposing = v.isOpposing || isOpposing(v.state.ImportedHead.Slot, v.roots.misnamed)
 		}
 		if v.state.start == s.now && v.state.announcedUntil > v.opposedUntil && isOpposing(v.state.ImportedHead.Slot, v.roots.imported) {
 			v.opposedUntil = v.state.announcedUntil

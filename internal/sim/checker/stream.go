@@ -53,7 +53,7 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 
 func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscriber, event *history.Event) {
 	operator, slot, t := subscriber.Operator, event.Slot, c.timelines[subscriber.Operator]
-	if period := c.getSlotInterval(slot); event.ReceivedAt < period.start-c.tolerance {
+	if period := c.getSlotInterval(slot); event.ReceivedAt < c.getPermittedPeriod(slot).start-c.tolerance {
 		hasWrongClock := t.clock.wrong.overlaps(interval{event.ReceivedAt - c.delays.delivery, event.ReceivedAt}) || t.otherChain.contains(event.ReceivedAt)
 		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
 			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
@@ -67,7 +67,7 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 	case duty.OnTime:
 		limit = due.end + duty.LateThreshold
 	case duty.Late:
-		limit = c.getSlotInterval(slot).end
+		limit = c.getPermittedPeriod(slot).end
 	case duty.Missed:
 	default:
 		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)

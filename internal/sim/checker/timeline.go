@@ -92,7 +92,8 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	t := &base
 	t.settlements = map[settlementKey]*settlement{}
 	for _, run := range t.runs {
-		t.running.extend(interval{run.start + m.delays.start, run.end})
+		// A process that starts at the instant at which another ends does not continue it.
+		t.running.extend(interval{run.start + max(m.delays.start, 1), run.end})
 		t.losses = append(t.losses, loss{at: run.end, keptUntil: run.end})
 	}
 	for _, fault := range t.faults {
@@ -203,19 +204,30 @@ func (m *model) findSettledAt(t *timeline, evidence intervalSet, earliest time.D
 
 // findOtherChainPeriods covers each start without a stored chain at which no majority of the upstreams answers in time.
 // If one of them is on another chain before a majority does, no operator can tell which chain is right.
+// If most of them are, that chain stays for as long as the disk.
 func (m *model) findOtherChainPeriods(t *timeline) {
-	if m.scenario.Daemon.KnowsNetwork || len(t.upstreams.foreign) == 0 {
+	if len(t.upstreams.foreign) == 0 {
 		return
 	}
 	reachable := t.responsive.subtract(t.partitioned)
 	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
 		start, _ := reachable.findFirstFit(event.at, 0)
 		evidence := t.upstreams.majority.intersect(reachable.subtract(t.diskBlocked))
-		if !event.isNewDisk || evidence.covers(interval{start.start + probeTimeout - 2*m.plan.RequestBound, start.start + probeTimeout + maxFiringDelay}) {
+		if !event.isNewDisk || evidence.covers(interval{start.start + max(probeTimeout-2*m.plan.RequestBound, 0), start.start + probeTimeout + maxFiringDelay}) &&
+			2*m.plan.RequestBound < probeTimeout {
 			continue
 		}
-		if period := (interval{event.at, m.findSettledAt(t, evidence, start.start)}); t.upstreams.foreign.overlaps(interval{start.start, period.end}) {
-			t.otherChain = mergeIntervals(t.otherChain, []interval{period})
+		undecided := interval{start.start, m.findSettledAt(t, evidence, start.start)}
+		if t.upstreams.isMajority(func(index int) bool { return t.upstreams.members[index].foreign.overlaps(undecided) }) {
+			undecided.end = infinity
+			for _, later := range t.losses {
+				if later.at > event.at && later.keptUntil <= event.at {
+					undecided.end = min(undecided.end, later.at)
+				}
+			}
+		}
+		if t.upstreams.foreign.overlaps(undecided) {
+			t.otherChain = mergeIntervals(t.otherChain, []interval{{event.at, undecided.end}})
 		}
 	}
 	for _, period := range t.otherChain {

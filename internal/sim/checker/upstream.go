@@ -23,6 +23,8 @@ type upstreamState struct {
 	isFit bool
 	// isOptimistic excludes a flag that lasts for less than probeTimeout.
 	isOptimistic bool
+	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
+	hasOtherBlocks, isForeign bool
 	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
 	// no such event. A stream that delays events can deliver it until its slot ends.
 	announcedUntil time.Duration
@@ -35,6 +37,8 @@ type boundaryRoots struct {
 	// served has the root of each element of State.Heads.
 	served   []duty.Root
 	imported duty.Root
+	// misnamed is the root of another boundary that duty responses name instead, or zero.
+	misnamed duty.Root
 }
 
 // upstreamTimeline is the ground truth of one upstream.
@@ -44,6 +48,8 @@ type upstreamTimeline struct {
 	states []upstreamState
 	// current is when the upstream is fit and serves a head that accepts every clock within max-drift.
 	faulty, fit, current intervalSet
+	// announcing is when a stream gets each head at once.
+	announcing intervalSet
 	// foreign is when it is on another chain, and misdated when its Date header contradicts a correct clock.
 	foreign, misdated intervalSet
 }
@@ -67,6 +73,12 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		} else if !state.isStreamSilent() {
 			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+clockMargin)
 		}
+		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.
+		state.hasOtherBlocks = state.HasFault(beacontest.FaultOtherChain)
+		if state.IsOtherChain && !state.hasOtherBlocks && !state.isStreamSilent() {
+			state.Heads = append(state.Heads, state.ImportedHead)
+		}
+		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
 		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
 		state.isFit = state.AnswersAll && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout &&
 			state.ClockError >= -probeTimeout && !state.isOverloaded(operatorCount, p.RequestBound)
@@ -81,7 +93,10 @@ func (u *upstreamTimeline) addState(state upstreamState, truth *groundTruth, max
 	if len(state.Faults) > 0 {
 		u.faulty.extend(period)
 	}
-	if state.IsOtherChain {
+	if state.AnnouncesAll {
+		u.announcing.extend(period)
+	}
+	if state.isForeign {
 		u.foreign.extend(period)
 	}
 	if state.ClockError.Abs() > maxHeadAge {
@@ -126,11 +141,17 @@ func (u *upstreamTimeline) getState(instant time.Duration) *upstreamState {
 	return &u.states[u.findIndex(instant)]
 }
 
-// listRoots returns R(boundary) of each head of state. An upstream on another chain has none.
+// listRoots returns R(boundary) of each head of state.
 func (u *upstreamTimeline) listRoots(state *upstreamState, boundary duty.Epoch) *boundaryRoots {
 	roots := &state.rootCache[boundary%2]
-	if (roots.boundary != boundary || roots.imported.IsZero()) && !state.IsOtherChain {
-		*roots = boundaryRoots{boundary, roots.served[:0], u.chain.GetBoundaryRoot(state.ImportedHead, boundary)}
+	if roots.boundary != boundary || roots.imported.IsZero() {
+		*roots = boundaryRoots{boundary: boundary, served: roots.served[:0]}
+		if !state.hasOtherBlocks {
+			roots.imported = u.chain.GetBoundaryRoot(state.ImportedHead, boundary)
+		}
+		if state.HasFault(beacontest.FaultWrongDependentRoot) {
+			roots.misnamed = u.chain.GetBoundaryRoot(state.ImportedHead, max(boundary, 1)-1)
+		}
 		for _, head := range state.Heads {
 			roots.served = append(roots.served, u.chain.GetBoundaryRoot(head, boundary))
 		}
@@ -145,7 +166,7 @@ func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.R
 	for index := u.findIndex(period.end); index >= 0 && u.states[index].Until > period.start && last < period.end; index-- {
 		state := &u.states[index]
 		roots := u.listRoots(state, boundary)
-		if slices.Contains(roots.served, root) {
+		if slices.Contains(roots.served, root) || roots.misnamed == root {
 			last = max(last, state.Until)
 		}
 		if roots.imported == root {
@@ -202,6 +223,18 @@ func (l *upstreamList) findLastConfirmation(boundary duty.Epoch, root duty.Root,
 		last = max(last, l.members[index].findLastConfirmation(boundary, root, period))
 	}
 	return last
+}
+
+// isMisnamed reports whether a member's responses have named root for the rows of R(boundary) by instant.
+func (l *upstreamList) isMisnamed(boundary duty.Epoch, root duty.Root, instant time.Duration) bool {
+	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
+		for index := u.findIndex(instant); index >= 0 && !root.IsZero(); index-- {
+			if u.listRoots(&u.states[index], boundary).misnamed == root {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // describeStates returns each member's head, root and faults at instant.
