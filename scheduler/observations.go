@@ -48,7 +48,11 @@ func (d *driver) reportObservations() {
 		}
 		d.telemetry.NameLostProposals(d.QueryDuties)
 		d.telemetry.ObserveStatus(d.getMachineStatus())
-		if registry := d.actor.GetSnapshot().Registry; registry != reported {
+		registry := d.actor.GetSnapshot().Registry
+		if !registry.IsLookupPending() {
+			d.telemetry.ObserveUnknownValidators(registry.GetValidatorCount() - len(registry.GetIndices()))
+		}
+		if registry != reported {
 			d.logConflicts(registry.ListNewConflicts(reported))
 			reported = registry
 		}

@@ -72,7 +72,8 @@ func TestEachWarningHasOneLogLineAndAMetric(t *testing.T) {
 				}
 				if kind == duty.WarningSplit {
 					for _, upstream := range status.Upstreams {
-						harness.AssertContains(t, recorder.readLogs(), upstream.Name+" has "+upstream.DependentRoot.String())
+						harness.AssertContains(t, status.Warnings[0].Message, upstream.Name+" has "+upstream.DependentRoot.String())
+						harness.AssertContains(t, recorder.readLogs(), upstream.Name+" has 0x")
 					}
 				}
 				harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_warning{kind=%q} 1", kind))
@@ -111,5 +112,34 @@ func TestProposalThatWasLostAsUnresolvedIsNamed(t *testing.T) {
 			t.Fatalf("%d of %d unresolved slots have a managed proposer, expected some", lostCount, unresolvedCount)
 		}
 		harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
+	})
+}
+
+func TestListThatResolvesToNoValidatorIsReadyAndReported(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.config.Validators = []duty.Validator{{PublicKey: duty.PublicKey{1}}, {PublicKey: duty.PublicKey{2}}}
+		recorder := f.recordTelemetry()
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+20, 0)
+		harness.AssertContains(t, recorder.readMetrics(), "dutyd_ready 1", `dutyd_validators{state="unknown"} 2`)
+		if count := strings.Count(recorder.readLogs(), `such as key shares" count=2`); count != 1 || strings.Contains(recorder.readLogs(), "not ready") {
+			t.Errorf("expected one line that names key shares, and a ready node:\n%s", recorder.readLogs())
+		}
+	})
+}
+
+func TestSlowUpstreamIsNotShownAsUnreachable(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder := f.recordTelemetry()
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		for _, fault := range []beacontest.Fault{{Kind: beacontest.FaultSlow, Delay: 7 * time.Second}, {Kind: beacontest.FaultStreamStalled}} {
+			fault.Start = f.getElapsed()
+			require.NoError(t, f.nodes[0].AddFault(fault))
+		}
+		f.sleepUntil(startSlot+20, 0)
+		if logs := recorder.readLogs(); !strings.Contains(logs, "state=slow") || strings.Contains(logs, "state=unreachable") {
+			t.Errorf("expected the state slow, and never unreachable:\n%s", logs)
+		}
 	})
 }

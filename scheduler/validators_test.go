@@ -224,17 +224,6 @@ func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
 	})
 }
 
-func TestListThatResolvesToNoValidatorIsNotReady(t *testing.T) {
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		f.config.Validators = []duty.Validator{{PublicKey: duty.PublicKey{1}}, {PublicKey: duty.PublicKey{2}}}
-		f.startScheduler()
-		f.sleepUntil(startSlot+2, 0)
-		if status := f.scheduler.GetStatus(); status.Ready || !strings.Contains(strings.Join(status.NotReadyReasons, "\n"), "key shares") {
-			t.Errorf("ready %t with reasons %v, expected a reason that names key shares", status.Ready, status.NotReadyReasons)
-		}
-	})
-}
-
 func TestClusterConflictIsLoggedOnce(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		var logs strings.Builder

@@ -98,7 +98,8 @@ func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning
 	}
 	for index, name := range m.config.UpstreamNames {
 		s := &m.upstreams[index].stream
-		if m.votes[0].election.Reports[index].Standing != chainview.Leased {
+		// Without a stream a lease lapses briefly, as at each epoch boundary, so the warning cannot depend on it.
+		if state := m.getUpstreamState(index); state == duty.UpstreamConnecting || state == duty.UpstreamUnreachable || state == duty.UpstreamOtherChain {
 			continue
 		}
 		if s.silentSince != 0 && m.now.Elapsed >= s.silentSince.Add(m.spec.SlotDuration) {

@@ -2,6 +2,7 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -9,21 +10,25 @@ import (
 	"bifrost.internal/dutyd/internal/inspect"
 )
 
-// FormatUpcoming returns a row per slot that has or may have a duty, and the gaps without a proposal.
+// FormatUpcoming returns a row per range of slots with equal summaries, and the gaps without a proposal.
 func FormatUpcoming(upcoming inspect.Upcoming) string {
 	header := []string{"SLOT", "START"}
 	for _, dutyType := range inspect.SummarizedTypes {
 		header = append(header, strings.ToUpper(dutyType.String()))
 	}
 	rows := [][]string{header}
+	var firstSlot duty.Slot
+	var previous []string
 	for _, duties := range upcoming.Slots {
-		row, isEmpty := []string{fmt.Sprint(duties.Slot), formatTime(duties.SlotStart)}, true
+		var cells []string
 		for _, dutyType := range inspect.SummarizedTypes {
-			cell := describeSlotDuties(&duties, dutyType)
-			row, isEmpty = append(row, cell), isEmpty && cell == "-"
+			cells = append(cells, describeSlotDuties(&duties, dutyType))
 		}
-		if !isEmpty {
-			rows = append(rows, row)
+		if slices.Equal(cells, previous) {
+			rows[len(rows)-1][0] = fmt.Sprintf("%d-%d", firstSlot, duties.Slot)
+		} else {
+			firstSlot, previous = duties.Slot, cells
+			rows = append(rows, append([]string{fmt.Sprint(duties.Slot), formatTime(duties.SlotStart)}, cells...))
 		}
 	}
 	return formatTables(rows, [][]string{

@@ -38,21 +38,22 @@ type nodeState struct {
 	hasEvents bool
 }
 
-func (n *nodeState) fetchState(ctx context.Context, cluster string) (err error) {
-	// The validators come first, so that the status request is timed on an open connection.
-	if n.validators, err = n.client.ListValidators(ctx, cluster); err != nil {
-		return err
-	}
+func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
+	statusContext, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
 	sentAt := time.Now()
-	if n.status, err = n.client.GetStatus(ctx); err != nil {
-		n.validators = nil
+	status, err := n.client.GetStatus(statusContext)
+	if err != nil {
 		return err
 	}
-	n.Up, n.Ready, n.NotReadyReasons = true, n.status.Ready, n.status.NotReadyReasons
-	n.Fenced, n.FencedUntil = !n.status.Store.FencedUntil.IsZero(), n.status.Store.FencedUntil
-	if wall := n.status.Clock.Wall; !wall.IsZero() {
+	if wall := status.Clock.Wall; !wall.IsZero() {
 		n.ClockOffsetSeconds = wall.Sub(sentAt.Add(time.Since(sentAt) / 2)).Seconds()
 	}
+	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
+		return err
+	}
+	n.status, n.Up, n.Ready, n.NotReadyReasons = status, true, status.Ready, status.NotReadyReasons
+	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
 	return nil
 }
 

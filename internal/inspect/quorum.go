@@ -13,6 +13,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// transferTimeout bounds the reading of a node's validators, and of its events. A list of 400,000 has about 70 MiB.
+const transferTimeout = 30 * time.Second
+
 // Target is one operator's API.
 type Target struct {
 	URL    string
@@ -27,7 +30,7 @@ type QuorumOptions struct {
 	Cluster string
 	// SlotCount is the number of past slots whose duties are checked.
 	SlotCount uint64
-	// Timeout applies to reading a node's state, and again to reading its events.
+	// Timeout is the time in which a node that is up sends its status.
 	Timeout time.Duration
 }
 
@@ -73,16 +76,20 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	for index, target := range targets {
 		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client}
 	}
-	readNodes(ctx, nodes, options.Timeout, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, options.Cluster) })
+	readNodes(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
 	quorum := Quorum{Threshold: options.Threshold}
-	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.status.Chain == nil })
+	// A node without a clock in use publishes no events, so a subscription would only wait.
+	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.status.Chain == nil || !node.status.Clock.Confirmed })
 	if len(started) > 0 {
 		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
 		median := &started[(len(started)-1)/2].status
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
 	if slotCount := min(duty.Slot(options.SlotCount), quorum.Slot); slotCount > 0 {
-		readNodes(ctx, started, options.Timeout, func(ctx context.Context, node *nodeState) error {
+		readNodes(ctx, started, func(ctx context.Context, node *nodeState) error {
+			if node.status.Slot+1 < quorum.Slot {
+				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
+			}
 			return node.fetchEvents(ctx, options.Cluster, quorum.Slot-slotCount, quorum.Slot-1)
 		})
 	}
@@ -93,8 +100,8 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	return quorum, nil
 }
 
-func readNodes(ctx context.Context, nodes []*nodeState, timeout time.Duration, read func(context.Context, *nodeState) error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func readNodes(ctx context.Context, nodes []*nodeState, read func(context.Context, *nodeState) error) {
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	var readers sync.WaitGroup
 	for _, node := range nodes {

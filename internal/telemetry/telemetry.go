@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -66,6 +67,17 @@ func (t *Telemetry) ObserveStatus(status duty.NodeStatus) {
 	for _, dutyType := range t.statusLog.logRootChanges(&status) {
 		t.metrics.rootChanges.WithLabelValues(dutyType.String()).Inc()
 	}
+}
+
+// ObserveUnknownValidators logs a change in the number of listed validators that a lookup has not found. Call it from
+// the goroutine of ObserveStatus.
+func (t *Telemetry) ObserveUnknownValidators(count int) {
+	value := ""
+	if count > 0 {
+		value = strconv.Itoa(count)
+	}
+	t.statusLog.logProblem("count", value, slog.LevelWarn,
+		"the chain does not know listed validators: their deposits are queued, or their names are wrong, such as key shares", "the chain knows all listed validators")
 }
 
 // ObserveRequest counts a completed request to the upstream named upstreamName, warns if it fails, and logs it at debug level.
