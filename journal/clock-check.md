@@ -29,6 +29,11 @@ by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's
   step or the end of a suspend is noticed up to 1 s later than before.
 - **The record of `dutyd init`.** No head has checked that clock, so a clock that was hours fast at `init` would count as accepted.
 
+## Kept: the timer slack of the runtime's monitor thread
+
+Six daemons ran at once on the rewritten core, with 40,000 validators, 2 s slots and no subscriber, on a shared host at a load of 40 to 50.
+CPU per epoch over two epochs was 0.34, 0.34 and 0.34 s with the slack, and 0.39, 0.42 and 0.40 s without. It saves 16% for 45 lines.
+
 ## What it gives up
 
 - A clock that is seconds fast at a reboot, or that steps between `init` and the first start, is only reported.

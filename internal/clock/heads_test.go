@@ -82,6 +82,24 @@ func TestTimedProbesReportAnUpstreamClockJustOutsideTheBoundAtEveryPhase(t *test
 	}
 }
 
+func TestRoutineProbesDoNotHideADateThatWasShownToBeOff(t *testing.T) {
+	const dateError = 1400 * time.Millisecond
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.serveProbes(5*time.Second, dateError)
+	for range 10 {
+		f.run(80 * time.Millisecond)
+		f.probe(0, 0, dateError)
+		f.assertSuspect("Date headers")
+	}
+}
+
+func TestUpstreamWithoutDateHeadersIsNotSuspect(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed})
+	f.assertState("accepted", true)
+	f.assertSuspect("")
+}
+
 func TestDisagreeingDateIsCheckedOncePerEpochUntilItAgrees(t *testing.T) {
 	const epoch = 32 * mainnetSlot
 	f := newFixture(t, mainnetSlot, 1, 0)

@@ -88,7 +88,9 @@ func TestMeasuredRateKeepsTheMarginSmallBetweenPolls(t *testing.T) {
 	f.assertNear("the estimate after a contradicting measurement", f.getError(), 50*millisecond, millisecond)
 	f.slew = -f.rate
 	f.run(time.Hour + time.Second)
-	f.assertNear("the margin after the measurements expired", f.getMargin(), maxDrift, 0)
+	if status := f.GetStatus(); status.Synchronized {
+		t.Errorf("status %+v, expected that the measurements have expired", status)
+	}
 }
 
 func TestLeapSecondMakesNoProposalEarly(t *testing.T) {
