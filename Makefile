@@ -1,5 +1,5 @@
 .PHONY: build dist demo lint test test-race test-scenarios test-experiments test-mutation simulate
-.PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-install bench bench-smoke
+.PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -76,6 +76,16 @@ test-lodestar: build
 
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy
+
+# Builds release 0.1.0 from this repository's history.
+RELEASE_COMMIT := d34e4db
+bin/0.1.0/dutyd:
+	mkdir -p bin/0.1.0/source
+	git archive $(RELEASE_COMMIT) | tar -x -C bin/0.1.0/source
+	cd bin/0.1.0/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
+	rm -r bin/0.1.0/source
+test-upgrade: build bin/0.1.0/dutyd
+	go test -tags upgrade -count 1 ./test/upgrade -release "$(CURDIR)/bin/0.1.0/dutyd" -dutyd "$(CURDIR)/bin/dutyd"
 
 test-install:
 	go test -tags install -count 1 -timeout 30m ./test/install

@@ -19,18 +19,15 @@ func (r *row) getCommitteeFields() [4]*uint16 {
 func (s *Set) Encode() []byte {
 	buffer := make([]byte, 0, 256+2*len(s.members.indices)+4*s.dutyCount)
 	buffer = append(codec.AppendUvarints(buffer, uint64(s.endpoint), uint64(s.Epoch), uint64(s.firstSlot)), s.DependentRoot[:]...)
-	buffer = codec.AppendUvarints(codec.AppendDeltas(codec.AppendDeltas(buffer, s.members.indices), s.omitted), uint64(len(s.slots)))
+	buffer = codec.AppendSequence(buffer, len(s.members.indices), func(position int) uint64 { return uint64(s.members.indices[position]) })
+	buffer = codec.AppendUvarints(codec.AppendDeltas(buffer, s.omitted), uint64(len(s.slots)))
 	for _, view := range s.slots {
-		buffer = codec.AppendUvarints(buffer, uint64(view.slot), uint64(len(view.rows)))
+		buffer = codec.AppendSequence(codec.AppendUvarints(buffer, uint64(view.slot)), len(view.rows), func(index int) uint64 { return uint64(view.rows[index].position) })
 		for column := range len((&row{}).getCommitteeFields()) {
 			buffer = codec.AppendColumn(buffer, len(view.rows), func(index int) uint64 { return uint64(*view.rows[index].getCommitteeFields()[column]) })
 		}
-		var previous uint32
-		for _, r := range view.rows {
-			buffer, previous = codec.AppendUvarints(buffer, uint64(r.position-previous)), r.position
-			if s.endpoint == SyncEndpoint {
-				buffer = codec.AppendDeltas(buffer, s.syncIndices[r.position])
-			}
+		for index := 0; index < len(view.rows) && s.endpoint == SyncEndpoint; index++ {
+			buffer = codec.AppendDeltas(buffer, s.syncIndices[view.rows[index].position])
 		}
 	}
 	return buffer
@@ -42,8 +39,11 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 	d := codec.NewDecoder(content)
 	set = &Set{endpoint: Endpoint(d.ReadUvarint()), Epoch: duty.Epoch(d.ReadUvarint()), firstSlot: duty.Slot(d.ReadUvarint())}
 	d.ReadBytes(set.DependentRoot[:])
+	column, count := d.ReadSequence(MaxValidatorCount)
+	covered := make([]duty.ValidatorIndex, count)
+	codec.UnpackColumn(&column, covered)
 	var positions []uint32
-	set.members, positions, dropped = registry.selectMembers(codec.ReadDeltas[duty.ValidatorIndex](d))
+	set.members, positions, dropped = registry.selectMembers(covered)
 	set.omitted = slices.DeleteFunc(codec.ReadDeltas[duty.ValidatorIndex](d), func(index duty.ValidatorIndex) bool {
 		_, isDropped := slices.BinarySearch(dropped, index)
 		return isDropped
@@ -51,9 +51,10 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 	if set.endpoint == SyncEndpoint {
 		set.syncIndices = map[uint32][]duty.SyncCommitteeIndex{}
 	}
+	var scratch []uint32
 	set.slots = codec.ReadList(d, 2, func(view *View) {
 		*view = View{set: set, slot: duty.Slot(d.ReadUvarint())}
-		view.rows = set.readRows(d, positions)
+		view.rows = set.readRows(d, positions, &scratch)
 		set.dutyCount += len(view.rows)
 	})
 	d.RequireCondition(set.endpoint < EndpointCount)
@@ -61,21 +62,22 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 }
 
 // readRows reads the rows of one slot. positions maps stored positions to those of s.members. It is nil if they are equal.
-func (s *Set) readRows(d *codec.Decoder, positions []uint32) []row {
-	rows := make([]row, d.ReadCount(1))
-	for field := range len((&row{}).getCommitteeFields()) {
-		column := d.ReadColumn(len(rows))
-		for index := range rows {
-			*rows[index].getCommitteeFields()[field] = uint16(column.GetValue(index))
-		}
+func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) []row {
+	storedCount := max(len(positions), len(s.members.indices))
+	column, count := d.ReadSequence(storedCount)
+	// values holds the positions, then the columns of getCommitteeFields.
+	*scratch = slices.Grow((*scratch)[:0], 5*count)
+	values, kept := (*scratch)[:5*count], make([]row, 0, count)
+	codec.UnpackColumn(&column, values[:count])
+	for start := 1; start < 5; start++ {
+		column = d.ReadColumn(count)
+		codec.UnpackColumn(&column, values[start*count:][:count])
 	}
-	storedCount, kept := uint64(max(len(positions), len(s.members.indices))), rows[:0]
-	var position uint64
-	for _, r := range rows {
-		if position += d.ReadUvarint(); !d.RequireCondition(position < storedCount) {
+	for index, position := range values[:count] {
+		r := row{position, uint16(values[count+index]), uint16(values[2*count+index]), uint16(values[3*count+index]), uint16(values[4*count+index])}
+		if !d.RequireCondition(int(position) < storedCount) {
 			break
-		}
-		if r.position = uint32(position); positions != nil {
+		} else if positions != nil {
 			r.position = positions[position]
 		}
 		if s.endpoint == SyncEndpoint {

@@ -95,8 +95,8 @@ func (q *query) visitKeyTables(slots frame.SlotRange, visit func(*keytable.Table
 // the selected slots.
 func (q *query) visitInlineRows(detail rowDetail, visit func(*record.Rows) bool) (isDone bool, err error) {
 	for _, slots := range slices.Compact([]frame.SlotRange{q.slots, getAllSlots()}) {
-		isDone, err = q.visitEvents(slots, func(contents frame.Contents) bool { return contents.HasInlineNames }, func(event *locatedEvent, _ frame.Contents) (bool, error) {
-			if !event.hasRows() {
+		isDone, err = q.visitEvents(slots, func(contents frame.Contents) bool { return contents.HasInlineNames }, func(event *locatedEvent) (bool, error) {
+			if !event.hasRows() || !event.hasInlineNames {
 				return false, nil
 			}
 			rows, err := q.readRows(event, detail, nil)

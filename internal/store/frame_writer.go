@@ -37,6 +37,7 @@ type writtenRows struct {
 	rows     *record.Rows
 	slot     duty.Slot
 	location frame.RowsLocation
+	contents frame.Contents
 }
 
 // encodedFrame is a frame for the current end of one frameWriter.
@@ -64,13 +65,13 @@ func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []
 		knownIndex := slices.IndexFunc(known, func(written writtenRows) bool { return written.rows == stored.Rows })
 		if knownIndex < 0 {
 			encoded := encodeRows(stored.Rows)
-			metadata.Contents.IncludeContents(encoded.GetContents())
 			validatorBlock, detailBlock := encoded.GetBlocks()
 			location := frame.RowsLocation{Offset: int64(f.header.RowsLength), ValidatorLength: int64(len(validatorBlock)), DetailLength: int64(len(detailBlock))}
-			knownIndex, known = len(known), append(known, writtenRows{stored.Rows, slot, location})
+			knownIndex, known = len(known), append(known, writtenRows{stored.Rows, slot, location, encoded.GetContents()})
 			f.buffers = append(f.buffers, validatorBlock, detailBlock)
 			f.header.RowsLength += uint32(len(validatorBlock) + len(detailBlock))
 		}
+		metadata.Contents.IncludeContents(known[knownIndex].contents)
 		if metadata.Events[index].Rows = known[knownIndex].location; knownIndex >= len(w.recentRows) {
 			movedLocations = append(movedLocations, &metadata.Events[index].Rows)
 		}

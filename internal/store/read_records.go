@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -65,8 +67,8 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 		err = q.resolveNames()
 	}
 	if err == nil {
-		_, err = q.visitEvents(q.slots, q.canMatch, func(located *locatedEvent, contents frame.Contents) (bool, error) {
-			event, isSelected, err := q.selectEvent(located, contents)
+		_, err = q.visitEvents(q.slots, q.canMatch, func(located *locatedEvent) (bool, error) {
+			event, isSelected, err := q.selectEvent(located)
 			return err == nil && isSelected && !visit(event), err
 		})
 	}
@@ -83,7 +85,7 @@ func (q *query) canMatch(contents frame.Contents) bool {
 		if ignoreCorruption(err) != nil {
 			q.keyTableErr = err
 		}
-		return err != nil || len(q.findCandidateRows(table.Indices)) > 0
+		return err != nil || len(rowSelector(q.findCandidateRows).selectAmong(table.Indices)) > 0
 	})
 }
 
@@ -98,7 +100,7 @@ func (q *query) narrowToEpoch(epoch duty.Epoch) error {
 
 // visitEvents calls visit for the events of slots until it returns true or an error. It reads in windows that end at
 // each segment's last slot, so that it holds about one segment's headers, and skips those that are not relevant.
-func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Contents) bool, visit func(*locatedEvent, frame.Contents) (bool, error)) (isDone bool, err error) {
+func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Contents) bool, visit func(*locatedEvent) (bool, error)) (isDone bool, err error) {
 	windowEnds := []duty.Slot{slots.Last}
 	for _, s := range q.catalog.selectSegments(func(s *segment) bool { return s.Slots.Overlaps(slots) }) {
 		windowEnds = append(windowEnds, min(s.Slots.Last, slots.Last))
@@ -108,15 +110,17 @@ func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Content
 		window := frame.SlotRange{First: slots.First, Last: windowEnd}
 		slots.First = windowEnd + 1
 		contents := q.catalog.getContents(window)
-		if slices.ContainsFunc(q.catalog.pending.getRecords(), func(r record.Record) bool { return window.Contains(r.Header.Slot) }) {
-			contents.IncludeContents(frame.NewUnknownContents())
+		for _, outcome := range q.catalog.pending.getRecords() {
+			if window.Contains(outcome.Header.Slot) {
+				contents.IncludeContents(frame.Contents{EventMask: frame.GetEventBit(outcome.Header.Type, outcome.Header.Status), HasInlineNames: outcome.Rows != nil})
+			}
 		}
 		if !isRelevant(contents) {
 			continue
 		}
 		events, err := q.readEvents(window)
 		for index := 0; index < len(events) && err == nil && !isDone; index++ {
-			isDone, err = visit(events[index], contents)
+			isDone, err = visit(events[index])
 		}
 		if isDone || err != nil {
 			return isDone, err
@@ -125,7 +129,7 @@ func (q *query) visitEvents(slots frame.SlotRange, isRelevant func(frame.Content
 	return false, nil
 }
 
-func (q *query) selectEvent(located *locatedEvent, contents frame.Contents) (event duty.Event, isSelected bool, err error) {
+func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected bool, err error) {
 	event = located.Header
 	if !q.filter.matchesHeader(&event) {
 		return event, false, nil
@@ -133,20 +137,20 @@ func (q *query) selectEvent(located *locatedEvent, contents frame.Contents) (eve
 	if !located.hasRows() {
 		return event, q.filter.matchesAllRows() || q.filter.Slot != nil, nil
 	}
-	selectRows := q.findCandidateRows
+	selectRows := rowSelector(q.findCandidateRows)
 	switch {
 	case q.filter.matchesAllRows():
 		selectRows = nil
-	case q.filter.Validator == nil && contents.HasInlineNames:
+	case q.filter.Validator == nil && located.hasInlineNames:
 		rows, err := q.readRows(located, withClusters, nil)
 		if rows == nil {
 			return event, false, err
 		}
-		selectRows = func([]duty.ValidatorIndex) []int { return q.findClusterRows(rows) }
+		selectRows = q.newClusterSelector(rows)
 	}
 	rows, err := q.readRows(located, withDefinitions, selectRows)
 	if rows.Len() > 0 && q.filter.Cluster != "" { // A candidate may have been in another cluster at that time.
-		rows = narrowRows(rows, withDefinitions, func([]duty.ValidatorIndex) []int { return q.findClusterRows(rows) })
+		rows = narrowRows(rows, withDefinitions, q.newClusterSelector(rows))
 	}
 	if rows == nil {
 		return event, false, err
@@ -155,22 +159,24 @@ func (q *query) selectEvent(located *locatedEvent, contents frame.Contents) (eve
 	return event, selectRows == nil || rows.Len() > 0, nil
 }
 
-func (q *query) findCandidateRows(validators []duty.ValidatorIndex) (rowIndexes []int) {
+func (q *query) findCandidateRows(rowCount int, getValidator func(int) duty.ValidatorIndex) (rowIndexes []int) {
 	for _, candidate := range q.candidates {
-		if rowIndex, isFound := slices.BinarySearch(validators, candidate); isFound {
+		if rowIndex, isFound := sort.Find(rowCount, func(rowIndex int) int { return cmp.Compare(candidate, getValidator(rowIndex)) }); isFound {
 			rowIndexes = append(rowIndexes, rowIndex)
 		}
 	}
 	return rowIndexes
 }
 
-func (q *query) findClusterRows(rows *record.Rows) (rowIndexes []int) {
+// newClusterSelector selects the rows that are in the filter's cluster according to rows.
+func (q *query) newClusterSelector(rows *record.Rows) rowSelector {
+	var rowIndexes []int
 	for rowIndex, cluster := range rows.Clusters {
 		if cluster == q.cluster {
 			rowIndexes = append(rowIndexes, rowIndex)
 		}
 	}
-	return rowIndexes
+	return func(int, func(int) duty.ValidatorIndex) []int { return rowIndexes }
 }
 
 func getAllSlots() frame.SlotRange { return frame.SlotRange{Last: math.MaxUint64} }

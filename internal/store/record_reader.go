@@ -32,12 +32,14 @@ type corruption struct {
 	err           error
 }
 
-// locatedEvent is an event with the place of its rows: a file of a format version, or pendingRows.
+// locatedEvent is an event with the location of its rows: a file of a format version, or pendingRows.
 type locatedEvent struct {
-	frame.Event
+	*frame.Event
 	file        fileID
 	version     uint32
 	pendingRows *record.Rows
+	// hasInlineNames is false if key tables name every row of the event's frame.
+	hasInlineNames bool
 }
 
 func (e *locatedEvent) hasRows() bool { return e.Rows != frame.RowsLocation{} || e.pendingRows != nil }
@@ -115,7 +117,7 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 	}
 	for index := range pending {
 		if outcome := &pending[index]; slots.Contains(outcome.Header.ID.Slot) {
-			events = append(events, &locatedEvent{Event: frame.NewEvent(outcome, true), pendingRows: outcome.Rows})
+			events = append(events, &locatedEvent{Event: new(frame.NewEvent(outcome, true)), pendingRows: outcome.Rows, hasInlineNames: true})
 		}
 	}
 	return mergeEvents(events), nil
@@ -141,7 +143,7 @@ func (r *recordReader) appendFileEvents(events []*locatedEvent, file fileID, fra
 		}
 		for eventIndex := range metadata.Events {
 			if event := &metadata.Events[eventIndex]; slots.Contains(event.Header.Slot) {
-				events = append(events, &locatedEvent{Event: *event, file: file, version: frames[index].Version})
+				events = append(events, &locatedEvent{Event: event, file: file, version: frames[index].Version, hasInlineNames: metadata.Contents.HasInlineNames})
 			}
 		}
 	}

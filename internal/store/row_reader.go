@@ -21,7 +21,11 @@ const (
 )
 
 // rowSelector returns the indexes of the rows to read, in increasing order. A nil selector selects all.
-type rowSelector func(validators []duty.ValidatorIndex) []int
+type rowSelector func(rowCount int, getValidator func(rowIndex int) duty.ValidatorIndex) []int
+
+func (s rowSelector) selectAmong(validators []duty.ValidatorIndex) []int {
+	return s(len(validators), func(rowIndex int) duty.ValidatorIndex { return validators[rowIndex] })
+}
 
 // readRows returns the selected rows of event. It returns nil if they are corrupt.
 func (r *recordReader) readRows(event *locatedEvent, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
@@ -43,7 +47,7 @@ func (r *recordReader) readRows(event *locatedEvent, detail rowDetail, selectRow
 
 func decodeFormat1Rows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
 	rows, err := format1.DecodeValidators(file.readValidatorBlock(location))
-	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows(rows.Validators)) > 0) {
+	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows.selectAmong(rows.Validators)) > 0) {
 		rows.Definitions, err = format1.DecodeDefinitions(file.readDetailBlock(location), rows.Validators)
 	}
 	if err != nil {
@@ -61,7 +65,7 @@ func narrowRows(rows *record.Rows, detail rowDetail, selectRows rowSelector) *re
 		narrowed.Definitions = rows.Definitions
 	}
 	if selectRows != nil {
-		rowIndexes := selectRows(rows.Validators)
+		rowIndexes := selectRows.selectAmong(rows.Validators)
 		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndexes), pickElements(narrowed.Clusters, rowIndexes)
 		narrowed.Definitions = pickElements(narrowed.Definitions, rowIndexes)
 	}
@@ -78,21 +82,28 @@ func pickElements[T any](column []T, indexes []int) (picked []T) {
 	return picked
 }
 
-// decodeRows reads rows of format 2. Its work after the validator block is in proportion to the selected rows.
+// decodeRows reads rows of format 2. Besides checksums, its work is in proportion to the selected rows.
 func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
-	validators, err := frame.DecodeValidators(file.readValidatorBlock(location))
+	validators, rowCount, err := frame.DecodeValidators(file.readValidatorBlock(location))
 	if err != nil {
 		return nil, file.resolveError(err)
 	}
-	rows, getRowIndex := &record.Rows{Validators: validators}, func(index int) int { return index }
-	if selectRows != nil {
-		rowIndexes := selectRows(validators)
-		rows.Validators, getRowIndex = pickElements(validators, rowIndexes), func(index int) int { return rowIndexes[index] }
+	rows, getRowIndex := &record.Rows{}, func(index int) int { return index }
+	if selectRows == nil {
+		rows.Validators = make([]duty.ValidatorIndex, rowCount)
+		codec.UnpackColumn(&validators, rows.Validators)
+	} else {
+		getValidator := func(rowIndex int) duty.ValidatorIndex { return duty.ValidatorIndex(validators.GetValue(rowIndex)) }
+		rowIndexes := selectRows(rowCount, getValidator)
+		for _, rowIndex := range rowIndexes {
+			rows.Validators = append(rows.Validators, getValidator(rowIndex))
+		}
+		getRowIndex = func(index int) int { return rowIndexes[index] }
 	}
 	if detail == withValidators || len(rows.Validators) == 0 {
 		return rows, nil
 	}
-	details, err := frame.DecodeDetails(slices.Clone(file.readDetailBlock(location)), len(validators))
+	details, err := frame.DecodeDetails(slices.Clone(file.readDetailBlock(location)), rowCount)
 	if err != nil {
 		return nil, file.resolveError(err)
 	}

@@ -63,7 +63,7 @@ func (i *segmentIndex) getIntactLength(logID uint64) (length int64) {
 }
 
 // mayLackCommit reports whether a durable frame that is absent from the index can hold a record of slots.
-// Commits are in slot order, so the nearest indexed frames with events bound the slots of an absent record.
+// Its slot is between the last slot of the frame before it and the slots of the frame after it, which has its outcome.
 func (i *segmentIndex) mayLackCommit(summary *frame.SegmentSummary, slots frame.SlotRange) bool {
 	firstSlot, endOffset, hasGap := summary.Slots.First, int64(0), false
 	for _, header := range i[logFile] {
@@ -74,7 +74,7 @@ func (i *segmentIndex) mayLackCommit(summary *frame.SegmentSummary, slots frame.
 		if header.Slots.IsEmpty() {
 			continue
 		}
-		if hasGap && slots.Overlaps(frame.SlotRange{First: firstSlot, Last: header.Slots.Last}) {
+		if hasGap && slots.Overlaps(frame.SlotRange{First: min(firstSlot, header.Slots.First), Last: max(firstSlot, header.Slots.Last)}) {
 			return true
 		}
 		firstSlot, hasGap = header.Slots.Last, false

@@ -39,8 +39,9 @@ func AppendColumn(buffer []byte, count int, getValue func(index int) uint64) []b
 
 // Column gives random access to the result of AppendColumn. It shares the decoder's bytes.
 type Column struct {
-	minimum, width uint64
-	packed         []byte
+	// Value i is minimum + i × step + the packed value. step is zero except in a sequence.
+	minimum, step, width uint64
+	packed               []byte
 }
 
 // ReadColumn reads a column of count values. After a failure each of its values is zero.
@@ -57,14 +58,49 @@ func (d *Decoder) ReadColumn(count int) Column {
 
 // GetValue returns the value at index, which must be less than the column's count.
 func (c *Column) GetValue(index int) uint64 {
+	var word [8]byte
 	bitOffset := uint64(index) * c.width
-	word := c.packed[bitOffset/8:]
-	if c.width == 0 {
-		return c.minimum
-	} else if len(word) < 8 {
-		var padded [8]byte
-		copy(padded[:], word)
-		word = padded[:]
+	copy(word[:], c.packed[bitOffset/8:])
+	return c.minimum + uint64(index)*c.step + binary.LittleEndian.Uint64(word[:])>>(bitOffset%8)&(1<<c.width-1)
+}
+
+// UnpackColumn fills values with the first values of c. It is several times faster than calls of GetValue.
+func UnpackColumn[T ~uint16 | ~uint32 | ~uint64](c *Column, values []T) {
+	packed, base, step, width, mask := c.packed, c.minimum, c.step, c.width, uint64(1)<<c.width-1
+	var bitOffset uint64
+	for index := range values {
+		switch start := bitOffset / 8; {
+		case start+8 <= uint64(len(packed)):
+			values[index] = T(base + binary.LittleEndian.Uint64(packed[start:start+8])>>(bitOffset%8)&mask)
+		case width == 0:
+			values[index] = T(base)
+		default:
+			values[index] = T(c.GetValue(index))
+		}
+		base, bitOffset = base+step, bitOffset+width
 	}
-	return c.minimum + binary.LittleEndian.Uint64(word)>>(bitOffset%8)&(1<<c.width-1)
+}
+
+// AppendSequence appends count increasing values: count, their mean step, and a column of their distances from that
+// line. Unlike differences, it can be searched without decoding it.
+func AppendSequence(buffer []byte, count int, getValue func(index int) uint64) []byte {
+	var step uint64
+	if count > 1 {
+		step = (getValue(count-1) - getValue(0)) / uint64(count-1)
+	}
+	// Counting the steps from the end keeps the distances positive.
+	return AppendColumn(AppendUvarints(buffer, uint64(count), step), count, func(index int) uint64 { return getValue(index) + uint64(count-index)*step })
+}
+
+// ReadSequence reads the result of AppendSequence. It fails for more than maxCount values.
+func (d *Decoder) ReadSequence(maxCount int) (column Column, count int) {
+	storedCount, step := d.ReadUvarint(), d.ReadUvarint()
+	if d.RequireCondition(storedCount <= uint64(maxCount)) {
+		column = d.ReadColumn(int(storedCount))
+	}
+	if d.hasFailed {
+		return Column{}, 0
+	}
+	column.minimum, column.step = column.minimum-storedCount*step, step
+	return column, int(storedCount)
 }

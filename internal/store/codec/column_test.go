@@ -2,6 +2,7 @@ package codec
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -18,11 +19,23 @@ func TestColumnOfEveryWidthSurvivesARoundTrip(t *testing.T) {
 			if err := d.CheckComplete(); err != nil {
 				t.Fatalf("%d values of %d bits: %v", count, width, err)
 			}
-			for index, expected := range values {
-				if actual := column.GetValue(index); actual != expected {
-					t.Fatalf("value %d of %d with %d bits = %d, expected %d", index, count, width, actual, expected)
-				}
+			requireValues(t, &column, values)
+			slices.Sort(values)
+			column, storedCount := NewDecoder(AppendSequence(nil, count, func(index int) uint64 { return values[index] })).ReadSequence(count)
+			if requireValues(t, &column, values); storedCount != count {
+				t.Fatalf("sequence has %d values, expected %d", storedCount, count)
 			}
+		}
+	}
+}
+
+func requireValues(t *testing.T, column *Column, expected []uint64) {
+	t.Helper()
+	unpacked := make([]uint64, len(expected))
+	UnpackColumn(column, unpacked)
+	for index := range expected {
+		if actual := column.GetValue(index); actual != expected[index] || unpacked[index] != actual {
+			t.Fatalf("value %d of %v = %d, and %d when unpacked", index, expected, actual, unpacked[index])
 		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 	contentsEntry   = 8
 )
 
-// typicalBodySize holds the body of an event.
-const typicalBodySize = 192
+// An event's entry has from typicalEventSize to typicalBodySize bytes.
+const typicalEventSize, typicalBodySize = 110, 192
 
 // AppendMetadata appends a metadata block. Its length does not depend on the offsets of rows.
 func AppendMetadata(buffer []byte, metadata *Metadata) []byte {
@@ -48,6 +48,9 @@ func DecodeMetadata(block []byte) (metadata Metadata, err error) {
 		case checkpointEntry:
 			metadata.Checkpoint = readCheckpoint(body)
 		case eventEntry:
+			if metadata.Events == nil {
+				metadata.Events = make([]Event, 0, len(block)/typicalEventSize)
+			}
 			metadata.Events = append(metadata.Events, readEvent(body))
 		case contentsEntry:
 			metadata.Contents = readContents(body)

@@ -45,7 +45,9 @@ func FuzzDecodeBlock(f *testing.F) {
 				t.Fatalf("metadata %+v became %+v", metadata, decoded)
 			}
 		}
-		_, _ = DecodeValidators(block)
+		if validators, count, err := DecodeValidators(block); err == nil {
+			codec.UnpackColumn(&validators, make([]uint64, count))
+		}
 		if details, err := DecodeDetails(block, rowCount); err == nil {
 			for rowIndex := range rowCount {
 				details.FindInlineName(rowIndex)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/keytable"
@@ -42,7 +43,8 @@ func getColumnFields(d *duty.Definition) [definitionColumnCount]*uint64 {
 // EncodeRows encodes rows. The name of a row, which is its cluster and public key, is inline unless tables give it.
 func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 	buffer := make([]byte, rowsPrefixSize, 128+typicalRowSize*len(rows.Validators))
-	buffer = codec.AppendChecksum(codec.AppendDeltas(buffer, rows.Validators), rowsPrefixSize)
+	buffer = codec.AppendSequence(buffer, len(rows.Validators), func(index int) uint64 { return uint64(rows.Validators[index]) })
+	buffer = codec.AppendChecksum(buffer, rowsPrefixSize)
 	boundary := len(buffer)
 	binary.LittleEndian.PutUint32(buffer, uint32(boundary-rowsPrefixSize))
 
@@ -77,11 +79,11 @@ func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 	return codec.AppendChecksum(buffer, boundary)
 }
 
-// DecodeValidators decodes a validator block.
-func DecodeValidators(block []byte) ([]duty.ValidatorIndex, error) {
+// DecodeValidators gives random access to the indices of a validator block, whose bytes it shares.
+func DecodeValidators(block []byte) (validators codec.Column, rowCount int, err error) {
 	d := codec.NewBlockDecoder(block)
-	validators := codec.ReadDeltas[duty.ValidatorIndex](d)
-	return validators, d.CheckComplete()
+	validators, rowCount = d.ReadSequence(dutyset.MaxValidatorCount)
+	return validators, rowCount, d.CheckComplete()
 }
 
 // Details gives random access to a detail block, whose bytes it shares.

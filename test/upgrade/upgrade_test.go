@@ -1,0 +1,172 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
+)
+
+var (
+	releasePath = flag.String("release", "", "dutyd of release 0.1.0")
+	currentPath = flag.String("dutyd", "", "dutyd of this version")
+)
+
+const (
+	// Half of validatorCount have attestations in nearly every slot.
+	validatorCount = 320
+	slotDuration   = 2 * time.Second
+	// firstSlot is in progress when a test starts. Its epoch outlasts the test.
+	firstSlot duty.Slot = 3*32 + 2
+)
+
+// node is one operator's directories, which the releases take turns to use.
+type node struct {
+	t                    *testing.T
+	directory, beaconURL string
+	cursor               duty.EventID
+	// firingCounts counts the deliveries of each fired duty.
+	firingCounts map[string]int
+}
+
+func newNode(t *testing.T) *node {
+	t.Parallel()
+	config := beacontest.NewChainConfig(1, time.Now().Add(-time.Duration(firstSlot)*slotDuration).Truncate(time.Second), validatorCount)
+	config.SlotDuration = slotDuration
+	beacon, err := beacontest.New(beacontest.Config{Chain: config})
+	require.NoError(t, err)
+	n := &node{t: t, directory: t.TempDir(), beaconURL: harness.ServeHandler(t, beacon), firingCounts: map[string]int{}}
+	n.writeList(validatorCount / 2)
+	n.runCommand(*releasePath, "init --runtime-dir runtime")
+	return n
+}
+
+func (n *node) writeList(count int) {
+	var list strings.Builder
+	for index := range count {
+		fmt.Fprintf(&list, "%d,cluster-%d\n", index, index/4)
+	}
+	harness.WriteFile(n.t, n.directory, "validators.txt", list.String())
+}
+
+func (n *node) runCommand(path, arguments string) string {
+	return harness.RunCommand(n.t, n.directory, path, strings.Fields(arguments)...)
+}
+
+func (n *node) newRunCommand(path string, flags ...string) *exec.Cmd {
+	command := exec.Command(path, append([]string{"run", "--runtime-dir=runtime", "--validators=validators.txt", "--listen=127.0.0.1:0", "--beacon-nodes=" + n.beaconURL}, flags...)...)
+	command.Dir = n.directory
+	return command
+}
+
+// runDaemon resumes at the cursor, and stops the daemon after attester events of three slots. It returns its duty events.
+func (n *node) runDaemon(path string, flags ...string) (events []duty.Event) {
+	n.t.Helper()
+	process := harness.StartProcess(n.t, n.newRunCommand(path, flags...))
+	defer time.AfterFunc(time.Minute, process.Kill).Stop()
+	remote, err := client.New(process.WaitForURL(), client.Options{})
+	require.NoError(n.t, err)
+	subscription, err := remote.Subscribe(n.t.Context(), duty.SubscribeOptions{Cursor: n.cursor})
+	require.NoError(n.t, err)
+	defer subscription.Close()
+	for attesterSlots := map[duty.Slot]bool{}; len(attesterSlots) < 3; {
+		event, err := subscription.Next(n.t.Context())
+		require.NoError(n.t, err)
+		if !n.cursor.IsZero() && (event.ID.Compare(n.cursor) <= 0 || event.Kind == duty.SlotEvent && event.Slot != n.cursor.Slot+1) {
+			n.t.Fatalf("event %s follows cursor %s", event.ID, n.cursor)
+		}
+		if n.cursor = event.ID; event.Kind == duty.DutyEvent {
+			n.countFirings(&event)
+			if events = append(events, event); event.Type == duty.Attester {
+				attesterSlots[event.Slot] = true
+			}
+		}
+	}
+	process.Stop(syscall.SIGTERM)
+	return events
+}
+
+func (n *node) countFirings(event *duty.Event) {
+	for _, validator := range event.Validators {
+		key := fmt.Sprint(event.Type, " of validator ", validator, " in slot ", event.Slot)
+		if event.Status == duty.Fired || event.Status == duty.Expired {
+			if n.firingCounts[key]++; n.firingCounts[key] > 1 {
+				n.t.Errorf("%s fired twice", key)
+			}
+		}
+	}
+}
+
+// requireAttestations checks that the last slot of events has fired attestations, or only fenced ones.
+func requireAttestations(t *testing.T, events []duty.Event, expectedReason duty.Reason) {
+	t.Helper()
+	if last := events[len(events)-1]; last.Reason != expectedReason || (last.Status == duty.Missed) != (expectedReason != "") {
+		t.Errorf("attestations of slot %d are %s with reason %q, expected reason %q", last.Slot, last.Status, last.Reason, expectedReason)
+	}
+}
+
+func TestUpgradeInsideAnEpochRepeatsNothingAndSetsNoFence(t *testing.T) {
+	n := newNode(t)
+	requireAttestations(t, n.runDaemon(*releasePath), "")
+	releaseRecords := n.runCommand(*releasePath, "records")
+	for range 2 { // The first start imports the list record, and the second loads the stored list.
+		events := n.runDaemon(*currentPath)
+		requireAttestations(t, events, "")
+		for _, event := range events {
+			if event.Reason == duty.ReasonHistoryUnknown {
+				t.Errorf("%s of slot %d is fenced", event.Type, event.Slot)
+			}
+		}
+	}
+	if records := n.runCommand(*currentPath, "records"); !strings.HasPrefix(records, releaseRecords) || releaseRecords == "" {
+		t.Errorf("records after the upgrade do not start with those of the release:\n%.2000s", records)
+	}
+}
+
+func TestUpgradeFencesOnlyTheValidatorsThatTheReleaseLacked(t *testing.T) {
+	n := newNode(t)
+	n.runDaemon(*releasePath)
+	n.writeList(validatorCount)
+	counts := map[bool]int{}
+	for _, event := range n.runDaemon(*currentPath) {
+		for _, validator := range event.Validators {
+			if isAdded := validator >= validatorCount/2; event.Type == duty.Attester {
+				if counts[isAdded]++; isAdded != (event.Reason == duty.ReasonHistoryUnknown) {
+					t.Errorf("attestation of validator %d is %s with reason %q", validator, event.Status, event.Reason)
+				}
+			}
+		}
+	}
+	if counts[true] == 0 || counts[false] == 0 {
+		t.Errorf("%d attestations of added validators and %d of others, expected both kinds", counts[true], counts[false])
+	}
+}
+
+func TestReleaseRefusesFormat2AndIsFencedOnABackup(t *testing.T) {
+	n := newNode(t)
+	n.runDaemon(*releasePath)
+	dataDir, backupDir := filepath.Join(n.directory, "dutyd-data"), filepath.Join(n.directory, "backup")
+	require.NoError(t, os.CopyFS(backupDir, os.DirFS(dataDir)))
+	n.runDaemon(*currentPath)
+	refused := harness.StartProcess(t, n.newRunCommand(*releasePath))
+	refused.WaitForOutput("the store needs a newer dutyd: its format version is 2")
+	<-refused.Done()
+
+	require.NoError(t, os.RemoveAll(dataDir))
+	require.NoError(t, os.Rename(backupDir, dataDir))
+	// With --trust-store, only a marker that the release can read proves the loss.
+	requireAttestations(t, n.runDaemon(*releasePath, "--trust-store"), duty.ReasonHistoryUnknown)
+}
