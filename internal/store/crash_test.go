@@ -130,10 +130,10 @@ func (m *crashModel) restartProcess() {
 	if m.options.TrustStore {
 		require.NoError(m.t, err)
 	}
-	m.needsFence = err != nil || m.GetHistoryLoss() != ""
-	m.counts[fmt.Sprintf("starts with loss %.24q", m.GetHistoryLoss())]++
+	m.needsFence = err != nil || m.historyLoss != ""
+	m.counts[fmt.Sprintf("starts with loss %.24q", m.historyLoss)]++
 	if m.needsFence && !m.isLossPossible {
-		m.t.Fatalf("slot %d: a process crash caused history loss %q, error %v", m.slot, m.GetHistoryLoss(), err)
+		m.t.Fatalf("slot %d: a process crash caused history loss %q, error %v", m.slot, m.historyLoss, err)
 	}
 	// No backup is restored with TrustStore, so acknowledged commits must survive whatever the start reports.
 	if !m.needsFence || m.options.TrustStore {

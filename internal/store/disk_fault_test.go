@@ -115,7 +115,7 @@ func TestOpenDefersCreatingTheDirectoryOnAFullDisk(t *testing.T) {
 	n.options.DataDir = "/other"
 	n.failOperation(memfs.MakeDirectory, syscall.ENOSPC)
 	n.reopenStore()
-	requireEqual(t, "history loss", n.GetHistoryLoss(), lossWiped)
+	requireEqual(t, "history loss", n.historyLoss, lossWiped)
 	requireErrorText(t, n.Commit(newFenceCommit(1)), "no space left")
 	n.disk.SetHook(nil)
 	require.NoError(t, n.Commit(newFenceCommit(1)))
@@ -135,8 +135,8 @@ func TestCommitsAfterAFailedSyncSurvivePowerLoss(t *testing.T) {
 		n.disk.LosePower()
 		n.options.TrustStore = true
 		n.reopenStore()
-		if events, err := n.loadEvents(0); err != nil || len(events) != 3 || n.GetHistoryLoss() != "" {
-			t.Fatalf("seed %d: %d events, error %v, history loss %q; expected 3 events", seed, len(events), err, n.GetHistoryLoss())
+		if events, err := n.loadEvents(0); err != nil || len(events) != 3 || n.historyLoss != "" {
+			t.Fatalf("seed %d: %d events, error %v, history loss %q; expected 3 events", seed, len(events), err, n.historyLoss)
 		}
 	}
 }
@@ -179,7 +179,7 @@ func TestCorruptionAtEveryPositionIsDetected(t *testing.T) {
 					n.disk.RestoreSnapshot(testDataDir, snapshot)
 					n.reopenStore()
 					events, err := n.loadEvents(0)
-					if len(events) < len(expected) && err == nil && n.GetHistoryLoss() == "" {
+					if len(events) < len(expected) && err == nil && n.historyLoss == "" {
 						t.Fatalf("%s at %d: %d of %d events count as complete", fileName, offset, len(events), len(expected))
 					}
 					if name == "bit flip" && len(events) < len(expected)-1 {
@@ -221,6 +221,6 @@ func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 		n.requireCompleteHistory(expected)
 		n.disk.RestoreSnapshot(testRuntimeDir, nil)
 		n.reopenStore()
-		requireEqual(t, "history loss without a marker", n.GetHistoryLoss(), lossCorrupt)
+		requireEqual(t, "history loss without a marker", n.historyLoss, lossCorrupt)
 	}
 }

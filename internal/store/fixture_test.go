@@ -174,7 +174,7 @@ func (n *testNode) requireCompleteHistory(expected []duty.Event) {
 	n.t.Helper()
 	events, err := n.loadEvents(0)
 	require.NoError(n.t, err)
-	requireEqual(n.t, "history loss", n.GetHistoryLoss(), "")
+	requireEqual(n.t, "history loss", n.historyLoss, "")
 	requireEqual(n.t, "history", events, expected)
 }
 

@@ -96,7 +96,7 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 	modify(n)
 	n.options.TrustStore = trustStore
 	n.reopenStore()
-	requireEqual(t, "history loss", n.GetHistoryLoss(), expectedLoss)
+	requireEqual(t, "history loss", n.historyLoss, expectedLoss)
 	if expectedLoss == "" {
 		return
 	}
@@ -110,12 +110,12 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 	n.disk.RestoreSnapshot(testRuntimeDir, nil)
 	n.options.TrustStore = true
 	n.reopenStore()
-	requireEqual(t, "history loss after a reboot", n.GetHistoryLoss(), lossUnfenced)
+	requireEqual(t, "history loss after a reboot", n.historyLoss, lossUnfenced)
 
 	require.NoError(t, n.Commit(newFenceCommit(31)))
 	n.options.TrustStore = false
 	n.reopenStore()
-	requireEqual(t, "history loss after the global fence", n.GetHistoryLoss(), "")
+	requireEqual(t, "history loss after the global fence", n.historyLoss, "")
 	history, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
 	require.NoError(t, err)
 	requireEqual(t, "last fence", history.Fences[len(history.Fences)-1:], newFenceCommit(31).Fences)
@@ -220,11 +220,11 @@ func TestSymbolicLinkThatReturnsToAnOlderStoreIsDetected(t *testing.T) {
 			n.fireSlots(2, 2)
 			for _, n.options.TrustStore = range []bool{true, false} {
 				reopenTarget(first)
-				requireEqual(t, "history loss", n.GetHistoryLoss(), lossRelinked)
+				requireEqual(t, "history loss", n.historyLoss, lossRelinked)
 			}
 			require.NoError(t, n.Commit(newFenceCommit(3)))
 			reopenTarget(first)
-			requireEqual(t, "history loss after the global fence", n.GetHistoryLoss(), "")
+			requireEqual(t, "history loss after the global fence", n.historyLoss, "")
 
 			require.NoError(t, errors.Join(os.Remove(link), os.Symlink(t.TempDir(), link)))
 			requireErrorText(t, Init(n.options), "already has the rollback marker")
@@ -274,7 +274,7 @@ func TestSegmentOfTheMarkerIsNotPruned(t *testing.T) {
 	for range 3 {
 		requireErrorText(t, errors.Join(n.Commit(newCommit()), n.Maintain(100)), "write rollback marker")
 		n.reopenStore()
-		requireEqual(t, "history loss", n.GetHistoryLoss(), "")
+		requireEqual(t, "history loss", n.historyLoss, "")
 	}
 }
 
@@ -287,7 +287,7 @@ func TestEmptiedMarkerWaitsForTheCommitOfItsGeneration(t *testing.T) {
 		n.disk.SetHook(nil)
 		require.NoError(t, errors.Join(n.Commit(record.Commit{MarkerGeneration: uint64(generation)}), n.RefreshMarker(time.Hour), n.Maintain(0)))
 		n.reopenStore()
-		requireEqual(t, "history loss", n.GetHistoryLoss(), expectedLoss)
+		requireEqual(t, "history loss", n.historyLoss, expectedLoss)
 	}
 }
 

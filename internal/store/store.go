@@ -198,12 +198,6 @@ func (s *Store) runWriter(write func() error) error {
 	return write()
 }
 
-// GetChain returns the chain that the store is bound to, or the zero value. It must not run beside Commit.
-func (s *Store) GetChain() record.ChainID { return s.state.Chain }
-
-// GetHistoryLoss returns why the history was incomplete at Open, or "" if it was complete.
-func (s *Store) GetHistoryLoss() string { return s.historyLoss }
-
 // FillStatus sets the fields of status that describe the files. It performs no I/O.
 func (s *Store) FillStatus(status *duty.StoreStatus) {
 	status.SizeBytes, status.FreeBytes, status.IsMarkerOnDisk = s.catalog.getSize()+s.stateSize.Load(), s.freeBytes.Load(), s.isMarkerOnDisk.Load()

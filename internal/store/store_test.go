@@ -32,11 +32,11 @@ func TestDirectoryIsLockedUntilClose(t *testing.T) {
 func TestStoreIsBoundToOneChain(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	require.NoError(t, n.Maintain(0))
-	requireEqual(t, "chain of a new store", n.GetChain(), record.ChainID{})
+	requireEqual(t, "chain of a new store", n.loadStart().Chain, record.ChainID{})
 	require.NoError(t, n.Commit(newCommit()))
 	require.NoError(t, n.Commit(record.Commit{}))
 	n.reopenStore()
-	requireEqual(t, "chain", n.GetChain(), newTestChain())
+	requireEqual(t, "chain", n.loadStart().Chain, newTestChain())
 	if err := n.Commit(record.Commit{Chain: record.ChainID{GenesisUnixSeconds: 5}}); !errors.Is(err, ErrOtherChain) {
 		t.Fatalf("Commit = %v, expected ErrOtherChain", err)
 	}
@@ -254,7 +254,7 @@ func TestIdleStoreIsPrunedAndReportsPrunedHistory(t *testing.T) {
 	}
 	for range 3 {
 		n.reopenStore()
-		requireEqual(t, "history loss", n.GetHistoryLoss(), "")
+		requireEqual(t, "history loss", n.historyLoss, "")
 		if events, err := n.loadEvents(3); err == nil || len(events) > 0 {
 			t.Fatalf("history from a pruned slot = %v, %v; expected only an error", events, err)
 		}
