@@ -2,8 +2,6 @@ description: 40,000 validators on 16 operators cross an epoch boundary, a reorg 
 first_slot: 122
 slot_count: 16
 warmup: 11s
-# A restarted process fires nothing until it has fetched its duties again, which can cost it two slots.
-avoidable_loss_budget: 3500
 chain:
   slot_duration: 2s
   slots_per_epoch: 32

@@ -56,18 +56,20 @@ func (r *frameReader) splitFrame(buffered []byte, _ bool) (int, []byte, error) {
 	return length + len(terminator), buffered[:length], nil
 }
 
-// readFrame returns the next frame that has data. It reports false when the stream ends or fails.
+// readFrame returns the next frame that has data and is no notice, such as read_error. It reports false when the stream ends or fails.
 func (r *frameReader) readFrame() (frame, bool) {
 	for r.scanner.Scan() {
-		next := frame{receivedAt: r.readAt}
+		next, isNotice := frame{receivedAt: r.readAt}, false
 		for line := range bytes.SplitSeq(r.scanner.Bytes(), []byte("\n")) {
 			if id, found := bytes.CutPrefix(line, []byte("id: ")); found {
 				next.id = string(id)
+			} else if name, found := bytes.CutPrefix(line, []byte("event: ")); found {
+				isNotice = string(name) != "slot" && string(name) != "duty"
 			} else if data, found := bytes.CutPrefix(line, []byte("data: ")); found {
 				next.data = r.buffers.copyData(data)
 			}
 		}
-		if len(next.data) > 0 {
+		if len(next.data) > 0 && !isNotice {
 			return next, true
 		}
 	}

@@ -21,7 +21,7 @@ func readAllFrames(stream io.Reader, now func() time.Duration) (frames []frame) 
 func TestFramesCarryTheTimeOfTheirLastRead(t *testing.T) {
 	stream := io.MultiReader(
 		strings.NewReader("retry: 1\n\nid: 1\nevent: slot\ndata: a\n\nid: 2\ndata: b\n"),
-		strings.NewReader("\n: heartbeat\n\nid: 3\ndata: c\n\n"),
+		strings.NewReader("\n: heartbeat\n\nevent: read_error\ndata: {}\n\nid: 3\ndata: c\n\n"),
 		strings.NewReader("id: 4\ndata: truncated\n"),
 	)
 	var readCount time.Duration
