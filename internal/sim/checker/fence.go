@@ -36,9 +36,10 @@ func (m *model) buildFences(t *timeline) {
 		if first < 0 {
 			continue
 		}
+		isTrusted := m.scenario.Daemon.TrustStore && event.keptUntil == infinity
 		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay)
 		for _, run := range t.runs[first : max(t.findRun(stored.start), first)+1] {
-			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, true, min(event.keptUntil, run.start)})
+			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start)})
 		}
 	}
 	for _, period := range t.unlisted {

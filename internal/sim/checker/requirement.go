@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -52,13 +53,18 @@ type requirement struct {
 
 // getRequirement requires a firing only if every window that the operator can have requires it.
 func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, root rootPeriod) (result requirement) {
-	for index, window := range m.listWindows(t, dutyType, slot) {
+	windows := m.listWindows(t, dutyType, slot)
+	for index, window := range windows {
 		next := m.judgeWindow(t, dutyType, slot, root, window)
 		if index == 0 {
 			result = next
 		}
 		result.exemption, result.lateAt = cmp.Or(result.exemption, next.exemption), max(result.lateAt, next.lateAt)
 		result.isDisturbed, result.mayHaveRecord = result.isDisturbed || next.isDisturbed, result.mayHaveRecord || next.mayHaveRecord
+	}
+	// The process before a restart can have a window that has not begun, and the one after it a window that has ended.
+	if result.exemption == "" && len(windows) > 1 && !t.running.covers(mergeIntervals(slices.Concat(windows...)).getBounds()) {
+		result.exemption = classDown
 	}
 	return result
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -230,14 +231,19 @@ func (s *sweep) updateVoters() {
 		s.scheduleStep(v.state.Until)
 	}
 	hasSupporter := false
-	for index := range s.voters {
+	for index, u := range s.upstreams.members {
 		v := &s.voters[index]
 		slot := v.state.getLowestSlot()
-		isLagging := slot+lagLimit <= highestSlot || rivalSlot > 0 && s.getReportedSlot(s.upstreams.members[index])+lagLimit <= rivalSlot
-		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root && (!isLagging || s.isFinalMajority(s.root.root, true))
+		reportedSlot := slot
+		if rivalSlot > 0 {
+			reportedSlot = min(slot, s.getReportedSlot(u))
+		}
+		isLagging := slot+lagLimit <= highestSlot || reportedSlot+lagLimit <= rivalSlot
+		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root &&
+			(!isLagging || reportedSlot >= s.firstSlot && s.isFinalMajority(s.root.root, true))
 		s.updateSince(&v.supportSince, isSupporting)
 		s.updateSince(&v.finalSince, isSupporting && slot >= s.firstSlot)
-		s.updateSince(&v.justifiedSince, isSupporting && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
+		s.updateSince(&v.justifiedSince, isSupporting && u.servesFinality && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
 		if s.hasElapsed(v.supportSince, s.longSettleTime) {
 			hasSupporter, supportedSlot = true, max(supportedSlot, slot)
 		}
@@ -245,7 +251,9 @@ func (s *sweep) updateVoters() {
 	for index := range s.voters {
 		v := &s.voters[index]
 		isOpposing := func(headSlot duty.Slot, root duty.Root) bool {
-			if root == s.root.root || root.IsZero() || s.final.isHeld && headSlot < s.firstSlot {
+			// A provisional root replaces a final one only by a chain_reorg, which an upstream that is merely behind does not send.
+			isBehind := s.final.isHeld && headSlot < s.firstSlot && !v.state.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
+			if root == s.root.root || root.IsZero() || isBehind {
 				return false
 			}
 			isLagging := max(headSlot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(root, false)

@@ -100,6 +100,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 		m.addFault(t, fault)
 	}
 	t.responsive = t.running.subtract(t.paused)
+	m.deferLossesToPrimary(t)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
 			// A reload takes effect when the process has had the time to read the list.
@@ -153,8 +154,21 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 				t.losses = append(t.losses, loss{at: run.start, keptUntil: -infinity})
 			}
 		}
-	case traits.LosesMarker && !m.scenario.Daemon.TrustStore:
+	case traits.LosesMarker:
 		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, keptUntil: infinity})
+	}
+}
+
+// deferLossesToPrimary repeats, at the end of a standby, each loss that its primary has not started after.
+func (m *model) deferLossesToPrimary(t *timeline) {
+	for _, fault := range t.faults {
+		for _, event := range t.historyLosses {
+			stored, _ := t.responsive.findFirstFit(event.at, maxFiringDelay)
+			if fault.Kind == plan.FaultStandby && event.at != fault.Start && event.at < fault.End && stored.start+maxFiringDelay > fault.Start {
+				event.at = fault.End
+				t.historyLosses = append(t.historyLosses, event)
+			}
+		}
 	}
 }
 

@@ -43,9 +43,10 @@ type boundaryRoots struct {
 
 // upstreamTimeline is the ground truth of one upstream.
 type upstreamTimeline struct {
-	name   string
-	chain  *beacontest.Chain
-	states []upstreamState
+	name           string
+	chain          *beacontest.Chain
+	states         []upstreamState
+	servesFinality bool
 	// current is when the upstream is fit and serves a head that accepts every clock within max-drift.
 	faulty, fit, current intervalSet
 	// announcing is when a stream gets each head at once.
@@ -56,6 +57,7 @@ type upstreamTimeline struct {
 
 func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *groundTruth) *upstreamTimeline {
 	u := &upstreamTimeline{name: p.Upstreams[index].Name, chain: truth.Chain}
+	u.servesFinality = !slices.Contains(p.NewNodeConfig(index).MissingEndpoints, beacontest.EndpointFinality)
 	clockMargin, operatorCount := 2*p.Scenario.Daemon.MaxDrift, 0
 	maxHeadAge := 2*p.Scenario.Chain.SlotDuration + probeTimeout - clockMargin
 	for _, operator := range p.Operators {
