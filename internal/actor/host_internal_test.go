@@ -64,7 +64,9 @@ type host struct {
 	killsAtFiring bool
 
 	published []publication
-	downtime  []record.Record
+	// lastID is that of the running process's last event.
+	lastID   duty.EventID
+	downtime []record.Record
 	// attestations holds the distinct attestations that were delivered for each validator.
 	attestations map[duty.ValidatorIndex][]duty.EventID
 }
@@ -126,7 +128,10 @@ func (*host) CloseStream(int)                  {}
 func (h *host) ObserveStep(_ core.Input, effects *core.Effects) {
 	require.NoError(h.t, h.actor.CheckInvariants())
 	for _, r := range effects.Publish {
-		h.published = append(h.published, publication{r, h.now})
+		if !h.lastID.IsZero() && r.Header.ID.Compare(h.lastID) <= 0 {
+			h.t.Fatalf("event %s follows event %s", r.Header.ID, h.lastID)
+		}
+		h.published, h.lastID = append(h.published, publication{r, h.now}), r.Header.ID
 		if r.Header.Type == duty.Attester && r.Header.Status == duty.Fired {
 			for _, index := range r.Rows.Validators {
 				h.addAttestation(index, r.Header.ID)
@@ -151,6 +156,7 @@ func (h *host) startProcess(clockErrorTicks int) {
 	config := Config{Store: h.options, Validators: h.validators, Clock: h, ObserveDowntime: func(missed []record.Record) { h.downtime = append(h.downtime, missed...) }}
 	config.Machine.MaxDrift, config.Machine.Firing.CommitLead = maxDrift, h.commitLead
 	var err error
+	h.lastID = duty.EventID{}
 	h.actor, err = New(config)
 	require.NoError(h.t, err)
 	h.actor.newMachine = func(config core.Config) machine { return newScriptedMachine(h, config) }

@@ -94,4 +94,18 @@ func TestRecordThatWasSavedAheadIsNotDeliveredAgainAfterACrash(t *testing.T) {
 	h.runUntil(2 * tick)
 	h.runUntil(slotDuration)
 	h.assertEvents(duty.Attester, "0 fired [1 2]", "0 unconfirmed history_unknown [1 2]")
+	if first, last := h.published[len(h.published)-3].Header, h.published[len(h.published)-1].Header; first.Status != duty.Fired || last.ID != first.ID {
+		t.Errorf("the %s event has ID %s and the last one %s, expected a firing and the same ID", first.Status, first.ID, last.ID)
+	}
+}
+
+func TestRecordThatWasSavedAheadGetsANewIDAfterALaterEvent(t *testing.T) {
+	h := newHost(t, enableProposals, enableCommitLead)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration - tick/2)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.script.proposer, h.published = 3, nil // Its proposal is fenced, and is reported before the attestations are due.
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Proposer, "1 fired [1]", "1 missed history_unknown [3]")
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]", "1 missed history_unknown [3]")
 }

@@ -17,7 +17,7 @@ type Record struct {
 	Rows *Rows
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
-	// SavedAs is set in the outcome of such a record. It is the provisional ID, which Header.ID replaces.
+	// SavedAs is set in the outcome of such a record if it got another ID. It is the provisional ID, which Header.ID replaces.
 	SavedAs duty.EventID
 }
 

@@ -47,7 +47,7 @@ func (m *metrics) initializeSeries() {
 	m.lostProposals.WithLabelValues()
 	missedReasons := []duty.Reason{
 		duty.ReasonDeadline, duty.ReasonUnresolved, duty.ReasonAlreadyFired, duty.ReasonStoreError,
-		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled,
+		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled, duty.ReasonEpochLocked, duty.ReasonDowntime, duty.ReasonUnknownValidator,
 	}
 	for dutyType := range duty.TypeCount {
 		for _, counter := range []*prometheus.CounterVec{m.fired, m.late, m.unverified, m.unconfirmed, m.rootChanges} {

@@ -28,10 +28,10 @@ type slotCursor struct {
 	state       cursorState
 	slot        duty.Slot
 	incarnation uint64
-	// sequence is the last sequence number used in the slot.
-	sequence uint32
-	// provisionalCount counts the records that this process has saved ahead.
-	provisionalCount uint32
+	// sequences holds the last sequence number that was assigned in the slot and in the next one.
+	sequences [2]uint32
+	// publishedSequence is that of the slot's last event of this process.
+	publishedSequence uint32
 	// hasRecoveredRecord is true for each type that an earlier process has a record of in the slot.
 	hasRecoveredRecord [duty.TypeCount]bool
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
@@ -168,15 +168,17 @@ func (f *Firer) closeSlot() {
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
-	f.cursor.slot, f.cursor.state, f.cursor.sequence, f.cursor.closedAt = slot+1, cursorBeforeSlot, 0, f.now.Elapsed
+	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
+	f.cursor.sequences, f.cursor.publishedSequence = [2]uint32{f.cursor.sequences[1]}, 0
 	clear(f.cursor.hasRecoveredRecord[:])
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
 }
 
-// takeEventID returns the ID of the next duty event of the cursor's slot.
-func (f *Firer) takeEventID() duty.EventID {
-	f.cursor.sequence++
-	return duty.EventID{Slot: f.cursor.slot, Incarnation: f.cursor.incarnation, Sequence: f.cursor.sequence}
+// takeEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
+func (f *Firer) takeEventID(slot duty.Slot) duty.EventID {
+	sequence := &f.cursor.sequences[slot-f.cursor.slot]
+	*sequence++
+	return duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: *sequence}
 }
 
 // newHeader returns the header of an event of slot, with sequence number 0.

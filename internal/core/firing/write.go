@@ -14,8 +14,6 @@ const (
 	// window in which it no longer waits.
 	voteWaitTimeout = time.Second
 	voteWaitMargin  = 100 * time.Millisecond
-	// firstProvisionalSequence starts the IDs of records that are saved ahead. No slot has that many events.
-	firstProvisionalSequence = 1 << 31
 )
 
 // pendingRecord is a record that has been reserved or recovered, and not published.
@@ -92,13 +90,7 @@ func (f *Firer) reserveRecords() {
 
 func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.takeRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
-	r.Header.Status = duty.Unconfirmed
-	if isAhead {
-		f.cursor.provisionalCount++
-		r.Header.ID.Sequence = firstProvisionalSequence | f.cursor.provisionalCount
-	} else {
-		r.Header.ID = f.takeEventID()
-	}
+	r.Header.ID, r.Header.Status = f.takeEventID(b.key.slot), duty.Unconfirmed
 	f.pending, f.storage.retryAt = append(f.pending, pendingRecord{Record: r, key: b.key, reservedAt: f.now.Elapsed}), 0
 }
 
@@ -136,7 +128,7 @@ func (f *Firer) publishRecords() {
 		return true
 	})
 	for _, r := range voided {
-		r.Header.ID = f.takeEventID()
+		r.Header.ID = f.takeEventID(f.cursor.slot)
 		f.publishOutcome(r, r.Rows)
 	}
 }
@@ -224,8 +216,9 @@ func (f *Firer) isOpen(slot duty.Slot) bool {
 	return f.cursor.state == cursorInSlot && slot == f.cursor.slot
 }
 
-// stampOutcome sets the times of the decision, and the final ID of a record that was saved ahead. That keeps its
-// provisional ID if the process stops before its slot.
+// stampOutcome sets the times of the decision. A record that was saved ahead gets a new ID if a later one has been
+// published meanwhile. Its stored ID is never the higher one: after a crash the record reads as unconfirmed under that
+// ID, and a subscriber that has received the firing must be past it.
 func (f *Firer) stampOutcome(p *pendingRecord) {
 	header := &p.Header
 	if p.durability != saved {
@@ -233,8 +226,10 @@ func (f *Firer) stampOutcome(p *pendingRecord) {
 	}
 	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
 	if p.IsAhead && !p.isRecovered && f.isOpen(header.Slot) {
-		p.IsAhead, p.SavedAs, header.ID = false, header.ID, f.takeEventID()
-		header.DueAt = f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
+		p.IsAhead, header.DueAt = false, f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
+		if header.ID.Sequence < f.cursor.publishedSequence {
+			p.SavedAs, header.ID = header.ID, f.takeEventID(header.Slot)
+		}
 	}
 }
 
@@ -242,6 +237,9 @@ func (f *Firer) stampOutcome(p *pendingRecord) {
 func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	if f.isOpen(r.Header.Slot) {
 		f.effects.Publish = append(f.effects.Publish, r)
+		if id := r.Header.ID; id.Incarnation == f.cursor.incarnation {
+			f.cursor.publishedSequence = id.Sequence
+		}
 	}
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)
@@ -249,7 +247,7 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
 	missed := record.Record{Header: f.newDutyHeader(dutyType, f.cursor.slot), Rows: rows.StripDefinitions()}
-	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.takeEventID(), duty.Missed, reason, false
+	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.takeEventID(f.cursor.slot), duty.Missed, reason, false
 	f.publishOutcome(missed, missed.Rows)
 }
 
