@@ -1,0 +1,78 @@
+package deterministic
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/plan"
+)
+
+// voteCase is a situation that the vote can resolve faster than the checker demands after a fault.
+type voteCase struct {
+	name          string
+	upstreamCount int
+	// tolerance is how long after a reorg duties may be lost and answers may be stale, in slots.
+	tolerance float64
+	faults    []string
+}
+
+const deepReorg = "kind: reorg, slot: 140, offset: 1500ms, depth: 70"
+
+func formatFault(mode, targets string, slot int, parameters ...string) string {
+	return fmt.Sprintf("kind: upstream, mode: %s, targets: [%s], slot: %d, %s", mode, targets, slot, strings.Join(parameters, ", "))
+}
+
+func listVoteCases() []voteCase {
+	return []voteCase{
+		{"endpoints_lag_the_stream", 1, 0.05, []string{formatFault("old_branch", "0", 120, "delay: 300ms"), deepReorg}},
+		{"only_the_second_announces_a_reorg", 2, 0.05, []string{formatFault("stream_stalled", "0", 138), deepReorg}},
+		{"first_imports_a_reorg_late", 2, 0.05, []string{formatFault("lagging", "0", 120, "delay: 400ms"), deepReorg}},
+		{"first_is_frozen_before_a_reorg", 2, 0.05, []string{formatFault("frozen", "0", 138), deepReorg}},
+		{"stream_is_buffered", 1, 3, []string{formatFault("stream_buffered", "0", 120), deepReorg, "kind: reorg, slot: 147, depth: 70", "kind: reorg, slot: 158, depth: 70"}},
+		{"balancer_has_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 2")}},
+		{"balancer_streams_from_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 1")}},
+		{"first_of_three_follows_a_fork", 3, 0, []string{formatFault("minority_fork", "0", 130)}},
+		{"majority_follows_an_optimistic_fork", 3, 0, []string{formatFault("optimistic_fork", "0, 1", 130)}},
+		{"first_lags_by_an_epoch_and_a_half", 2, 0, []string{formatFault("frozen", "0", 80)}},
+		{"second_is_on_a_fork_after_an_outage", 2, 0, []string{
+			formatFault("minority_fork", "1", 125), formatFault("hang", "0", 135, "duration: 37s"), formatFault("hang", "1", 135, "duration: 36s"),
+		}},
+	}
+}
+
+func TestVoteLosesNoDutyAndGivesNoStaleAnswer(t *testing.T) {
+	for _, test := range listVoteCases() {
+		for _, slotDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint(test.name, "/", slotDuration), func(t *testing.T) {
+				t.Parallel()
+				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+					upstreams: {count: %d, per_operator: %[2]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
+					slotDuration, test.upstreamCount, strings.Join(test.faults, "}, {"))
+				isTolerated := func(start, end time.Duration) bool {
+					return slices.ContainsFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
+						reorgTime := scenario.GetSlotStart(duty.Slot(fault.Slot)) + fault.Offset
+						return fault.Kind == plan.FaultReorg && reorgTime <= end && start < reorgTime+time.Duration(test.tolerance*float64(slotDuration))
+					})
+				}
+				var lossError error
+				runError := runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
+					// A reorg can move an attestation that has fired. The aggregation stands for its set.
+					if !firing.IsFired && firing.Type != duty.Attester && lossError == nil && !isTolerated(scenario.GetSlotStart(firing.Slot), scenario.GetSlotStart(firing.Slot+1)) {
+						lossError = fmt.Errorf("%+v is lost", firing)
+					}
+				}))
+				staleError := checkAnswers(t, scenario, func(s *simulation, result duty.SetResult) bool {
+					canonicalRoot := s.chain.GetCanonicalRoot(duty.Attester, s.chain.GetEpoch(s.chain.GetSlot(s.now)), s.now)
+					return result.Status == duty.Unresolved || result.DependentRoot == canonicalRoot || isTolerated(s.now, s.now)
+				})
+				reportError(t, errors.Join(runError, lossError, staleError))
+			})
+		}
+	}
+}
