@@ -4,6 +4,8 @@ package mutation
 type mutant struct {
 	name         string
 	replacements []replacement
+	// simulationTest is a test of package deterministic that must fail.
+	simulationTest string
 	// scenario is a file in testdata on which dutysim must report a violation of rule, given as promise and name.
 	scenario, rule string
 	// test is a test of package scheduler that must fail.
@@ -23,11 +25,16 @@ const waitForFetch = `
 		<-snapshot.Superseded
 	}`
 
-func listMutants() []mutant {
+func listMutants() []mutant { return append(listVoteMutants(), listPromiseMutants()...) }
+
+func listPromiseMutants() []mutant {
 	ignoreStreamCancellation := replacement{
-		"scheduler/upstreams.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
+		"scheduler/upstreams_requests.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
-	keepOrphanedSet := replacement{"internal/core/tracks.go", "t.set == nil || (!t.IsRootless && !b.canFire(t.keyRoot))", "t.set == nil"}
+	keepOrphanedSet := []replacement{
+		{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k == t.inUse) &&"},
+		{"internal/core/schedule/schedule.go", "choice != nil && !choice.CanFire(", "false && !choice.CanFire("}, // The invariant would end the process.
+	}
 	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
 	return []mutant{
 		{
@@ -99,7 +106,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "orphaned set keeps firing",
-			replacements: []replacement{keepOrphanedSet, {"internal/core/firing/write.go", "header.DependentRoot) != RootInUse", "header.DependentRoot) == RootUnknown"}},
+			replacements: append(keepOrphanedSet, replacement{"internal/core/firing_schedule.go", "case entry.Choice.CanFire(root):", "case true:"}),
 			scenario:     "reorg", rule: "P2 orphaned_definition",
 		},
 
@@ -113,17 +120,21 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "reorg does not invalidate a set",
-			replacements: []replacement{keepOrphanedSet},
+			replacements: keepOrphanedSet,
 			scenario:     "reorg", rule: "P3 stale_answer",
 		},
 		{
-			name:         "response for an orphaned root is installed",
-			replacements: []replacement{{"internal/core/fetch.go", "= set, set.DependentRoot", "= set, root"}},
-			test:         "TestReorgNeverYieldsAStaleAnswer",
+			name: "response for an orphaned root is installed",
+			replacements: []replacement{
+				{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k.isNew) &&"},
+				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: t.usableSince != 0, "},
+				{"internal/core/schedule/schedule.go", "type keyedSet struct {", "type keyedSet struct {\nisNew bool"},
+			},
+			test: "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
 			name:         "lease never expires",
-			replacements: []replacement{{"internal/core/lease.go", "m.spec.SlotDuration + leaseMargin", "time.Hour"}},
+			replacements: []replacement{{"internal/core/chainview/views.go", "s.spec.SlotDuration + AnswerTimeout", "time.Hour"}},
 			scenario:     "outage", rule: "P3 stale_answer",
 		},
 		{
@@ -159,7 +170,7 @@ func listMutants() []mutant {
 		},
 		{
 			name:         "orphaned set is not refetched",
-			replacements: []replacement{{"internal/core/fetch.go", "case t.epoch < epoch:", "case t.epoch < epoch, t.hasBeenUsable:"}},
+			replacements: []replacement{{"internal/core/schedule/fetches.go", "case t.epoch < s.epoch ||", "case t.epoch < s.epoch || t.usableSince != 0 ||"}},
 			scenario:     "reorg", rule: "P5 no_quorum",
 		},
 		{

@@ -13,17 +13,47 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
+const simulationDirectory = moduleDirectory + "/internal/sim/deterministic"
+
 var runMutants = flag.Bool("mutants", false, "build and run every mutant, which takes several minutes")
 
 // The executables of one build.
 const (
-	daemonName = "dutyd"
-	testName   = "scheduler.test"
+	daemonName         = "dutyd"
+	testName           = "scheduler.test"
+	simulationTestName = "deterministic.test"
 )
 
-// TestEveryMutantIsCaught also runs each scenario and test on the unmodified source, which must pass.
+// TestSimulationCatchesMutants needs no quiet machine, because its tests run in virtual time. Each also runs on the
+// unmodified source, where it must pass.
+func TestSimulationCatchesMutants(t *testing.T) {
+	if !*runMutants {
+		t.Skip("run `make test-mutation`")
+	}
+	controlPath := buildTests(t, nil, "./internal/sim/deterministic", filepath.Join(t.TempDir(), simulationTestName))
+	isChecked := map[string]bool{"": true}
+	for _, defect := range listMutants() {
+		test := defect.simulationTest
+		if !isChecked[test] {
+			isChecked[test] = true
+			t.Run("unmodified/"+test, func(t *testing.T) {
+				t.Parallel()
+				requireTestResult(t, controlPath, simulationDirectory, test, "PASS")
+			})
+		}
+		if test != "" {
+			t.Run(test+"/"+defect.name, func(t *testing.T) {
+				t.Parallel()
+				path := buildTests(t, defect.replacements, "./internal/sim/deterministic", filepath.Join(t.TempDir(), simulationTestName))
+				requireTestResult(t, path, simulationDirectory, test, "FAIL")
+			})
+		}
+	}
+}
+
+// TestProcessesCatchMutants also runs each scenario and test on the unmodified source, which must pass.
 // The parallel subtests start after the last build, so the compiler does not disturb their timing.
-func TestEveryMutantIsCaught(t *testing.T) {
+func TestProcessesCatchMutants(t *testing.T) {
 	if !*runMutants {
 		t.Skip("run `make test-mutation`")
 	}
@@ -54,22 +84,29 @@ func TestEveryMutantIsCaught(t *testing.T) {
 			})
 		}
 		if defect.test != "" {
-			addSubtest("unmodified/"+defect.test, func(t *testing.T) { requireTestResult(t, controlDirectory, defect.test, "PASS") })
-			addSubtest(defect.test+"/"+defect.name, func(t *testing.T) { requireTestResult(t, directory, defect.test, "FAIL") })
+			addSubtest("unmodified/"+defect.test, func(t *testing.T) {
+				requireTestResult(t, filepath.Join(controlDirectory, testName), ".", defect.test, "PASS")
+			})
+			addSubtest(defect.test+"/"+defect.name, func(t *testing.T) { requireTestResult(t, filepath.Join(directory, testName), ".", defect.test, "FAIL") })
 		}
 	}
 }
 
 func buildExecutables(t *testing.T, replacements []replacement, needsDaemon, needsTests bool) (directory string) {
 	directory = t.TempDir()
-	overlayPath := writeOverlay(t, directory, replacements)
 	if needsDaemon {
-		runGo(t, "build", "-overlay", overlayPath, "-ldflags=-w", "-o", filepath.Join(directory, daemonName), "./cmd/dutyd")
+		runGo(t, "build", "-overlay", writeOverlay(t, directory, replacements), "-ldflags=-w", "-o", filepath.Join(directory, daemonName), "./cmd/dutyd")
 	}
 	if needsTests {
-		runGo(t, "test", "-c", "-vet=off", "-overlay", overlayPath, "-ldflags=-w", "-o", filepath.Join(directory, testName), "./scheduler")
+		buildTests(t, replacements, "./scheduler", filepath.Join(directory, testName))
 	}
 	return directory
+}
+
+// buildTests compiles the tests of a package to outputPath, and returns that.
+func buildTests(t *testing.T, replacements []replacement, packagePath, outputPath string) string {
+	runGo(t, "test", "-c", "-vet=off", "-overlay", writeOverlay(t, filepath.Dir(outputPath), replacements), "-ldflags=-w", "-o", outputPath, packagePath)
+	return outputPath
 }
 
 func runGo(t *testing.T, arguments ...string) {
@@ -106,8 +143,10 @@ func requireViolation(t *testing.T, result report.Report, rule string, output []
 	t.Errorf("no violation of %s:\n%s", rule, output)
 }
 
-func requireTestResult(t *testing.T, buildDirectory, test, expected string) {
-	output, err := exec.CommandContext(t.Context(), filepath.Join(buildDirectory, testName), "-test.v", "-test.timeout=2m", "-test.run=^"+test+"$").CombinedOutput()
+func requireTestResult(t *testing.T, executablePath, workingDirectory, test, expected string) {
+	command := exec.CommandContext(t.Context(), executablePath, "-test.v", "-test.timeout=5m", "-test.run=^"+test+"$")
+	command.Dir = workingDirectory
+	output, err := command.CombinedOutput()
 	if !strings.Contains(string(output), "--- "+expected+": "+test+" ") {
 		t.Errorf("%s did not report %s (exit error: %v):\n%.4000s", test, expected, err, output)
 	}
