@@ -35,6 +35,7 @@ func (i identityIndex) findMissing(event *observation, filter func(duty.Validato
 // checkIdentities checks, for one operator, duty type and epoch, that no identity fired twice and that the store and
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
+	missed := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return event.Status != duty.Missed })
 	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() || c.mayBeOtherChain(event) })
 	bySubscriber := groupObservations(observations, func(event *observation) int { return event.subscriber })
 	stored := c.indexIdentities(operator, bySubscriber[fromStore])
@@ -45,6 +46,9 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() {
 				c.checkMissingRecord(operator, event, validator)
 			}
+		}
+		for _, event := range missed {
+			c.checkSingleOutcome(event, subscriber, delivered)
 		}
 		for _, event := range bySubscriber[fromStore] {
 			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) {
@@ -65,7 +69,10 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		isReported := false
 		for _, validator := range event.Validators {
 			key := getIdentity(event, validator)
-			if earlier := index[key]; earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) {
+			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
+			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
+				continue
+			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) {
 				isReported = true
 				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -73,6 +80,21 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		}
 	}
 	return index
+}
+
+// checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.
+func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delivered identityIndex) {
+	if missed.subscriber != subscriber && missed.subscriber != fromStore || missed.Reason == duty.ReasonHistoryUnknown || missed.Reason == duty.ReasonAlreadyFired {
+		return
+	}
+	for _, validator := range missed.Validators {
+		fired := delivered[getIdentity(missed, validator)]
+		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot && missed.at > fired.at &&
+			!slices.ContainsFunc(c.operators[missed.operator].faults, func(fault appliedFault) bool { return fault.Kind == plan.FaultStandby }) {
+			c.addViolation(ruleTwoOutcomes, missed.operator, missed.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(fired), c.describeEvent(missed))
+			return
+		}
+	}
 }
 
 // isHiddenByStandby reports whether a standby can have fired one of two events without its primary's knowledge. The

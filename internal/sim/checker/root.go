@@ -57,9 +57,10 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 	case c.isOverruled(use):
 		return fmt.Sprintf("it names root %.10s, but %s", use.root, c.describeSettlement(use.timeline, use.key.dutyType, use.slot, use.period.start))
 	}
-	for index := range use.upstreams.members {
-		// A response ends the lease of its own upstream only.
-		if toldAt := c.findNoticeTime(use, index, confirmedAt, len(use.upstreams.members) == 1, 0); toldAt < use.period.start {
+	for index, u := range use.upstreams.members {
+		// Only an upstream that leaves a root ends the others' leases on it, and a response ends its own only.
+		hasLeft := u.findLastConfirmation(c.truth.getBoundary(use.key), use.root, interval{confirmedAt - c.lease, use.period.end}) == confirmedAt
+		if toldAt := c.findNoticeTime(use, index, confirmedAt, len(use.upstreams.members) == 1, 0); hasLeft && toldAt < use.period.start {
 			return c.describeNotice(use, confirmedAt, toldAt)
 		}
 	}
@@ -107,7 +108,7 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 		if notice.Upstream != upstream || notice.Boundary != boundary || notice.Root != canonical.root || notice.ReceivedAt <= max(confirmedAt, canonical.start) {
 			return false
 		}
-		since := interval{notice.ReceivedAt - c.plan.RequestBound, use.period.start}
+		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}
 		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
 			min(u.getState(since.start).getLowestSlot(), u.getState(notice.ReceivedAt).getLowestSlot()) >= c.truth.GetFirstSlot(boundary)
 	})

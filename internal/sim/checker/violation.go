@@ -24,6 +24,7 @@ const (
 	ruleNotDelivered   rule = "P1 stored_not_delivered"
 
 	ruleFiredTwice         rule = "P2 fired_twice"
+	ruleTwoOutcomes        rule = "P2 fired_and_missed"
 	ruleFiredEarly         rule = "P2 fired_before_due"
 	ruleFiredAfterDeadline rule = "P2 fired_after_deadline"
 	ruleNotStored          rule = "P2 delivered_not_stored"

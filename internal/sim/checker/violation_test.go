@@ -63,7 +63,9 @@ func TestEachViolationIsCaught(t *testing.T) {
 			r.findDutyEvent(0, duty.Attester, 126).ReceivedAt = r.getTime(127, 60)
 		}, []rule{ruleFiredAfterDeadline, ruleNotFired}},
 		{"delivered but not stored", "", func(r *syntheticRun) { r.removeRecord(r.findStored(0, duty.SyncMessage, 126)) }, []rule{ruleNotStored}},
-		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{ruleNotStored}},
+		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{ruleNotStored, ruleTwoOutcomes}},
+		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{ruleTwoOutcomes}},
+		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, nil},
 		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, nil},
 		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{ruleWrongDefinition}},
 		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{ruleWrongDefinition}},
@@ -241,6 +243,13 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	if count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS; count != attesterCount+1 || recovery != 3885 {
 		t.Errorf("%d duties lack a quorum and recovery takes %g ms, expected %d and 3885", count, recovery, attesterCount+1)
 	}
+}
+
+// repeatEvent delivers a firing of operator 0 again, with another status.
+func (r *syntheticRun) repeatEvent(status duty.Status) {
+	event := *r.findDutyEvent(0, duty.Attester, 131)
+	event.Status, event.Digest, event.ReceivedAt = status, 0, event.ReceivedAt+time.Millisecond
+	r.records = append(r.records, &event)
 }
 
 // replaceQueries leaves one query, with the canonical answer.
