@@ -44,7 +44,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
 		for _, event := range bySubscriber[subscriber] {
 			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() {
-				c.checkMissingRecord(operator, event, validator)
+				c.checkMissingRecord(event, validator, missed)
 			}
 		}
 		for _, event := range missed {
@@ -108,8 +108,13 @@ func (c *checker) isHiddenByStandby(a, b *observation) bool {
 }
 
 // checkMissingRecord judges a delivered firing that no listing of the store contains.
-func (c *checker) checkMissingRecord(operator int, event *observation, validator duty.ValidatorIndex) {
-	slot := c.getSlotInterval(event.Slot)
+func (c *checker) checkMissingRecord(event *observation, validator duty.ValidatorIndex, missed []*observation) {
+	operator, slot, evidence := event.operator, c.getSlotInterval(event.Slot), ""
+	for _, other := range missed {
+		if other.subscriber == fromStore && other.Slot == event.Slot {
+			evidence = ", but a " + c.describeEvent(other)
+		}
+	}
 	switch {
 	case slices.ContainsFunc(c.operators[operator].faults, func(fault appliedFault) bool {
 		// No listing can precede the loss of a disk that another tool causes.
@@ -118,7 +123,7 @@ func (c *checker) checkMissingRecord(operator int, event *observation, validator
 	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
 		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
 	}):
-		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
+		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d%s", c.describeEvent(event), validator, evidence)
 	default:
 		c.addViolation(ruleIncompleteHistory, operator, event.Slot, "no listing of the store covers the slot")
 	}

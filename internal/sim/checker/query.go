@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -95,6 +96,10 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 				return
 			}
 		} else if digest, isAssigned := computeDigest(duties, query.Slot, first+offset); isAssigned {
+			// A branch that ends before a validator's deposit cannot be told from one that never has it.
+			if use.key.hasRoot() && c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(first+offset).DepositEpoch {
+				return
+			}
 			status, sum = duty.Assigned, sum+digest
 		}
 	}
