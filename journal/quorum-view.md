@@ -22,7 +22,14 @@ so only the warning is immediate, and the pages wait one more. With 12 s interva
 
 Delay from the staged loss, in slots of 2 s with intervals scaled to 1 s; four processes and Prometheus 2.42 on two cores:
 
-FIGURES
+| Loss | `dutyd quorum` | Warning | Page |
+|-|-|-|-|
+| Two down | 0.01, 0.02, 0.02 | 0.48, 0.49, 0.46 | 0.97, 0.99, 0.97 |
+| Two rebooted in an epoch without a lock | 0.53, 0.55, 0.55 | 0.53, 0.55, 0.55 | 1.48, 0.98, 0.98 |
+| Three on a fork | 0.02, 0.03, 0.03 | 0.48, 0.48, 0.47 | 0.99, 1.01, 0.97 |
+
+At 40,000 validators in 10,000 clusters, on a shared host, one run each: `dutyd quorum` over four nodes took 0.4 s, and a scrape 74 ms
+and 564 KiB with the clusters, against 3 ms and 37 KiB without. The rules' cost at that size was not measured.
 
 ## Changing the beacon nodes
 

@@ -18,6 +18,7 @@ func startWithListDirectory(t *testing.T, list string) (*node, *harness.Process)
 	require.NoError(t, os.Mkdir(filepath.Join(n.directory, "lists"), 0o700))
 	n.writeFile("lists/list", list)
 	daemon, _ := n.startDaemon("--validators lists")
+	daemon.WaitForOutput("validators loaded") // The daemon listens before it reads the list.
 	return n, daemon
 }
 

@@ -58,6 +58,20 @@ func TestServiceStartsOnlyWithValidSettings(t *testing.T) {
 	daemon.Stop(syscall.SIGTERM)
 }
 
+func TestServiceIsNotRestartedWithTheStoreOfAnotherNetwork(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	daemon, _ := n.startDaemon("")
+	daemon.WaitForOutput(`"proposal fired"`)
+	daemon.Stop(syscall.SIGTERM)
+	n.listenAsServiceManager()
+	command := n.newCommand("run --network mainnet")
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 78 {
+		t.Errorf("%v, expected exit status 78\n%s", err, output)
+	}
+}
+
 func TestMemoryIsLockedOnlyWithoutALimit(t *testing.T) {
 	t.Parallel()
 	var hostLimit unix.Rlimit

@@ -3,6 +3,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -138,7 +139,17 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	go handleSignals(ctx, signals.validators, func() { _, _ = d.reloads.requestReload(ctx) }) // The result is logged.
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
 	go d.reportStart()
-	return markTransient(d.scheduler.current.Load().Run(ctx))
+	current := d.scheduler.current.Load()
+	err := current.Run(ctx)
+	select {
+	case <-current.Started():
+	default:
+		// No upstream has been asked yet, so a wrong chain is a conflict between --network and --data-dir.
+		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) {
+			return err
+		}
+	}
+	return markTransient(err)
 }
 
 // reportStart does not wait for an upstream, whose outage must not fail the service's start.

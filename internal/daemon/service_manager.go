@@ -32,8 +32,8 @@ type transientError struct{ error }
 func (e transientError) Unwrap() error { return e.error }
 
 func markTransient(err error) error {
-	if err == nil || errors.Is(err, errInvalidList) {
-		return err
+	if err == nil {
+		return nil
 	}
 	return transientError{err}
 }
