@@ -15,7 +15,7 @@ type streamState struct {
 	// firstSlot and lastSlot are the range that the subscriber requested.
 	firstSlot, lastSlot duty.Slot
 	nextSlot            duty.Slot
-	// lostSlots lists the slots whose records a fault or retention may have deleted before the subscriber had read them.
+	// lostSlots lists the slots whose records may have been deleted before the subscriber read them, or written after.
 	lostSlots []duty.Slot
 }
 
@@ -45,7 +45,13 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
 	unread := interval{c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration, event.ReceivedAt}
-	if c.timelines[subscriber.Operator].losesRecords(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
+	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
+	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
+	t := c.timelines[subscriber.Operator]
+	isPassedBeforeRestart := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return fault.Kind.GetTraits().StopsProcess && event.ReceivedAt <= fault.Start && fault.End < c.scenario.GetSlotStart(event.Slot)
+	})
+	if isPassedBeforeRestart || t.losesRecords(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(source, subscriber, event)
