@@ -86,9 +86,7 @@ func (f *Firer) submitBackgroundWork() {
 		return
 	case b.maintenanceAt != 0 && f.now.Elapsed >= b.maintenanceAt:
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
-		retainedSlotCount := duty.Slot(f.config.Retention / f.spec.SlotDuration)
-		pruneBefore := min(f.cursor.slot-min(retainedSlotCount, f.cursor.slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.getEpoch())))
-		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: pruneBefore}, 0
+		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
 		if f.hasIdleOutcomes() {
 			f.storage.probe = unsaved
 		}
@@ -133,4 +131,14 @@ func (r BackgroundResult) applyTo(f *Firer) {
 	if f.background.isBusy = false; r.Err != nil {
 		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.probe = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
 	}
+}
+
+// getFirstRetainedSlot counts the retention from a slot that has certainly begun. A clock that no head has accepted can
+// be two epochs fast, and after its correction the cursor stays that far ahead.
+func (f *Firer) getFirstRetainedSlot() duty.Slot {
+	slot, retainedSlotCount := min(f.cursor.slot, f.spec.SlotAt(f.now.Accepted.Latest)), duty.Slot(f.config.Retention/f.spec.SlotDuration)
+	if !f.now.Record.IsAccepted {
+		slot -= min(slot, f.spec.FirstSlot(2))
+	}
+	return min(slot-min(retainedSlotCount, slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.spec.EpochOf(slot))))
 }
