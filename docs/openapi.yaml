@@ -130,7 +130,7 @@ paths:
   /v1/reload:
     post:
       operationId: reloadValidators
-      summary: Read the validator list again. An invalid list yields 422, and the previous list stays in use.
+      summary: Read the beacon nodes and the validator list again. An invalid list yields 422, and the previous list stays in use.
       responses:
         "200":
           description: The difference from the previous list.
