@@ -126,16 +126,20 @@ func (o *operator) notifyProcess(kind plan.FaultKind) {
 		p.resumeActions()
 		switch kind {
 		case plan.FaultRemoveValidators:
-			p.sendInput(o.now, actor.Reload{Validators: o.listValidators(), Done: func(_ duty.ValidatorChanges, err error) {
-				if err != nil {
-					o.failRun("reload", err)
-				}
-			}})
+			p.scheduleAction(o.now, p.reloadValidators)
 		case plan.FaultClockStep, plan.FaultClockSlew, plan.FaultSuspend:
 			p.sendInput(o.now, core.Wakeup{})
 		}
 	}
 	o.scheduleAt(o.now, o.superviseProcess) // This follows the other faults of the same instant.
+}
+
+func (p *process) reloadValidators() {
+	p.stepActor(actor.Reload{Validators: p.listValidators(), Done: func(_ duty.ValidatorChanges, err error) {
+		if err != nil {
+			p.failRun("reload", err)
+		}
+	}})
 }
 
 // superviseProcess starts a process if none exists and no fault prevents it. A start on a stalled disk would block.
