@@ -16,8 +16,6 @@ import (
 
 const (
 	maxClusterStreamCount = 10_000
-	// dialerCount stays below the daemon's listen backlog, whose overflow TCP retries only after a second.
-	dialerCount = 128
 	// disconnectLead is how long before the last aggregation all streams disconnect.
 	disconnectLead = 120 * time.Millisecond
 )
@@ -45,21 +43,21 @@ func (w *worker) followClusters(config *loadConfig) {
 	streamCount := min(maxClusterStreamCount/w.Divisor, w.ValidatorCount/meanClusterSize)
 	start, end := time.Now(), w.getDueTime(duty.Aggregator, config.LastSlot).Add(-disconnectLead)
 	var group sync.WaitGroup
-	dialers, clusters := make(chan struct{}, dialerCount), map[string]bool{}
+	clusters := map[string]bool{}
 	for index := range streamCount {
 		cluster := getClusterID(index)
 		clusters[cluster] = true
-		dialers <- struct{}{}
 		group.Go(func() {
-			connection := requireValue(net.Dial("tcp", config.Address))
+			connection, err := (&net.Dialer{Deadline: end}).Dial("tcp", config.Address)
+			if err != nil {
+				return // The stream counts as behind.
+			}
 			defer connection.Close()
 			exitOnError(connection.SetDeadline(end))
 			// HTTP/1.0 has no chunk framing, so the response can be read by lines.
 			_, _ = fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d HTTP/1.0\r\n\r\n", cluster, s.fromSlot)
 			lines := bufio.NewScanner(connection)
 			lines.Buffer(make([]byte, 4*smallBufferSize), w.getStreamBufferSize())
-			lines.Scan()
-			<-dialers
 			s.readEvents(lines, cluster, start)
 		})
 	}
