@@ -42,6 +42,9 @@ func (q backgroundQueue) runTask(task func()) {
 	task()
 }
 
+// yieldProcessor gives a loop the queue's priority, if nothing else runs that loop concurrently.
+func (q backgroundQueue) yieldProcessor() { q.runTask(func() {}) }
+
 func (p *pollerPipe) waitForPoll() (err error) {
 	if p.reader == nil {
 		if p.reader, p.writer, err = os.Pipe(); err != nil {

@@ -2,21 +2,11 @@ package httpapi
 
 import (
 	"context"
-	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"syscall"
-
-	"golang.org/x/sys/unix"
-)
-
-const (
-	// minBulkWriteBytes is the size from which a write is bulk work.
-	minBulkWriteBytes = 32 << 10
-	// maxBulkWriteBytes bounds one system call, which the kernel completes in about 200 µs.
-	maxBulkWriteBytes = 512 << 10
 )
 
 // connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
@@ -35,6 +25,8 @@ type limitingListener struct {
 
 func (l limitingListener) Accept() (net.Conn, error) {
 	for {
+		// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
+		l.server.acceptWork.yieldProcessor()
 		accepted, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
@@ -74,30 +66,13 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
-// Write makes each system call of a large write under bulkWork, and waits for the client outside it.
-func (c *connection) Write(data []byte) (written int, err error) {
+// ReadFrom is how net/http hands over the body of a response whose length is known.
+func (c *connection) ReadFrom(source io.Reader) (int64, error) {
 	socket, isTCP := c.Conn.(*net.TCPConn)
-	if !isTCP || len(data) < minBulkWriteBytes {
-		return c.Conn.Write(data)
+	if body, isPaged := source.(*pagedBody); isPaged && isTCP {
+		return body.writeToSocket(socket)
 	}
-	var rawSocket syscall.RawConn
-	if rawSocket, err = socket.SyscallConn(); err != nil {
-		return 0, err
-	}
-	pollErr := rawSocket.Write(func(descriptor uintptr) (isDone bool) {
-		for err = nil; written < len(data) && (err == nil || errors.Is(err, unix.EINTR)); {
-			var count int
-			c.server.bulkWork.runTask(func() {
-				count, err = unix.Write(int(descriptor), data[written:min(written+maxBulkWriteBytes, len(data))])
-			})
-			written += max(count, 0)
-		}
-		return !errors.Is(err, unix.EAGAIN)
-	})
-	if pollErr != nil {
-		return written, pollErr
-	}
-	return written, err
+	return io.Copy(c.Conn, source)
 }
 
 type connectionKey struct{}

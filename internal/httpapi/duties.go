@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"io"
 	"net/http"
 	"strings"
 
@@ -70,23 +71,11 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	}
 	if result.Definitions.Len() <= maxInlineRowCount {
 		writeBody(writer, http.StatusOK, result.AppendJSON(nil))
-	} else {
-		s.writePages(writer, &result)
+		return nil
+	}
+	body := &pagedBody{server: s, next: pageKey{result: result}}
+	if writeHeader(writer, http.StatusOK, body.computeLength()); request.Method != http.MethodHead {
+		_, _ = io.Copy(writer, body) // An error means that the client has disconnected.
 	}
 	return nil
-}
-
-// writePages writes what SetResult.AppendJSON would, from pages that all clients share. A client that does not read
-// keeps one page in memory.
-func (s *server) writePages(writer http.ResponseWriter, result *duty.SetResult) {
-	pageCount, length := (result.Definitions.Len()+pageRowCount-1)/pageRowCount, 0
-	for index := range pageCount {
-		length += len(s.pages.getPage(pageKey{*result, index}, s.bulkWork))
-	}
-	writeHeader(writer, http.StatusOK, length)
-	for index := range pageCount {
-		if _, err := writer.Write(s.pages.getPage(pageKey{*result, index}, s.bulkWork)); err != nil {
-			return // The client has disconnected.
-		}
-	}
 }

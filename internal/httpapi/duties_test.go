@@ -4,9 +4,14 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
+	"weak"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
 )
 
 func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
@@ -43,8 +48,34 @@ func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 		t.Fatalf("QueryDuties() = %d rows, %v; expected %d", result.Definitions.Len(), err, f.node.rowCount)
 	}
 	f.pages.mutex.Lock()
-	defer f.pages.mutex.Unlock()
-	if limit := 2 * f.node.rowCount * definitionBytes; f.pages.sizeBytes > limit {
-		t.Errorf("the cache holds %d bytes after five sets, expected at most %d", f.pages.sizeBytes, limit)
+	sizeBytes := f.pages.sizeBytes
+	f.pages.mutex.Unlock()
+	if limit := 2 * f.node.rowCount * definitionBytes; sizeBytes > limit {
+		t.Errorf("the cache holds %d bytes after five sets, expected at most %d", sizeBytes, limit)
+	}
+}
+
+func TestClientThatDoesNotReadKeepsNoPageInMemory(t *testing.T) {
+	f := newFixture(t)
+	f.node.rowCount = 2 * largeRowCount
+	result := f.node.QueryDuties(duty.Attester, 5)
+	var pages []weak.Pointer[byte]
+	for key := (pageKey{result: result}); key.isInSet(); key.index++ {
+		pages = append(pages, weak.Make(&f.pages.getPage(key)[0]))
+	}
+	response := f.startServer().sendRequest(http.MethodGet, "/v1/duties/attester/5")
+	harness.WaitUntil(t, "the handler waits for the client", func() bool {
+		stacks := make([]byte, 1<<20)
+		return slices.ContainsFunc(strings.Split(string(stacks[:runtime.Stack(stacks, true)]), "\n\n"), func(stack string) bool {
+			return strings.Contains(stack, "handleDuties") && strings.Contains(stack, "waitWrite")
+		})
+	})
+	f.pages.clearPages()
+	runtime.GC()
+	if index := slices.IndexFunc(pages, func(page weak.Pointer[byte]) bool { return page.Value() != nil }); index >= 0 {
+		t.Errorf("page %d is reachable after its eviction", index)
+	}
+	if actual := f.readText(response.body); actual != string(result.AppendJSON(nil))+"\n" {
+		t.Errorf("the body of %d bytes differs from the set's JSON", len(actual))
 	}
 }

@@ -27,28 +27,34 @@ type pageKey struct {
 	index  int
 }
 
+func (k pageKey) isInSet() bool { return k.index*pageRowCount < k.result.Definitions.Len() }
+
 // pageCache holds the encoded pages of large sets, and evicts the oldest. The zero value is empty.
 type pageCache struct {
-	mutex               sync.Mutex
-	pages               map[pageKey][]byte
+	mutex sync.Mutex
+	pages map[pageKey][]byte
+	// lengths also has the evicted pages.
+	lengths             map[pageKey]int
 	order               []pageKey
 	sizeBytes, maxBytes int
 	clearTimer          *time.Timer
 }
 
-// getPage returns the page's part of the response body. It encodes a missing page under work.
-func (c *pageCache) getPage(key pageKey, work backgroundQueue) []byte {
+// getPage returns the page's part of the response body. Encoding a missing one takes about 0.5 ms.
+func (c *pageCache) getPage(key pageKey) []byte {
 	page := c.findPage(key)
-	if page != nil {
-		return page
+	if page == nil {
+		page = encodePage(key)
+		c.addPage(key, page)
 	}
-	work.runTask(func() {
-		if page = c.findPage(key); page == nil {
-			page = encodePage(key)
-			c.addPage(key, page)
-		}
-	})
 	return page
+}
+
+// findLength returns 0 if the page has not been encoded since the cache was cleared.
+func (c *pageCache) findLength(key pageKey) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lengths[key]
 }
 
 func encodePage(key pageKey) []byte {
@@ -83,12 +89,12 @@ func (c *pageCache) addPage(key pageKey, page []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pages == nil {
-		c.pages, c.clearTimer = map[pageKey][]byte{}, time.AfterFunc(cacheLifetime, c.clearPages)
+		c.pages, c.lengths, c.clearTimer = map[pageKey][]byte{}, map[pageKey]int{}, time.AfterFunc(cacheLifetime, c.clearPages)
 	}
 	if c.pages[key] != nil {
 		return
 	}
-	c.pages[key], c.order, c.sizeBytes = page, append(c.order, key), c.sizeBytes+len(page)
+	c.pages[key], c.lengths[key], c.order, c.sizeBytes = page, len(page), append(c.order, key), c.sizeBytes+len(page)
 	for c.maxBytes = max(c.maxBytes, minCacheBytes, 2*key.result.Definitions.Len()*definitionBytes); c.sizeBytes > c.maxBytes; c.order = c.order[1:] {
 		c.sizeBytes -= len(c.pages[c.order[0]])
 		delete(c.pages, c.order[0])
@@ -100,6 +106,6 @@ func (c *pageCache) clearPages() {
 	defer c.mutex.Unlock()
 	if c.pages != nil {
 		c.clearTimer.Stop()
-		c.pages, c.order, c.sizeBytes, c.maxBytes = nil, nil, 0, 0
+		c.pages, c.lengths, c.order, c.sizeBytes, c.maxBytes = nil, nil, nil, 0, 0
 	}
 }

@@ -60,10 +60,10 @@ type server struct {
 	limits limits
 	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
 	connectionCount, refusalCount atomic.Int64
-	// bulkWork admits the work whose cost grows with the validators or the subscribers. statusWork admits the status
-	// and the metrics, so that a health check does not queue behind that. replayWork admits replays.
-	bulkWork, statusWork, replayWork backgroundQueue
-	pages                            pageCache
+	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
+	// that a health check, a replay or a new connection does not wait behind those.
+	bulkWork, statusWork, replayWork, acceptWork backgroundQueue
+	pages                                        pageCache
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
 	aheadWarning rate.Sometimes
 	streams      streamGroup
@@ -111,7 +111,7 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}},
-		bulkWork: newBackgroundQueue(runtime.GOMAXPROCS(0)), statusWork: newBackgroundQueue(1), replayWork: newBackgroundQueue(1),
+		bulkWork: newBackgroundQueue(runtime.GOMAXPROCS(0)), statusWork: newBackgroundQueue(1), replayWork: newBackgroundQueue(1), acceptWork: newBackgroundQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}

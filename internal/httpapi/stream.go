@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -76,10 +77,11 @@ func (s *stream) writeHeaders() error {
 	if s.isChunked {
 		headers += "Transfer-Encoding: chunked\r\n"
 	}
-	if _, err := io.WriteString(s.connection, headers+"\r\n"); err != nil {
+	buffers := append(net.Buffers{[]byte(headers + "\r\n")}, *newTextChunk(retryField).getBuffers(s.isChunked)...)
+	if _, err := buffers.WriteTo(s.connection.Conn); err != nil {
 		return err
 	}
-	return s.writeChunk(newTextChunk(retryField))
+	return s.connection.SetReadDeadline(time.Now().Add(heartbeatInterval))
 }
 
 func (s *stream) writeEvents() error {
@@ -89,7 +91,7 @@ func (s *stream) writeEvents() error {
 		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
 			if events == nil {
 				if delivery.IsReplayed {
-					s.server.replayWork.runTask(func() {}) // The event log admits one replay at a time, so the others wait too.
+					s.server.replayWork.yieldProcessor() // The event log admits one replay at a time.
 				}
 				events = s.server.chunks.acquireChunk()
 			}

@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// pagedBody is the JSON of a large set, as a position in the pages that all clients share. It refers to no page, so a
+// client that does not read keeps none in memory. Every access to a page is a task of bulkWork.
+type pagedBody struct {
+	server *server
+	next   pageKey
+	offset int
+}
+
+func (b *pagedBody) computeLength() (length int) {
+	for key := b.next; key.isInSet(); key.index++ {
+		pageLength := b.server.pages.findLength(key)
+		if pageLength == 0 {
+			b.server.bulkWork.runTask(func() { pageLength = len(b.server.pages.getPage(key)) })
+		}
+		length += pageLength
+	}
+	return length
+}
+
+// consumePage passes the rest of the current page to consume, and advances by the byte count that it returns.
+func (b *pagedBody) consumePage(consume func([]byte) int) (count int) {
+	b.server.bulkWork.runTask(func() {
+		page := b.server.pages.getPage(b.next)
+		count = consume(page[b.offset:])
+		if b.offset += count; b.offset == len(page) {
+			b.next.index, b.offset = b.next.index+1, 0
+		}
+	})
+	return count
+}
+
+// Read serves the first bytes, which net/http sends with the header.
+func (b *pagedBody) Read(buffer []byte) (int, error) {
+	if !b.next.isInSet() {
+		return 0, io.EOF
+	}
+	return b.consumePage(func(rest []byte) int { return copy(buffer, rest) }), nil
+}
+
+// writeToSocket writes without a copy, and waits for the client between tasks.
+func (b *pagedBody) writeToSocket(socket *net.TCPConn) (written int64, err error) {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	pollErr := rawSocket.Write(func(descriptor uintptr) (isDone bool) {
+		for err = nil; b.next.isInSet() && (err == nil || errors.Is(err, unix.EINTR)); {
+			written += int64(b.consumePage(func(rest []byte) (count int) {
+				count, err = unix.Write(int(descriptor), rest)
+				return max(count, 0)
+			}))
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return written, cmp.Or(pollErr, err)
+}
