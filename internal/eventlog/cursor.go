@@ -175,6 +175,9 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 		return cmp.Or(c.checkOpen(), ctx.Err())
 	}
 	defer c.log.replays.releaseLock()
+	if group != resumeGroup {
+		c.log.notifier.waitUntilDrained() // Live events have a deadline, and their delivery can use every processor.
+	}
 	return c.readBatch(c.log.snapshot.Load(), group, consume)
 }
 

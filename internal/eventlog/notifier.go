@@ -38,6 +38,8 @@ type notifier struct {
 	broadcastCount int
 	// runnableCount counts the cursors that were woken and have not resumed.
 	runnableCount int
+	// drained is closed when runnableCount reaches 0. It is nil while nobody waits for that.
+	drained chan struct{}
 }
 
 // waitState is a cursor's part of the notifier. The notifier's mutex guards it.
@@ -217,5 +219,22 @@ func (n *notifier) resumeCursor(cursor *Cursor) {
 	default:
 	}
 	n.runnableCount--
-	n.wakeBatch()
+	if n.wakeBatch(); n.runnableCount == 0 && n.drained != nil {
+		close(n.drained)
+		n.drained = nil
+	}
+}
+
+// waitUntilDrained returns once every cursor with a new event has been woken and has resumed. That depends on no
+// subscriber's speed, so the wait needs no cancellation.
+func (n *notifier) waitUntilDrained() {
+	n.mutex.Lock()
+	if n.runnableCount > 0 && n.drained == nil {
+		n.drained = make(chan struct{})
+	}
+	drained := n.drained
+	n.mutex.Unlock()
+	if drained != nil {
+		<-drained
+	}
 }

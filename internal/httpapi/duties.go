@@ -75,7 +75,9 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	}
 	body := &pagedBody{server: s, next: pageKey{result: result}}
 	if writeHeader(writer, http.StatusOK, body.computeLength()); request.Method != http.MethodHead {
-		_, _ = io.Copy(writer, body) // An error means that the client has disconnected.
+		// After the header, net/http passes the whole body to connection.ReadFrom. An error means a disconnected client.
+		_ = http.NewResponseController(writer).Flush()
+		_, _ = io.Copy(writer, body)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"weak"
 
@@ -44,14 +45,21 @@ func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 			t.Fatalf("status line %q with error %v, expected 200", line, err)
 		}
 	}
-	if result, err := f.newClient().QueryDuties(t.Context(), duty.Attester, 9); err != nil || result.Definitions.Len() != f.node.rowCount {
-		t.Fatalf("QueryDuties() = %d rows, %v; expected %d", result.Definitions.Len(), err, f.node.rowCount)
+	var readers sync.WaitGroup
+	for slot := duty.Slot(4); slot < 7; slot++ { // These evict and reuse each other's pages.
+		readers.Go(func() {
+			result := f.node.QueryDuties(duty.Attester, slot)
+			if actual := f.readText(f.sendRequest(http.MethodGet, fmt.Sprint("/v1/duties/attester/", slot)).body); actual != string(result.AppendJSON(nil))+"\n" {
+				t.Errorf("the body of slot %d differs from the set's JSON", slot)
+			}
+		})
 	}
+	readers.Wait()
 	f.pages.mutex.Lock()
 	sizeBytes := f.pages.sizeBytes
 	f.pages.mutex.Unlock()
 	if limit := 2 * f.node.rowCount * definitionBytes; sizeBytes > limit {
-		t.Errorf("the cache holds %d bytes after five sets, expected at most %d", sizeBytes, limit)
+		t.Errorf("the cache holds %d bytes after seven sets, expected at most %d", sizeBytes, limit)
 	}
 }
 
@@ -60,8 +68,8 @@ func TestClientThatDoesNotReadKeepsNoPageInMemory(t *testing.T) {
 	f.node.rowCount = 2 * largeRowCount
 	result := f.node.QueryDuties(duty.Attester, 5)
 	var pages []weak.Pointer[byte]
-	for key := (pageKey{result: result}); key.isInSet(); key.index++ {
-		pages = append(pages, weak.Make(&f.pages.getPage(key)[0]))
+	for key := (pageKey{result: result}); key.getRowCount() > 0; key.index++ {
+		f.pages.readPage(key, func(page []byte) { pages = append(pages, weak.Make(&page[0])) })
 	}
 	response := f.startServer().sendRequest(http.MethodGet, "/v1/duties/attester/5")
 	harness.WaitUntil(t, "the handler waits for the client", func() bool {

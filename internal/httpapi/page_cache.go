@@ -13,6 +13,8 @@ const (
 	pageRowCount = 1500
 	// definitionBytes is an upper estimate of an encoded attester duty on mainnet.
 	definitionBytes = 264
+	// sizeClassRowCount is the step between the capacities of pooled pages.
+	sizeClassRowCount = 100
 	// minCacheBytes is the cache's bound unless two of the largest set take more.
 	minCacheBytes = 4 << 20
 	// cacheLifetime is how long pages, and the sets that their keys refer to, stay in memory.
@@ -27,12 +29,47 @@ type pageKey struct {
 	index  int
 }
 
-func (k pageKey) isInSet() bool { return k.index*pageRowCount < k.result.Definitions.Len() }
+// getRowCount is not positive beyond the set's last page.
+func (k pageKey) getRowCount() int {
+	return min(pageRowCount, k.result.Definitions.Len()-k.index*pageRowCount)
+}
+
+// appendPage appends the page's part of the response body, in about 0.5 ms.
+func (k pageKey) appendPage(buffer []byte) []byte {
+	start := k.index * pageRowCount
+	if start == 0 {
+		withoutRows := k.result
+		withoutRows.Definitions = duty.DefinitionList{}
+		buffer = bytes.TrimSuffix(withoutRows.AppendJSON(buffer), []byte(setSuffix))
+	}
+	end := start + k.getRowCount()
+	for rowIndex := start; rowIndex < end; rowIndex++ {
+		if rowIndex > 0 {
+			buffer = append(buffer, ',')
+		}
+		definition := k.result.Definitions.At(rowIndex)
+		buffer = definition.AppendJSON(buffer)
+	}
+	if end == k.result.Definitions.Len() {
+		buffer = append(buffer, setSuffix+"\n"...)
+	}
+	return buffer
+}
+
+// page is reused once neither the cache nor a task refers to it. Clients that ask for different slots would otherwise
+// allocate a gigabyte per second, which a collection on two busy processors cannot keep up with.
+type page struct {
+	data           []byte
+	pool           *sync.Pool
+	referenceCount int
+}
 
 // pageCache holds the encoded pages of large sets, and evicts the oldest. The zero value is empty.
 type pageCache struct {
+	pools [pageRowCount/sizeClassRowCount + 1]sync.Pool
+
 	mutex sync.Mutex
-	pages map[pageKey][]byte
+	pages map[pageKey]*page
 	// lengths also has the evicted pages.
 	lengths             map[pageKey]int
 	order               []pageKey
@@ -40,14 +77,38 @@ type pageCache struct {
 	clearTimer          *time.Timer
 }
 
-// getPage returns the page's part of the response body. Encoding a missing one takes about 0.5 ms.
-func (c *pageCache) getPage(key pageKey) []byte {
-	page := c.findPage(key)
-	if page == nil {
-		page = encodePage(key)
-		c.addPage(key, page)
+// readPage calls read with the page's bytes, which it must not retain. It encodes a missing page.
+func (c *pageCache) readPage(key pageKey, read func([]byte)) {
+	found := c.acquirePage(key)
+	if found == nil {
+		sizeClass := key.getRowCount() / sizeClassRowCount
+		if found, _ = c.pools[sizeClass].Get().(*page); found == nil {
+			found = &page{data: make([]byte, 0, (sizeClass+1)*sizeClassRowCount*definitionBytes), pool: &c.pools[sizeClass]}
+		}
+		found.data, found.referenceCount = key.appendPage(found.data[:0]), 1
+		c.addPage(key, found)
 	}
-	return page
+	read(found.data)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found.releaseReference()
+}
+
+// releaseReference requires the cache's mutex.
+func (p *page) releaseReference() {
+	if p.referenceCount--; p.referenceCount == 0 {
+		p.pool.Put(p)
+	}
+}
+
+func (c *pageCache) acquirePage(key pageKey) *page {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found := c.pages[key]
+	if found != nil {
+		found.referenceCount++
+	}
+	return found
 }
 
 // findLength returns 0 if the page has not been encoded since the cache was cleared.
@@ -57,47 +118,24 @@ func (c *pageCache) findLength(key pageKey) int {
 	return c.lengths[key]
 }
 
-func encodePage(key pageKey) []byte {
-	start := key.index * pageRowCount
-	end := min(start+pageRowCount, key.result.Definitions.Len())
-	page := make([]byte, 0, (end-start+1)*definitionBytes)
-	if start == 0 {
-		withoutRows := key.result
-		withoutRows.Definitions = duty.DefinitionList{}
-		page = bytes.TrimSuffix(withoutRows.AppendJSON(page), []byte(setSuffix))
-	}
-	for rowIndex := start; rowIndex < end; rowIndex++ {
-		if rowIndex > 0 {
-			page = append(page, ',')
-		}
-		definition := key.result.Definitions.At(rowIndex)
-		page = definition.AppendJSON(page)
-	}
-	if end == key.result.Definitions.Len() {
-		page = append(page, setSuffix+"\n"...)
-	}
-	return page
-}
-
-func (c *pageCache) findPage(key pageKey) []byte {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.pages[key]
-}
-
-func (c *pageCache) addPage(key pageKey, page []byte) {
+func (c *pageCache) addPage(key pageKey, added *page) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pages == nil {
-		c.pages, c.lengths, c.clearTimer = map[pageKey][]byte{}, map[pageKey]int{}, time.AfterFunc(cacheLifetime, c.clearPages)
+		c.pages, c.lengths, c.clearTimer = map[pageKey]*page{}, map[pageKey]int{}, time.AfterFunc(cacheLifetime, c.clearPages)
 	}
 	if c.pages[key] != nil {
 		return
 	}
-	c.pages[key], c.lengths[key], c.order, c.sizeBytes = page, len(page), append(c.order, key), c.sizeBytes+len(page)
-	for c.maxBytes = max(c.maxBytes, minCacheBytes, 2*key.result.Definitions.Len()*definitionBytes); c.sizeBytes > c.maxBytes; c.order = c.order[1:] {
-		c.sizeBytes -= len(c.pages[c.order[0]])
+	added.referenceCount++
+	c.pages[key], c.lengths[key], c.order = added, len(added.data), append(c.order, key)
+	c.sizeBytes += len(added.data)
+	c.maxBytes = max(c.maxBytes, minCacheBytes, 2*key.result.Definitions.Len()*definitionBytes)
+	for ; c.sizeBytes > c.maxBytes; c.order = c.order[1:] {
+		evicted := c.pages[c.order[0]]
 		delete(c.pages, c.order[0])
+		c.sizeBytes -= len(evicted.data)
+		evicted.releaseReference()
 	}
 }
 

@@ -17,11 +17,15 @@ type pagedBody struct {
 	offset int
 }
 
+func (b *pagedBody) readPage(key pageKey, read func([]byte)) {
+	b.server.bulkWork.runTask(func() { b.server.pages.readPage(key, read) })
+}
+
 func (b *pagedBody) computeLength() (length int) {
-	for key := b.next; key.isInSet(); key.index++ {
+	for key := b.next; key.getRowCount() > 0; key.index++ {
 		pageLength := b.server.pages.findLength(key)
 		if pageLength == 0 {
-			b.server.bulkWork.runTask(func() { pageLength = len(b.server.pages.getPage(key)) })
+			b.readPage(key, func(page []byte) { pageLength = len(page) })
 		}
 		length += pageLength
 	}
@@ -30,8 +34,7 @@ func (b *pagedBody) computeLength() (length int) {
 
 // consumePage passes the rest of the current page to consume, and advances by the byte count that it returns.
 func (b *pagedBody) consumePage(consume func([]byte) int) (count int) {
-	b.server.bulkWork.runTask(func() {
-		page := b.server.pages.getPage(b.next)
+	b.readPage(b.next, func(page []byte) {
 		count = consume(page[b.offset:])
 		if b.offset += count; b.offset == len(page) {
 			b.next.index, b.offset = b.next.index+1, 0
@@ -40,9 +43,9 @@ func (b *pagedBody) consumePage(consume func([]byte) int) (count int) {
 	return count
 }
 
-// Read serves the first bytes, which net/http sends with the header.
+// Read serves a connection that is not a TCP socket.
 func (b *pagedBody) Read(buffer []byte) (int, error) {
-	if !b.next.isInSet() {
+	if b.next.getRowCount() <= 0 {
 		return 0, io.EOF
 	}
 	return b.consumePage(func(rest []byte) int { return copy(buffer, rest) }), nil
@@ -55,7 +58,7 @@ func (b *pagedBody) writeToSocket(socket *net.TCPConn) (written int64, err error
 		return 0, err
 	}
 	pollErr := rawSocket.Write(func(descriptor uintptr) (isDone bool) {
-		for err = nil; b.next.isInSet() && (err == nil || errors.Is(err, unix.EINTR)); {
+		for err = nil; b.next.getRowCount() > 0 && (err == nil || errors.Is(err, unix.EINTR)); {
 			written += int64(b.consumePage(func(rest []byte) (count int) {
 				count, err = unix.Write(int(descriptor), rest)
 				return max(count, 0)
