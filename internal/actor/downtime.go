@@ -1,16 +1,19 @@
 package actor
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 // downtimeReport reports the stored duties between the last commit and this process's first slot as missed. It is
@@ -105,37 +108,45 @@ func (a *Actor) beginDowntimeReport(firstEvent duty.EventID) {
 	}
 }
 
-// downtimeWriter stores the downtime's records one slot per task, so that no commit has to carry many of them.
+// downtimeWriter stores the downtime's records one slot per task. The store refuses them while too many wait for a
+// commit, and on a full disk, so a slot is repeated until it succeeds.
 type downtimeWriter struct {
 	slot      duty.Slot
 	isWriting bool
-	errorLog  errorLog
+	retryAt   clock.Instant
+	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
+	observedEnd duty.Slot
+	errorLog    errorLog
 }
 
-func (a *Actor) saveDowntime() {
+func (a *Actor) saveDowntime(now clock.Instant) {
 	report, w := a.archive.downtime.Load(), &a.downtimeWriter
-	if report == nil || w.isWriting {
+	if report == nil || w.isWriting || now < w.retryAt {
 		return
 	}
-	slot := w.slot
 	w.isWriting = true
+	slot := w.slot
 	a.runTask(StateQueue, func() continuation {
-		recorded, err := a.store.ReadSlot(slot)
+		// It is unknown which duties of a slot with a corrupt record fired, so that slot is skipped.
 		var missed []record.Record
-		if err == nil { // After a failed read it is unknown which duties fired.
+		recorded, err := a.store.ReadSlot(slot)
+		if err == nil {
 			missed = report.listMissed(slot, recorded)
 			err = a.store.AppendOutcomes(missed)
 		}
-		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed", err)
-		if len(missed) > 0 && a.config.ObserveDowntime != nil {
+		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed yet", err)
+		if len(missed) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {
 			a.config.ObserveDowntime(missed)
+			w.observedEnd = slot + 1
 		}
 		return func() error {
-			if w.slot, w.isWriting = slot+1, false; w.slot < report.endSlot {
-				a.saveDowntime()
-			} else {
+			now := a.reading.Load().Elapsed
+			if w.isWriting = false; err != nil && !errors.Is(err, codec.ErrCorrupt) {
+				w.retryAt = now.Add(stateRetryDelay)
+			} else if w.slot++; w.slot >= report.endSlot {
 				a.archive.downtime.Store(nil)
 			}
+			a.saveDowntime(now)
 			return nil
 		}
 	})

@@ -43,7 +43,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if !IsFiringStep(effects) {
 		a.saveClockRecord(effects)
 		a.saveState(effects.Reading.Elapsed)
-		a.saveDowntime()
+		a.saveDowntime(effects.Reading.Elapsed)
 	}
 	a.finishStoringReload(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)

@@ -283,3 +283,28 @@ func TestFailedSyncIsRepeatedInsideTheWindow(t *testing.T) {
 	h.runUntil(slotDuration)
 	h.assertEvents(duty.Attester, "0 fired [1 2]")
 }
+
+func TestDowntimeIsRecordedOnceTheDiskHasSpace(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(3 * tick)
+	h.killProcess()
+	h.advanceTo(3 * slotDuration)
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.HasPrefix(path, dataDirectory) && h.now < 4*slotDuration {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.runUntil(6 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed downtime [1]", "2 missed downtime [1]")
+	if len(h.downtime) != 2 {
+		t.Errorf("ObserveDowntime received %d records, expected 2", len(h.downtime))
+	}
+}
+
+func TestStatusNamesAWipedStore(t *testing.T) {
+	h := newHost(t)
+	h.restoreBackup(nil)
+	h.runUntil(-2 * tick)
+	h.assertNotReadyReason("history_unknown: the data directory")
+}

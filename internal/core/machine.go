@@ -184,6 +184,7 @@ func (m *Machine) reconcileState() {
 		m.tallyVotes()
 	}
 	m.schedule.Update(m.now.Elapsed)
+	m.updateJustification()
 	m.firer.StartCursor()
 	m.firer.Advance()
 	m.maintainStreams()

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
@@ -18,14 +17,6 @@ type needList struct {
 	fetches []schedule.Fetch
 	// deadline is when the list next changes without an input, apart from the deadlines of the views.
 	deadline clock.Instant
-}
-
-// justification is the last answer on whether the epoch before epoch is justified.
-type justification struct {
-	epoch       duty.Epoch
-	isJustified bool
-	// retrySlot is the head slot from which a negative answer is requested again.
-	retrySlot duty.Slot
 }
 
 // listNeeds returns everything that is needed from the upstreams now.
@@ -147,32 +138,4 @@ func (m *Machine) isSource(upstream int, v *vote) bool {
 		return isCandidate && m.identity.GetState(upstream) == identity.Matching && !m.identity.IsOnOtherFork(upstream, m.getEpoch())
 	}
 	return v.choice.Supporters.Contains(upstream)
-}
-
-// addFinalityNeed asks the upstreams that have a block of the epoch whether the previous one is justified.
-func (m *Machine) addFinalityNeed() {
-	if len(m.votes) == 0 || !m.firer.NeedsJustification(m.getEpoch()) {
-		return
-	}
-	v := &m.votes[len(m.votes)-1]
-	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: v.boundary}}
-	for upstream := range m.upstreams {
-		if headSlot := v.election.Reports[upstream].HeadSlot; v.choice.Supporters.Contains(upstream) && headSlot >= max(m.spec.FirstSlot(v.boundary), m.justification.retrySlot) {
-			need.Sources = append(need.Sources, upstream)
-		}
-	}
-	if need.Sources != nil && !(firingSchedule{m}).IsPreviousEpochJustified(v.boundary) {
-		m.addNeed(need)
-	}
-}
-
-// applyFinality records the answer. A node's state endpoints can lag behind its head event, so a negative one is
-// repeated at doubling distances from the epoch's start.
-func (m *Machine) applyFinality(attempt *dispatch.Attempt, finality exchange.Finality) {
-	headSlot, _ := m.views.GetHeadSlot(attempt.Upstream)
-	firstSlot := m.spec.FirstSlot(attempt.Epoch)
-	m.justification = justification{
-		epoch: attempt.Epoch, isJustified: finality.JustifiedEpoch+1 >= attempt.Epoch && !finality.IsOptimistic,
-		retrySlot: min(2*max(headSlot, firstSlot)-firstSlot+1, m.spec.FirstSlot(attempt.Epoch+1)),
-	}
 }

@@ -53,7 +53,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	case exchange.FetchHead:
 		m.admitHeader(attempt, &response.Head)
 	case exchange.FetchFinality:
-		m.applyFinality(attempt, response.Finality)
+		m.applyFinality(attempt, response)
 	case exchange.ProbeRoot:
 		m.admitRoot(attempt, attempt.Epoch-1, response.Root)
 	case exchange.LookUpValidators:
@@ -124,7 +124,7 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 	case advice == exchange.Continue, kind == exchange.FetchDuties, kind == exchange.LookUpValidators:
 	case kind == exchange.FetchFinality:
 		if response.IsUnsupported() {
-			m.applyFinality(attempt, exchange.Finality{IsOptimistic: true})
+			m.applyFinality(attempt, response)
 		}
 	default:
 		m.identity.FailRequest(attempt.Upstream)

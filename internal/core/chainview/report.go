@@ -45,6 +45,8 @@ type Report struct {
 	// AdoptedSlot is the slot in which the view moved to Root.
 	AdoptedSlot duty.Slot
 	LeaseEnd    clock.Instant
+	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
+	IsOfHead bool
 
 	HeadSlot duty.Slot
 	// IsStalled is true if the view has missed a block of its own branch.

@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ func (f *Firer) GetStatus() (status duty.StoreStatus, notReadyReasons []string) 
 			status.FencedUntil = end
 		}
 		if fence.IsGlobal() && end.After(resumesAt) {
-			cause, resumesAt = fence.cause, end
+			cause, resumesAt = cmp.Or(f.config.Start.HistoryLoss, fence.cause), end
 		}
 	}
 	if cause != "" {

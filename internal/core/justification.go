@@ -1,0 +1,76 @@
+package core
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// justification finds out whether the epoch before epoch is justified on the branch of root, on which the epoch's
+// attestations depend. The answer names no root, so it counts only from an upstream whose head is known to have root.
+type justification struct {
+	epoch       duty.Epoch
+	root        duty.Root
+	isJustified bool
+	retries     []finalityRetry
+}
+
+// finalityRetry says when one upstream is asked again.
+type finalityRetry struct {
+	headSlot duty.Slot
+	backoff  dispatch.Backoff
+}
+
+// updateJustification starts again for each epoch and root.
+func (m *Machine) updateJustification() {
+	if j := &m.justification; len(m.votes) > 0 && (j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root) {
+		*j = justification{epoch: m.getEpoch(), root: m.votes[0].choice.Root, retries: make([]finalityRetry, len(m.upstreams))}
+	}
+}
+
+// canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has just
+// left a fork or caught up still has a lease on its old root, but answers for its new head.
+func (m *Machine) canShowJustification(upstream int) bool {
+	report := m.views.GetReport(upstream, m.getAttesterBoundary())
+	return report.IsOfHead && report.Root == m.justification.root && report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
+}
+
+func (m *Machine) addFinalityNeed() {
+	j := &m.justification
+	if len(m.votes) == 0 || j.isJustified || !m.firer.NeedsJustification(j.epoch) {
+		return
+	}
+	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
+	for upstream, retry := range j.retries {
+		headSlot, _ := m.views.GetHeadSlot(upstream)
+		if retryAt := retry.backoff.GetRetryTime(); retryAt > m.now.Elapsed {
+			m.needs.deadline = min(m.needs.deadline, retryAt)
+		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && headSlot >= retry.headSlot {
+			need.Sources = append(need.Sources, upstream)
+		}
+	}
+	if need.Sources != nil {
+		m.addNeed(need)
+	}
+}
+
+// applyFinality records an answer, or the lack of the endpoint. A node's state endpoints can lag behind its head event,
+// so a negative answer is repeated at doubling distances from the epoch's start. Some nodes set the optimistic flag for a
+// moment after each block, so that answer is repeated after a time, not after a block.
+func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Response) {
+	j := &m.justification
+	if attempt.Epoch != j.epoch || j.retries == nil || !m.canShowJustification(attempt.Upstream) {
+		return
+	}
+	retry, firstSlot := &j.retries[attempt.Upstream], m.spec.FirstSlot(j.epoch)
+	switch headSlot, _ := m.views.GetHeadSlot(attempt.Upstream); {
+	case response.Err != nil:
+		retry.headSlot = m.spec.FirstSlot(j.epoch + 1)
+	case response.Finality.JustifiedEpoch+1 < j.epoch:
+		retry.headSlot = 2*headSlot - firstSlot + 1
+	case response.Finality.IsOptimistic:
+		retry.backoff.AddFailure(m.now.Elapsed, m.random, dispatch.MinBackoff, m.spec.SlotDuration)
+	default:
+		j.isJustified = true
+	}
+}
