@@ -24,9 +24,9 @@ type Cursor struct {
 	name     string
 	filter   filter
 	lastSlot duty.Slot
-	// position is a slot of chain. In another chain it is reset to requested.
+	// position is a slot of spec. It is reset to requested if a slot's number comes to mean another time.
 	position, requested position
-	chain               *chain
+	spec                *duty.ChainSpec
 	wait                waitState
 	replay              replayState
 
@@ -57,7 +57,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil && cursor.requested.awaitsFirstSlot {
-		cursor.chain, cursor.position = current.chain, position{slot: l.getSlotInProgress(current)}
+		cursor.spec, cursor.position = current.spec, position{slot: l.getSlotInProgress(current)}
 	}
 	if selection.cluster != allClusters {
 		l.clusterCursorCount.Add(1)
@@ -181,10 +181,15 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	return c.readBatch(c.log.snapshot.Load(), group, consume)
 }
 
+// followChain keeps the position if the chain that replaces the cursor's numbers its slots in the same way.
 func (c *Cursor) followChain(current *snapshot) {
-	if current != nil && current.chain != c.chain {
-		c.chain, c.position = current.chain, c.requested
+	if current == nil || current.spec == c.spec {
+		return
 	}
+	if c.spec != nil && (!c.spec.GenesisTime.Equal(current.spec.GenesisTime) || c.spec.SlotDuration != current.spec.SlotDuration) {
+		c.position = c.requested
+	}
+	c.spec = current.spec
 }
 
 func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {

@@ -334,7 +334,7 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 	}
 }
 
-func TestCursorsStartAgainWhenTheChainIsReplaced(t *testing.T) {
+func TestCursorsStartAgainOnlyInAChainWithOtherSlotTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode()
 		defer node.Log.Close()
@@ -343,8 +343,14 @@ func TestCursorsStartAgainWhenTheChainIsReplaced(t *testing.T) {
 		expectEvent(t, live, duty.SlotEvent, 5000, duty.OnTime, "")
 		expectEvent(t, live, duty.DutyEvent, 5000, duty.Fired, "")
 		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
+		sameTimes, otherTimes := node.Spec, node.Spec
+		sameTimes.GenesisValidatorsRoot, otherTimes.GenesisTime = duty.Root{1}, node.Spec.GenesisTime.Add(time.Hour)
+		node.Log.Start(&sameTimes, &eventlogtest.Archive{})
+		node.PublishSlot(5001)
+		expectEvent(t, live, duty.SlotEvent, 5001, duty.OnTime, "")
+		expectEvent(t, ranged, duty.SlotEvent, 7, duty.Missed, duty.ReasonNoRecord)
 		time.AfterFunc(time.Second, func() {
-			node.Log.Start(&node.Spec, &eventlogtest.Archive{})
+			node.Log.Start(&otherTimes, &eventlogtest.Archive{})
 			node.PublishSlot(7)
 		})
 		if event, err := live.Next(t.Context()); err != nil || event.Slot != 7 {
