@@ -3,15 +3,15 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
 
 const (
@@ -54,11 +54,9 @@ func (w *worker) followClusters(config *loadConfig) {
 			}
 			defer connection.Close()
 			exitOnError(connection.SetDeadline(end))
-			// HTTP/1.0 has no chunk framing, so the response can be read by lines.
+			// HTTP/1.0 has no chunk framing, so the response can be read from the socket.
 			_, _ = fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d HTTP/1.0\r\n\r\n", cluster, s.fromSlot)
-			lines := bufio.NewScanner(connection)
-			lines.Buffer(make([]byte, 4*smallBufferSize), w.getStreamBufferSize())
-			s.readEvents(lines, cluster, start)
+			s.readEvents(connection, cluster, start)
 		})
 	}
 	group.Wait()
@@ -69,13 +67,9 @@ func (w *worker) followClusters(config *loadConfig) {
 	}
 }
 
-func (s *clusterStreams) readEvents(lines *bufio.Scanner, cluster string, start time.Time) {
+func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time.Time) {
 	nextSlot, isLive, liveSlot := s.fromSlot, false, duty.Slot(0)
-	for lines.Scan() {
-		data, isData := bytes.CutPrefix(lines.Bytes(), []byte(dataPrefix))
-		if !isData || lines.Err() != nil { // At the deadline, the scanner yields the incomplete line.
-			continue
-		}
+	for data := range workload.ReadEventData(stream, smallBufferSize) {
 		event := decodeEvent(data)
 		if event.Kind == duty.SlotEvent {
 			nextSlot++

@@ -3,10 +3,10 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -22,6 +22,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/runner/process"
 )
 
 type listFormat string
@@ -36,7 +37,8 @@ type daemon struct {
 	instance          *instance
 	listPath          string
 	arguments         []string
-	command           *exec.Cmd
+	process           *process.Process
+	exitCode          int
 	address           string
 	peakResidentBytes atomic.Uint64
 }
@@ -84,42 +86,35 @@ func (i *instance) newNodeCommand(arguments ...string) *exec.Cmd {
 	return i.restrictProcessors(newCommand(i.Binary, arguments...))
 }
 
-func (d *daemon) getProcessID() int { return d.command.Process.Pid }
+func (d *daemon) getLogPath() string { return filepath.Join(d.instance.Directory, "dutyd.log") }
 
-// startProcess returns a channel that receives the address that the daemon logs, and is closed when it exits.
-func (d *daemon) startProcess() <-chan string {
-	logReader, logWriter, err := os.Pipe()
-	exitOnError(err)
-	defer logWriter.Close()
-	d.command = d.instance.newNodeCommand(d.arguments...)
-	d.command.Stderr = logWriter
-	exitOnError(d.command.Start())
-	go d.trackPeakMemory(requireValue(procfs.NewProc(d.command.Process.Pid)))
-	addresses := make(chan string, 1)
-	go scanLog(logReader, addresses)
-	return addresses
+// startProcess returns at once. An unexpected exit ends the benchmark.
+func (d *daemon) startProcess() {
+	exitOnError(os.RemoveAll(d.getLogPath()))
+	d.process = requireValue(process.Start(d.instance.newNodeCommand(d.arguments...), d.getLogPath(), func(exitCode int, unexpectedExit error) {
+		exitOnError(unexpectedExit)
+		d.exitCode = exitCode
+	}))
+	go d.trackPeakMemory(requireValue(procfs.NewProc(d.process.GetID())))
 }
 
-// scanLog forwards the lines that are not structured logs, such as a fatal error.
-func scanLog(logs io.ReadCloser, addresses chan<- string) {
-	defer logs.Close()
-	defer close(addresses)
-	pattern := regexp.MustCompile(`dutyd started.*http://([0-9.:]+)`)
-	for scanner := bufio.NewScanner(logs); scanner.Scan(); {
-		if match := pattern.FindStringSubmatch(scanner.Text()); match != nil {
-			addresses <- match[1]
-		} else if !strings.HasPrefix(scanner.Text(), "time=") {
-			fmt.Fprintln(os.Stderr, scanner.Text())
+// startUntilListening sets d.address to the one that the daemon logs.
+func (d *daemon) startUntilListening() {
+	d.startProcess()
+	pattern := regexp.MustCompile(`dutyd started.*http://([0-9.:]+)\W`)
+	waitUntil("the daemon logs its address", func() bool {
+		match := pattern.FindSubmatch(requireValue(os.ReadFile(d.getLogPath())))
+		if match != nil {
+			d.address = string(match[1])
 		}
-	}
+		return match != nil
+	})
 }
 
 // startUntilReady returns the time from the start of the process until /readyz answers 200.
 func (d *daemon) startUntilReady() time.Duration {
 	start := time.Now()
-	if d.address = <-d.startProcess(); d.address == "" {
-		exitOnError(fmt.Errorf("the daemon exited before it listened: %w", d.command.Wait()))
-	}
+	d.startUntilListening()
 	waitUntil("the daemon is ready", func() bool {
 		response, err := http.Get(d.getURL() + "/readyz")
 		exitOnError(err)
@@ -135,15 +130,18 @@ func (d *daemon) getURL() string { return "http://" + d.address }
 // terminateProcess requires exit status 0 after SIGTERM, and returns the time until the exit.
 func (d *daemon) terminateProcess() time.Duration {
 	start := time.Now()
-	exitOnError(d.command.Process.Signal(syscall.SIGTERM))
-	exitOnError(d.command.Wait())
+	if d.process.Stop(syscall.SIGTERM, waitTimeout); d.exitCode != 0 {
+		log.Fatalf("the daemon exited with code %d after SIGTERM, expected 0", d.exitCode)
+	}
 	return time.Since(start)
 }
 
+func (d *daemon) killProcess() { d.process.Stop(syscall.SIGKILL, waitTimeout) }
+
 // trackPeakMemory polls until the process has exited. One final read is not enough: VmHWM can decrease, because the
 // kernel does not update it when the Go runtime returns pages.
-func (d *daemon) trackPeakMemory(process procfs.Proc) {
-	for status, err := process.NewStatus(); err == nil; status, err = process.NewStatus() {
+func (d *daemon) trackPeakMemory(running procfs.Proc) {
+	for status, err := running.NewStatus(); err == nil; status, err = running.NewStatus() {
 		d.peakResidentBytes.Store(max(d.peakResidentBytes.Load(), status.VmHWM))
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -152,5 +150,5 @@ func (d *daemon) trackPeakMemory(process procfs.Proc) {
 func (d *daemon) getPeakResidentMiB() float64 { return float64(d.peakResidentBytes.Load()) / (1 << 20) }
 
 func (d *daemon) readCPUSeconds() float64 {
-	return requireValue(requireValue(procfs.NewProc(d.command.Process.Pid)).Stat()).CPUTime()
+	return requireValue(requireValue(procfs.NewProc(d.process.GetID())).Stat()).CPUTime()
 }

@@ -19,11 +19,10 @@ func measureFirstFirings(w *worker) {
 		slot := w.getCurrentSlot() + 2
 		dueTime := w.getDueTime(duty.Attester, slot)
 		time.Sleep(time.Until(dueTime.Add(-100 * time.Millisecond)))
-		exitOnError(d.command.Process.Kill())
-		requireValue(d.command.Process.Wait())
+		d.killProcess()
 		time.Sleep(time.Until(dueTime))
 		start := time.Now()
-		d.address = <-d.startProcess()
+		d.startUntilListening()
 		err := errors.New("the attestations did not fire after a restart")
 		for event, receivedAt := range d.openEvents(duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot}, w.getStreamBufferSize(), 0) {
 			if event.Type == duty.Attester && event.Status == duty.Fired {

@@ -101,9 +101,9 @@ func (c *floorConfig) serveFirings(writer http.ResponseWriter) {
 		wokenAt := time.Now()
 		offset += requireValue(file.WriteAt(payload[:firing.StoredSize], int64(offset)))
 		exitOnError(unix.Fdatasync(int(file.Fd())))
-		fmt.Fprint(writer, dataPrefix, firing.DueAt.UnixNano(), wokenAt.UnixNano(), time.Now().UnixNano(), " ")
+		fmt.Fprint(writer, "data: ", firing.DueAt.UnixNano(), wokenAt.UnixNano(), time.Now().UnixNano(), " ")
 		requireValue(writer.Write(payload[:firing.StreamSize]))
-		fmt.Fprintln(writer)
+		fmt.Fprint(writer, "\n\n")
 		exitOnError(controller.Flush())
 	}
 }

@@ -97,7 +97,7 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 		group.Go(func() { exitOnError(w.collectSamples("", loadRole, config)) })
 	}
 	group.Go(func() {
-		process, peakBytes := requireValue(procfs.NewProc(d.getProcessID())), uint64(0)
+		process, peakBytes := requireValue(procfs.NewProc(d.process.GetID())), uint64(0)
 		for ; time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 			peakBytes = max(peakBytes, requireValue(process.NewStatus()).VmRSS)
 		}

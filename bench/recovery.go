@@ -83,8 +83,7 @@ func measureRestarts(w *worker) {
 		w.addDuration("first_ready_"+string(format), d.startUntilReady())
 		time.Sleep(slotDuration)
 		for end := time.Now().Add(restartDuration / time.Duration(w.Divisor)); time.Now().Before(end); {
-			exitOnError(d.command.Process.Kill())
-			requireValue(d.command.Process.Wait())
+			d.killProcess()
 			w.addDuration("ready_"+string(format), d.startUntilReady())
 			waitUntil("a query has the canonical root", func() bool { return w.hasCanonicalAnswer(d) })
 		}

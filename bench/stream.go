@@ -3,19 +3,14 @@
 package main
 
 import (
-	"bufio"
-	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"net/http"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
-
-const dataPrefix = "data: "
 
 // dataLine is the data of a server-sent event, and the time at which its last byte had been read.
 type dataLine struct {
@@ -28,24 +23,16 @@ func (w *worker) getStreamBufferSize() int {
 	return 2 * (streamHeaderSize + w.getRowsPerSlot()*streamRowSize)
 }
 
-// openDataLines connects at once. A line of up to bufferSize bytes is timestamped before it is copied.
+// openDataLines connects at once.
 func openDataLines(url string, bufferSize int) iter.Seq[dataLine] {
 	body := requireBody(http.MethodGet, url, nil)
+	events := workload.ReadEventData(body, bufferSize)
 	return func(yield func(dataLine) bool) {
 		defer body.Close()
-		var line []byte
-		for reader := bufio.NewReaderSize(body, bufferSize); ; {
-			fragment, err := reader.ReadSlice('\n')
-			receivedAt := time.Now()
-			if line = append(line, fragment...); errors.Is(err, bufio.ErrBufferFull) {
-				continue
-			} else if errors.Is(err, io.EOF) {
+		for data, receivedAt := range events {
+			if !yield(dataLine{data, receivedAt}) {
 				return
 			}
-			if data, isData := bytes.CutPrefix(requireValue(line, err), []byte(dataPrefix)); isData && !yield(dataLine{data, receivedAt}) {
-				return
-			}
-			line = nil
 		}
 	}
 }

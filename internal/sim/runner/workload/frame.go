@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"iter"
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
@@ -74,4 +75,16 @@ func (r *frameReader) readFrame() (frame, bool) {
 		}
 	}
 	return frame{}, false
+}
+
+// ReadEventData iterates over the data of a stream's slot and duty events, with the time at which each had been read.
+// eventSize is the expected size of the largest one.
+func ReadEventData(stream io.Reader, eventSize int) iter.Seq2[[]byte, time.Time] {
+	start := time.Now()
+	reader := newFrameReader(stream, func() time.Duration { return time.Since(start) }, newFrameBuffers(eventSize))
+	return func(yield func([]byte, time.Time) bool) {
+		for next, ok := reader.readFrame(); ok && yield(next.data, start.Add(next.receivedAt)); {
+			next, ok = reader.readFrame()
+		}
+	}
 }
