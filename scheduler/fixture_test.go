@@ -16,6 +16,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -44,6 +45,7 @@ type fixture struct {
 
 	mutex      sync.Mutex
 	deliveries []delivery
+	run        recordedRun
 }
 
 // delivery is an event and the true time at which the subscriber received it.
@@ -99,6 +101,7 @@ func (f *fixture) startScheduler() {
 	subscription, err := s.Subscribe(options)
 	require.NoError(f.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
+	f.recordProcess(history.ProcessStarted)
 	var group sync.WaitGroup
 	group.Go(func() {
 		if err := s.Run(ctx); err != nil {
@@ -117,12 +120,19 @@ func (f *fixture) startScheduler() {
 			f.mutex.Unlock()
 		}
 	})
-	f.scheduler, f.stopScheduler = s, func() { cancel(); group.Wait() }
+	f.scheduler, f.stopScheduler = s, sync.OnceFunc(func() {
+		f.recordProcess(history.ProcessTerminated)
+		cancel()
+		group.Wait()
+		f.recordProcess(history.ProcessExited)
+		f.recordStore()
+	})
 	f.t.Cleanup(f.stopScheduler)
 }
 
 func (f *fixture) setFaults(content string) {
 	require.NoError(f.t, os.WriteFile(f.config.FaultFile, []byte(content), 0o600))
+	f.recordFaults(content)
 	if f.scheduler != nil {
 		require.NoError(f.t, f.scheduler.ReloadFaults())
 	}
@@ -205,37 +215,6 @@ func (f *fixture) assertMissed(dutyType duty.Type, slot duty.Slot, reason duty.R
 	f.t.Helper()
 	if events := f.listDutyEvents(dutyType, slot); len(events) != 1 || events[0].Status != duty.Missed || events[0].Reason != reason || events[0].Voided != isVoided {
 		f.t.Fatalf("%s of slot %d: outcomes %v, expected missed/%s/voided=%t", dutyType, slot, listOutcomes(events), reason, isVoided)
-	}
-}
-
-// assertSafety checks that slots are consecutive, and that each duty fired at most once and inside its true slot.
-func (f *fixture) assertSafety() {
-	f.t.Helper()
-	var lastSlot duty.Slot
-	fired := map[[3]uint64]bool{}
-	for _, event := range f.listDeliveries() {
-		if event.Kind == duty.SlotEvent {
-			if (lastSlot != 0 && event.Slot != lastSlot+1) || event.receivedAt.Before(event.SlotStart) {
-				f.t.Fatalf("slot %d arrived %s after its start and follows slot %d", event.Slot, event.receivedAt.Sub(event.SlotStart), lastSlot)
-			}
-			lastSlot = event.Slot
-		}
-		if event.Status != duty.Fired {
-			continue
-		}
-		if f.getChain().GetSlot(f.getChain().GetElapsed(event.receivedAt)) != event.Slot || event.Slot != lastSlot {
-			f.t.Fatalf("%s of slot %d fired %s after the slot's start, following slot event %d", event.Type, event.Slot, event.receivedAt.Sub(event.SlotStart), lastSlot)
-		}
-		for _, validator := range event.Validators {
-			identity := [3]uint64{uint64(event.Type), uint64(validator), uint64(event.Slot)}
-			if event.Type == duty.Attester {
-				identity[2] = uint64(event.Epoch)
-			}
-			if fired[identity] {
-				f.t.Fatalf("%s of validator %d fired a second time in slot %d", event.Type, validator, event.Slot)
-			}
-			fired[identity] = true
-		}
 	}
 }
 

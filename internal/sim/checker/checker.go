@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -23,9 +24,8 @@ type checker struct {
 	report  *report.Report
 	sources []*sourceState
 	// tolerance is the largest error of a recorded time.
-	tolerance     time.Duration
-	batchBytes    int
-	observeFiring func(Firing)
+	tolerance time.Duration
+	settings
 
 	streams    []streamState
 	operators  []operatorHistory
@@ -76,21 +76,31 @@ type Firing struct {
 }
 
 // Option changes what Check reports.
-type Option func(*checker)
+type Option func(*settings)
+
+type settings struct {
+	batchBytes    int
+	observeFiring func(Firing)
+	nodes         []*beacontest.Node
+}
+
+// WithNodes takes the ground truth from one node for each upstream, for a test that changes them while it runs.
+func WithNodes(nodes ...*beacontest.Node) Option { return func(s *settings) { s.nodes = nodes } }
 
 // WithFiringObserver makes Check call observe for each operator of each canonical duty.
 func WithFiringObserver(observe func(Firing)) Option {
-	return func(c *checker) { c.observeFiring = observe }
+	return func(s *settings) { s.observeFiring = observe }
 }
 
 // Check judges the history of a run of p. A violation is part of the report, not an error.
 func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.Report, error) {
-	c, err := newChecker(p, observed)
+	chosen := settings{batchBytes: defaultBatchBytes}
+	for _, option := range options {
+		option(&chosen)
+	}
+	c, err := newChecker(p, observed, chosen)
 	if err != nil {
 		return nil, err
-	}
-	for _, option := range options {
-		option(c)
 	}
 	if err := c.scanSources(); err != nil {
 		return nil, err
@@ -144,13 +154,13 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	return r, nil
 }
 
-func newChecker(p *plan.Plan, observed *history.History) (*checker, error) {
-	runModel, err := newModel(p, observed)
+func newChecker(p *plan.Plan, observed *history.History, chosen settings) (*checker, error) {
+	runModel, err := newModel(p, observed, chosen.nodes)
 	if err != nil {
 		return nil, err
 	}
 	c := &checker{
-		model: runModel, report: newReport(p), batchBytes: defaultBatchBytes,
+		model: runModel, report: newReport(p), settings: chosen,
 		streams: make([]streamState, len(p.Subscribers)), operators: make([]operatorHistory, len(p.Operators)),
 		epochBytes: map[duty.Epoch]int{}, requests: map[time.Duration]int64{},
 	}

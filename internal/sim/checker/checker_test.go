@@ -78,7 +78,7 @@ func TestHistogramQuantilesOfSignedSamples(t *testing.T) {
 func TestBatchSizeDoesNotChangeTheReport(t *testing.T) {
 	r := generateRun(t, "faults=["+deepReorg+"]")
 	r.removeFirings(duty.Attester, 129, 1, 2)
-	expected, actual := r.checkInMemory(), r.checkInMemory(func(c *checker) { c.batchBytes = 1 })
+	expected, actual := r.checkInMemory(), r.checkInMemory(func(s *settings) { s.batchBytes = 1 })
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("one epoch per batch gives%s\nexpected%s", actual.FormatSummary(), expected.FormatSummary())
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -55,7 +56,7 @@ type model struct {
 	timelines []*timeline
 }
 
-func newModel(p *plan.Plan, observed *history.History) (*model, error) {
+func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node) (*model, error) {
 	m := &model{plan: p, scenario: p.Scenario, lease: p.Scenario.Chain.SlotDuration + probeTimeout, timeSources: newTimeSourceModel(p)}
 	m.shortSettleTime, m.longSettleTime = 3*p.RequestBound, m.lease+probeTimeout+4*p.RequestBound
 	if !observed.IsVirtualTime {
@@ -69,9 +70,14 @@ func newModel(p *plan.Plan, observed *history.History) (*model, error) {
 	for index, cluster := range p.Clusters {
 		m.clusterIndices = append(m.clusterIndices, slices.Repeat([]int32{int32(index)}, cluster.ValidatorCount)...)
 	}
-	var err error
-	m.truth, err = newGroundTruth(p, observed, interval{max(m.scenario.GetLaunchTime()-m.longSettleTime, 0), m.scenario.GetEndTime() + m.longSettleTime})
-	return m, err
+	if nodes == nil {
+		var err error
+		if nodes, err = createNodes(p, observed.GenesisTime); err != nil {
+			return nil, err
+		}
+	}
+	m.truth = newGroundTruth(p, nodes, interval{max(m.scenario.GetLaunchTime()-m.longSettleTime, 0), m.scenario.GetEndTime() + m.longSettleTime})
+	return m, nil
 }
 
 func (m *model) getSlotInterval(slot duty.Slot) interval {

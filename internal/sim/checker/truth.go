@@ -44,11 +44,17 @@ type groundTruth struct {
 	rootPeriods map[duty.Epoch][]rootPeriod
 }
 
-func newGroundTruth(p *plan.Plan, observed *history.History, period interval) (*groundTruth, error) {
-	chain, err := beacontest.NewChain(p.NewChainConfig(observed.GenesisTime))
-	if err != nil {
-		return nil, err
+func createNodes(p *plan.Plan, genesisTime time.Time) ([]*beacontest.Node, error) {
+	chain, err := beacontest.NewChain(p.NewChainConfig(genesisTime))
+	nodes := make([]*beacontest.Node, len(p.Upstreams))
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		nodes[index], err = beacontest.NewNode(chain, p.NewNodeConfig(index))
 	}
+	return nodes, err
+}
+
+func newGroundTruth(p *plan.Plan, nodes []*beacontest.Node, period interval) *groundTruth {
+	chain := nodes[0].GetChain()
 	truth := &groundTruth{Chain: chain, period: period, rootPeriods: map[duty.Epoch][]rootPeriod{}}
 	highestSlot, shortenedAt := duty.Slot(0), infinity
 	for at := period.start; at <= period.end; at = chain.GetNextHeadTime(at) {
@@ -58,14 +64,10 @@ func newGroundTruth(p *plan.Plan, observed *history.History, period interval) (*
 		}
 		truth.heads = append(truth.heads, headChange{at, head, shortenedAt})
 	}
-	for index := range p.Upstreams {
-		node, err := beacontest.NewNode(chain, p.NewNodeConfig(index))
-		if err != nil {
-			return nil, err
-		}
+	for index, node := range nodes {
 		truth.upstreams = append(truth.upstreams, newUpstreamTimeline(p, index, node, truth))
 	}
-	return truth, nil
+	return truth
 }
 
 func (g *groundTruth) getSetKey(dutyType duty.Type, slot duty.Slot) setKey {
