@@ -6,6 +6,9 @@ import (
 	"net/http"
 )
 
+// validatorsPerTask keeps a task of bulkWork near 0.5 ms.
+const validatorsPerTask = 250
+
 // handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
 func (s *server) handleValidators(writer http.ResponseWriter, request *http.Request) error {
 	query, err := parseQuery(request, "cluster")
@@ -27,7 +30,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	separator := ""
 	for page, isDone := []byte("["), false; !isDone && err == nil; page = page[:0] {
 		s.bulkWork.runTask(func() {
-			for range pageRowCount {
+			for range validatorsPerTask {
 				validator, found := next()
 				if isDone = !found; isDone {
 					page = append(page, "]\n"...)
