@@ -75,7 +75,7 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	return observations, c.readSources(func(source *sourceState, record history.Record) {
 		switch record := record.(type) {
 		case *history.Event:
-			if record.Kind != duty.SlotEvent {
+			if record.Kind == duty.DutyEvent {
 				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, source, false})
 			}
 		case *history.Stored:
@@ -115,7 +115,7 @@ func removeRepeatedReads(observations []*observation) []*observation {
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {
+			if !isOtherRead || !event.isDurable() && !event.Voided || !earlier.isDurable() && !earlier.Voided || !slices.Equal(earlier.Validators, event.Validators) {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
@@ -42,8 +43,9 @@ func (m *model) buildFences(t *timeline) {
 			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start)})
 		}
 	}
+	// No lock binds the node that served a validator while it was not listed here.
 	for _, period := range t.unlisted {
-		m.addFence(t, fence{interval{period.end, period.end}, true, period.start})
+		m.addFence(t, fence{interval{period.end, period.end}, true, -infinity})
 	}
 	for _, period := range t.otherChain {
 		m.addFence(t, fence{period, true, -infinity})
@@ -95,12 +97,14 @@ func (m *model) mayHaveOtherLock(t *timeline, key setKey, root duty.Root, instan
 		for index := u.findIndex(period.start); index <= u.findIndex(period.end); index++ {
 			state := &u.states[index]
 			shown := interval{max(state.start, period.start), min(state.Until, period.end)}
-			for position, served := range u.listRoots(state, boundary).served {
-				head := state.Heads[position]
-				isOutvoted := settled.covers(shown) && !m.truth.isCanonicalDuring(key, served, shown)
-				if served != root && head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary && !isOutvoted && t.running.overlaps(shown) {
-					return true
-				}
+			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
+			isJustified := slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
+				return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
+			})
+			if isJustified && t.running.overlaps(shown) && slices.ContainsFunc(u.listRoots(state, boundary).served, func(served duty.Root) bool {
+				return served != root && (!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown))
+			}) {
+				return true
 			}
 		}
 	}

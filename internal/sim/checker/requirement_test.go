@@ -60,6 +60,11 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		emptySlots  = "{kind: sparse_blocks, slot: 145, duration: 24s}"
 		unjustified = "{kind: unjustified, slot: 64}"
 	)
+	var indices []string
+	for index := range 64 {
+		indices = append(indices, fmt.Sprint(index))
+	}
+	allValidators := "[" + strings.Join(indices, ", ") + "]"
 	for _, test := range []struct {
 		name, faults, override string
 		dutyType               duty.Type
@@ -111,6 +116,11 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"stop 200 ms into a window", operator + "kill, offset: 867ms, duration: 1s}", "", duty.Attester, ""},
 		{"stop 200 ms into a window, in an outage", operator + "kill, offset: 867ms, duration: 1s}," + firstNode + "hang, slot: 135, duration: 20s}", "", duty.Attester,
 			"140-140 interrupted"},
+		{"addition after the lock", operator + "remove_validators, duration: 2s, validators: " + allValidators + "}", "", duty.Attester,
+			"140-140 validator_unlisted, 141-159 history_unknown"},
+		{"standby", operator + "standby, duration: 20s}", "", duty.Aggregator, "140-140 history_unknown, 150-150 history_unknown"},
+		{"new disk beside another chain", operator + "wipe, duration: 2s}," + firstNode + "other_chain, slot: 139, duration: 10s}", "", duty.Aggregator,
+			"140-140 operator_down, 141-163 chain_unknown"},
 
 		{"pause", operator + "pause, duration: 3s}", "", duty.Attester, "140-140 operator_paused"},
 		{"stalled disk", operator + "stalled_disk, duration: 3450ms}", "", duty.Attester, "140-141 disk_fault"},

@@ -65,7 +65,9 @@ func (c *checker) checkTruncation(err error) {
 func (c *checker) scanRecord(source *sourceState, record history.Record, isApplied []bool) {
 	switch record := record.(type) {
 	case *history.Event:
-		c.epochBytes[c.truth.GetEpoch(record.Slot)] += estimateSize(&record.Outcome)
+		if record.Kind == duty.DutyEvent {
+			c.epochBytes[c.truth.GetEpoch(record.Slot)] += estimateSize(&record.Outcome)
+		}
 	case *history.Stored:
 		c.epochBytes[c.truth.GetEpoch(record.Slot)] += estimateSize(&record.Outcome)
 	case *history.StoreRead:

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,14 @@ type streamState struct {
 
 func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	subscriber, stream := &c.plan.Subscribers[event.Subscriber], &c.streams[event.Subscriber]
+	// A node announces each slot that it cannot read, which is a gap in the stream only while the disk has a fault.
+	isAnnounced := event.Kind == history.ReadErrorKind || event.Kind == duty.SlotEvent && event.Reason == duty.ReasonStoreError
+	if isAnnounced && c.timelines[subscriber.Operator].diskBlocked.overlaps(interval{c.scenario.GetSlotStart(max(stream.nextSlot, 1) - 1), event.ReceivedAt}) {
+		stream.lostSlots = append(stream.lostSlots, cmp.Or(event.Slot, stream.nextSlot-1))
+	}
+	if event.Kind == history.ReadErrorKind {
+		return
+	}
 	if stream.source == nil {
 		stream.nextSlot = stream.firstSlot
 	}

@@ -20,6 +20,7 @@ const (
 	// deepReorg changes every duty of epochs 3 and 4 from slot 126 on.
 	deepReorg      = "{kind: reorg, slot: 125, offset: 1950ms, depth: 70}"
 	upstreamCutOff = "{kind: upstream, mode: cut_off, targets: [0], slot: 125}"
+	readError      = "{kind: read_error, targets: [0], slot: 126, duration: 2s}"
 	streamStalled  = "{kind: upstream, mode: stream_stalled, targets: [0], slot: 125}"
 )
 
@@ -51,6 +52,10 @@ func TestEachViolationIsCaught(t *testing.T) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
 		}, []rule{ruleStreamEnded, ruleNotFired}},
 		{"stored but not delivered", "", func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{ruleNotDelivered, ruleNotFired}},
+		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{ruleNotDelivered}},
+		{"announced gap in a read error", readError, func(r *syntheticRun) {
+			*r.findDutyEvent(0, duty.Attester, 126) = history.Event{ReceivedAt: r.getTime(126, 1200), Kind: history.ReadErrorKind}
+		}, nil},
 
 		{"delivered twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findDutyEvent(0, duty.Proposer, 126)) }, []rule{ruleFiredTwice}},
 		{"stored twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findStored(0, duty.Aggregator, 126)) }, []rule{ruleFiredTwice}},
@@ -66,6 +71,12 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{ruleNotStored, ruleTwoOutcomes}},
 		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{ruleTwoOutcomes}},
 		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, nil},
+		{"unconfirmed on one disk and unknown to the next", "", func(r *syntheticRun) {
+			stored := r.findStored(0, duty.Attester, 126)
+			later := *stored
+			stored.Status, later.Status, later.Reason, later.ReadAt = duty.Unconfirmed, duty.Missed, duty.ReasonHistoryUnknown, later.ReadAt+millisecond
+			r.records = append(r.records, &later)
+		}, nil},
 		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, nil},
 		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{ruleWrongDefinition}},
 		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{ruleWrongDefinition}},

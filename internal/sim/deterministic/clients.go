@@ -31,6 +31,7 @@ func (p *process) readSubscribers() {
 	for _, s := range p.subscribers {
 		switch err := p.readEvents(s); {
 		case errors.Is(err, duty.ErrStoreRead):
+			p.history.Append(&history.Event{Subscriber: s.index, ReceivedAt: p.now, Kind: history.ReadErrorKind})
 			p.delayReading(s, p.now+restartDelay, false)
 		case err != nil && p.ctx.Err() == nil:
 			p.failRun("subscription ended", err)

@@ -64,6 +64,9 @@ type Event struct {
 	Outcome
 }
 
+// ReadErrorKind is the Kind of an Event which says that the node could not read the rest of the stream's current slot.
+const ReadErrorKind duty.EventKind = "read_error"
+
 // NewEvent returns the record of a received event.
 func NewEvent(subscriber int, receivedAt time.Duration, event *duty.Event, genesisTime time.Time) *Event {
 	return &Event{

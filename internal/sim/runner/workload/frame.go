@@ -57,7 +57,7 @@ func (r *frameReader) splitFrame(buffered []byte, _ bool) (int, []byte, error) {
 	return length + len(terminator), buffered[:length], nil
 }
 
-// readFrame returns the next frame that has data and is no notice, such as read_error. It reports false when the stream ends or fails.
+// readFrame returns the next frame that has data and is no notice. Only a read_error has no ID. It reports false when the stream ends or fails.
 func (r *frameReader) readFrame() (frame, bool) {
 	for r.scanner.Scan() {
 		next, isNotice := frame{receivedAt: r.readAt}, false
@@ -65,7 +65,7 @@ func (r *frameReader) readFrame() (frame, bool) {
 			if id, found := bytes.CutPrefix(line, []byte("id: ")); found {
 				next.id = string(id)
 			} else if name, found := bytes.CutPrefix(line, []byte("event: ")); found {
-				isNotice = string(name) != "slot" && string(name) != "duty"
+				isNotice = string(name) != "slot" && string(name) != "duty" && string(name) != "read_error"
 			} else if data, found := bytes.CutPrefix(line, []byte("data: ")); found {
 				next.data = r.buffers.copyData(data)
 			}

@@ -26,7 +26,7 @@ func TestFramesCarryTheTimeOfTheirLastRead(t *testing.T) {
 	)
 	var readCount time.Duration
 	actual := readAllFrames(stream, func() time.Duration { readCount++; return readCount })
-	expected := []frame{{"1", []byte("a"), 1}, {"2", []byte("b"), 2}, {"3", []byte("c"), 2}}
+	expected := []frame{{"1", []byte("a"), 1}, {"2", []byte("b"), 2}, {"", []byte("{}"), 2}, {"3", []byte("c"), 2}}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("frames are %v, expected %v", actual, expected)
 	}

@@ -53,6 +53,10 @@ func RunSubscriber(ctx context.Context, localShard *shard.Shard, index int) {
 }
 
 func (s *subscriber) recordFrame(received frame) {
+	if received.id == "" {
+		s.shard.Recorder.Append(&history.Event{Subscriber: s.index, ReceivedAt: received.receivedAt, Kind: history.ReadErrorKind})
+		return
+	}
 	var event duty.Event
 	if err := cmp.Or(event.UnmarshalJSON(received.data), event.ID.UnmarshalText([]byte(received.id))); err != nil {
 		s.shard.AbortRun(fmt.Errorf("subscriber %s received a malformed event %.200q: %w", s.Name, received.data, err))
@@ -93,7 +97,7 @@ func (s *subscriber) readConnection(ctx context.Context, transport http.RoundTri
 	defer stream.Close()
 	reader := newFrameReader(stream, s.shard.Clock.Now, s.buffers)
 	for received, ok := reader.readFrame(); ok; received, ok = reader.readFrame() {
-		s.cursor = received.id
+		s.cursor = cmp.Or(received.id, s.cursor)
 		s.frames.pushFrame(received)
 		if s.isPauseDue() {
 			if s.Behavior == plan.BehaviorReconnecting {
