@@ -51,7 +51,8 @@ func findMisleadingSources(p *plan.Plan) (misledAt, maxError time.Duration) {
 					server.Error += fault.Step
 				}
 			}
-			if server.Error.Abs() > sourceUncertainty {
+			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject it.
+			if server.Error.Abs() > sourceUncertainty && server.Error.Abs() <= 2*p.Scenario.Daemon.MaxDrift+sourceUncertainty {
 				wrongCount, maxError = wrongCount+1, max(maxError, server.Error.Abs()+sourceUncertainty)
 			}
 		}

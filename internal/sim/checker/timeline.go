@@ -137,16 +137,23 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		replaced := loss{at, keptUntil, keptUntil == -infinity || !t.running.overlaps(interval{-infinity, keptUntil - m.longSettleTime})}
 		t.losses, t.historyLosses = append(t.losses, replaced), append(t.historyLosses, replaced)
 	}
+	// In real time the process outlives fault.Start by some milliseconds, in which it still holds and stores its sets.
+	stoppedAt := fault.Start
+	for _, run := range t.runs {
+		if !fault.External && run.start < fault.Start && fault.Start < run.end && run.end <= fault.startedBy {
+			stoppedAt = run.end
+		}
+	}
 	switch {
 	case fault.Kind == plan.FaultSlowDisk:
 		period.end += fault.Latency
 		add(&t.slowDisk, true)
 	case fault.Kind == plan.FaultRestore:
-		replaceDisk(fault.Start, fault.Start-fault.BackupAge)
+		replaceDisk(stoppedAt, fault.Start-fault.BackupAge)
 	case traits.LosesData:
-		replaceDisk(fault.Start, -infinity)
+		replaceDisk(stoppedAt, -infinity)
 	case fault.Kind == plan.FaultStandby:
-		replaceDisk(fault.Start, -infinity)
+		replaceDisk(stoppedAt, -infinity)
 		t.losses = append(t.losses, loss{at: fault.End, keptUntil: fault.Start})
 	case fault.Kind == plan.FaultReadError:
 		for _, run := range t.runs {
