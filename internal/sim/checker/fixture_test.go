@@ -98,6 +98,11 @@ func (r *syntheticRun) generateProcesses(emit emitFunc) {
 			if fault.Kind.GetTraits().StopsProcess {
 				addProcess(fault.Start, history.ProcessKilled)
 				addProcess(fault.Start, history.ProcessExited)
+				if fault.Kind == plan.FaultStandby {
+					addProcess(fault.Start, history.ProcessStarted)
+					addProcess(fault.End, history.ProcessKilled)
+					addProcess(fault.End, history.ProcessExited)
+				}
 				if isRunning = fault.End < end; isRunning {
 					addProcess(fault.End, history.ProcessStarted)
 				}
