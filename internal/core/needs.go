@@ -44,45 +44,48 @@ func (m *Machine) addNeed(need dispatch.Need) {
 	m.needs.needs = append(m.needs.needs, need)
 }
 
-// addUpstreamNeed adds a need that only upstream can satisfy. It keeps its backoff while canSend is false.
-func (m *Machine) addUpstreamNeed(upstream int, request exchange.Request, since, dueAt clock.Instant, canSend bool) {
+// newUpstreamNeed returns a need that only upstream can satisfy. It keeps its backoff while canSend is false.
+func newUpstreamNeed(upstream int, request exchange.Request, since, dueAt clock.Instant, canSend bool) dispatch.Need {
 	need := dispatch.Need{Request: request, Scope: dispatch.Scope{Upstream: upstream, Since: since}, DueAt: dueAt}
 	if canSend {
 		need.Sources = []int{upstream}
 	}
-	m.addNeed(need)
+	return need
 }
 
 func (m *Machine) addIdentityNeeds(upstream int) {
 	needsGenesis, needsSpec := m.identity.GetNeeds(upstream)
 	if needsGenesis {
-		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true)
+		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true))
 	} else if since := m.findProofNeed(upstream); since != 0 {
-		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, since, 0, true)
+		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, since, 0, true))
 	}
 	if needsSpec {
-		m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchSpec}, 0, 0, true)
+		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchSpec}, 0, 0, true))
 	}
 }
 
 func (m *Machine) addProbeNeeds(upstream int) {
-	probe := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}
+	probe, isInDoubt := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
 	if m.views != nil {
-		probe = m.views.GetProbe(upstream, m.isRedundant(upstream))
-		if m.clock.NeedsProbe(upstream) || m.isFlagInDoubt(upstream) {
+		isRedundant := m.isRedundant(upstream)
+		probe, isInDoubt = m.views.GetProbe(upstream, isRedundant), m.isFlagInDoubt(upstream) || (!isRedundant && m.views.IsStallInDoubt(upstream))
+		if isInDoubt || m.clock.NeedsProbe(upstream) {
 			probe.IsNeeded, probe.IsHeaderNeeded, probe.DueAt = true, true, 0
 		}
 	}
 	if !probe.IsNeeded {
 		return
 	}
-	m.addUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.Since, probe.DueAt, probe.IsHeaderNeeded)
+	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.Since, probe.DueAt, probe.IsHeaderNeeded)
+	header.IsPolled = isInDoubt
+	m.addNeed(header)
 	for _, boundary := range probe.Boundaries {
 		// An upstream refuses the request until the boundary's epoch starts on its clock.
 		startAt := m.now.Elapsed.Add(m.spec.SlotStart(m.spec.FirstSlot(boundary)).Sub(m.now.Estimate))
 		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, startAt)
 		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
-		m.addUpstreamNeed(upstream, request, probe.Since, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0)
+		m.addNeed(newUpstreamNeed(upstream, request, probe.Since, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
 	}
 }
 

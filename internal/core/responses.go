@@ -71,7 +71,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 // boundary: a refusal, or proposers that were predicted from the previous boundary. readyAt is when it may have.
 func (m *Machine) checkPremature(attempt *dispatch.Attempt, response *exchange.Response) (readyAt clock.Instant, isPremature bool) {
 	isRefusal := response.Err != nil && response.StatusCode != 0 && response.StatusCode != exchange.StatusTooManyRequests && response.RetryAfter == 0
-	if m.spec == nil || !(isRefusal || m.isPrediction(attempt, response.Set)) {
+	if m.spec == nil || (!isRefusal && !m.isPrediction(attempt, response.Set)) {
 		return 0, false
 	}
 	start := m.spec.SlotStart(m.spec.FirstSlot(m.getRequestBoundary(&attempt.Request)))
@@ -204,6 +204,8 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		}
 	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
 		set = m.keyForkPTCSet(attempt, set)
+	case dependency.Boundary == attempt.Epoch && m.views.GetReport(upstream, attempt.Epoch).HeadSlot < m.spec.FirstSlot(attempt.Epoch):
+		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
 	default:
 		m.noteRootMismatch(attempt, dependency.Boundary, root)
 		m.admitRoot(attempt, dependency.Boundary, root)

@@ -30,7 +30,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	if followsReorg {
 		datedAt = max(datedAt, v.reorg.at)
 	}
-	if max(latestEnd, datedAt) < v.overtakenAt && head.Block != v.head.Block {
+	if max(latestEnd, datedAt) < v.overtakenAt && head.Block != v.head.Block && head.Slot <= v.head.Slot {
 		s.applyHeadRoots(v, &head, datedAt, fromOldEvent)
 		return
 	}
@@ -62,7 +62,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event) {
 		}
 		e.isReorged = e.isReorged || formerSlot >= firstSlot
 		// A probe can have shown the new head and its root before this event arrives.
-		if isCurrent := v.head.Block == head.Block && e.answeredAt >= v.headerReceivedAt && !v.isNamed; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
+		if isCurrent := v.head.Block == head.Block && !v.isNamed && e.datedAt >= v.headDatedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
 			s.leaveRoot(v, e, fromEvent)
 			s.endLease(v, e, s.now)
 		}
@@ -91,15 +91,19 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		v.regressedHead = duty.Root{}
 	}
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
-	if sentAt >= v.headerReceivedAt || head != v.head {
-		v.headerReceivedAt = s.now
-	}
+	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if header.Slot != v.head.Slot || (header.Block != v.head.Block && !header.Block.IsZero()) {
 		v.overtakenAt = sentAt
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block)
 	v.setOptimistic(header.IsOptimistic, s.now)
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
+	if isNewProbe {
+		v.headerReceivedAt = s.now
+		for index := range v.evidence {
+			v.evidence[index].isRootAwaited = s.needsRenewal(v, &v.evidence[index], v.probeLead)
+		}
+	}
 }
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
@@ -111,8 +115,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 		return
 	}
 	from := fromDuties
-	if isProbe || (e.answeredAt < v.headerReceivedAt && v.headerReceivedAt <= sentAt && s.getHeadRoot(v, boundary).IsZero()) {
-		from, e.answeredAt, v.isFailing = fromProbe, max(e.answeredAt, sentAt), false
+	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
+		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
 	}
 	// The header and the duties can come from different backends. One that is behind names an old head as the root.
 	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.HasRoot(root) || s.hasFinalRoot(boundary, root))

@@ -1,6 +1,8 @@
 package chainview
 
 import (
+	"time"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 )
@@ -27,15 +29,12 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		lead = 0
 	}
 	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.doubtedAt, DueAt: clock.Never}
-	isHeaderCurrent := v.headerReceivedAt >= v.doubtedAt && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		if probe.DueAt = min(probe.DueAt, e.leaseEnd); e.leaseEnd > s.now.Add(lead) && e.datedAt >= max(v.doubtedAt, v.streamChangedAt) {
-			continue
-		}
-		probe.IsNeeded = true
-		if isHeaderCurrent && e.answeredAt < v.headerReceivedAt && s.getHeadRoot(v, e.boundary).IsZero() {
-			probe.Boundaries = append(probe.Boundaries, e.boundary)
+		if probe.DueAt = min(probe.DueAt, e.leaseEnd); s.needsRenewal(v, e, lead) {
+			if probe.IsNeeded = true; s.isRootAwaited(v, e) {
+				probe.Boundaries = append(probe.Boundaries, e.boundary)
+			}
 		}
 	}
 	// An event of the same burst can make the probe unnecessary.
@@ -43,9 +42,25 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	return probe
 }
 
+func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
+	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.doubtedAt, v.streamChangedAt)
+}
+
+// isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
+func (s *Views) isRootAwaited(v *view, e *evidence) bool {
+	isHeaderCurrent := v.headerReceivedAt >= max(v.doubtedAt, 1) && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
+	return e.isRootAwaited && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
+}
+
 // IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts.
 func (s *Views) IsFlagProbed(upstream int) bool {
 	return s.views[upstream].optimism == Flagged && s.views[upstream].optimisticSince != 0
+}
+
+// IsStallInDoubt reports whether the view is about to count as stalled, or does, although only its stream may be silent.
+func (s *Views) IsStallInDoubt(upstream int) bool {
+	v := &s.views[upstream]
+	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headDatedAt < v.missedBlock.at.Add(propagationTime)
 }
 
 // RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.

@@ -70,8 +70,8 @@ type evidence struct {
 	leaseEnd clock.Instant
 	// awaitedUntil ends the vote without a lease. It is clock.Never until another upstream answers.
 	awaitedUntil clock.Instant
-	// answeredAt is when the last answered one-index request was sent.
-	answeredAt clock.Instant
+	// isRootAwaited is true from a header that does not determine a root that is needed, until a duty response names it.
+	isRootAwaited bool
 }
 
 func (e *evidence) getStanding(now clock.Instant, isFailing bool) Standing {

@@ -107,7 +107,7 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 	for index := range s.views {
 		v := &s.views[index]
 		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
-		inherited := evidence{awaitedUntil: clock.Never}
+		inherited := evidence{awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime)}
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
 			if inherited.awaitedUntil = last.awaitedUntil; last.leaseEnd == 0 {
@@ -165,7 +165,7 @@ func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
-		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime), v.doubtedAt.Add(BurstDuration))
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.doubtedAt.Add(BurstDuration))
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd, e.awaitedUntil)

@@ -32,6 +32,8 @@ type Need struct {
 	// Sources holds the upstreams that can be asked now, in order of preference. It can be empty.
 	Sources []int
 	DueAt   clock.Instant
+	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not grow.
+	IsPolled bool
 }
 
 // Scope tells needs with the same arguments apart. A need with another scope starts without attempts or backoff.
@@ -58,6 +60,7 @@ type job struct {
 	backoffs []Backoff
 	// listedAt is when the need was last listed.
 	listedAt clock.Instant
+	isPolled bool
 }
 
 // Attempt is a request in flight.
@@ -99,7 +102,8 @@ func New(upstreamCount int, random *rand.Rand) *Dispatcher {
 func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes) {
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
-		d.getJob(&needs[index]).listedAt = now
+		j := d.getJob(&needs[index])
+		j.listedAt, j.isPolled = now, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })

@@ -27,6 +27,12 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
 	d.removeAttempt(attempt)
 	c := &d.controllers[attempt.Upstream]
+	if c.isUnresponsive && response.Err == nil {
+		// The upstream has returned, so what failed while it was away says nothing about the next attempt.
+		for _, j := range d.jobs {
+			j.backoffs[attempt.Upstream] = Backoff{}
+		}
+	}
 	c.isUnresponsive = response.Err != nil && response.StatusCode == 0
 	switch {
 	case response.Err == nil:
@@ -38,10 +44,13 @@ func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exc
 		c.retryAfter[attempt.Kind][attempt.Endpoint] = now.Add(min(response.RetryAfter, maxRetryAfter))
 	}
 	backoff, advice := &attempt.job.backoffs[attempt.Upstream], c.negotiation.ObserveResponse(&attempt.Request, response, now.Sub(0))
-	// Another variant follows at once, unless that has failed before too.
-	if advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0) {
+	switch {
+	case advice == exchange.Continue && (response.Progress != nil || backoff.failureCount == 0):
+		*backoff = Backoff{} // Another variant follows at once, unless that has failed before too.
+	case response.Err == nil && attempt.job.isPolled:
 		*backoff = Backoff{}
-	} else {
+		backoff.AddFailure(now, d.random, MinBackoff, MinBackoff)
+	default:
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
 	}
 	return advice

@@ -122,7 +122,7 @@ func (t *Tracker) GetError() error { return t.err }
 // none has served the required one since the start. That is a fault of the configuration, not of an upstream.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
 	if required = t.config.Required; t.isConfirmed {
-		required = NewChain(t.spec)
+		required = Chain{GenesisValidatorsRoot: t.spec.GenesisValidatorsRoot, GenesisUnixSeconds: t.spec.GenesisTime.Unix()}
 	}
 	for index := range t.nodes {
 		if spec := t.nodes[index].spec; spec == nil || required.matches(spec) || t.wasServed {

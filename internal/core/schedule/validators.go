@@ -66,5 +66,5 @@ func (s *Schedule) IsLookupRecent() bool {
 	if !v.hasLookup || s.spec == nil {
 		return v.hasLookup
 	}
-	return s.epoch <= v.lookupEpoch+lookupValidityEpochs && v.sourceEpoch+1 >= min(v.lookupEpoch, s.spec.EpochOf(s.chain.GetHeadSlot()))
+	return s.epoch <= min(v.lookupEpoch, v.sourceEpoch+1)+lookupValidityEpochs && v.sourceEpoch+1 >= min(v.lookupEpoch, s.spec.EpochOf(s.chain.GetHeadSlot()))
 }
