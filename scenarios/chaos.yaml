@@ -1,6 +1,7 @@
 base: demo
 description: Seeded random faults of processes, disks, clocks, upstreams and the chain, on operators with one to four upstreams.
 slot_count: 32
+daemon: {commit_leads: [500ms, 0s, 0s, 0s]}
 upstreams:
   count: 8
   lists: [[0], [1, 2], [3, 4, 5], [6, 7, 0, 1], [2], [3, 4], [5, 6, 7], [0, 1, 2, 3], [4], [5, 6], [7, 0, 1], [2, 3, 4, 5], [6], [7, 0], [1, 2, 3], [4, 5, 6, 7]]

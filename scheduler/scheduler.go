@@ -55,7 +55,7 @@ type Scheduler struct {
 // and RuntimeDir, and refuses a directory that has a store or a rollback marker. Without it, the first Run treats
 // the directory as a lost disk and fires no attestation until the next epoch.
 func InitStore(config Config) error {
-	return store.Init(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir})
+	return actor.InitStore(store.Options{DataDir: config.applyDefaults().DataDir, RuntimeDir: config.RuntimeDir}, host.New(nil))
 }
 
 // New validates config and returns a scheduler. It starts no goroutine, does not open the store and registers no

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -80,6 +81,12 @@ type Actor struct {
 	optionalTaskCounts  [QueueCount]atomic.Int32
 
 	maintenanceErrorLog, markerErrorLog, clockErrorLog errorLog
+}
+
+// InitStore creates an empty store and declares a first start at the present time.
+func InitStore(options store.Options, hostClock Clock) error {
+	options.InitUptime = time.Duration(hostClock.Now().Counter)
+	return store.Init(options)
 }
 
 // New validates the validator list and returns an actor that answers queries as unresolved.

@@ -39,15 +39,16 @@ func convertTicks(ticks int) time.Duration { return time.Duration(ticks) * tick 
 
 // host runs one process at a time on a simulated disk and clock. It implements Driver and Clock. Tasks take no time.
 type host struct {
-	t          *testing.T
-	random     *rand.Rand
-	fileSystem *memfs.FileSystem
-	options    store.Options
-	spec       duty.ChainSpec
-	epoch      duty.Epoch
-	script     script
-	validators []duty.Validator
-	commitLead time.Duration
+	t               *testing.T
+	random          *rand.Rand
+	fileSystem      *memfs.FileSystem
+	options         store.Options
+	spec            duty.ChainSpec
+	epoch           duty.Epoch
+	script          script
+	validators      []duty.Validator
+	commitLead      time.Duration
+	skipsFirstStart bool
 
 	// now and bootedAt are true times since the start of epoch.
 	now, bootedAt, clockError time.Duration
@@ -92,9 +93,11 @@ func newHost(t *testing.T, configure ...func(*host)) *host {
 	for _, apply := range configure {
 		apply(h)
 	}
-	require.NoError(t, store.Init(h.options))
-	h.startProcess(-1)
-	h.killProcess()
+	require.NoError(t, InitStore(h.options, h))
+	if !h.skipsFirstStart {
+		h.startProcess(-1)
+		h.killProcess()
+	}
 	return h
 }
 

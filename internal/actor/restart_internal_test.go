@@ -107,6 +107,15 @@ func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
 	}
 }
 
+func TestFirstStartLongAfterTheInitFiresNothingThatWasDue(t *testing.T) {
+	for slotIndex, expected := range map[int]string{0: "0 fired [1]", 3: "3 missed history_unknown [1]"} {
+		h := newHost(t, enableProposals, func(h *host) { h.skipsFirstStart = true })
+		h.advanceTo(time.Duration(slotIndex)*slotDuration + tick)
+		h.runUntil(h.now + tick)
+		h.assertEvents(duty.Proposer, expected)
+	}
+}
+
 func TestIdleProcessKeepsItsMarkerFresh(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 5

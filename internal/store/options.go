@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -23,6 +24,8 @@ type Options struct {
 	// epoch's attestations after a reboot. It is off by default because a restored host looks like a rebooted one:
 	// set it only if DataDir is never restored from a backup. See journal/rollback-marker.md.
 	TrustStore bool
+	// InitUptime is the refresh time that Init gives the marker.
+	InitUptime time.Duration
 	// Faults injects disk faults. It can be nil.
 	Faults *fault.Injector
 	// FileSystem replaces the host's file system in tests and simulations. It can be nil.

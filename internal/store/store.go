@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -109,13 +110,13 @@ func Init(options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.createEmptyStore(), s.Close()); err != nil {
+	if err := errors.Join(s.createEmptyStore(options.InitUptime), s.Close()); err != nil {
 		return fmt.Errorf("data directory %s: %w", options.DataDir, err)
 	}
 	return nil
 }
 
-func (s *Store) createEmptyStore() error {
+func (s *Store) createEmptyStore(uptime time.Duration) error {
 	if err := s.directory.lockEmpty(); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (s *Store) createEmptyStore() error {
 		return err
 	}
 	s.state.ListOrigin = stored.ListNeverUsed
-	err := s.Commit(record.Commit{})
+	err := s.Commit(record.Commit{Uptime: uptime})
 	if err != nil && s.active != nil {
 		removeMarker := func(file *markerFile) error { return ignoreMissing(file.fileSystem.RemoveFile(file.path)) }
 		return errors.Join(err, s.catalog.removeSegment(s.active.segment), s.markers.visitFiles(removeMarker))

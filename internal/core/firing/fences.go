@@ -46,13 +46,11 @@ func (f *Firer) loadFences() {
 	}
 }
 
-// mayFollowStandby reports whether the node was stopped for over a slot, or for an unknown time.
+// mayFollowStandby reports whether the node was stopped for over a slot, or for an unknown time. The time between an
+// init and the first start counts too.
 func (f *Firer) mayFollowStandby() bool {
-	start := &f.config.Start
-	if f.config.IsFirstStart || !start.Marker.IsOfThisBoot {
-		return !f.config.IsFirstStart
-	}
-	return start.Marker.GetAge(time.Duration(f.startedAt), f.startWall) > maxMarkerAgeSlots*f.spec.SlotDuration
+	marker := f.config.Start.Marker
+	return !marker.IsOfThisBoot || marker.GetAge(time.Duration(f.startedAt), f.startWall) > maxMarkerAgeSlots*f.spec.SlotDuration
 }
 
 // requestFence adds a fence that covers whatever another process could have fired until requestedAt.

@@ -12,7 +12,6 @@ import (
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
-	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
@@ -38,7 +37,7 @@ func newOperator(s *simulation, index int) *operator {
 	o := &operator{simulation: s, index: index, random: rand.New(rand.NewPCG(s.plan.Scenario.Seed, operatorRandomStream+uint64(index)))}
 	o.primaryHost = newHost(o)
 	o.host = o.primaryHost
-	if err := store.Init(o.host.getStoreOptions()); err != nil {
+	if err := actor.InitStore(o.host.getStoreOptions(), o.host); err != nil {
 		o.failRun("init", err)
 	}
 	faults := s.plan.ListFaults(plan.TargetOperator, index)

@@ -58,6 +58,10 @@ type Upstream struct {
 
 // Expand makes all random choices of the scenario from its seed.
 func Expand(scenario *Scenario) (*Plan, error) {
+	if leads := scenario.Daemon.CommitLeads; len(leads) > 0 {
+		scenario = new(*scenario)
+		scenario.Daemon.CommitLead, scenario.Daemon.CommitLeads = leads[scenario.Seed%uint64(len(leads))], nil
+	}
 	if err := scenario.validate(); err != nil {
 		return nil, err
 	}

@@ -100,6 +100,8 @@ type DaemonConfig struct {
 	Retention  time.Duration `yaml:"retention"`
 	TrustStore bool          `yaml:"trust_store,omitempty"`
 	CommitLead time.Duration `yaml:"commit_lead,omitempty"`
+	// CommitLeads replaces CommitLead by one of its elements, which the seed selects.
+	CommitLeads []time.Duration `yaml:"commit_leads,omitempty,flow"`
 	// KnowsNetwork sets --network to the chain's genesis validators root.
 	KnowsNetwork bool `yaml:"knows_network,omitempty"`
 	// MaxProcs is each daemon's GOMAXPROCS.
