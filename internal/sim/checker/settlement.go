@@ -164,7 +164,9 @@ func (s *sweep) applyLosses(facts []*knowledge) {
 					fact.forget()
 				}
 			}
-			s.isInherited = s.known.isHeld
+			if s.isInherited = s.known.isHeld; s.result.lockedAt > loss.keptUntil {
+				s.result.lockedAt = infinity
+			}
 		}
 	}
 }

@@ -100,6 +100,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 		m.addFault(t, fault)
 	}
 	t.responsive = t.running.subtract(t.paused)
+	m.addInterruptedRemovals(t)
 	m.deferLossesToPrimary(t)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
@@ -163,6 +164,20 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		}
 	case traits.LosesMarker:
 		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, keptUntil: infinity})
+	}
+}
+
+// addInterruptedRemovals covers a process that ends before it can have stored a removal. Its successor cannot tell the
+// store from a restored one, in which another node may have served any validator.
+func (m *model) addInterruptedRemovals(t *timeline) {
+	for _, fault := range t.faults {
+		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
+			continue
+		}
+		stored, _ := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk)).findFirstFit(fault.startedBy, m.delays.start+minActionTime)
+		if end := t.runs[t.findRun(fault.Start)].end; end <= stored.start {
+			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: end})
+		}
 	}
 }
 
