@@ -41,11 +41,8 @@ func (c *checker) checkProcesses() {
 					c.checkCancellation(record, operator.processes[position+1:], &exitTimes)
 				}
 			case history.ProcessExited:
-				// A start may fail on a disk that cannot be read or written.
 				t := c.timelines[index]
-				start := t.getRunStart(record.At)
-				isFailedStart := record.At <= start+c.delays.start+maxFiringDelay && t.diskBlocked.overlaps(interval{start, record.At})
-				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !isFailedStart && !t.external.contains(record.At) {
+				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !c.isRefusedStart(t, record.At) && !t.external.contains(record.At) {
 					c.addViolation(ruleCrash, index, slot, "the process exited with code %d at %s without a signal", record.ExitCode, c.formatOffset(slot, record.At))
 				}
 			}
@@ -53,6 +50,17 @@ func (c *checker) checkProcesses() {
 		}
 	}
 	c.report.ExitTimeMS = exitTimes.getDistribution()
+}
+
+// isRefusedStart reports whether a process that exits at instant has a reason to refuse its data directory: a disk that
+// cannot be read or written, or a stored genesis that none of its upstreams has.
+func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
+	run := interval{t.getRunStart(instant), instant}
+	if run.getLength() <= m.delays.start+maxFiringDelay && t.diskBlocked.overlaps(run) {
+		return true
+	}
+	hasNoUpstream := !slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool { return !u.otherGenesis.overlaps(run) })
+	return t.otherChain.overlaps(run) || hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord, exitTimes *histogram) {

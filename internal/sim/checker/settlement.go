@@ -35,7 +35,10 @@ func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementK
 		key.epoch = next
 	}
 	boundary := m.truth.getBoundary(key)
-	if boundary == key.epoch {
+	// The first payload committees block a node while it computes them, so they are fetched after the first proposal.
+	if boundary == key.epoch && dutyType == duty.PayloadAttester {
+		return settlementKey{boundary, m.truth.GetDueTime(duty.Attester, m.truth.GetFirstSlot(boundary)) + m.scenario.Daemon.MaxDrift}
+	} else if boundary == key.epoch {
 		return settlementKey{boundary, m.getEpochStart(boundary)}
 	}
 	return settlementKey{boundary, m.getEpochStart(boundary) + m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift}

@@ -49,8 +49,8 @@ type upstreamTimeline struct {
 	servesFinality bool
 	// current is when the upstream is fit and serves a head that accepts every clock within max-drift.
 	faulty, fit, current intervalSet
-	// announcing is when a stream gets each head at once.
-	announcing intervalSet
+	// announcing is when a stream gets each head at once, and otherGenesis when the upstream has another genesis.
+	announcing, otherGenesis intervalSet
 	// foreign is when it is on another chain, and misdated when its Date header contradicts a correct clock.
 	foreign, misdated intervalSet
 }
@@ -97,6 +97,9 @@ func (u *upstreamTimeline) addState(state upstreamState, truth *groundTruth, max
 	}
 	if state.AnnouncesAll {
 		u.announcing.extend(period)
+	}
+	if state.hasOtherBlocks {
+		u.otherGenesis.extend(period)
 	}
 	if state.isForeign {
 		u.foreign.extend(period)

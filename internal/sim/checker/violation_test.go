@@ -154,6 +154,9 @@ func TestEachViolationIsCaught(t *testing.T) {
 		}, []rule{ruleNotFired, ruleNoQuorum}},
 
 		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{ruleCrash}},
+		{"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart, []rule{ruleCrash}},
+		{"exit after a start beside another chain only", "{kind: kill, targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}",
+			(*syntheticRun).addFailedStart, nil},
 		{"fault not applied", "{kind: pause, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Fault) bool { return true })
 		}, []rule{ruleIncompleteHistory}},
@@ -254,6 +257,11 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	if count, recovery := result.DutiesWithoutQuorumWithThreeProcesses, *result.Faults[0].FullFiringMS; count != attesterCount+1 || recovery != 3885 {
 		t.Errorf("%d duties lack a quorum and recovery takes %g ms, expected %d and 3885", count, recovery, attesterCount+1)
 	}
+}
+
+func (r *syntheticRun) addFailedStart() {
+	r.records = append(r.records, &history.Process{At: r.getTime(131, 100), Action: history.ProcessStarted},
+		&history.Process{At: r.getTime(131, 200), Action: history.ProcessExited, ExitCode: 1})
 }
 
 // repeatEvent delivers a firing of operator 0 again, with another status.
