@@ -100,7 +100,7 @@ func resolveReference(validatorBlock, storedSet []byte, digest record.SetDigest,
 	set, _, setErr := dutyset.DecodeSet(storedSet, registry)
 	column, rowCount, err := frame.DecodeValidators(validatorBlock)
 	validators := make([]duty.ValidatorIndex, requireValue(rowCount, err))
-	codec.UnpackColumn(&column, validators)
+	codec.UnpackColumn(&column, 0, validators)
 	for _, validator := range requireValue(validators, setErr) {
 		definition, _ := set.FindDuty(0, validator)
 		definitions = append(definitions, definition)

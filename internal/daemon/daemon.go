@@ -109,7 +109,7 @@ func (d *daemon) createScheduler() (err error) {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	logKernelSourceGain(d.logger, &config, "/proc/self/status", host.ReadKernelState)
-	config.LoadValidators = validatorLoader{d.options.ValidatorsPath, d.options.Version, d.logger}.loadValidators
+	config.LoadValidators = newValidatorLoader(d.options.ValidatorsPath, d.options.Version, d.logger).loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {

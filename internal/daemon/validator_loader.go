@@ -15,11 +15,27 @@ var errInvalidList = errors.New("--validators")
 type validatorLoader struct {
 	path, release string
 	logger        *slog.Logger
+	// firstDigest yields the digest of the start once, and is then closed.
+	firstDigest chan [32]byte
+}
+
+// newValidatorLoader starts to hash the list, so that this overlaps with loading the store. At 1,000,000 public keys
+// it takes 110 ms.
+func newValidatorLoader(path, release string, logger *slog.Logger) validatorLoader {
+	l := validatorLoader{path, release, logger, make(chan [32]byte, 1)}
+	go func() {
+		defer close(l.firstDigest)
+		l.firstDigest <- validatorfile.ComputeDigest(path, release)
+	}()
+	return l
 }
 
 // loadValidators implements scheduler.ValidatorLoader.
 func (l validatorLoader) loadValidators(storedDigest [32]byte) ([]duty.Validator, [32]byte, error) {
-	digest := validatorfile.ComputeDigest(l.path, l.release)
+	digest, isFirst := <-l.firstDigest
+	if !isFirst {
+		digest = validatorfile.ComputeDigest(l.path, l.release)
+	}
 	if digest == storedDigest && digest != [32]byte{} {
 		l.logger.Info("validators loaded", "path", l.path, "unchanged", true)
 		return nil, digest, nil

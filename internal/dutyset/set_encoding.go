@@ -40,10 +40,12 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 	set = &Set{endpoint: Endpoint(d.ReadUvarint()), Epoch: duty.Epoch(d.ReadUvarint()), firstSlot: duty.Slot(d.ReadUvarint())}
 	d.ReadBytes(set.DependentRoot[:])
 	column, count := d.ReadSequence(MaxValidatorCount)
-	covered := make([]duty.ValidatorIndex, count)
-	codec.UnpackColumn(&column, covered)
 	var positions []uint32
-	set.members, positions, dropped = registry.selectMembers(covered)
+	if set.members = registry.members; count != len(registry.indices) || !registry.hasIndices(&column) {
+		covered := make([]duty.ValidatorIndex, count)
+		codec.UnpackColumn(&column, 0, covered)
+		set.members, positions, dropped = registry.selectMembers(covered)
+	}
 	set.omitted = slices.DeleteFunc(codec.ReadDeltas[duty.ValidatorIndex](d), func(index duty.ValidatorIndex) bool {
 		_, isDropped := slices.BinarySearch(dropped, index)
 		return isDropped
@@ -68,10 +70,10 @@ func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) 
 	// values holds the positions, then the columns of getCommitteeFields.
 	*scratch = slices.Grow((*scratch)[:0], 5*count)
 	values, kept := (*scratch)[:5*count], make([]row, 0, count)
-	codec.UnpackColumn(&column, values[:count])
+	codec.UnpackColumn(&column, 0, values[:count])
 	for start := 1; start < 5; start++ {
 		column = d.ReadColumn(count)
-		codec.UnpackColumn(&column, values[start*count:][:count])
+		codec.UnpackColumn(&column, 0, values[start*count:][:count])
 	}
 	for index, position := range values[:count] {
 		r := row{position, uint16(values[count+index]), uint16(values[2*count+index]), uint16(values[3*count+index]), uint16(values[4*count+index])}
@@ -91,12 +93,21 @@ func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) 
 	return kept
 }
 
-// selectMembers returns the confirmed validators among indices, the position of each index in them, and the other
-// indices. positions is nil if indices are exactly the confirmed validators.
-func (r *Registry) selectMembers(indices []duty.ValidatorIndex) (selected *members, positions []uint32, dropped []duty.ValidatorIndex) {
-	if slices.Equal(indices, r.indices) {
-		return r.members, nil, nil
+// hasIndices compares the indices with a column of equal length, without a copy of it.
+func (m *members) hasIndices(column *codec.Column) bool {
+	var buffer [512]duty.ValidatorIndex
+	for start := 0; start < len(m.indices); start += len(buffer) {
+		chunk := buffer[:min(len(buffer), len(m.indices)-start)]
+		if codec.UnpackColumn(column, start, chunk); !slices.Equal(chunk, m.indices[start:][:len(chunk)]) {
+			return false
+		}
 	}
+	return true
+}
+
+// selectMembers returns the confirmed validators among indices, the position of each index in them, and the other
+// indices.
+func (r *Registry) selectMembers(indices []duty.ValidatorIndex) (selected *members, positions []uint32, dropped []duty.ValidatorIndex) {
 	count := min(len(indices), len(r.indices))
 	selected = &members{indices: make([]duty.ValidatorIndex, 0, count), publicKeys: make([]duty.PublicKey, 0, count), clusters: r.clusters[:0:0]}
 	positions = make([]uint32, len(indices))

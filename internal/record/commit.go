@@ -50,8 +50,6 @@ var ErrIncompleteHistory = errors.New("the history is incomplete")
 type HistoryRequest struct {
 	// FromSlot is the first slot whose records are loaded. There is no upper bound.
 	FromSlot duty.Slot
-	// FromEpoch is the epoch of FromSlot. Fences with LastEpoch+1 < FromEpoch can be left out.
-	FromEpoch duty.Epoch
 	// DefinitionsFromSlot is the first slot whose records need their clusters and definitions.
 	DefinitionsFromSlot duty.Slot
 }
@@ -60,5 +58,4 @@ type HistoryRequest struct {
 type History struct {
 	// Records is sorted by ID and has each record once, with its outcome if one was stored.
 	Records []Record
-	Fences  []Fence
 }

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -103,6 +104,9 @@ func BenchmarkStore(b *testing.B) {
 	size := n.getSize()
 	b.Run("Start", func(b *testing.B) {
 		for b.Loop() {
+			b.StopTimer()
+			debug.FreeOSMemory() // A new process takes a page fault for each page that it fills.
+			b.StartTimer()
 			n.reopenStore()
 			start := n.loadStart()
 			_, err := n.LoadHistory(record.HistoryRequest{FromSlot: slotCount - testSlotsPerEpoch, DefinitionsFromSlot: slotCount - 1})

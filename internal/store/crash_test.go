@@ -126,7 +126,7 @@ func (m *crashModel) restartProcess() {
 	}
 	m.openStore()
 	start := m.loadStart()
-	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot(), FromEpoch: duty.Epoch(m.getFromSlot() / testSlotsPerEpoch)})
+	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot()})
 	if m.options.TrustStore {
 		require.NoError(m.t, err)
 	}
@@ -137,14 +137,14 @@ func (m *crashModel) restartProcess() {
 	}
 	// No backup is restored with TrustStore, so acknowledged commits must survive whatever the start reports.
 	if !m.needsFence || m.options.TrustStore {
-		m.requireAcknowledgedCommits(history)
+		m.requireAcknowledgedCommits(history, start.Fences)
 		if m.hasList && (start.ListOrigin != stored.ListLoaded || !slices.Contains(m.possibleListSizes, start.List.Registry.GetValidatorCount())) {
 			m.t.Fatalf("slot %d: the list has origin %d, expected one with a size in %v", m.slot, start.ListOrigin, m.possibleListSizes)
 		}
 	}
 }
 
-func (m *crashModel) requireAcknowledgedCommits(history record.History) {
+func (m *crashModel) requireAcknowledgedCommits(history record.History, fences []record.Fence) {
 	for _, slot := range m.acknowledgedSlots {
 		if slot < m.getFromSlot() {
 			continue
@@ -155,7 +155,7 @@ func (m *crashModel) requireAcknowledgedCommits(history record.History) {
 		}
 		requireEqual(m.t, "definitions", history.Records[index].Rows.Definitions, newRows(slot, 3).Definitions)
 	}
-	hasFence := slices.ContainsFunc(history.Fences, func(fence record.Fence) bool { return fence.DueBefore.Equal(getSlotStart(m.fenceSlot)) })
+	hasFence := slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.DueBefore.Equal(getSlotStart(m.fenceSlot)) })
 	if m.fenceSlot > 0 && m.fenceSlot+testSlotsPerEpoch >= m.getFromSlot() && !hasFence {
 		m.t.Fatalf("slot %d: the acknowledged fence of slot %d is missing", m.slot, m.fenceSlot)
 	}

@@ -52,7 +52,7 @@ func (q *query) findCluster() error {
 func (q *query) findIndex(publicKey duty.PublicKey) (index duty.ValidatorIndex, err error) {
 	isFound, err := q.visitKeyTables(getAllSlots(), func(table *keytable.Table) (bool, error) {
 		for _, position := range table.ListKeyCandidates(publicKey) {
-			if candidate, err := (&keyReader{reader: &q.recordReader}).readKey(table, position); err != nil || candidate == publicKey {
+			if candidate, err := q.newKeyReader().readKey(table, position); err != nil || candidate == publicKey {
 				index = table.Indices[position]
 				return true, err
 			}

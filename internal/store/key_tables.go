@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/store/keytable"
@@ -26,6 +28,9 @@ type keyTableCache struct {
 	// generation counts the calls of dropCurrent.
 	generation uint64
 
+	// listedNames is that of the newest list. It is usually equal to the base table, and then spares a copy and reads.
+	listedNames atomic.Pointer[keytable.Names]
+
 	// mutex guards recent. It is held during a read, so that concurrent readers share it. Commit does not take it.
 	mutex sync.Mutex
 	// recent holds the tables that were read, least recently used first.
@@ -36,6 +41,17 @@ func (c *keyTableCache) getCurrent() keytable.Stack {
 	c.currentMutex.Lock()
 	defer c.currentMutex.Unlock()
 	return c.current
+}
+
+func (c *keyTableCache) getListedNames() *keytable.Names {
+	return cmp.Or(c.listedNames.Load(), &keytable.Names{})
+}
+
+func (c *keyTableCache) setListedNames(registry *dutyset.Registry) keytable.Names {
+	var names keytable.Names
+	names.Indices, names.Clusters, names.PublicKeys = registry.GetColumns()
+	c.listedNames.Store(&names)
+	return names
 }
 
 func (c *keyTableCache) getGeneration() uint64 {
@@ -83,7 +99,7 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 	if index := slices.IndexFunc(cache.recent, hasID); index >= 0 {
 		table = cache.recent[index]
 	} else if err = c.directory.readFile(getKeyTableName(id), func(reader *fileReader) (err error) {
-		table, err = keytable.Read(reader.newStream(0), id)
+		table, err = keytable.Read(reader.newStream(0), id, cache.getListedNames())
 		return err
 	}); err != nil {
 		return nil, err
@@ -121,9 +137,7 @@ func (s *Store) saveKeyTables(registry *dutyset.Registry) (err error) {
 	if registry == nil || registry == saver.keyTableSource {
 		return nil
 	}
-	var names keytable.Names
-	names.Indices, names.Clusters, names.PublicKeys = registry.GetColumns()
-	tables, added := saver.keyTables.PlanUpdate(names)
+	tables, added := saver.keyTables.PlanUpdate(s.catalog.keyTables.setListedNames(registry))
 	if len(added.Indices) > 0 {
 		id := s.directory.fileSystem.GenerateID()
 		if err := s.writeStateFile(getKeyTableName(id), func(writer io.Writer) error {

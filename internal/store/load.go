@@ -73,6 +73,7 @@ func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.
 		start.ListOrigin = stored.ListUnknown
 		return ignoreCorruption(err)
 	}
+	s.catalog.keyTables.setListedNames(list.Registry)
 	start.List, start.ListID, s.saver.list = list.List, list.id, list
 	return nil
 }

@@ -116,9 +116,10 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 	n.options.TrustStore = false
 	n.reopenStore()
 	requireEqual(t, "history loss after the global fence", n.historyLoss, "")
-	history, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
+	_, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
 	require.NoError(t, err)
-	requireEqual(t, "last fence", history.Fences[len(history.Fences)-1:], newFenceCommit(31).Fences)
+	fences := n.loadStart().Fences
+	requireEqual(t, "last fence", fences[len(fences)-1:], newFenceCommit(31).Fences)
 }
 
 func TestBackupCopiedOverNewerFilesIsDetected(t *testing.T) {

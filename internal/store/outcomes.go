@@ -41,6 +41,8 @@ type outcomeKey struct {
 // same outcomes can be appended again.
 func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 	err := s.runWriter(func() error {
+		s.outcomesFileMutex.Lock()
+		defer s.outcomesFileMutex.Unlock()
 		pending, storeID, err := s.catalog.pending.addOutcomes(outcomes)
 		if err != nil || len(pending) == 0 {
 			return err

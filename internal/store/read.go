@@ -34,11 +34,6 @@ func (s *Store) LoadHistory(request record.HistoryRequest) (history record.Histo
 	if err != nil {
 		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
 	}
-	for _, fence := range s.state.Fences {
-		if fence.LastEpoch >= max(request.FromEpoch, 1)-1 {
-			history.Fences = append(history.Fences, fence)
-		}
-	}
 	err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.FencedSegment })
 	s.catalog.runLocked(func() {
 		if err == nil && request.FromSlot < s.catalog.prunedBefore {

@@ -91,7 +91,7 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 	rows, getRowIndex := &record.Rows{}, func(index int) int { return index }
 	if selectRows == nil {
 		rows.Validators = make([]duty.ValidatorIndex, rowCount)
-		codec.UnpackColumn(&validators, rows.Validators)
+		codec.UnpackColumn(&validators, 0, rows.Validators)
 	} else {
 		getValidator := func(rowIndex int) duty.ValidatorIndex { return duty.ValidatorIndex(validators.GetValue(rowIndex)) }
 		rowIndexes := selectRows(rowCount, getValidator)
@@ -114,7 +114,7 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 	if rows.Clusters = make([]record.ClusterKey, len(rows.Validators)); detail == withDefinitions && details.HasDefinitions {
 		rows.Definitions = make([]duty.Definition, len(rows.Validators))
 	}
-	search, keys := tables.NewSearch(), keyReader{reader: r}
+	search, keys := tables.NewSearch(), r.newKeyReader()
 	for index, validator := range rows.Validators {
 		cluster, publicKey, isInline := details.FindInlineName(getRowIndex(index))
 		if !isInline {
@@ -139,11 +139,19 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 // keyReader reads public keys from key tables. It is valid until reader opens another file.
 type keyReader struct {
 	reader *recordReader
+	listed *keytable.Names
 	table  *keytable.Table
 	file   *fileReader
 }
 
+func (r *recordReader) newKeyReader() *keyReader {
+	return &keyReader{reader: r, listed: r.catalog.keyTables.getListedNames()}
+}
+
 func (k *keyReader) readKey(table *keytable.Table, position int) (publicKey duty.PublicKey, err error) {
+	if listed := k.listed; position < len(listed.Indices) && listed.Indices[position] == table.Indices[position] && table.MatchesKey(position, listed.PublicKeys[position][:]) {
+		return listed.PublicKeys[position], nil
+	}
 	if k.table != table {
 		if k.file, err = k.reader.ensureOpen(getKeyTableName(table.ID)); err != nil {
 			return publicKey, err

@@ -248,6 +248,7 @@ func TestRecordsKeepTheirNamesAcrossListChanges(t *testing.T) {
 	requireEqual(t, "validators of the cluster", events[0].Validators, []duty.ValidatorIndex{0, 10})
 
 	state := n.loadStart().State
+	n.requireCompleteHistory(expected) // The loaded list now differs from most of the tables.
 	for range 3 {
 		require.NoError(t, errors.Join(n.Commit(newCommit()), n.Maintain(7), n.SaveState(state).Err))
 	}

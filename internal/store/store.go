@@ -2,7 +2,7 @@
 // a start needs. It detects a data directory that has lost history. docs/store.md describes the format.
 //
 // It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
-// AppendOutcomes. Each has at most one call in progress, and none waits for another. Load precedes all of them.
+// AppendOutcomes, and none waits for another. Load precedes them. Only AppendOutcomes can run beside itself.
 // The other methods are safe for concurrent use, and only Close waits for a write or a sync.
 package store
 
@@ -47,6 +47,9 @@ type Store struct {
 	unsyncedTailRecords []record.Record
 	// active is nil before the first commit and after a failure.
 	active *logWriter
+
+	// outcomesFileMutex serializes AppendOutcomes.
+	outcomesFileMutex sync.Mutex
 
 	// Only Load and SaveState access saver.
 	saver stateSaver

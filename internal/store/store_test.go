@@ -198,14 +198,12 @@ func TestFencesOutliveTheirSegmentUntilTheyBarNothing(t *testing.T) {
 	commit.Fences[0].PublicKeys = []duty.PublicKey{{1}, {2}}
 	require.NoError(t, n.Commit(commit))
 	for epoch := duty.Epoch(1); epoch <= 4; epoch++ {
-		request := record.HistoryRequest{FromSlot: duty.Slot(epoch-1) * testSlotsPerEpoch, FromEpoch: epoch - 1}
+		request := record.HistoryRequest{FromSlot: duty.Slot(epoch-1) * testSlotsPerEpoch}
 		n.fireSlots(request.FromSlot+63, request.FromSlot+63)
 		n.reopenStore()
 		require.NoError(t, errors.Join(n.Maintain(request.FromSlot), n.Maintain(request.FromSlot)))
-		history, err := n.LoadHistory(request)
-		require.NoError(t, err)
 		if epoch < 4 {
-			requireEqual(t, "fences", history.Fences, commit.Fences)
+			requireEqual(t, "fences", n.loadStart().Fences, commit.Fences)
 		}
 	}
 	requireEqual(t, "number of fences that checkpoints still carry", len(n.state.Fences), 0)

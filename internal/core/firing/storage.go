@@ -83,7 +83,7 @@ func (f *Firer) submitCommit() {
 		return
 	case f.cursor.state != cursorUnset && !f.history.isLoaded:
 		epoch := f.getEpoch()
-		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(epoch), FromEpoch: epoch, DefinitionsFromSlot: f.cursor.slot}
+		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(epoch), DefinitionsFromSlot: f.cursor.slot}
 		s.inFlight = &record.Operation{Kind: record.LoadHistory, History: request}
 	case f.hasUndatedFence():
 		return

@@ -64,18 +64,18 @@ func (c *Column) GetValue(index int) uint64 {
 	return c.minimum + uint64(index)*c.step + binary.LittleEndian.Uint64(word[:])>>(bitOffset%8)&(1<<c.width-1)
 }
 
-// UnpackColumn fills values with the first values of c. It is several times faster than calls of GetValue.
-func UnpackColumn[T ~uint16 | ~uint32 | ~uint64](c *Column, values []T) {
-	packed, base, step, width, mask := c.packed, c.minimum, c.step, c.width, uint64(1)<<c.width-1
-	var bitOffset uint64
+// UnpackColumn fills values with those of c from index start on. It is several times faster than calls of GetValue.
+func UnpackColumn[T ~uint16 | ~uint32 | ~uint64](c *Column, start int, values []T) {
+	packed, base, step, width, mask := c.packed, c.minimum+uint64(start)*c.step, c.step, c.width, uint64(1)<<c.width-1
+	bitOffset := uint64(start) * width
 	for index := range values {
-		switch start := bitOffset / 8; {
-		case start+8 <= uint64(len(packed)):
-			values[index] = T(base + binary.LittleEndian.Uint64(packed[start:start+8])>>(bitOffset%8)&mask)
+		switch offset := bitOffset / 8; {
+		case offset+8 <= uint64(len(packed)):
+			values[index] = T(base + binary.LittleEndian.Uint64(packed[offset:offset+8])>>(bitOffset%8)&mask)
 		case width == 0:
 			values[index] = T(base)
 		default:
-			values[index] = T(c.GetValue(index))
+			values[index] = T(c.GetValue(start + index))
 		}
 		base, bitOffset = base+step, bitOffset+width
 	}

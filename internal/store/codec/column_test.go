@@ -32,7 +32,9 @@ func TestColumnOfEveryWidthSurvivesARoundTrip(t *testing.T) {
 func requireValues(t *testing.T, column *Column, expected []uint64) {
 	t.Helper()
 	unpacked := make([]uint64, len(expected))
-	UnpackColumn(column, unpacked)
+	middle := len(expected) / 2
+	UnpackColumn(column, 0, unpacked[:middle])
+	UnpackColumn(column, middle, unpacked[middle:])
 	for index := range expected {
 		if actual := column.GetValue(index); actual != expected[index] || unpacked[index] != actual {
 			t.Fatalf("value %d of %v = %d, and %d when unpacked", index, expected, actual, unpacked[index])

@@ -102,3 +102,21 @@ func (s *Stream) RequireCondition(condition bool) bool {
 	}
 	return s.Err == nil
 }
+
+// ReadSharedIntegers is ReadIntegers of 8 bytes, except that it returns similar itself if that has the same values.
+func ReadSharedIntegers[T ~uint64](s *Stream, count int, similar []T) []T {
+	if count != len(similar) {
+		return ReadIntegers[T](s, count, 8)
+	}
+	values, index, isShared := similar, 0, true
+	ReadArray(s, count, 8, func(source []byte, _ *struct{}) {
+		if value := T(binary.LittleEndian.Uint64(source)); value != values[index] {
+			if isShared {
+				values, isShared = slices.Clone(similar), false
+			}
+			values[index] = value
+		}
+		index++
+	})
+	return values
+}

@@ -46,7 +46,7 @@ func FuzzDecodeBlock(f *testing.F) {
 			}
 		}
 		if validators, count, err := DecodeValidators(block); err == nil {
-			codec.UnpackColumn(&validators, make([]uint64, count))
+			codec.UnpackColumn(&validators, 0, make([]uint64, count))
 		}
 		if details, err := DecodeDetails(block, rowCount); err == nil {
 			for rowIndex := range rowCount {

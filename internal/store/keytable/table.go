@@ -51,13 +51,13 @@ func Write(writer io.Writer, id uint64, names Names) (*Table, error) {
 	return t, s.Err
 }
 
-// Read reads the file of the table with id up to its public keys.
-func Read(reader io.Reader, id uint64) (*Table, error) {
+// Read reads the file of the table with id up to its public keys. It shares the columns of known that are equal.
+func Read(reader io.Reader, id uint64, known *Names) (*Table, error) {
 	s, t := &codec.Stream{Reader: reader}, &Table{ID: id}
 	s.ReadChecked(func() {
 		header := codec.ReadIntegers[uint64](s, 2, 8)
 		if count := int(header[1]); s.RequireCondition(header[0] == id && header[1] <= dutyset.MaxValidatorCount) {
-			t.Indices, t.Clusters = codec.ReadIntegers[duty.ValidatorIndex](s, count, 8), codec.ReadIntegers[record.ClusterKey](s, count, 8)
+			t.Indices, t.Clusters = codec.ReadSharedIntegers(s, count, known.Indices), codec.ReadSharedIntegers(s, count, known.Clusters)
 			t.keyChecksums = codec.ReadIntegers[uint32](s, count, codec.ChecksumSize)
 		}
 	})
