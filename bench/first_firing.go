@@ -32,6 +32,7 @@ func measureFirstFirings(w *worker) {
 			}
 		}
 		exitOnError(err)
+		w.measureStartFloor(d.listPath)
 	}
 	d.terminateProcess()
 }

@@ -16,12 +16,13 @@ import (
 
 // roleVariable makes this program one of its own child processes, which reads its configuration from stdin.
 const (
-	roleVariable = "BENCH_ROLE"
-	workerRole   = "worker"
-	upstreamRole = "upstream"
-	floorRole    = "floor"
-	queryRole    = "query"
-	loadRole     = "load"
+	roleVariable   = "BENCH_ROLE"
+	workerRole     = "worker"
+	upstreamRole   = "upstream"
+	floorRole      = "floor"
+	queryRole      = "query"
+	loadRole       = "load"
+	startFloorRole = "start-floor"
 
 	nodeProcessorCount = 2
 	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
@@ -38,6 +39,8 @@ func runRole(role string) {
 		serveInheritedListener(newFloorHandler())
 	case queryRole:
 		runOpenLoop(readConfig[openLoopConfig]())
+	case startFloorRole:
+		runStartFloor(readConfig[startFloorConfig]())
 	case loadRole:
 		runLoad(readConfig[loadConfig]())
 	default:

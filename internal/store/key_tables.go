@@ -110,8 +110,11 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 }
 
 // adoptKeyTables returns the tables of an earlier process if all of their content is intact, or else none.
+// They are in use while their keys are verified, because inline names would delay the first firing by 30 ms at
+// 1,000,000 validators.
 func (s *Store) adoptKeyTables(ids []uint64) (keytable.Stack, error) {
 	tables, err := s.catalog.loadKeyTables(ids)
+	s.catalog.keyTables.setCurrent(tables, s.saver.generation)
 	for _, table := range tables {
 		if err == nil {
 			err = s.directory.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
@@ -120,6 +123,7 @@ func (s *Store) adoptKeyTables(ids []uint64) (keytable.Stack, error) {
 		}
 	}
 	if err != nil {
+		s.catalog.keyTables.setCurrent(nil, s.saver.generation)
 		return nil, ignoreCorruption(err)
 	}
 	return tables, nil

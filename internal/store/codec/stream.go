@@ -48,6 +48,7 @@ func ReadArray[T any](s *Stream, count, elementSize int, decode func([]byte, *T)
 		if _, s.Err = io.ReadFull(s.Reader, buffer); errors.Is(s.Err, io.EOF) || errors.Is(s.Err, io.ErrUnexpectedEOF) {
 			s.Err = ErrCorrupt
 		}
+		clear(chunk) // The nil check in decode would read each new page before it is written, which doubles the page faults.
 		for index := range chunk {
 			decode(buffer[index*elementSize:][:elementSize], &chunk[index])
 		}
