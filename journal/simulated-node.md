@@ -43,3 +43,32 @@ Size was a miss. The aim was 2,000 lines; the package has 3,000, where the two m
 A repeat of `demo` with seed 1 lost 1,522: the loss is the duties of the slot in which the killed operator refetches, so it follows the
 latencies drawn. The old checker passed that scenario. The P2 violations are firings under a root that a node misnamed
 (`wrong_dependent_root`), and the P3 violations are sync duties answered `not_assigned` (`empty_sync_indices`).
+
+## The same runs on the new core
+
+At `b65af0b`, with all of `chaos`. Avoidable loss and violations are 0 in every cell. `demo`, `fallback`, `restarts` and two seeds of `chaos`
+also passed when pinned to two cores, where the slowest query took 47 ms.
+
+| | `demo` | `fallback` | `restarts` | `chaos` |
+|-|-|-|-|-|
+| Required firings | 166,326; 158,293; 165,462 | 66,880; 66,682; 66,909 | 70,760; 70,761; 70,760 | 135,851; 123,979; 124,923 |
+| Duties without a quorum although three processes ran | **6,309; 6,350; 6,291** | 1,332; 1,352; 1,246 | 0 | **17,201; 16,835; 26,894** |
+
+The bold cells are worse than in 0.1.0, and the checker exempts them. In `demo` the cause is the epoch lock. The reorg reverts a justified
+checkpoint after every operator has locked the epoch, so all four refuse the attestations that it moves. With an `unjustified` fault from
+slot 96 no lock is taken, and seed 1 has 0 duties without a quorum and 3,844 misses, as in 0.1.0. Without that fault it has 29,080 misses, of
+which the checker attributes 8,420 to the lock and 19,400 to `unsettled_after_reorg`, so that class includes misses that the lock causes. A
+real chain reverts a justified checkpoint far more rarely than these scenarios do. `chaos` draws such reorgs too, but its figures also include
+three more fault kinds, and were not split by cause.
+
+24 seeds of `chaos` and the other short scenarios found four faults of the simulator, and none of the daemon:
+
+| Run | Symptom | Cause |
+|-|-|-|
+| `chaos` 1 to 3 | The runner aborted | It decoded the notice `read_error` as an event. |
+| `chaos` 3 | A stored firing was not delivered | A clock 5 s fast had moved the subscriber past the slot before a restart, which the checker did not model. |
+| `chaos` 15 | 329 firings lost after a wipe | The checker dated the wipe at its planned instant, and let the process store its sets again in the milliseconds until the kill. |
+| `aligned-all-wrong` | No firing was required | The checker took sources that are 24 h wrong for ones that can mislead. |
+
+In seeds 12 and 24 a process restarted while all of its upstreams served another genesis, and exited. That is the intended refusal of a
+wrong data directory, and the checker now accepts it.
