@@ -85,6 +85,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		return
 	}
 	head, isKnown := s.resolveHead(header.Slot, header.Block, header.Parent)
+	if isKnown && slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool { return sentAt < w.until && w.root == head.getRoot(s.spec, w.boundary) }) {
+		return // Neither this head nor its flag is that of the stream's branch.
+	}
 	if header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
 	} else if header.Parent == v.regressedHead {

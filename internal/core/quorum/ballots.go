@@ -37,11 +37,15 @@ func isPending(r *chainview.Report) bool {
 
 // castBallots appends a ballot for each report.
 func (e *Election) castBallots(ballots []ballot) []ballot {
-	topRank := lagging
+	// If every view is suspect, the root in use loses whether or not the flags last, and waiting would fire its duties.
+	topRank, hasUnsuspected := lagging, false
+	for index := range e.Reports {
+		hasUnsuspected = hasUnsuspected || (e.Reports[index].Standing != chainview.Absent && !IsSuspect(&e.Reports[index], e.Previous.Root))
+	}
 	for index := range e.Reports {
 		var b ballot
 		switch r := &e.Reports[index]; {
-		case isPending(r) || IsSuspect(r, e.Previous.Root):
+		case isPending(r) || (hasUnsuspected && IsSuspect(r, e.Previous.Root)):
 			b = ballot{root: e.Previous.Root, rank: current}
 		case r.Standing == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
