@@ -168,7 +168,7 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 }
 
 // addInterruptedRemovals covers a process that ends before it can have stored a removal. Its successor cannot tell the
-// store from a restored one, in which another node may have served any validator.
+// store from one in which any validator was removed, served by another node, and added again.
 func (m *model) addInterruptedRemovals(t *timeline) {
 	for _, fault := range t.faults {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
@@ -176,7 +176,7 @@ func (m *model) addInterruptedRemovals(t *timeline) {
 		}
 		stored, _ := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk)).findFirstFit(fault.startedBy, m.delays.start+minActionTime)
 		if end := t.runs[t.findRun(fault.Start)].end; end <= stored.start {
-			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: end})
+			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
 		}
 	}
 }
