@@ -14,8 +14,8 @@ const sourceUncertainty = 20 * time.Millisecond
 // timeSourceModel says which clock intervals the operators can have. With faults of time servers they can have both.
 type timeSourceModel struct {
 	// canBePlain stands for the wall clock ± max-drift, and canBeAligned for true time ± uncertainty.
-	canBePlain, canBeAligned bool
-	uncertainty              time.Duration
+	canBePlain, canBeAligned   bool
+	uncertainty, holdoverError time.Duration
 	// From misledAt on, a majority of wrong sources can have moved the interval by up to maxError.
 	misledAt, maxError time.Duration
 }
@@ -29,6 +29,10 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 			sources.uncertainty = max(sources.uncertainty, sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
 		}
 	}
+	if hasFault {
+		// Without answers, an estimate drifts at the oscillator's rate.
+		sources.holdoverError = plan.Clock{RatePPM: p.Scenario.Clocks.MaxRatePPM}.GetErrorAfter(p.Scenario.GetEndTime() - p.Scenario.GetLaunchTime())
+	}
 	sources.misledAt, sources.maxError = findMisleadingSources(p)
 	sources.canBeAligned = 2*correctCount > len(p.Scenario.TimeServers)
 	sources.canBePlain = !sources.canBeAligned || hasFault
@@ -40,7 +44,7 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 func findMisleadingSources(p *plan.Plan) (misledAt, maxError time.Duration) {
 	instants := []time.Duration{-infinity}
 	for _, fault := range p.Faults {
-		instants = append(instants, fault.Start)
+		instants = append(instants, fault.Start, fault.End)
 	}
 	misledAt = infinity
 	for _, instant := range instants {
@@ -188,7 +192,7 @@ func (c *clockTimeline) selectSegments(period interval) []clockSegment {
 // convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of slot.
 // Around a step it prefers the results that are inside the slot.
 func (m *model) convertWallTime(t *timeline, slot duty.Slot, wallTime time.Duration) interval {
-	period, bounds := m.getSlotInterval(slot), interval{infinity, -infinity}
+	period, bounds := m.getPermittedPeriod(slot), interval{infinity, -infinity}
 	segments := t.clock.selectSegments(interval{min(period.start, t.clock.stepping.findStart(period.start)), period.end})
 	for _, segment := range segments {
 		instant := segment.findTime(wallTime)
@@ -200,8 +204,7 @@ func (m *model) convertWallTime(t *timeline, slot duty.Slot, wallTime time.Durat
 	if bounds.start != infinity {
 		return bounds
 	}
-	index := max(slices.IndexFunc(t.clock.segments, func(s clockSegment) bool { return s.findTime(wallTime) < s.end }), 0)
-	instant := t.clock.segments[index].findTime(wallTime)
+	instant := segments[len(segments)-1].findTime(wallTime)
 	return interval{instant, instant}
 }
 
@@ -244,8 +247,9 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 	if sources.canBeAligned {
 		windows = append(windows, intervalSet{aligned})
 	}
-	// Until its time sources have answered, every process uses the plain interval.
-	if recent := (interval{period.start - m.lease, period.end}); sources.canBePlain || !t.active.covers(recent) || t.clock.stepping.overlaps(recent) {
+	// Until its time sources have answered and a head has accepted its clock, every process uses the plain interval.
+	if recent := (interval{period.start - m.lease, period.end}); sources.canBePlain || !t.active.covers(recent) ||
+		t.clock.stepping.overlaps(recent) || t.clock.unaccepted.overlaps(period) {
 		windows = append(windows, plain)
 	}
 	if dueError > 0 {
@@ -259,7 +263,8 @@ func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) in
 	bounds, period := interval{infinity, -infinity}, m.getSlotInterval(slot)
 	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
 		dueError, _ := m.getSourceErrors(slot)
-		bounds = interval{idealTime - m.timeSources.uncertainty - dueError, idealTime + m.timeSources.uncertainty + dueError}
+		dueError += m.timeSources.uncertainty + m.timeSources.holdoverError
+		bounds = interval{idealTime - dueError, idealTime + dueError}
 	}
 	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {
 		dueTime := segment.findTime(m.getWallWindow(dutyType, slot).start)

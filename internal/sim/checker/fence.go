@@ -19,9 +19,9 @@ type fence struct {
 }
 
 func (m *model) buildFences(t *timeline) {
-	for index, run := range t.runs {
-		stop := t.responsive.findLastEnd(run.start - 1)
-		if index > 0 && run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
+	for _, run := range t.runs {
+		stop := max(t.responsive.findLastEnd(run.start-1), m.scenario.GetLaunchTime())
+		if run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
 			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}})
 		}
 	}

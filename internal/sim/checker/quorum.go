@@ -215,7 +215,7 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 		return ""
 	case event != nil && event.DependentRoot != q.root.root:
 		return classRecorded
-	case event != nil && event.isFired() && !counts.responsive.covers(interval{period.start - maxFiringDelay, period.end}):
+	case event != nil && event.isFired() && (!counts.responsive.covers(interval{period.start - maxFiringDelay, period.end}) || q.streams[counts.operator].retries.overlaps(period)):
 		return classUndelivered
 	case event != nil && !event.isFired() && counts.mayHaveRecord:
 		return classRecorded

@@ -114,10 +114,10 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
 	result.mayHaveRecord = !t.running.covers(before) || !settled.covers(before) || t.diskBlocked.overlaps(before) || t.clock.wrong.overlaps(before)
 	// A firing may wait for up to maxFiringDelay while the upstreams cannot confirm its root. Until a fault interrupts
-	// that wait, the run equals one without the fault, in which the wait is no loss.
+	// that wait or slows the sync after it, the run equals one without the fault, in which the wait is no loss.
 	recent := interval{first.start - m.longSettleTime, first.end}
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
-	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && last.start == infinity {
+	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime > 0) {
 		result.exemption = classInterrupted
 	}
 	return result
@@ -129,7 +129,9 @@ func (m *model) getUnacceptedPeriods(t *timeline, slot duty.Slot, period interva
 		return nil
 	}
 	hasRecentHead := m.getSettlement(t, m.getSettlementKey(duty.Attester, slot)).final
-	return t.clock.unaccepted.subtract(hasRecentHead.subtract(t.upstreams.misdated))
+	// A head of the previous epoch accepts the clock until this epoch may have ended.
+	limit := m.getEpochStart(m.truth.GetEpoch(slot)+1) - m.scenario.Daemon.MaxDrift - m.plan.GetClockError(t.operator, period.end)
+	return t.clock.unaccepted.subtract(hasRecentHead.subtract(t.upstreams.misdated).intersect(intervalSet{{-infinity, limit}}))
 }
 
 // classifyUnsettled names the reason for which a set was not settled while the process was able to act.

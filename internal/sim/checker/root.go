@@ -48,6 +48,10 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 		return ""
 	}
 	leaseStart := use.period.start - c.tolerance - c.lease - eventLatency
+	// An event that waited during a pause cannot be told from one that was sent at the end of its slot.
+	if use.paused.overlaps(interval{leaseStart, use.period.start}) {
+		leaseStart -= c.scenario.Chain.SlotDuration + 2*c.scenario.Daemon.MaxDrift
+	}
 	confirmedAt := c.findLastConfirmation(use, leaseStart)
 	switch {
 	case confirmedAt < leaseStart:
@@ -68,7 +72,7 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 }
 
 // describeOrphanedFiring returns why a firing under the root is wrong even if its set is not settled, or "" if it is not:
-// no upstream has ever served it, or none still does and most of them have told the process so.
+// no upstream has ever served it, or none still does and most of them, with all that recently did, have told the process so.
 func (c *checker) describeOrphanedFiring(use rootUse) string {
 	if c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)) {
 		return ""
@@ -77,15 +81,16 @@ func (c *checker) describeOrphanedFiring(use rootUse) string {
 	if confirmedAt == -infinity {
 		return fmt.Sprintf("no upstream has ever served root %.10s", use.root)
 	}
-	lastToldAt := -infinity
-	if use.upstreams.isMajority(func(index int) bool {
+	lastToldAt, toldCount := -infinity, 0
+	for index, u := range use.upstreams.members {
 		// A response that disagrees causes a probe, which takes up to two requests.
-		toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*c.plan.RequestBound)
-		if toldAt < use.period.start {
-			lastToldAt = max(lastToldAt, toldAt)
+		if toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*c.plan.RequestBound); toldAt < use.period.start {
+			lastToldAt, toldCount = max(lastToldAt, toldAt), toldCount+1
+		} else if recent := (interval{use.period.start - c.longSettleTime, use.period.end}); u.findLastConfirmation(c.truth.getBoundary(use.key), use.root, recent) >= recent.start {
+			return ""
 		}
-		return toldAt < use.period.start
-	}) {
+	}
+	if 2*toldCount > len(use.upstreams.members) {
 		return c.describeNotice(use, confirmedAt, lastToldAt)
 	}
 	return ""

@@ -18,6 +18,8 @@ type streamState struct {
 	nextSlot            duty.Slot
 	// lostSlots lists the slots whose records may have been deleted before the subscriber read them, or written after.
 	lostSlots []duty.Slot
+	// retries is when the subscriber may be waiting to read again after a read error.
+	retries intervalSet
 }
 
 func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
@@ -28,6 +30,7 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		stream.lostSlots = append(stream.lostSlots, cmp.Or(event.Slot, stream.nextSlot-1))
 	}
 	if event.Kind == history.ReadErrorKind {
+		stream.retries.extend(interval{event.ReceivedAt, event.ReceivedAt + maxFiringDelay})
 		return
 	}
 	if stream.source == nil {
