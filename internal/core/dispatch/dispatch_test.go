@@ -1,0 +1,221 @@
+package dispatch_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// fixture lists the same needs in every step, and wakes the dispatcher only at its deadlines.
+type fixture struct {
+	dispatcher *dispatch.Dispatcher
+	now        clock.Instant
+	needs      []dispatch.Need
+	// sent holds all requests, and inFlight those that are neither answered nor cancelled.
+	sent, inFlight []exchange.Request
+}
+
+func newFixture(upstreamCount int) *fixture {
+	return &fixture{dispatcher: dispatch.New(upstreamCount, rand.New(rand.NewPCG(1, 2))), now: clock.Instant(time.Hour)}
+}
+
+// newNeed returns an overdue need for one validator's attester duties of epoch.
+func newNeed(epoch duty.Epoch, sources ...int) dispatch.Need {
+	request := exchange.Request{Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Epoch: epoch, Indices: []duty.ValidatorIndex{1}}
+	return dispatch.Need{Request: request, Sources: sources}
+}
+
+func (f *fixture) dispatchNeeds() {
+	var changes dispatch.Changes
+	f.now++
+	f.dispatcher.Dispatch(f.now, slices.Clone(f.needs), &changes)
+	f.sent, f.inFlight = append(f.sent, changes.Requests...), append(f.inFlight, changes.Requests...)
+	f.inFlight = slices.DeleteFunc(f.inFlight, func(r exchange.Request) bool { return slices.Contains(changes.CancelRequests, r.ID) })
+}
+
+func (f *fixture) setNeeds(needs ...dispatch.Need) {
+	f.needs, f.sent = needs, nil
+	f.dispatchNeeds()
+}
+
+func (f *fixture) advanceBy(delay time.Duration) {
+	target := f.now.Add(delay)
+	for f.dispatcher.NextDeadline() <= target {
+		f.now = f.dispatcher.NextDeadline()
+		f.dispatchNeeds()
+	}
+	f.now = max(f.now, target)
+}
+
+// completeRequest answers the request at index of inFlight. A statusCode of 200 satisfies its need.
+func (f *fixture) completeRequest(index, statusCode int) {
+	request, response := f.inFlight[index], exchange.Response{StatusCode: statusCode, Err: errors.New("rejected")}
+	if statusCode == 200 {
+		response = exchange.Response{}
+		f.needs = slices.DeleteFunc(f.needs, func(n dispatch.Need) bool { return n.Request.Epoch == request.Epoch })
+	}
+	f.inFlight = slices.Delete(f.inFlight, index, index+1)
+	f.dispatcher.Complete(f.now, f.dispatcher.FindAttempt(request.ID), &response)
+	f.dispatchNeeds()
+}
+
+func (f *fixture) assertSentCount(t *testing.T, expected int) {
+	t.Helper()
+	if len(f.sent) != expected {
+		t.Fatalf("%d requests were sent, expected %d", len(f.sent), expected)
+	}
+}
+
+func TestHedgeFollowsTheObservedLatency(t *testing.T) {
+	for _, latency := range []time.Duration{200 * time.Millisecond, 900 * time.Millisecond, 2 * time.Second} {
+		f := newFixture(1)
+		for epoch := range duty.Epoch(8) {
+			f.setNeeds(newNeed(epoch, 0))
+			f.advanceBy(latency)
+			f.completeRequest(0, 200)
+		}
+		f.setNeeds(newNeed(100, 0))
+		f.advanceBy(latency)
+		f.assertSentCount(t, 1)
+		f.advanceBy(latency / 2)
+		f.assertSentCount(t, 2)
+	}
+}
+
+func TestHedgeGoesToAnotherSourceAndIsCancelledByTheAnswer(t *testing.T) {
+	f := newFixture(2)
+	f.setNeeds(newNeed(1, 0, 1))
+	if f.advanceBy(300 * time.Millisecond); len(f.sent) != 2 || f.sent[0].Upstream != 0 || f.sent[1].Upstream != 1 {
+		t.Fatalf("the requests are %+v, expected one to upstream 0 and then one to upstream 1", f.sent)
+	}
+	if f.completeRequest(1, 200); len(f.inFlight) != 0 {
+		t.Errorf("%d requests are in flight for a satisfied need", len(f.inFlight))
+	}
+}
+
+func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
+		"due much later":        func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
+		"PTC on the same node":  func(_ *fixture, need *dispatch.Need) { need.Request.Endpoint = dutyset.PTCEndpoint },
+		"many validators":       func(_ *fixture, need *dispatch.Need) { need.Request.Indices = make([]duty.ValidatorIndex, 2_000_000) },
+		"its rows are arriving": func(f *fixture, _ *dispatch.Need) { f.dispatcher.MarkStarted(f.now, f.sent[0].ID) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(1)
+			f.setNeeds(newNeed(1, 0))
+			prepare(f, &f.needs[0])
+			f.setNeeds(f.needs...)
+			f.sent = slices.Clone(f.inFlight)
+			f.advanceBy(2900 * time.Millisecond)
+			f.assertSentCount(t, 1)
+		})
+	}
+}
+
+func TestLostRequestIsRepeatedWithoutBudgetAndTheOldestStays(t *testing.T) {
+	f := newFixture(1)
+	f.setNeeds(newNeed(1, 0))
+	f.advanceBy(10 * time.Second)
+	firstID := f.sent[0].ID
+	f.sent = nil
+	if f.advanceBy(30 * time.Second); len(f.sent) != 10 || len(f.inFlight) > 4 || f.inFlight[0].ID != firstID {
+		t.Errorf("%d requests in 30 s with %+v in flight, expected 10, and at most 4 with the first among them", len(f.sent), f.inFlight)
+	}
+}
+
+func TestUnresponsiveSourceIsAskedLast(t *testing.T) {
+	f := newFixture(2)
+	f.setNeeds(newNeed(1, 0))
+	f.completeRequest(0, 0)
+	if f.setNeeds(newNeed(2, 0, 1)); f.sent[0].Upstream != 1 {
+		t.Errorf("the request went to upstream %d, which has refused the last connection", f.sent[0].Upstream)
+	}
+}
+
+func TestRejectionsLimitConcurrencyAndTheEarliestDueTimeGoesFirst(t *testing.T) {
+	f := newFixture(1)
+	for epoch := range duty.Epoch(4) {
+		f.setNeeds(newNeed(epoch, 0))
+		f.completeRequest(0, exchange.StatusTooManyRequests)
+	}
+	needs := []dispatch.Need{newNeed(13, 0), newNeed(11, 0), newNeed(12, 0), newNeed(14, 0)}
+	for index := range needs {
+		needs[index].DueAt = clock.Instant(needs[index].Request.Epoch)
+	}
+	f.setNeeds(needs...)
+	f.advanceBy(time.Second)
+	f.assertSentCount(t, 1)
+	f.completeRequest(0, 200)
+	f.assertSentCount(t, 3)
+	for index, request := range f.sent {
+		if expected := duty.Epoch(11 + index); request.Epoch != expected {
+			t.Errorf("request %d is for epoch %d, expected %d", index, request.Epoch, expected)
+		}
+	}
+}
+
+func TestBackoffHasFullJitterBelowADoublingLimit(t *testing.T) {
+	const sampleCount, retryAfter, maxDelay = 200, time.Minute, 3 * time.Second
+	random, backoffs := rand.New(rand.NewPCG(1, 2)), make([]dispatch.Backoff, sampleCount)
+	for failureCount, limit := 1, dispatch.MinBackoff; failureCount < 80; failureCount, limit = failureCount+1, min(2*limit, maxDelay) {
+		var delays []time.Duration
+		for index := range backoffs {
+			backoffs[index].AddFailure(0, random, retryAfter, maxDelay)
+			delays = append(delays, backoffs[index].GetRetryTime().Sub(0)-retryAfter)
+		}
+		if lowest, highest := slices.Min(delays), slices.Max(delays); lowest <= 0 || lowest > limit/10 || highest < limit*9/10 || highest > limit {
+			t.Fatalf("failure %d: the delays after Retry-After span %s to %s, expected 0 to %s", failureCount, lowest, highest, limit)
+		}
+	}
+}
+
+// An extra attempt is one beside an attempt of the same need that is younger than the timeout of 3 s.
+func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f, successCount, hedgeCount, nextEpoch := newFixture(2), 0, 0, duty.Epoch(0)
+		sentAt := map[uint64]clock.Instant{}
+		t.Repeat(map[string]func(*rapid.T){
+			"add a need": func(t *rapid.T) {
+				nextEpoch++
+				f.setNeeds(append(f.needs, newNeed(nextEpoch, rapid.SampledFrom([][]int{{0}, {1}, {0, 1}}).Draw(t, "sources")...))...)
+			},
+			"wait": func(t *rapid.T) {
+				f.now = max(f.now, min(f.dispatcher.NextDeadline(), f.now.Add(time.Duration(rapid.IntRange(1, 2000).Draw(t, "ms"))*time.Millisecond)))
+				f.dispatchNeeds()
+			},
+			"complete": func(t *rapid.T) {
+				if len(f.inFlight) == 0 {
+					t.Skip()
+				}
+				statusCode := rapid.SampledFrom([]int{200, 200, 0, 429, 503}).Draw(t, "status")
+				if f.completeRequest(rapid.IntRange(0, len(f.inFlight)-1).Draw(t, "index"), statusCode); statusCode == 200 {
+					successCount++
+				}
+			},
+			"": func(t *rapid.T) {
+				for _, r := range f.sent {
+					if slices.ContainsFunc(f.inFlight, func(o exchange.Request) bool { return o.Epoch == r.Epoch && f.now.Sub(sentAt[o.ID]) < 3*time.Second }) {
+						hedgeCount++
+					}
+					sentAt[r.ID] = f.now
+				}
+				if f.sent = nil; hedgeCount > 6+successCount/2 {
+					t.Fatalf("%d extra attempts follow %d successes", hedgeCount, successCount)
+				}
+				if err := f.dispatcher.CheckInvariants(); err != nil || (len(f.needs) > 0 && f.dispatcher.NextDeadline() > f.now.Add(2*time.Minute)) {
+					t.Fatalf("%d needs have the deadline %d at %d, with error %v", len(f.needs), f.dispatcher.NextDeadline(), f.now, err)
+				}
+			},
+		})
+	})
+}

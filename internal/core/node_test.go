@@ -1,0 +1,277 @@
+package core_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+const (
+	// branchNames determines the duties: validator i+1 has the proposals, the PTC seats and the sync committee seat of
+	// branch i. Rows that are served under another branch's root are therefore detected.
+	branchNames = "abcdex"
+	// pendingValidator is listed, but only a node with knowsPending finds it.
+	pendingValidator = 9
+)
+
+// block is named by its branch and slot, as in a340.
+type block struct {
+	branch byte
+	slot   duty.Slot
+	parent *block
+}
+
+func (b *block) getRoot() (root duty.Root) {
+	if b != nil {
+		root[0] = b.branch
+		binary.BigEndian.PutUint64(root[1:], uint64(b.slot))
+	}
+	return root
+}
+
+// findLastBefore returns the last block of b's chain before slot, or the genesis block.
+func (b *block) findLastBefore(slot duty.Slot) *block {
+	for b.slot >= slot && b.parent != nil {
+		b = b.parent
+	}
+	return b
+}
+
+func formatRoot(root duty.Root) string {
+	return fmt.Sprintf("%c%d", root[0], binary.BigEndian.Uint64(root[1:]))
+}
+
+func getBranchValidator(branch byte) duty.ValidatorIndex {
+	return duty.ValidatorIndex(slices.Index([]byte(branchNames), branch) + 1)
+}
+
+// blockTree holds each branch's blocks, after the block that it forks from.
+type blockTree map[byte][]*block
+
+// addBranch adds a branch with a block in every slot after base, up to lastSlot. A nil base starts another chain.
+func (t blockTree) addBranch(branch byte, base *block, lastSlot duty.Slot) {
+	if base == nil {
+		base = &block{branch: branch}
+	}
+	t[branch] = []*block{base}
+	for slot := base.slot + 1; slot <= lastSlot; slot++ {
+		base = &block{branch, slot, base}
+		t[branch] = append(t[branch], base)
+	}
+}
+
+// getBlock returns the named block. A new one is a child of its branch's last block before it.
+func (t blockTree) getBlock(name string) *block {
+	branch, slot := name[0], duty.Slot(mustParse(strconv.ParseUint(name[1:], 10, 64)))
+	parent := t[branch][0]
+	for _, b := range t[branch] {
+		if b.slot <= slot && b.slot >= parent.slot {
+			parent = b
+		}
+	}
+	if parent.slot == slot {
+		return parent
+	}
+	t[branch] = append(t[branch], &block{branch, slot, parent})
+	return t[branch][len(t[branch])-1]
+}
+
+// node is a beacon node that answers as the Beacon API specifies. It shares no rule with the machine.
+type node struct {
+	spec duty.ChainSpec
+	head *block
+	// dutyHead is the head from which the duty endpoints answer, or nil for head.
+	dutyHead *block
+	// clockError is added to true time.
+	clockError time.Duration
+	// streamMode is the reaction to a subscription: open, hang, refuse, or drop to close it after its headers.
+	streamMode   string
+	isStreamOpen bool
+	// justifiedLag is the distance from the head's epoch to the justified one.
+	justifiedLag duty.Epoch
+
+	isOptimistic, knowsPending, lacksProposerV2, lacksHeader, namesAttesterRootInPTC, namesEarlierRoots bool
+}
+
+func (n *node) setOption(key, value string, blocks blockTree) {
+	parseEpoch := func() duty.Epoch {
+		if value == "never" {
+			return duty.FarFutureEpoch
+		}
+		return duty.Epoch(parseInt(value))
+	}
+	flags := map[string]*bool{
+		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2, "no-header": &n.lacksHeader,
+		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
+	}
+	switch key {
+	case "head":
+		n.head, n.dutyHead = blocks.getBlock(value), nil
+	case "duty-head":
+		n.dutyHead = blocks.getBlock(value)
+	case "clock-error":
+		n.clockError = parseDuration(value)
+	case "stream":
+		n.streamMode = value
+	case "justified-lag":
+		n.justifiedLag = parseEpoch()
+	case "genesis":
+		n.spec.GenesisValidatorsRoot = duty.Root{byte(parseInt(value))}
+	case "slot-duration":
+		n.spec.SlotDuration = parseDuration(value)
+	case "slots-per-epoch":
+		n.spec.SlotsPerEpoch = uint64(parseInt(value))
+	case "sync-period":
+		n.spec.EpochsPerSyncCommitteePeriod = uint64(parseInt(value))
+	case "altair":
+		n.spec.AltairForkEpoch = parseEpoch()
+	case "fulu":
+		n.spec.FuluForkEpoch = parseEpoch()
+	case "gloas":
+		n.spec.GloasForkEpoch = parseEpoch()
+	case "attester-offset", "aggregator-offset":
+		dutyType := mustParse(duty.ParseType(key[:len(key)-len("-offset")]))
+		n.spec.Offsets[dutyType], n.spec.GloasOffsets[dutyType] = parseDuration(value), parseDuration(value)
+	default:
+		if flags[key] == nil {
+			panic("unknown node option " + key)
+		}
+		*flags[key] = value != "false"
+	}
+}
+
+// getBoundaryRoot returns R(epoch-distance) on the chain of head.
+func (n *node) getBoundaryRoot(head *block, epoch, distance duty.Epoch) duty.Root {
+	return head.findLastBefore(n.spec.FirstSlot(epoch - min(distance, epoch))).getRoot()
+}
+
+func (n *node) newHeadEvent(head *block) exchange.Event {
+	epoch := n.spec.EpochOf(head.slot)
+	return exchange.Event{
+		Kind: exchange.Head, Slot: head.slot, Block: head.getRoot(), IsOptimistic: n.isOptimistic,
+		PreviousRoot: n.getBoundaryRoot(head, epoch, 1), CurrentRoot: n.getBoundaryRoot(head, epoch, 0),
+	}
+}
+
+// newReorgEvent measures the depth from the old head to the common ancestor.
+func (n *node) newReorgEvent(head *block) exchange.Event {
+	ancestor := n.head
+	for ancestor.parent != nil && head.findLastBefore(min(ancestor.slot, math.MaxUint64-1)+1) != ancestor {
+		ancestor = ancestor.parent
+	}
+	return exchange.Event{
+		Kind: exchange.ChainReorg, Slot: head.slot, Block: head.getRoot(), IsOptimistic: n.isOptimistic,
+		OldHead: n.head.getRoot(), Depth: uint64(n.head.slot - ancestor.slot),
+	}
+}
+
+func newFailure(statusCode int) exchange.Response {
+	if statusCode == 0 {
+		return exchange.Response{Err: errors.New("connection refused")}
+	}
+	return exchange.Response{Err: fmt.Errorf("status %d", statusCode), StatusCode: statusCode}
+}
+
+// buildResponse answers request at the true time now.
+func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.Response {
+	now = now.Add(n.clockError)
+	dutyHead, clockEpoch := n.head, n.spec.EpochOf(n.spec.SlotAt(now))
+	if n.dutyHead != nil {
+		dutyHead = n.dutyHead
+	}
+	switch kind := request.Kind; {
+	case kind == exchange.FetchGenesis:
+		return exchange.Response{Genesis: exchange.Genesis{Time: n.spec.GenesisTime, ValidatorsRoot: n.spec.GenesisValidatorsRoot}}
+	case kind == exchange.FetchSpec:
+		parameters := exchange.Parameters(n.spec)
+		parameters.GenesisTime, parameters.GenesisValidatorsRoot = time.Time{}, duty.Root{}
+		return exchange.Response{Parameters: &parameters}
+	case now.Before(n.spec.GenesisTime):
+		return newFailure(exchange.StatusServiceUnavailable)
+	case kind == exchange.FetchHead && request.IsFallback:
+		return exchange.Response{Head: exchange.HeadHeader{Slot: n.head.slot, IsOptimistic: n.isOptimistic}}
+	case kind == exchange.FetchHead && n.lacksHeader:
+		return newFailure(exchange.StatusNotFound)
+	case kind == exchange.FetchHead:
+		return exchange.Response{Head: exchange.HeadHeader{Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), IsOptimistic: n.isOptimistic}}
+	case kind == exchange.FetchFinality:
+		epoch := n.spec.EpochOf(n.head.slot)
+		return exchange.Response{Finality: exchange.Finality{JustifiedEpoch: epoch - min(n.justifiedLag, epoch), IsOptimistic: n.isOptimistic}}
+	case kind == exchange.LookUpValidators:
+		var rows []dutyset.LookupRow
+		for validator := range request.Registry.GetLookupIDs(request.Recheck) {
+			if validator.Index != pendingValidator || n.knowsPending {
+				rows = append(rows, dutyset.LookupRow{Index: validator.Index, PublicKey: duty.PublicKey{byte(validator.Index)}, ExitEpoch: duty.FarFutureEpoch})
+			}
+		}
+		return exchange.Response{Registry: dutysettest.ApplyLookup(request.Registry, rows)}
+	case request.Epoch > clockEpoch+1:
+		return newFailure(exchange.StatusBadRequest)
+	case kind == exchange.ProbeRoot:
+		return exchange.Response{Root: n.getBoundaryRoot(dutyHead, request.Epoch, 1)}
+	case request.Endpoint == dutyset.ProposerEndpoint && n.lacksProposerV2 && !request.IsProposerV1():
+		return newFailure(exchange.StatusNotFound)
+	default:
+		return exchange.Response{Set: n.buildSet(request, dutyHead, clockEpoch), ProposerV1: request.IsProposerV1()}
+	}
+}
+
+// getDutyRoots returns the root that determines the requested duties, and the one that the response names.
+func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch duty.Epoch) (actual, named duty.Root) {
+	epoch, isForkPTC := request.Epoch, request.Endpoint == dutyset.PTCEndpoint && request.Epoch == n.spec.GloasForkEpoch
+	actual = n.getBoundaryRoot(head, epoch, 1)
+	if isForkPTC || (request.Endpoint == dutyset.ProposerEndpoint && epoch <= n.spec.FuluForkEpoch) {
+		actual = n.getBoundaryRoot(head, epoch, 0)
+	}
+	switch {
+	case request.Endpoint == dutyset.SyncEndpoint:
+		return head.getRoot(), duty.Root{}
+	case request.IsProposerV1():
+		return actual, n.getBoundaryRoot(head, min(epoch, clockEpoch), 0)
+	case n.namesEarlierRoots:
+		return actual, n.getBoundaryRoot(head, epoch, 2)
+	case isForkPTC && n.namesAttesterRootInPTC:
+		return actual, n.getBoundaryRoot(head, epoch, 1)
+	default:
+		return actual, actual
+	}
+}
+
+// buildSet lets every validator attest in the epoch's first slot, and the branch's validator have all other duties.
+func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.Epoch) *dutyset.Set {
+	registry, firstSlot := request.Registry, n.spec.FirstSlot(request.Epoch)
+	if request.Indices != nil {
+		registry = registry.SelectValidators(request.Indices)
+	}
+	actual, named := n.getDutyRoots(request, head, clockEpoch)
+	validators, slotCount := []duty.ValidatorIndex{getBranchValidator(actual[0])}, duty.Slot(1)
+	switch request.Endpoint {
+	case dutyset.AttesterEndpoint:
+		validators = registry.GetIndices()
+	case dutyset.ProposerEndpoint:
+		slotCount = duty.Slot(n.spec.SlotsPerEpoch)
+	}
+	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
+	for offset := range slotCount {
+		for _, index := range validators {
+			mustParse(0, builder.AddDuty(&duty.Definition{
+				PublicKey: duty.PublicKey{byte(index)}, ValidatorIndex: index, Slot: firstSlot + offset,
+				CommitteeLength: 1, CommitteesAtSlot: 1, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0},
+			}))
+		}
+	}
+	set := mustParse(builder.BuildSet(named))
+	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
+		return request.Base.Merge(set, request.Registry)
+	}
+	return set
+}
