@@ -104,6 +104,9 @@ func (e *Election) Choose() Choice {
 	case isAwaiting:
 		next.State = Awaiting
 	}
+	if isAwaiting && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
+		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
+	}
 	if next.Supporters != 0 {
 		next.Ancestor = e.EarlierRoot
 	}
