@@ -57,7 +57,11 @@ func New(baseURL string, options Options) (*Client, error) {
 
 // QueryDuty returns one validator's duty.
 func (c *Client) QueryDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) (duty.Result, error) {
-	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%d", dutyType, slot, index))
+	return c.queryDuty(ctx, dutyType, slot, duty.Validator{Index: index})
+}
+
+func (c *Client) queryDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validator duty.Validator) (duty.Result, error) {
+	return fetchJSON[duty.Result](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d/%s", dutyType, slot, validator))
 }
 
 // QueryDutyByPublicKey returns the duty of the validator with publicKey.

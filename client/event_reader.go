@@ -19,7 +19,7 @@ const (
 
 var (
 	// ErrProtocol ends a subscription whose response is not a dutyd event stream.
-	ErrProtocol = errors.New("invalid event stream")
+	ErrProtocol = fmt.Errorf("%w: invalid event stream", duty.ErrUnavailable)
 
 	errRangeEnded = errors.New("the requested slot range has ended")
 )
@@ -49,7 +49,7 @@ func (r *eventReader) readEvent() (duty.Event, error) {
 			return duty.Event{}, errRangeEnded
 		case string(name) == "event":
 			kind = duty.EventKind(value)
-		case string(name) == "data" && (kind == duty.SlotEvent || kind == duty.DutyEvent):
+		case string(name) == "data" && (kind == duty.SlotEvent || kind == duty.DutyEvent || kind.IsNotice()):
 			return decodeEvent(kind, value)
 		case string(name) == "data" && kind == readErrorKind:
 			return duty.Event{}, decodeReadError(value)
@@ -73,8 +73,8 @@ func decodeEvent(kind duty.EventKind, data []byte) (event duty.Event, err error)
 	if err := event.UnmarshalJSON(data); err != nil {
 		return duty.Event{}, fmt.Errorf("%w: %s", ErrProtocol, err.Error())
 	}
-	if event.Kind != kind || event.ID.IsZero() {
-		return duty.Event{}, fmt.Errorf("%w: data %.100q is not a %s event with an id", ErrProtocol, data, kind)
+	if event.Kind != kind || event.ID.IsZero() != kind.IsNotice() {
+		return duty.Event{}, fmt.Errorf("%w: data %.100q is not a %s event with an id, or a notice without one", ErrProtocol, data, kind)
 	}
 	return event, nil
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	"bifrost.internal/dutyd/duty"
 )
 
 const (
@@ -21,6 +23,14 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Message) }
+
+// Unwrap returns [duty.ErrUnavailable] if a retry can succeed, and otherwise [duty.ErrRejected].
+func (e *Error) Unwrap() error {
+	if e.Code >= http.StatusInternalServerError || e.Code == http.StatusRequestTimeout || e.Code == http.StatusTooManyRequests {
+		return duty.ErrUnavailable
+	}
+	return duty.ErrRejected
+}
 
 func (c *Client) newRequest(ctx context.Context, method, target string) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, nil)

@@ -40,6 +40,13 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 	if options.OmitDefinitions {
 		query.Set("definitions", "false")
 	}
+	if len(options.Notices) > 0 {
+		var names []string
+		for _, kind := range options.Notices {
+			names = append(names, string(kind))
+		}
+		query.Set("notices", strings.Join(names, ","))
+	}
 	if options.Name != "" {
 		query.Set("subscriber", options.Name)
 	}

@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -19,7 +19,7 @@ const (
 )
 
 // ErrSubscriptionClosed is returned by Next after Close.
-var ErrSubscriptionClosed = errors.New("subscription closed")
+var ErrSubscriptionClosed = duty.ErrSubscriptionClosed
 
 // Subscription receives every slot once, in increasing order. It resumes after its last event when the connection
 // fails or is silent for 10 s, also across restarts of the daemon.
@@ -134,7 +134,7 @@ func (s *Subscription) forwardEvents(ctx context.Context, source *stream) error 
 		}
 		select {
 		case events <- event:
-			s.cursor = event.ID
+			s.cursor = cmp.Or(event.ID, s.cursor) // A notice has no ID.
 		case readErrors <- err:
 		case <-ctx.Done():
 			return ctx.Err()
@@ -156,9 +156,5 @@ func (s *Subscription) reopenStream(ctx context.Context) (*stream, error) {
 }
 
 func isRetryable(err error) bool {
-	if response, isResponse := errors.AsType[*Error](err); isResponse {
-		code := response.Code
-		return code >= http.StatusInternalServerError || code == http.StatusRequestTimeout || code == http.StatusTooManyRequests
-	}
-	return !errors.Is(err, ErrProtocol)
+	return !errors.Is(err, duty.ErrRejected) && !errors.Is(err, ErrProtocol)
 }

@@ -148,6 +148,22 @@ func TestDeadlineIsRecheckedWhenNextReturns(t *testing.T) {
 	})
 }
 
+func TestNoticeDoesNotMoveTheCursor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{responses: []scriptedResponse{
+			{chunks: []string{formatEvent(1, 0), "event: head\ndata: {\"slot\":\"1\",\"notice\":\"head\"}\n\n"}},
+			{chunks: []string{formatEvent(2, 0)}, staysOpen: true},
+		}}
+		subscription := transport.openSubscription(t)
+		expectEvent(t, subscription, "1-1-0", duty.OnTime)
+		expectEvent(t, subscription, "0-0-0", "")
+		expectEvent(t, subscription, "2-1-0", duty.OnTime)
+		if cursor := transport.cursors[1]; cursor != "1-1-0" {
+			t.Errorf("resumed after %q, expected 1-1-0", cursor)
+		}
+	})
+}
+
 func TestPermanentErrorsEndTheSubscription(t *testing.T) {
 	for messagePart, response := range map[string]scriptedResponse{
 		"HTTP 401: Unauthorized":     {code: http.StatusUnauthorized},

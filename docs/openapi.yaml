@@ -81,9 +81,10 @@ paths:
           schema: {type: string, maxLength: 128}
         - name: notices
           in: query
-          description: Sends each heartbeat as an event instead of a comment.
-          example: heartbeat
-          schema: {type: string, enum: [heartbeat]}
+          description: Further events, which have no ID. `heartbeat` replaces the heartbeat comment.
+          explode: false
+          example: [heartbeat]
+          schema: {type: array, items: {type: string, enum: [heartbeat, epoch, upcoming, head, batch_end]}}
         - name: lastEventId
           in: query
           description: The same as the header `Last-Event-ID`, which takes precedence.
@@ -244,6 +245,7 @@ components:
       oneOf:
         - $ref: "#/components/schemas/SlotMessage"
         - $ref: "#/components/schemas/DutyMessage"
+        - $ref: "#/components/schemas/NoticeMessage"
         - $ref: "#/components/schemas/HeartbeatMessage"
         - $ref: "#/components/schemas/ReadErrorMessage"
       discriminator:
@@ -251,6 +253,10 @@ components:
         mapping:
           slot: "#/components/schemas/SlotMessage"
           duty: "#/components/schemas/DutyMessage"
+          epoch: "#/components/schemas/NoticeMessage"
+          upcoming: "#/components/schemas/NoticeMessage"
+          head: "#/components/schemas/NoticeMessage"
+          batch_end: "#/components/schemas/NoticeMessage"
           heartbeat: "#/components/schemas/HeartbeatMessage"
           read_error: "#/components/schemas/ReadErrorMessage"
     SlotMessage:
@@ -267,6 +273,28 @@ components:
         event: {type: string, enum: [duty]}
         id: {type: string}
         data: {$ref: "#/components/schemas/DutyEvent"}
+    NoticeMessage:
+      type: object
+      required: [event, data]
+      properties:
+        event: {type: string, enum: [epoch, upcoming, head, batch_end]}
+        data: {$ref: "#/components/schemas/Notice"}
+    Notice:
+      type: object
+      description: Never a permission to sign.
+      required: [notice, slot, epoch, slot_start]
+      properties:
+        notice: {type: string, enum: [epoch, upcoming, head, batch_end]}
+        slot: {$ref: "#/components/schemas/Decimal"}
+        epoch: {$ref: "#/components/schemas/Decimal"}
+        slot_start: {$ref: "#/components/schemas/Time"}
+        type: {$ref: "#/components/schemas/DutyType"}
+        status: {type: string, enum: [resolved, unresolved, assigned]}
+        reason: {$ref: "#/components/schemas/QueryReason"}
+        dependent_root: {$ref: "#/components/schemas/Root"}
+        block_root: {$ref: "#/components/schemas/Root"}
+        validators: {type: array, items: {$ref: "#/components/schemas/Decimal"}}
+        definitions: {type: array, items: {$ref: "#/components/schemas/Definition"}}
     HeartbeatMessage:
       type: object
       required: [event, data]
@@ -359,6 +387,12 @@ components:
         slot: {$ref: "#/components/schemas/Decimal"}
         epoch: {$ref: "#/components/schemas/Decimal"}
         chain: {$ref: "#/components/schemas/ChainSpec"}
+        head:
+          type: object
+          description: The newest head of the upstreams that won the vote.
+          properties:
+            slot: {$ref: "#/components/schemas/Decimal"}
+            root: {$ref: "#/components/schemas/Root"}
         disabled_types: {type: array, items: {$ref: "#/components/schemas/DutyType"}}
         fault_injection: {type: boolean}
         clock: {$ref: "#/components/schemas/ClockStatus"}

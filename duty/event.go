@@ -14,7 +14,7 @@ import (
 // starts, and then continue with the events that are readable.
 var ErrStoreRead = errors.New("stored events are unreadable")
 
-// EventKind tells slot events from duty events.
+// EventKind tells slot events, duty events and notices apart.
 type EventKind string
 
 // The kinds of events.
@@ -34,10 +34,11 @@ type Event struct {
 	Reason    Reason    `json:"reason"`
 	SlotStart time.Time `json:"slot_start"`
 	SlotEnd   time.Time `json:"slot_end"`
-	// Deadline is the last time on the node's wall clock that is certainly inside the slot.
+	// Deadline is the last time on the node's wall clock that is certainly inside the slot. It bounds the start of a
+	// duty, not its signatures.
 	Deadline time.Time `json:"deadline"`
 
-	// The remaining fields are set in duty events only.
+	// The remaining fields are set in duty events, and in notices as their kinds say.
 
 	Type Type `json:"type"`
 	// Late is true if the duty resolved after its due time, or fired more than 100 ms after it.
@@ -61,6 +62,8 @@ type Event struct {
 	Validators []ValidatorIndex `json:"validators"`
 	// Definitions is parallel to Validators and is set in Fired events only.
 	Definitions []Definition `json:"definitions"`
+	// BlockRoot is set in a HeadNotice only.
+	BlockRoot Root `json:"block_root"`
 }
 
 // LateThreshold is the delay after its due time from which an event is flagged late.
@@ -134,4 +137,7 @@ type SubscribeOptions struct {
 	Cluster string
 	// OmitDefinitions leaves Event.Definitions empty.
 	OmitDefinitions bool
+	// Notices selects kinds of notices, such as HeadNotice. There are none by default, because a subscriber can take
+	// every event for a slot or a duty. Set it to prepare duties ahead of their firing. See journal/notices.md.
+	Notices []EventKind
 }

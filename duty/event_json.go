@@ -28,6 +28,9 @@ func (e *Event) AppendJSON(buffer []byte) []byte {
 func (e *Event) AppendJSONPrefix(buffer []byte) []byte {
 	buffer = appendDecimal(buffer, `{"slot":"`, uint64(e.Slot))
 	buffer = append(appendDecimal(buffer, `","epoch":"`, uint64(e.Epoch)), '"')
+	if e.Kind.IsNotice() {
+		return e.appendNoticeFields(buffer)
+	}
 	if !e.ID.IsZero() {
 		buffer, _ = e.ID.AppendText(append(buffer, `,"id":"`...))
 		buffer = append(buffer, '"')
@@ -67,7 +70,7 @@ func (e *Event) appendDutyFields(buffer []byte) []byte {
 // AppendJSONSuffix appends the rest of AppendJSON's output. In a duty event it depends only on Validators and
 // Definitions, so a server can encode it once for all subscribers.
 func (e *Event) AppendJSONSuffix(buffer []byte) []byte {
-	if e.Kind == SlotEvent {
+	if e.Kind == SlotEvent || len(e.Validators) == 0 && e.Kind.IsNotice() {
 		return append(buffer, '}')
 	}
 	buffer = slices.Grow(buffer, len(e.Validators)*validatorJSONBytes+len(e.Definitions)*definitionJSONBytes)
@@ -120,7 +123,8 @@ func appendDependentRoot(buffer []byte, root *Root) []byte {
 	return append(appendHex(append(buffer, `,"dependent_root":"`...), root[:]), '"')
 }
 
-// UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys. An object with a type is a duty event.
+// UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys. An object with a type is a duty event,
+// unless it names a notice.
 func (e *Event) UnmarshalJSON(data []byte) error {
 	decoder := jx.DecodeBytes(data)
 	if decoder.Next() == jx.Null {
@@ -144,7 +148,13 @@ func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 	case "epoch":
 		err = decodeText(decoder, &e.Epoch)
 	case "type":
-		e.Kind, err = DutyEvent, decodeText(decoder, &e.Type)
+		if err = decodeText(decoder, &e.Type); e.Kind == SlotEvent {
+			e.Kind = DutyEvent
+		}
+	case "notice":
+		*(*string)(&e.Kind), err = decoder.Str()
+	case "block_root":
+		err = decodeText(decoder, &e.BlockRoot)
 	case "status":
 		*(*string)(&e.Status), err = decoder.Str()
 	case "reason":

@@ -58,7 +58,7 @@ func expectRoundTrip[T any](t *testing.T, expected T) {
 func TestEventJSONCoversEveryField(t *testing.T) {
 	event := newCompleteEvent(2)
 	for field, value := range reflect.ValueOf(event).Fields() {
-		if value.IsZero() {
+		if value.IsZero() && field.Name != "BlockRoot" { // Only a head notice has it.
 			t.Errorf("newCompleteEvent does not set %s", field.Name)
 		}
 	}
@@ -77,6 +77,12 @@ func TestEventJSONOmitsUnsetFields(t *testing.T) {
 		},
 		`{"slot":"0","epoch":"0","type":"proposer","status":"missed","reason":"unresolved","late":false,"verified":false,"validators":[]}`: {
 			Kind: duty.DutyEvent, Status: duty.Missed, Reason: duty.ReasonUnresolved,
+		},
+		`{"slot":"7","epoch":"0","notice":"head","block_root":"` + duty.Root{1}.String() + `"}`: {
+			Kind: duty.HeadNotice, Slot: 7, BlockRoot: duty.Root{1},
+		},
+		`{"slot":"7","epoch":"0","notice":"upcoming","type":"attester","status":"assigned","validators":["3"]}`: {
+			Kind: duty.UpcomingNotice, Slot: 7, Type: duty.Attester, Status: duty.Assigned, Validators: []duty.ValidatorIndex{3},
 		},
 	} {
 		if actual := string(event.AppendJSON(nil)); actual != expected {

@@ -14,6 +14,8 @@ type NodeStatus struct {
 	Slot            Slot       `json:"slot"`
 	Epoch           Epoch      `json:"epoch"`
 	Chain           *ChainSpec `json:"chain,omitempty"`
+	// Head is the newest head of the upstreams that won the vote. It is zero while there is none.
+	Head Block `json:"head,omitzero"`
 	// DisabledTypes lists the duty types that have no window, given their offset and max-drift.
 	DisabledTypes []Type `json:"disabled_types,omitempty"`
 	// FaultInjection is true while a fault file is in use.
@@ -25,6 +27,13 @@ type NodeStatus struct {
 	Epochs      []EpochStatus      `json:"epochs"`
 	Subscribers []SubscriberStatus `json:"subscribers"`
 	Store       StoreStatus        `json:"store"`
+}
+
+// Block identifies a block.
+type Block struct {
+	Slot Slot `json:"slot"`
+	// Root is zero if the upstream reports only its head's slot.
+	Root Root `json:"root,omitzero"`
 }
 
 // Warning is a condition that needs an operator's attention.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"sync"
+	"time"
 
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
@@ -38,16 +39,20 @@ func (d *driver) reportObservations() {
 		d.config.Logger.Warn("fault injection is enabled; never use it in production", "fault_file", d.config.FaultFile)
 	}
 	var reported *dutyset.Registry
+	var upcomingTimer <-chan time.Time
 	for d.ctx.Err() == nil {
 		select {
+		case <-upcomingTimer:
 		case <-d.observations.wakeup:
 		case <-d.ctx.Done():
 		}
+		status := d.getMachineStatus()
+		upcomingTimer = d.updateNotices(&status)
 		for _, event := range d.observations.takeEvents() {
 			d.telemetry.ObserveEvent(event)
 		}
 		d.telemetry.NameLostProposals(d.QueryDuties)
-		d.telemetry.ObserveStatus(d.getMachineStatus())
+		d.telemetry.ObserveStatus(status)
 		registry := d.actor.GetSnapshot().Registry
 		if !registry.IsLookupPending() {
 			d.telemetry.ObserveUnknownValidators(registry.GetValidatorCount() - len(registry.GetIndices()))

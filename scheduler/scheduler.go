@@ -1,7 +1,7 @@
 // Package scheduler fires the duties of Ethereum validators inside their slots, durably and at most once.
 //
 // Call [InitStore] before the first start only. Then create a [Scheduler] with [New], [Scheduler.Subscribe] to its
-// events and call [Scheduler.Run]. Act on a duty event only if its status is [duty.Fired], and only before its
+// events and call [Scheduler.Run]. Act on a duty event only if its status is [duty.Fired], and start only before its
 // deadline. Queries and subscribers never wait for the scheduler and never delay it.
 package scheduler
 

@@ -41,5 +41,8 @@ func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	if err == nil && options.Cluster != "" && !s.actor.GetSnapshot().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
 		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
 	}
+	if len(options.Notices) > 0 {
+		s.observations.wakeup.wakeWorker()
+	}
 	return (*Subscription)(cursor), err
 }

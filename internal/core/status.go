@@ -26,6 +26,7 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 		status.Warnings = append(status.Warnings, duty.Warning{Kind: duty.WarningClockSuspect, Message: status.Clock.Suspect})
 	}
 	if len(m.votes) > 0 {
+		status.Head = m.getNewestHead(m.getSupporters())
 		status.Epochs, status.Warnings = m.listEpochStatuses(), m.appendUpstreamWarnings(status.Warnings)
 		for dutyType := range duty.TypeCount {
 			exists := dutytable.GetDependency(m.spec, dutytable.GetEndpoint(dutyType), m.getEpoch()).Exists
@@ -135,7 +136,7 @@ func (m *Machine) describeSplit() string {
 // getHeadAge returns the age in slots of the supporters' newest head, or zero if there is no supporter.
 func (m *Machine) getHeadAge() duty.Slot {
 	if supporters := m.getSupporters(); supporters != 0 {
-		return m.getSlot() - min(m.getNewestHeadSlot(supporters), m.getSlot())
+		return m.getSlot() - min(m.getNewestHead(supporters).Slot, m.getSlot())
 	}
 	return 0
 }

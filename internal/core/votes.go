@@ -47,7 +47,7 @@ func (m *Machine) tallyVotes() {
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
 	report := m.views.GetReport(upstream, m.getAttesterBoundary())
-	isLagging := report.Standing == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHeadSlot(quorum.AllUpstreams)
+	isLagging := report.Standing == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
 	return report.Standing != chainview.Absent && report.Optimism != chainview.Optimistic && !isLagging
 }
 
@@ -59,10 +59,11 @@ func (m *Machine) getSupporters() quorum.UpstreamSet {
 	return m.votes[0].choice.Supporters
 }
 
-func (m *Machine) getNewestHeadSlot(upstreams quorum.UpstreamSet) (newest duty.Slot) {
+// getNewestHead prefers the earliest upstream among heads of one slot.
+func (m *Machine) getNewestHead(upstreams quorum.UpstreamSet) (newest duty.Block) {
 	for upstream := range m.upstreams {
-		if slot, _ := m.views.GetHeadSlot(upstream); upstreams.Contains(upstream) {
-			newest = max(newest, slot)
+		if head := m.views.GetHead(upstream); upstreams.Contains(upstream) && head.Slot > newest.Slot {
+			newest = duty.Block{Slot: head.Slot, Root: head.Block}
 		}
 	}
 	return newest
@@ -94,7 +95,7 @@ func (m chainState) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty
 
 func (m chainState) GetHeadSlot() duty.Slot {
 	if supporters := m.getSupporters(); supporters != 0 {
-		return m.getNewestHeadSlot(supporters)
+		return m.getNewestHead(supporters).Slot
 	}
-	return m.getNewestHeadSlot(quorum.AllUpstreams)
+	return m.getNewestHead(quorum.AllUpstreams).Slot
 }

@@ -29,6 +29,8 @@ type Cursor struct {
 	spec                *duty.ChainSpec
 	wait                waitState
 	replay              replayState
+	// noticeSequence is that of the last notice that was delivered or filtered out.
+	noticeSequence uint64
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
 	reportedSlot atomic.Uint64
@@ -113,6 +115,7 @@ func (c *Cursor) IsFinished(ctx context.Context) bool {
 		return true
 	}
 	defer func() { c.position = start }()
+	c.position.isBatchOpen = false // Otherwise a client that reconnects after the range's end would never get past it.
 	return errors.Is(c.readAvailable(ctx, current, func(*Delivery) bool { return false }), io.EOF)
 }
 
@@ -155,6 +158,9 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 		current := c.log.snapshot.Load()
 		switch err := c.readAvailable(ctx, current, consume); {
 		case errors.Is(err, errNoEvent):
+			if c.deliverNotice(consume) {
+				return nil
+			}
 			c.waitForChange(ctx, current, nil)
 		case errors.Is(err, errClockUnconfirmed):
 			c.waitForChange(ctx, current, time.After(clockRetryInterval))
@@ -195,7 +201,7 @@ func (c *Cursor) followChain(current *snapshot) {
 func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {
 	c.log.notifier.parkCursor(c)
 	defer c.log.notifier.resumeCursor(c)
-	if c.log.snapshot.Load() != previous || c.checkOpen() != nil {
+	if c.log.snapshot.Load() != previous || c.checkOpen() != nil || retry == nil && c.hasUnseenNotice() {
 		return
 	}
 	select {

@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -11,11 +12,18 @@ import (
 type filter struct {
 	typeMask        uint // zero selects every type
 	cluster         record.ClusterKey
+	clusterID       string
 	omitDefinitions bool
+	notices         []duty.EventKind
 }
 
 func newFilter(options *duty.SubscribeOptions) (filter, error) {
-	result := filter{cluster: record.NewClusterKey(options.Cluster), omitDefinitions: options.OmitDefinitions}
+	result := filter{cluster: record.NewClusterKey(options.Cluster), clusterID: options.Cluster, omitDefinitions: options.OmitDefinitions, notices: slices.Clone(options.Notices)}
+	for _, kind := range options.Notices {
+		if err := kind.CheckNotice(); err != nil {
+			return filter{}, err
+		}
+	}
 	for _, dutyType := range options.Types {
 		if dutyType >= duty.TypeCount {
 			return filter{}, fmt.Errorf("unknown duty type %d in Types", dutyType)
@@ -25,9 +33,13 @@ func newFilter(options *duty.SubscribeOptions) (filter, error) {
 	return result, nil
 }
 
+func (f *filter) matchesType(dutyType duty.Type) bool {
+	return f.typeMask == 0 || f.typeMask&(1<<dutyType) != 0
+}
+
 // matchesRecord keeps an event whose validators are unknown, because it can concern any cluster.
 func (f *filter) matchesRecord(stored *record.Record) bool {
-	if f.typeMask != 0 && f.typeMask&(1<<stored.Header.Type) == 0 {
+	if !f.matchesType(stored.Header.Type) {
 		return false
 	}
 	return f.cluster == allClusters || stored.Rows.Len() == 0 || stored.Rows.GetClusterIndex().HasCluster(f.cluster)

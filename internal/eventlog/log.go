@@ -5,7 +5,7 @@ package eventlog
 
 import (
 	"container/list"
-	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -16,8 +16,8 @@ import (
 
 // Errors that end a subscription.
 var (
-	ErrStopped = errors.New("scheduler stopped")
-	ErrClosed  = errors.New("subscription closed")
+	ErrStopped = fmt.Errorf("%w: scheduler stopped", duty.ErrUnavailable)
+	ErrClosed  = duty.ErrSubscriptionClosed
 )
 
 // Log is the event log. One goroutine calls Start and Publish. The other methods are safe for concurrent use.
@@ -28,6 +28,7 @@ type Log struct {
 
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
+	notices  atomic.Pointer[noticeList]
 
 	notifier notifier
 	replays  replayQueue
@@ -57,6 +58,7 @@ func New(readClock func() clock.Reading) *Log {
 		closed:    make(chan struct{}),
 	}
 	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
+	l.notices.Store(&noticeList{})
 	return l
 }
 

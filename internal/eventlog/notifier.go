@@ -23,6 +23,8 @@ type notifier struct {
 	snapshot   *atomic.Pointer[snapshot]
 	signal     chan struct{}
 	dispatcher sync.WaitGroup
+	// noticeCursorCount counts the cursors that have selected a notice.
+	noticeCursorCount atomic.Int64
 
 	mutex                    sync.Mutex
 	isDispatching, isStopped bool
@@ -36,6 +38,8 @@ type notifier struct {
 	priorityQueue []*Cursor
 	// cursors[:broadcastCount] have not been woken for the last event that concerns every cursor.
 	broadcastCount int
+	// cursors[:noticeCount] have not been considered for the last new notice.
+	noticeCount int
 	// runnableCount counts the cursors that were woken and have not resumed.
 	runnableCount int
 	// drained is closed when runnableCount reaches 0. It is nil while nobody waits for that.
@@ -58,7 +62,9 @@ func (n *notifier) addCursor(cursor *Cursor) {
 		n.byCluster[key] = list.New()
 	}
 	cursor.wait.index, cursor.wait.element = len(n.cursors), n.byCluster[key].PushBack(cursor)
-	n.cursors = append(n.cursors, cursor)
+	if n.cursors = append(n.cursors, cursor); len(cursor.filter.notices) > 0 {
+		n.noticeCursorCount.Add(1)
+	}
 }
 
 // removeCursor takes constant time. It also wakes the cursor if it is parked.
@@ -70,10 +76,13 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	n.cursors[index] = n.cursors[lastIndex]
 	n.cursors[index].wait.index = index
 	n.cursors = slices.Delete(n.cursors, lastIndex, lastIndex+1)
-	n.broadcastCount = min(n.broadcastCount, len(n.cursors))
+	n.broadcastCount, n.noticeCount = min(n.broadcastCount, len(n.cursors)), min(n.noticeCount, len(n.cursors))
 	key := cursor.filter.cluster
 	if n.byCluster[key].Remove(cursor.wait.element); n.byCluster[key].Len() == 0 {
 		delete(n.byCluster, key)
+	}
+	if len(cursor.filter.notices) > 0 {
+		n.noticeCursorCount.Add(-1)
 	}
 	n.wakeCursor(cursor)
 	if len(n.cursors) == 0 {
@@ -85,6 +94,14 @@ func (n *notifier) listCursors() []*Cursor {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return slices.Clone(n.cursors)
+}
+
+// wakeNoticeCursors wakes the cursors that have selected a notice, after those with a new duty.
+func (n *notifier) wakeNoticeCursors() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.noticeCount = len(n.cursors)
+	n.wakeBatch()
 }
 
 // signalDispatcher never blocks, and does not take the mutex.
@@ -183,6 +200,11 @@ func (n *notifier) wakeBatch() {
 	for n.runnableCount < wakeBatchSize && n.broadcastCount > 0 {
 		n.broadcastCount--
 		n.wakeCursor(n.cursors[n.broadcastCount])
+	}
+	for n.runnableCount < wakeBatchSize && n.noticeCount > 0 {
+		if n.noticeCount--; len(n.cursors[n.noticeCount].filter.notices) > 0 {
+			n.wakeCursor(n.cursors[n.noticeCount])
+		}
 	}
 }
 

@@ -17,12 +17,14 @@ type position struct {
 	retryEnd duty.Slot
 	// isLossReported is true once the subscriber has been told that the slot is incomplete.
 	isLossReported bool
+	// isBatchOpen is true if a fired event may have been delivered since the last batch_end notice.
+	isBatchOpen bool
 }
 
 func getRequestedPosition(options *duty.SubscribeOptions) position {
 	switch {
 	case !options.Cursor.IsZero():
-		return position{slot: options.Cursor.Slot, lastID: options.Cursor}
+		return position{slot: options.Cursor.Slot, lastID: options.Cursor, isBatchOpen: options.Cursor.Sequence > 0}
 	case options.FromSlot != nil:
 		return position{slot: *options.FromSlot}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -73,7 +74,12 @@ func (b *batch) readEvent() error {
 	if err := cmp.Or(b.checkOpen(), findErr); err != nil {
 		return err
 	}
-	b.position.lastID, b.delivery.IsReplayed = b.delivery.Event.ID, b.position.slot < b.current.getOldestSlot()
+	if event := &b.delivery.Event; event.Kind == duty.BatchEndNotice {
+		b.position.isBatchOpen = false
+	} else {
+		b.position.lastID, b.position.isBatchOpen = event.ID, b.position.isBatchOpen || event.Status == duty.Fired
+	}
+	b.delivery.IsReplayed = b.position.slot < b.current.getOldestSlot()
 	b.reportedSlot.Store(uint64(b.position.slot))
 	return nil
 }
@@ -98,6 +104,10 @@ func (b *batch) findEvent() error {
 		}
 		if next := b.findRecord(); next != nil {
 			return b.generateDutyEvent(next)
+		}
+		if b.position.isBatchOpen && slices.Contains(b.filter.notices, duty.BatchEndNotice) {
+			b.generateBatchEnd()
+			return nil
 		}
 		if b.position.slot == b.current.headSlot {
 			return errNoEvent

@@ -56,8 +56,11 @@ func (p *chunkPool) releaseChunk(c *chunk) {
 // appendEvent appends one server-sent event, and reports whether the chunk can take another.
 func (c *chunk) appendEvent(delivery *eventlog.Delivery) bool {
 	event := &delivery.Event
-	c.buffer, _ = event.ID.AppendText(append(c.buffer, "id: "...))
-	c.buffer = append(append(c.buffer, "\nevent: "...), event.Kind...)
+	if !event.ID.IsZero() {
+		c.buffer, _ = event.ID.AppendText(append(c.buffer, "id: "...))
+		c.buffer = append(c.buffer, '\n')
+	}
+	c.buffer = append(append(c.buffer, "event: "...), event.Kind...)
 	c.buffer = event.AppendJSONPrefix(append(c.buffer, "\ndata: "...))
 	if c.shared = delivery.GetSharedJSONSuffix(); c.shared != nil {
 		return false

@@ -64,7 +64,7 @@ func parseStreamOptions(request *http.Request) (options streamOptions, err error
 	options.OmitDefinitions, errs[4] = parseOmitDefinitions(query)
 	options.Name, errs[5] = parseName(query)
 	options.Cursor, errs[6] = parseCursor(request.Header, query)
-	options.hasHeartbeatEvents, errs[7] = parseNotices(query)
+	options.Notices, options.hasHeartbeatEvents, errs[7] = parseNotices(query)
 	options.Name = cmp.Or(options.Name, request.RemoteAddr)
 	return options, cmp.Or(errs[:]...)
 }
@@ -144,9 +144,18 @@ func parseCursor(header http.Header, query url.Values) (cursor duty.EventID, err
 	return cursor, nil
 }
 
-func parseNotices(query url.Values) (hasHeartbeatEvents bool, err error) {
-	if value := query.Get("notices"); query.Has("notices") && value != "heartbeat" {
-		return false, fmt.Errorf("parameter notices is %.40q, expected heartbeat", value)
+func parseNotices(query url.Values) (kinds []duty.EventKind, hasHeartbeatEvents bool, err error) {
+	if !query.Has("notices") {
+		return nil, false, nil
 	}
-	return query.Has("notices"), nil
+	for name := range strings.SplitSeq(query.Get("notices"), ",") {
+		if name == "heartbeat" {
+			hasHeartbeatEvents = true
+		} else if err := duty.EventKind(name).CheckNotice(); err != nil {
+			return nil, false, fmt.Errorf("parameter notices: %w or heartbeat", err)
+		} else {
+			kinds = append(kinds, duty.EventKind(name))
+		}
+	}
+	return kinds, hasHeartbeatEvents, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tmaxmax/go-sse"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -109,6 +110,29 @@ func TestOpenAPIDescribesEvents(t *testing.T) {
 	}
 }
 
+func TestOpenAPIDescribesNotices(t *testing.T) {
+	f := newFixture(t).startServer()
+	document := f.loadDocument()
+	f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(100, 2, 1))
+	f.node.Log.SetNotices(&f.node.Spec, []eventlog.Notice{
+		{Kind: duty.EpochNotice, Slot: 96, Status: duty.Unresolved, Reason: duty.ReasonReorg},
+		{Kind: duty.HeadNotice, Slot: 100, Root: duty.Root{2}},
+		{Kind: duty.UpcomingNotice, Slot: 101, Type: duty.Attester},
+	}, f.node.QueryClusterDuties)
+	var received []string
+	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").body, nil) {
+		require.NoError(t, err)
+		f.expectStreamEvent(document, event)
+		if received = append(received, event.Type+" "+event.LastEventID); event.Type == "upcoming" {
+			break
+		}
+	}
+	// An EventSource keeps the last ID, so a notice does not move its cursor.
+	if expected := []string{"slot 100-1-0", "duty 100-1-1", "batch_end 100-1-1", "epoch 100-1-1", "head 100-1-1", "upcoming 100-1-1"}; !slices.Equal(received, expected) {
+		t.Errorf("received %q, expected %q", received, expected)
+	}
+}
+
 func (f *fixture) expectStreamEvent(document *openapi3.T, event sse.Event) {
 	f.t.Helper()
 	schema := document.Paths.Find("/v1/events").Get.Responses.Status(http.StatusOK).Value.Content.Get("text/event-stream").Schema
@@ -143,6 +167,7 @@ func TestOpenAPIDescribesEveryField(t *testing.T) {
 	compareFields(t, reflect.TypeFor[duty.NodeStatus](), schemas["NodeStatus"].Value)
 	compareFields(t, reflect.TypeFor[duty.Result](), schemas["Result"].Value)
 	delete(schemas["DutyEvent"].Value.Properties, "id") // Event.ID has no struct tag.
+	schemas["DutyEvent"].Value.Properties["block_root"] = schemas["Notice"].Value.Properties["block_root"]
 	compareFields(t, reflect.TypeFor[duty.Event](), schemas["DutyEvent"].Value)
 }
 

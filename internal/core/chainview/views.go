@@ -160,6 +160,9 @@ func (s *Views) GetHeadSlot(upstream int) (slot duty.Slot, ok bool) {
 	return s.views[upstream].head.Slot, s.views[upstream].headDatedAt != 0
 }
 
+// GetHead returns an upstream's head, which is zero until one is known.
+func (s *Views) GetHead(upstream int) Head { return s.views[upstream].head }
+
 // NextDeadline returns the next instant at which a report or a needed probe changes without an input.
 func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never

@@ -1,0 +1,56 @@
+package duty
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The kinds of notices, which a subscription selects in SubscribeOptions.Notices. A notice is an Event without an ID.
+// It is not stored or replayed, never has status Fired, and is no permission to sign.
+//
+// The first three describe the present state. A subscriber receives it at first and after each change, but only while
+// no slot or duty event waits, so a slow one skips intermediate states.
+const (
+	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with Reason.
+	EpochNotice EventKind = "epoch"
+	// UpcomingNotice lists the duties of Type in Slot, with status Assigned, from a second before that slot starts, or
+	// a quarter of a slot if that is less. They can still change, or be missed.
+	UpcomingNotice EventKind = "upcoming"
+	// HeadNotice names the newest block of the upstreams that won the vote, in Slot and BlockRoot.
+	HeadNotice EventKind = "head"
+	// BatchEndNotice follows the fired events of Slot that were due at one instant. Duties that resolve late form
+	// another batch, and a subscriber that is behind receives one notice for several batches.
+	BatchEndNotice EventKind = "batch_end"
+)
+
+// Resolved is the status of an EpochNotice whose duties can be queried.
+const Resolved Status = "resolved"
+
+var noticeKinds = []EventKind{EpochNotice, UpcomingNotice, HeadNotice, BatchEndNotice}
+
+// IsNotice reports whether the kind is that of a notice.
+func (k EventKind) IsNotice() bool { return slices.Contains(noticeKinds, k) }
+
+// CheckNotice returns an error unless IsNotice is true.
+func (k EventKind) CheckNotice() error {
+	if !k.IsNotice() {
+		return fmt.Errorf("unknown notice %.40q, expected one of %s", k, noticeKinds)
+	}
+	return nil
+}
+
+// appendNoticeFields appends the fields that the notice's kind defines, after Slot and Epoch.
+func (e *Event) appendNoticeFields(buffer []byte) []byte {
+	buffer = appendString(buffer, `,"notice":`, string(e.Kind))
+	if e.Status != "" {
+		buffer = appendStatus(append(appendString(buffer, `,"type":`, e.Type.String()), ','), e.Status, e.Reason)
+	}
+	buffer = appendTime(buffer, `,"slot_start":"`, e.SlotStart)
+	if !e.DependentRoot.IsZero() {
+		buffer = appendDependentRoot(buffer, &e.DependentRoot)
+	}
+	if !e.BlockRoot.IsZero() {
+		buffer = append(appendHex(append(buffer, `,"block_root":"`...), e.BlockRoot[:]), '"')
+	}
+	return buffer
+}

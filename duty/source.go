@@ -1,0 +1,39 @@
+package duty
+
+import (
+	"context"
+	"errors"
+)
+
+// Errors of a Source and of its subscriptions. Test for them with errors.Is. The only others are the error of the
+// call's context, and from Subscription.Next, ErrStoreRead and io.EOF.
+var (
+	// ErrUnavailable means that the scheduler has stopped, or that no daemon answered.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrRejected means that an argument or the token is invalid, so a retry cannot succeed.
+	ErrRejected = errors.New("request rejected")
+	// ErrSubscriptionClosed is returned by Next after Close.
+	ErrSubscriptionClosed = errors.New("subscription closed")
+)
+
+// Source is what a signer needs of a scheduler. Both *scheduler.Scheduler and *client.Client implement it, so that a
+// host can embed the scheduler or run the daemon with the same code. Its methods are safe for concurrent use.
+type Source interface {
+	// OpenSubscription returns a subscription that lasts until it is closed. ctx bounds only this call.
+	OpenSubscription(ctx context.Context, options SubscribeOptions) (Subscription, error)
+	// ReadDuty returns one validator's duty. It ignores validator.Cluster.
+	ReadDuty(ctx context.Context, dutyType Type, slot Slot, validator Validator) (Result, error)
+	// ReadDuties returns the duties of one cluster, or of all validators if clusterID is empty.
+	ReadDuties(ctx context.Context, dutyType Type, slot Slot, clusterID string) (SetResult, error)
+	// ReadStatus describes the node and its chain.
+	ReadStatus(ctx context.Context) (NodeStatus, error)
+}
+
+// Subscription delivers every slot once, in increasing order, each followed by its duty events.
+type Subscription interface {
+	// Next waits for the next event, and returns io.EOF after ToSlot. The error of ctx and ErrStoreRead consume no
+	// event; any other is final. It must not be called concurrently with itself.
+	Next(ctx context.Context) (Event, error)
+	// Close unblocks Next. It is idempotent and safe for concurrent use.
+	Close()
+}

@@ -1,0 +1,116 @@
+package eventlog
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// Notice is one fact about the node's present state. Subscribers receive it again when any field changes.
+type Notice struct {
+	Kind   duty.EventKind
+	Slot   duty.Slot
+	Type   duty.Type
+	Status duty.Status
+	Reason duty.Reason
+	// Root is the block root in a head notice, and otherwise the dependent root.
+	Root duty.Root
+	// DutyCount is not delivered. It changes when a validator joins a resolved set.
+	DutyCount int
+}
+
+// QueryFunc returns the present duties of a slot, for one cluster or for all.
+type QueryFunc func(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult
+
+// noticeList is immutable. A cursor has no queue of notices, only the sequence number of the last one that it has seen.
+type noticeList struct {
+	spec        *duty.ChainSpec
+	queryDuties QueryFunc
+	// entries is in increasing sequence. lastSequence is the highest that any list has had.
+	entries      []noticeEntry
+	lastSequence uint64
+}
+
+type noticeEntry struct {
+	Notice
+	sequence uint64
+}
+
+// HasNoticeSubscribers reports whether any open cursor has selected a notice.
+func (l *Log) HasNoticeSubscribers() bool { return l.notifier.noticeCursorCount.Load() > 0 }
+
+// SetNotices replaces the present notices, and wakes their subscribers if one is new. queryDuties supplies the duties
+// of an upcoming notice when it is delivered, so that they are never stale. One goroutine, not the actor, calls it.
+func (l *Log) SetNotices(spec *duty.ChainSpec, notices []Notice, queryDuties QueryFunc) {
+	previous := l.notices.Load()
+	next := &noticeList{spec: spec, queryDuties: queryDuties, lastSequence: previous.lastSequence}
+	next.entries = slices.DeleteFunc(slices.Clone(previous.entries), func(entry noticeEntry) bool { return !slices.Contains(notices, entry.Notice) })
+	for _, notice := range notices {
+		if !slices.ContainsFunc(next.entries, func(entry noticeEntry) bool { return entry.Notice == notice }) {
+			next.lastSequence++
+			next.entries = append(next.entries, noticeEntry{notice, next.lastSequence})
+		}
+	}
+	if l.notices.Store(next); next.lastSequence != previous.lastSequence {
+		l.notifier.wakeNoticeCursors()
+	}
+}
+
+func (c *Cursor) hasUnseenNotice() bool {
+	return len(c.filter.notices) > 0 && c.noticeSequence < c.log.notices.Load().lastSequence
+}
+
+// deliverNotice passes the next notice that the filter keeps to consume, and reports whether there was one.
+func (c *Cursor) deliverNotice(consume func(*Delivery) bool) bool {
+	if !c.hasUnseenNotice() {
+		return false
+	}
+	list := c.log.notices.Load()
+	for _, entry := range list.entries {
+		if entry.sequence <= c.noticeSequence {
+			continue
+		}
+		if event, isKept := c.buildNotice(list, entry.Notice); isKept {
+			c.noticeSequence = entry.sequence
+			consume(&Delivery{Event: event})
+			return true
+		}
+	}
+	c.noticeSequence = list.lastSequence
+	return false
+}
+
+func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event, isKept bool) {
+	if !slices.Contains(c.filter.notices, notice.Kind) {
+		return event, false
+	}
+	event = duty.Event{Kind: notice.Kind, Slot: notice.Slot, Epoch: list.spec.EpochOf(notice.Slot), SlotStart: list.spec.SlotStart(notice.Slot)}
+	switch {
+	case notice.Kind == duty.HeadNotice:
+		event.BlockRoot = notice.Root
+		return event, true
+	case !c.filter.matchesType(notice.Type):
+		return event, false
+	case notice.Kind == duty.EpochNotice:
+		event.Type, event.Status, event.Reason, event.DependentRoot = notice.Type, notice.Status, notice.Reason, notice.Root
+		return event, true
+	}
+	if current := c.log.snapshot.Load(); current != nil && notice.Slot <= current.headSlot {
+		return event, false // The slot's event has been published, so its duties are no longer upcoming.
+	}
+	result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID)
+	event.Type, event.Status, event.DependentRoot = notice.Type, result.Status, result.DependentRoot
+	for definition := range result.Definitions.Values() {
+		if event.Validators = append(event.Validators, definition.ValidatorIndex); !c.filter.omitDefinitions {
+			event.Definitions = append(event.Definitions, definition)
+		}
+	}
+	return event, result.Status == duty.Assigned
+}
+
+// generateBatchEnd requires that the cursor has read all events of its slot. Publish appends a commit's events at
+// once, so none of the batch can follow.
+func (b *batch) generateBatchEnd() {
+	slot, spec := b.position.slot, b.current.spec
+	b.delivery = Delivery{Event: duty.Event{Kind: duty.BatchEndNotice, Slot: slot, Epoch: spec.EpochOf(slot), SlotStart: spec.SlotStart(slot)}}
+}

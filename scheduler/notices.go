@@ -1,0 +1,44 @@
+package scheduler
+
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
+)
+
+// maxUpcomingLead is how long before a slot's start its duties are announced, unless a quarter of a slot is less.
+const maxUpcomingLead = time.Second
+
+// updateNotices derives the notices from status, off the actor. The returned channel receives when the next slot's
+// duties become upcoming. It is nil without a subscriber, so that notices then cost no wake-up.
+func (d *driver) updateNotices(status *duty.NodeStatus) <-chan time.Time {
+	spec := status.Chain
+	if spec == nil || !d.log.HasNoticeSubscribers() {
+		d.log.SetNotices(nil, nil, nil) // A later subscriber must not receive the state of an earlier time.
+		return nil
+	}
+	var notices []eventlog.Notice
+	if head := status.Head; !head.Root.IsZero() {
+		notices = append(notices, eventlog.Notice{Kind: duty.HeadNotice, Slot: head.Slot, Root: head.Root})
+	}
+	for _, epoch := range status.Epochs {
+		notice := eventlog.Notice{Kind: duty.EpochNotice, Slot: spec.FirstSlot(epoch.Epoch), Type: epoch.Type, Status: duty.Unresolved, Reason: epoch.Reason}
+		if epoch.Resolved {
+			notice.Status, notice.Root, notice.DutyCount = duty.Resolved, epoch.DependentRoot, epoch.DutyCount
+		}
+		notices = append(notices, notice)
+	}
+	leadTime := status.Clock.Estimate.Add(min(maxUpcomingLead, spec.SlotDuration/4))
+	slot := spec.SlotAt(leadTime)
+	if leadTime.Before(spec.GenesisTime) {
+		d.log.SetNotices(spec, notices, nil)
+		return time.After(spec.GenesisTime.Sub(leadTime))
+	}
+	for dutyType := range duty.TypeCount {
+		result := d.QueryDuties(dutyType, slot)
+		notices = append(notices, eventlog.Notice{Kind: duty.UpcomingNotice, Slot: slot, Type: dutyType, Status: result.Status, Root: result.DependentRoot, DutyCount: result.Definitions.Len()})
+	}
+	d.log.SetNotices(spec, notices, d.QueryClusterDuties)
+	return time.After(spec.SlotStart(slot + 1).Sub(leadTime))
+}
