@@ -1,0 +1,157 @@
+// Package eth2client lets the scheduler use a host's go-eth2-client service as an upstream:
+//
+//	config.Upstreams = []scheduler.Upstream{{Name: "beacon", Client: eth2client.New(service)}}
+//
+// Pass one node per service, not a multi client: the scheduler counts each upstream as one vote.
+//
+// go-eth2-client hides some of what [upstream.Client] asks for, so a URL in Config.BeaconNodes is the better choice:
+//
+//   - Its event stream reconnects by itself, drops undecodable events and reports neither. After a reorg in such a gap,
+//     queries can be stale, and duties of the orphaned branch can fire, until the next head event or for one lease:
+//     a slot plus 3 s. The status shows the stream as open until probes find it silent.
+//   - Its head and chain_reorg events lack execution_optimistic, so an optimistic node keeps its vote while it sends them.
+//   - It caches the genesis and the spec, and exposes neither Date nor Retry-After.
+//   - It refuses attester and PTC requests while the node reports is_syncing, and has no GET validator lookup.
+package eth2client
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	eth2 "github.com/attestantio/go-eth2-client"
+	"github.com/attestantio/go-eth2-client/api"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/upstream"
+)
+
+// Provider is the part of a service that the scheduler needs. It also uses each of BeaconBlockHeadersProvider,
+// FinalityProvider, ProposerDutiesV2Provider, PTCDutiesProvider and EventsProvider that the service implements.
+type Provider interface {
+	eth2.GenesisProvider
+	eth2.SpecProvider
+	eth2.NodeSyncingProvider
+	eth2.ValidatorsProvider
+	eth2.ProposerDutiesProvider
+	eth2.AttesterDutiesProvider
+	eth2.SyncCommitteeDutiesProvider
+}
+
+type client struct{ provider Provider }
+
+// New returns an upstream that sends its requests through provider.
+func New(provider Provider) upstream.Client { return client{provider} }
+
+func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
+	response, err := c.provider.Genesis(ctx, &api.GenesisOpts{})
+	if err != nil {
+		return upstream.Genesis{}, convertError(err)
+	}
+	return upstream.Genesis{Time: response.Data.GenesisTime, ValidatorsRoot: duty.Root(response.Data.GenesisValidatorsRoot)}, nil
+}
+
+// GetSpec undoes go-eth2-client's parsing of the integers and durations. The scheduler needs no other value.
+func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
+	response, err := c.provider.Spec(ctx, &api.SpecOpts{})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	values := map[string]string{}
+	for key, value := range response.Data {
+		switch value := value.(type) {
+		case time.Duration:
+			values[key] = strconv.FormatFloat(value.Seconds(), 'f', -1, 64)
+		case uint64, string:
+			values[key] = fmt.Sprint(value)
+		}
+	}
+	return values, nil
+}
+
+func (c client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
+	provider, isSupported := c.provider.(eth2.BeaconBlockHeadersProvider)
+	if !isSupported {
+		return upstream.Header{}, upstream.ErrUnsupported
+	}
+	response, err := provider.BeaconBlockHeader(ctx, &api.BeaconBlockHeaderOpts{Block: "head"})
+	if err != nil {
+		return upstream.Header{}, convertError(err)
+	}
+	header := response.Data.Header
+	if header == nil || header.Message == nil {
+		return upstream.Header{}, newMissingError("header")
+	}
+	return upstream.Header{
+		Root: duty.Root(response.Data.Root), Slot: duty.Slot(header.Message.Slot), ParentRoot: duty.Root(header.Message.ParentRoot),
+		IsOptimistic: isOptimistic(response.Metadata),
+	}, nil
+}
+
+func (c client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
+	response, err := c.provider.NodeSyncing(ctx, &api.NodeSyncingOpts{})
+	if err != nil {
+		return upstream.SyncStatus{}, convertError(err)
+	}
+	state := response.Data
+	return upstream.SyncStatus{HeadSlot: duty.Slot(state.HeadSlot), SyncDistance: uint64(state.SyncDistance), IsSyncing: state.IsSyncing, IsOptimistic: state.IsOptimistic}, nil
+}
+
+func (c client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCheckpoints, error) {
+	provider, isSupported := c.provider.(eth2.FinalityProvider)
+	if !isSupported {
+		return upstream.FinalityCheckpoints{}, upstream.ErrUnsupported
+	}
+	response, err := provider.Finality(ctx, &api.FinalityOpts{State: "head"})
+	if err != nil {
+		return upstream.FinalityCheckpoints{}, convertError(err)
+	}
+	finality := response.Data
+	if finality.PreviousJustified == nil || finality.Justified == nil || finality.Finalized == nil {
+		return upstream.FinalityCheckpoints{}, newMissingError("a checkpoint")
+	}
+	return upstream.FinalityCheckpoints{
+		PreviousJustified: convertCheckpoint(finality.PreviousJustified), CurrentJustified: convertCheckpoint(finality.Justified),
+		Finalized: convertCheckpoint(finality.Finalized), IsOptimistic: isOptimistic(response.Metadata),
+	}, nil
+}
+
+func convertCheckpoint(checkpoint *phase0.Checkpoint) upstream.Checkpoint {
+	return upstream.Checkpoint{Epoch: duty.Epoch(checkpoint.Epoch), Root: duty.Root(checkpoint.Root)}
+}
+
+func isOptimistic(metadata map[string]any) bool { return metadata["execution_optimistic"] == true }
+
+func (c client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+	options := &api.ValidatorsOpts{State: "head"}
+	for _, id := range ids {
+		if id.PublicKey.IsZero() {
+			options.Indices = append(options.Indices, phase0.ValidatorIndex(id.Index))
+		} else {
+			options.PubKeys = append(options.PubKeys, phase0.BLSPubKey(id.PublicKey))
+		}
+	}
+	response, err := c.provider.Validators(ctx, options)
+	if err != nil {
+		return convertError(err)
+	}
+	for index, row := range response.Data {
+		if row == nil || row.Validator == nil {
+			return newMissingError("a validator")
+		}
+		validator := upstream.Validator{
+			Index: duty.ValidatorIndex(index), PublicKey: duty.PublicKey(row.Validator.PublicKey),
+			ActivationEpoch: duty.Epoch(row.Validator.ActivationEpoch), ExitEpoch: duty.Epoch(row.Validator.ExitEpoch),
+		}
+		if err := addRow(&validator); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (client) GetValidators(context.Context, []upstream.ValidatorID, func(*upstream.Validator) error) error {
+	return upstream.ErrUnsupported
+}

@@ -1,0 +1,62 @@
+package eth2client
+
+import (
+	"context"
+	"sync"
+
+	eth2 "github.com/attestantio/go-eth2-client"
+	"github.com/attestantio/go-eth2-client/api"
+	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/upstream"
+)
+
+// FollowEvents calls onOpen at the first event, the only sign that the node has accepted the subscription.
+func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+	provider, isSupported := c.provider.(eth2.EventsProvider)
+	if !isSupported {
+		return upstream.ErrUnsupported
+	}
+	// The service calls its handler on its own goroutine, also after ctx is done.
+	events := make(chan *apiv1.Event)
+	options := &api.EventsOpts{Handler: func(event *apiv1.Event) {
+		select {
+		case events <- event:
+		case <-ctx.Done():
+		}
+	}}
+	for _, topic := range topics {
+		options.Topics = append(options.Topics, string(topic))
+	}
+	if err := provider.Events(ctx, options); err != nil {
+		return convertError(err)
+	}
+	reportOpen := sync.OnceFunc(onOpen)
+	for {
+		select {
+		case event := <-events:
+			reportOpen()
+			onEvent(convertEvent(event))
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// convertEvent returns an event without a block for other data. The scheduler then closes the stream.
+func convertEvent(event *apiv1.Event) upstream.Event {
+	converted := upstream.Event{Topic: upstream.Topic(event.Topic)}
+	switch data := event.Data.(type) {
+	case *apiv1.HeadEvent:
+		converted.Slot, converted.Block = duty.Slot(data.Slot), duty.Root(data.Block)
+		converted.PreviousRoot, converted.CurrentRoot = duty.Root(data.PreviousDutyDependentRoot), duty.Root(data.CurrentDutyDependentRoot)
+	case *apiv1.HeadEventV2:
+		converted.Slot, converted.Block, converted.IsOptimistic = duty.Slot(data.Slot), duty.Root(data.Block), data.ExecutionOptimistic
+		converted.PreviousRoot, converted.CurrentRoot = duty.Root(data.CurrentEpochDependentRoot), duty.Root(data.NextEpochDependentRoot)
+	case *apiv1.ChainReorgEvent:
+		converted.Slot, converted.Block = duty.Slot(data.Slot), duty.Root(data.NewHeadBlock)
+		converted.OldHead, converted.Depth = duty.Root(data.OldHeadBlock), data.Depth
+	}
+	return converted
+}
