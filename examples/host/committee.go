@@ -1,0 +1,62 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// NewZeroOffsets returns the Config.DutyOffsets of a host that, like SSV, takes each duty at its slot's start and does
+// its own waiting.
+func NewZeroOffsets() map[duty.Type]time.Duration {
+	offsets := map[duty.Type]time.Duration{}
+	for dutyType := range duty.TypeCount {
+		offsets[dutyType] = 0
+	}
+	return offsets
+}
+
+// AttestOnBlock passes a cluster's fired attester and sync message events to attest together, as soon as their slot's
+// block arrives, or at a third of the slot. The scheduler must have offsets of 0.
+func AttestOnBlock(ctx context.Context, source duty.Source, clusterID string, attest func(batch []duty.Event)) error {
+	options := duty.SubscribeOptions{
+		Cluster: clusterID, Types: []duty.Type{duty.Attester, duty.SyncMessage},
+		Notices: []duty.EventKind{duty.BatchEndNotice, duty.HeadNotice},
+	}
+	var waiters sync.WaitGroup
+	defer waiters.Wait()
+	var batch []duty.Event
+	var slot, headSlot duty.Slot
+	// blockCtx is cancelled when the block of slot arrives.
+	blockCtx, signalBlock := context.WithCancel(context.Background())
+	return consumeEvents(ctx, source, options, func(event duty.Event) error {
+		switch {
+		case event.Kind == duty.SlotEvent:
+			slot = event.Slot
+			blockCtx, signalBlock = context.WithCancel(context.Background())
+		case event.Kind == duty.HeadNotice:
+			headSlot = event.Slot
+		case event.Status == duty.Fired:
+			batch = append(batch, event)
+		case event.Kind == duty.BatchEndNotice && len(batch) > 0:
+			events, blockArrived := batch, blockCtx.Done()
+			batch = nil
+			waiters.Go(func() {
+				start, end := events[0].SlotStart, events[0].SlotEnd
+				select {
+				case <-blockArrived:
+				case <-time.After(time.Until(start.Add(end.Sub(start) / 3))):
+				case <-ctx.Done():
+					return
+				}
+				attest(events)
+			})
+		}
+		if headSlot >= slot { // The block can also precede the slot's event, which waits for max-drift.
+			signalBlock()
+		}
+		return nil
+	})
+}
