@@ -1,5 +1,5 @@
 .PHONY: build dist demo lint test test-race test-scenarios test-experiments test-mutation simulate
-.PHONY: test-chrony test-eventsource test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
+.PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -23,11 +23,13 @@ lint:
 	go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	cd experiments && go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	cd test/conformance && go mod tidy -diff && go vet ./... && golangci-lint run ./...
+	cd adapters/eth2client && go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	go test -tags lint -count 1 ./test/lint
 
 test:
 	go test ./...
 	cd test/conformance && go test ./...
+	cd adapters/eth2client && go test ./...
 
 # Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race.
 test-race:
@@ -66,13 +68,23 @@ test-eventsource:
 	npm install --prefix bin/eventsource --no-save --no-audit --no-fund --ignore-scripts eventsource@4.1.0
 	NODE_PATH="$(CURDIR)/bin/eventsource/node_modules" go test -count 1 -v -run EventSource ./internal/httpapi/integration
 
+TSC := examples/signer/node_modules/.bin/tsc
+$(TSC): examples/signer/package.json
+	npm install --prefix examples/signer --no-package-lock --no-audit --no-fund --ignore-scripts
+	touch $@
+test-signer: $(TSC)
+	$(TSC) --project examples/signer
+	node --test examples/signer/signer.test.js
+
 # The first run installs Lodestar (340 MB), which needs Node.js 20 with headers, Python and g++.
 LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
 # Lodestar reads each LODESTAR_ variable as a flag, and refuses unknown ones.
 unexport LODESTAR_DIR
-test-lodestar: build
+test-lodestar: build $(TSC)
 	test/lodestar/install.sh "$(LODESTAR_DIR)"
-	go test -tags lodestar -count 1 -timeout 12m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
+	ln -sfn "$(abspath $(LODESTAR_DIR))/node_modules" test/lodestar/node_modules
+	$(TSC) --project test/lodestar
+	go test -tags lodestar -count 1 -timeout 24m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
 
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy

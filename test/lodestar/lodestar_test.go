@@ -9,14 +9,11 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -54,16 +51,8 @@ func (counts dutyCounts) addDuty(dutyType string, slot int, object dutyObject) {
 }
 
 func TestFiredDutiesEqualListedDuties(t *testing.T) {
-	ctx, stopSignals := signal.NotifyContext(t.Context(), os.Interrupt, syscall.SIGTERM)
-	defer stopSignals()
-	ctx, cancelTimeout := context.WithTimeout(ctx, startTimeout+2*slotCount*slotDuration)
-	defer cancelTimeout()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	startCtx, cancelStart := context.WithTimeout(ctx, startTimeout)
-	defer cancelStart()
-
-	node := startBeaconNode(t, cancel)
+	ctx, startCtx, cancel := newRunContexts(t, slotCount)
+	node := startBeaconNode(t, cancel, "--startValidators", fmt.Sprintf("0..%d", validatorCount-1))
 	validatorsPath, indices := writeValidatorList(t, node.waitForPublicKeys(startCtx, t))
 	dataDirectory := t.TempDir()
 	daemonURL := startDaemon(t, dataDirectory, cancel, "--beacon-nodes", node.url, "--validators", validatorsPath)

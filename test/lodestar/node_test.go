@@ -28,22 +28,23 @@ const (
 // dutyObject is a duty as generic JSON, so that the comparison shares no type or decoder with dutyd.
 type dutyObject map[string]any
 
-// beaconNode is a Lodestar process that runs all validators of its own chain, on loopback and without peers.
+// beaconNode is a Lodestar process with its own chain, on loopback and without peers.
 type beaconNode struct {
 	url         string
 	genesisTime time.Time
 }
 
-func startBeaconNode(t *testing.T, cancel context.CancelCauseFunc) beaconNode {
+func startBeaconNode(t *testing.T, cancel context.CancelCauseFunc, extraArguments ...string) beaconNode {
 	t.Helper()
 	port := findFreePort(t)
 	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: time.Now().Add(genesisDelay).Truncate(time.Second)}
 	command := exec.Command(*lodestarPath, "dev", "--dataDir", t.TempDir(),
 		"--genesisTime", strconv.FormatInt(node.genesisTime.Unix(), 10),
-		"--genesisValidators", strconv.Itoa(validatorCount), "--startValidators", fmt.Sprintf("0..%d", validatorCount-1),
+		"--genesisValidators", strconv.Itoa(validatorCount),
 		"--params.SECONDS_PER_SLOT", fmt.Sprint(slotDuration.Seconds()), "--params.ALTAIR_FORK_EPOCH", "0",
 		"--rest.address", "127.0.0.1", "--rest.port", port, "--server", node.url,
 		"--listenAddress", "127.0.0.1", "--port", findFreePort(t), "--discv5", "false", "--targetPeers", "0")
+	command.Args = append(command.Args, extraArguments...)
 	command.Dir = t.TempDir() // Lodestar writes genesis.ssz into its working directory.
 	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
 	startMonitoredProcess(t, command, cancel)
@@ -90,6 +91,41 @@ func (n beaconNode) fetchDuties(ctx context.Context, t *testing.T, epoch int, in
 		duties[endpoint] = response.Data
 	}
 	return duties
+}
+
+// listBlockSlots returns the slots of the head block and its ancestors, down to genesis.
+func (n beaconNode) listBlockSlots(ctx context.Context, t *testing.T) (slots []int) {
+	t.Helper()
+	for blockID := "head"; ; {
+		var response struct {
+			Data struct {
+				Header struct {
+					Message struct {
+						Slot       int    `json:"slot,string"`
+						ParentRoot string `json:"parent_root"`
+					}
+				}
+			}
+		}
+		require.NoError(t, fetchJSON(ctx, n.url+"/eth/v1/beacon/headers/"+blockID, nil, &response))
+		block := response.Data.Header.Message
+		if slots, blockID = append(slots, block.Slot), block.ParentRoot; block.Slot <= 1 {
+			return slots
+		}
+	}
+}
+
+func (n beaconNode) fetchFinalizedEpoch(ctx context.Context, t *testing.T) int {
+	t.Helper()
+	var response struct {
+		Data struct {
+			Finalized struct {
+				Epoch int `json:"epoch,string"`
+			}
+		}
+	}
+	require.NoError(t, fetchJSON(ctx, n.url+"/eth/v1/beacon/states/head/finality_checkpoints", nil, &response))
+	return response.Data.Finalized.Epoch
 }
 
 func fetchJSON(ctx context.Context, url string, indices []string, target any) error {

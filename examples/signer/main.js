@@ -1,0 +1,36 @@
+// One operator's signer. It follows the obligations in docs/signers.md, which also shows how to run it.
+import { readFileSync } from "node:fs";
+import { parseArgs } from "node:util";
+import { followDutyEvents } from "./events.js";
+import { Signer } from "./signer.js";
+
+const { values: flags } = parseArgs({
+  options: {
+    url: { type: "string", default: "http://127.0.0.1:3700" },
+    "auth-token-file": { type: "string" },
+    types: { type: "string", default: "proposer,attester,aggregator" },
+    "state-file": { type: "string", default: "signer-state.json" },
+    "combiner-url": { type: "string" },
+  },
+});
+
+/**
+ * Stands for consensus and partial signatures: it posts the event to a combiner, which responds once three operators
+ * have posted it. Without --combiner-url it only prints the duty.
+ * @param {import("./events.js").DutyEvent} event
+ * @param {AbortSignal} signal
+ * @returns {Promise<void>}
+ */
+async function performDuty(event, signal) {
+  if (flags["combiner-url"]) {
+    const response = await fetch(flags["combiner-url"], { method: "POST", body: JSON.stringify(event), signal });
+    const body = await response.text();
+    if (!response.ok) throw new Error(`combiner: HTTP ${response.status}: ${body}`);
+  }
+  console.log(`performed ${event.type} of slot ${event.slot} for validators ${event.definitions?.map((row) => row.validator_index)}`);
+}
+
+const signer = new Signer({ statePath: flags["state-file"], maxDriftMs: 500, performDuty });
+const url = new URL(`${flags.url.replace(/\/+$/, "")}/v1/events?${new URLSearchParams({ types: flags.types, subscriber: "signer" })}`);
+const token = flags["auth-token-file"] ? readFileSync(flags["auth-token-file"], "utf8").trim() : "";
+await followDutyEvents({ url, token, idleTimeoutMs: 10_000, signal: new AbortController().signal }, (event) => void signer.handleEvent(event));

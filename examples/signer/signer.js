@@ -1,0 +1,64 @@
+import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+
+/** @import { DutyEvent } from "./events.js" */
+
+/** Signer performs each fired duty once, also if dutyd delivers it again or this process restarts inside its slot. */
+export class Signer {
+  /** @type {Set<string>} IDs of the events whose duties are running. */
+  #runningIds = new Set();
+  /** @type {Map<string, number>} The end of each completed event's slot, in Unix milliseconds, by event ID. */
+  #completed;
+  #options;
+
+  /**
+   * @param {object} options
+   * @param {string} options.statePath The file of completed events.
+   * @param {number} options.maxDriftMs The bound on the error of this host's clock.
+   * @param {(event: DutyEvent, signal: AbortSignal) => Promise<void>} options.performDuty Must be idempotent: a crash
+   *   between its end and the write of statePath repeats it.
+   */
+  constructor(options) {
+    this.#options = options;
+    this.#completed = new Map(existsSync(options.statePath) ? JSON.parse(readFileSync(options.statePath, "utf8")) : []);
+  }
+
+  /**
+   * Resolves when the event's duty has ended. Do not wait for that before handling the next event.
+   * @param {DutyEvent} event
+   * @returns {Promise<void>}
+   */
+  async handleEvent(event) {
+    if (this.#runningIds.has(event.id) || this.#completed.has(event.id)) return;
+    const name = `${event.type} of slot ${event.slot}`;
+    const slotEnd = Date.parse(event.slot_end);
+    if (event.status !== "fired") return console.error(`${name} is ${event.status} ${event.reason ?? ""}`);
+    if (Date.now() + this.#options.maxDriftMs >= slotEnd) return console.error(`${name} arrived after its deadline`);
+
+    // The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
+    const slotDurationMs = slotEnd - Date.parse(event.slot_start);
+    this.#runningIds.add(event.id);
+    try {
+      await this.#options.performDuty(event, AbortSignal.timeout(slotEnd + slotDurationMs - Date.now()));
+      this.#saveCompletion(event.id, slotEnd, slotDurationMs);
+    } catch (error) {
+      console.error(`${name} failed: ${error}`);
+    } finally {
+      this.#runningIds.delete(event.id);
+    }
+  }
+
+  /**
+   * Also forgets the events of slots before the previous one, which are past their deadline.
+   * @param {string} id
+   * @param {number} slotEnd
+   * @param {number} slotDurationMs
+   * @returns {void}
+   */
+  #saveCompletion(id, slotEnd, slotDurationMs) {
+    const recent = [...this.#completed.set(id, slotEnd)].filter(([, end]) => end >= slotEnd - slotDurationMs);
+    this.#completed = new Map(recent);
+    const { statePath } = this.#options;
+    writeFileSync(`${statePath}.new`, JSON.stringify(recent), { flush: true });
+    renameSync(`${statePath}.new`, statePath);
+  }
+}
