@@ -14,6 +14,7 @@ type benchmarkCase struct {
 func listSteadyCases() []benchmarkCase {
 	return []benchmarkCase{
 		{"library-1m", 1_000_000, 1, measureLibraryLag},
+		{"library-4", 4, 1, measureLibraryLag},
 		{"stream-1m", 1_000_000, 1, measureStream},
 		{"stream-400k", 400_000, 1, measureStream},
 		{"stream-4", 4, 1, measureStream},

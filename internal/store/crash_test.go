@@ -130,6 +130,12 @@ func (m *crashModel) restartProcess() {
 	if m.options.TrustStore {
 		require.NoError(m.t, err)
 	}
+	// The fence after a restore can be durable although its commit never returned. It then covers what the backup lacked.
+	if count := len(start.Fences); m.needsFence && !m.options.TrustStore && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
+		m.fenceSlot = newTestSpec().SlotAt(start.Fences[count-1].DueBefore)
+		m.acknowledgedSlots = slices.DeleteFunc(m.acknowledgedSlots, func(slot duty.Slot) bool { return slot < m.fenceSlot })
+		m.hasList = false
+	}
 	m.needsFence = err != nil || m.historyLoss != ""
 	m.counts[fmt.Sprintf("starts with loss %.24q", m.historyLoss)]++
 	if m.needsFence && !m.isLossPossible {
