@@ -7,7 +7,7 @@ func listVoteMutants() []mutant {
 		ballots  = "internal/core/quorum/ballots.go"
 		quorum   = "internal/core/quorum/quorum.go"
 		seeds    = "TestSeeds"
-		cases    = "TestVoteLosesNoDutyAndGivesNoStaleAnswer"
+		cases    = "TestVoteFollowsTheCanonicalRoot"
 	)
 	newMutant := func(name, simulationTest, path, original, modified string) mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}

@@ -25,13 +25,16 @@ func loadPlan(t *testing.T, name string, overrides ...string) *plan.Scenario {
 }
 
 // checkAnswers queries each operator for the attesters of the slot in progress throughout the checked slots.
-func checkAnswers(t *testing.T, scenario *plan.Scenario, isExpected func(*simulation, duty.SetResult) bool) error {
+func (s *simulation) checkAnswers(t *testing.T, isExpected func(duty.SetResult) bool) error {
 	t.Helper()
-	s := startSimulation(t, scenario)
+	scenario := s.plan.Scenario
 	for at := scenario.GetStartTime(); at < scenario.GetEndTime(); at += samplingInterval {
 		require.NoError(t, s.runUntil(at))
 		for _, o := range s.operators {
-			if result := o.process.actor.QueryDuties(duty.Attester, s.chain.GetSlot(at), ""); !isExpected(s, result) {
+			if o.process == nil {
+				continue
+			}
+			if result := o.process.actor.QueryDuties(duty.Attester, s.chain.GetSlot(at), ""); !isExpected(result) {
 				return fmt.Errorf("operator %d answers %s/%s in slot %s", o.index, result.Status, result.Reason, s.formatTime(at))
 			}
 		}
@@ -43,7 +46,7 @@ func TestQueriesStayResolved(t *testing.T) {
 	for _, name := range []string{"brief_flags_after_each_block", "frozen_upstream_catches_up_silently", "rejecting_upstream_imports_first"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			reportError(t, checkAnswers(t, loadPlan(t, name), func(_ *simulation, result duty.SetResult) bool { return result.Status != duty.Unresolved }))
+			reportError(t, startSimulation(t, loadPlan(t, name)).checkAnswers(t, func(result duty.SetResult) bool { return result.Status != duty.Unresolved }))
 		})
 	}
 }
@@ -54,7 +57,7 @@ func TestEpochIsNotPrunedBeforeItsEnd(t *testing.T) {
 			t.Parallel()
 			scenario := loadPlan(t, "silent_reorg_before_an_epoch_ends")
 			scenario.Faults[0].Mode = mode
-			reportError(t, checkAnswers(t, scenario, func(_ *simulation, result duty.SetResult) bool { return result.Reason != duty.ReasonPruned }))
+			reportError(t, startSimulation(t, scenario).checkAnswers(t, func(result duty.SetResult) bool { return result.Reason != duty.ReasonPruned }))
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
@@ -17,7 +18,7 @@ import (
 type voteCase struct {
 	name          string
 	upstreamCount int
-	// tolerance is how long after a reorg duties may be lost and answers may be stale, in slots.
+	// tolerance is how long after a reorg duties may be lost or wrong and answers may be stale, in slots.
 	tolerance float64
 	faults    []string
 }
@@ -28,7 +29,7 @@ func formatFault(mode, targets string, slot int, parameters ...string) string {
 	return fmt.Sprintf("kind: upstream, mode: %s, targets: [%s], slot: %d, %s", mode, targets, slot, strings.Join(parameters, ", "))
 }
 
-func listVoteCases() []voteCase {
+func listVoteCases(slotDuration time.Duration) []voteCase {
 	return []voteCase{
 		{"endpoints_lag_the_stream", 1, 0.05, []string{formatFault("old_branch", "0", 120, "delay: 300ms"), deepReorg}},
 		{"only_the_second_announces_a_reorg", 2, 0.05, []string{formatFault("stream_stalled", "0", 138), deepReorg}},
@@ -40,15 +41,18 @@ func listVoteCases() []voteCase {
 		{"first_of_three_follows_a_fork", 3, 0, []string{formatFault("minority_fork", "0", 130)}},
 		{"majority_follows_an_optimistic_fork", 3, 0, []string{formatFault("optimistic_fork", "0, 1", 130)}},
 		{"first_lags_by_an_epoch_and_a_half", 2, 0, []string{formatFault("frozen", "0", 80)}},
+		{"reorg_happens_during_a_restart", 1, 0.05, []string{
+			fmt.Sprintf("kind: kill, targets: [0, 2], slot: 139, offset: %s, duration: 1200ms", slotDuration-100*time.Millisecond), "kind: reorg, slot: 139, offset: " + (slotDuration - 50*time.Millisecond).String() + ", depth: 70",
+		}},
 		{"second_is_on_a_fork_after_an_outage", 2, 0, []string{
 			formatFault("minority_fork", "1", 125), formatFault("hang", "0", 135, "duration: 37s"), formatFault("hang", "1", 135, "duration: 36s"),
 		}},
 	}
 }
 
-func TestVoteLosesNoDutyAndGivesNoStaleAnswer(t *testing.T) {
-	for _, test := range listVoteCases() {
-		for _, slotDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
+func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
+	for _, slotDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		for _, test := range listVoteCases(slotDuration) {
 			t.Run(fmt.Sprint(test.name, "/", slotDuration), func(t *testing.T) {
 				t.Parallel()
 				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
@@ -67,12 +71,25 @@ func TestVoteLosesNoDutyAndGivesNoStaleAnswer(t *testing.T) {
 						lossError = fmt.Errorf("%+v is lost", firing)
 					}
 				}))
-				staleError := checkAnswers(t, scenario, func(s *simulation, result duty.SetResult) bool {
+				s := startSimulation(t, scenario)
+				staleError := s.checkAnswers(t, func(result duty.SetResult) bool {
 					canonicalRoot := s.chain.GetCanonicalRoot(duty.Attester, s.chain.GetEpoch(s.chain.GetSlot(s.now)), s.now)
 					return result.Status == duty.Unresolved || result.DependentRoot == canonicalRoot || isTolerated(s.now, s.now)
 				})
-				reportError(t, errors.Join(runError, lossError, staleError))
+				reportError(t, errors.Join(runError, lossError, staleError, s.checkFiredRoots(isTolerated)))
 			})
 		}
 	}
+}
+
+// checkFiredRoots returns an error if a subscriber has received a firing under a root that was not canonical then.
+func (s *simulation) checkFiredRoots(isTolerated func(start, end time.Duration) bool) error {
+	return s.history.VisitRecords(func(record history.Record) error {
+		event, isEvent := record.(*history.Event)
+		if isEvent && event.Status == duty.Fired && !event.DependentRoot.IsZero() && !isTolerated(event.ReceivedAt, event.ReceivedAt) &&
+			event.DependentRoot != s.chain.GetCanonicalRoot(event.Type, s.chain.GetEpoch(event.Slot), event.ReceivedAt) {
+			return fmt.Errorf("subscriber %d received a %s duty under root %s in slot %s", event.Subscriber, event.Type, s.formatRoot(event.DependentRoot), s.formatTime(event.ReceivedAt))
+		}
+		return nil
+	})
 }
