@@ -33,11 +33,12 @@ func listVoteCases(slotDuration time.Duration) []voteCase {
 	return []voteCase{
 		{"endpoints_lag_the_stream", 1, 0.05, []string{formatFault("old_branch", "0", 120, "delay: 300ms"), deepReorg}},
 		{"only_the_second_announces_a_reorg", 2, 0.05, []string{formatFault("stream_stalled", "0", 138), deepReorg}},
-		{"first_imports_a_reorg_late", 2, 0.05, []string{formatFault("lagging", "0", 120, "delay: 400ms"), deepReorg}},
+		{"first_imports_a_reorg_late", 2, 0.05, []string{formatFault("lagging", "0", 120, "delay: 400ms"), "kind: reorg, slot: 140, offset: 100ms, depth: 70"}},
 		{"first_is_frozen_before_a_reorg", 2, 0.05, []string{formatFault("frozen", "0", 138), deepReorg}},
 		{"stream_is_buffered", 1, 3, []string{formatFault("stream_buffered", "0", 120), deepReorg, "kind: reorg, slot: 147, depth: 70", "kind: reorg, slot: 158, depth: 70"}},
 		{"balancer_has_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 2")}},
 		{"balancer_streams_from_a_frozen_backend", 1, 0, []string{formatFault("frozen", "0", 120, "backend: 1")}},
+		{"balancer_has_a_frozen_backend_while_an_epoch_starts_empty", 1, 0, []string{formatFault("frozen", "0", 150, "backend: 2"), "kind: sparse_blocks, slot: 160, duration: " + (6 * slotDuration).String()}},
 		{"first_of_three_follows_a_fork", 3, 0, []string{formatFault("minority_fork", "0", 130)}},
 		{"majority_follows_an_optimistic_fork", 3, 0, []string{formatFault("optimistic_fork", "0, 1", 130)}},
 		{"first_lags_by_an_epoch_and_a_half", 2, 0, []string{formatFault("frozen", "0", 80)}},
@@ -55,7 +56,8 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 		for _, test := range listVoteCases(slotDuration) {
 			t.Run(fmt.Sprint(test.name, "/", slotDuration), func(t *testing.T) {
 				t.Parallel()
-				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+				// Before Fulu, an epoch's proposals depend on a root that is provisional until its first block.
+				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: 100}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 					upstreams: {count: %d, per_operator: %[2]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
 					slotDuration, test.upstreamCount, strings.Join(test.faults, "}, {"))
 				isTolerated := func(start, end time.Duration) bool {
@@ -84,7 +86,7 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 
 // checkFiredRoots returns an error if a subscriber has received a firing under a root that was not canonical then.
 func (s *simulation) checkFiredRoots(isTolerated func(start, end time.Duration) bool) error {
-	return s.history.VisitRecords(func(record history.Record) error {
+	return s.history.ReadRecords(func(record history.Record) error {
 		event, isEvent := record.(*history.Event)
 		if isEvent && event.Status == duty.Fired && !event.DependentRoot.IsZero() && !isTolerated(event.ReceivedAt, event.ReceivedAt) &&
 			event.DependentRoot != s.chain.GetCanonicalRoot(event.Type, s.chain.GetEpoch(event.Slot), event.ReceivedAt) {
