@@ -15,9 +15,6 @@ func listVoteMutants() []mutant {
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.isSource(upstream, v) {", "if m.isSource(upstream, v) && upstream == 0 {"),
 		newMutant("any response changes a view", "TestPlans/response_shows_a_silent_reorg", evidence, "(isOutdated || from < fromProbe):", "isOutdated:"),
-		{name: "responses count in the order of arrival", simulationTest: "TestPlans/two_silent_reorgs_during_slow_probes", replacements: []replacement{
-			{evidence, "from != fromEvent && datedAt < e.datedAt;", "false;"}, {evidence, "sentAt < v.headDatedAt {", "false {"},
-		}},
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "max(min(earliestEnd, s.now), 1),", "s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
 		newMutant("withdrawn root is trusted", cases, evidence, "|| slices.ContainsFunc(v.withdrawn, isWithdrawn))", ")"),

@@ -7,9 +7,7 @@ import (
 
 // knownFailures names the tests that fail until a fault of dutyd is fixed. The list may only shrink.
 var knownFailures = []string{
-	"TestPlans/other_chain_before_a_suspend",
 	"TestSecondUpstreamCostsNothingBesideAHealthyFirst",
-	"TestSeeds",
 }
 
 // reportError fails the test if err is set. In a known failure it does the reverse.

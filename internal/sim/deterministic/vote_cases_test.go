@@ -56,10 +56,12 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 		for _, test := range listVoteCases(slotDuration) {
 			t.Run(fmt.Sprint(test.name, "/", slotDuration), func(t *testing.T) {
 				t.Parallel()
-				// Before Fulu, an epoch's proposals depend on a root that is provisional until its first block.
-				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: 100}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
-					upstreams: {count: %d, per_operator: %[2]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
-					slotDuration, test.upstreamCount, strings.Join(test.faults, "}, {"))
+				// Before Fulu, an epoch's proposals depend on a root that is provisional until its first block. They are fetched
+				// inside the first proposal's window, which a 2 s slot leaves too short for retries.
+				fuluEpoch := map[time.Duration]int{12 * time.Second: 100}[slotDuration]
+				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: %d}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
+					upstreams: {count: %d, per_operator: %[3]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
+					slotDuration, fuluEpoch, test.upstreamCount, strings.Join(test.faults, "}, {"))
 				isTolerated := func(start, end time.Duration) bool {
 					return slices.ContainsFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
 						reorgTime := scenario.GetSlotStart(duty.Slot(fault.Slot)) + fault.Offset
