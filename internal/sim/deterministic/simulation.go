@@ -52,6 +52,10 @@ func Run(scenario *plan.Scenario, options Options) (result *report.Report, err e
 		return nil, err
 	}
 	defer s.closeConnections()
+	return s.runAndCheck(options.Checker...)
+}
+
+func (s *simulation) runAndCheck(options ...checker.Option) (*report.Report, error) {
 	if err := s.runUntil(s.plan.Scenario.GetEndTime() + drainTime); err != nil {
 		return nil, err
 	}
@@ -62,7 +66,7 @@ func Run(scenario *plan.Scenario, options Options) (result *report.Report, err e
 		return nil, s.err
 	}
 	recorded := &history.History{GenesisTime: s.genesisTime, IsVirtualTime: true, Sources: []history.Source{&s.history}}
-	return checker.Check(s.plan, recorded, options.Checker...)
+	return checker.Check(s.plan, recorded, options...)
 }
 
 func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {

@@ -10,7 +10,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
-	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
@@ -88,12 +87,11 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 
 // checkFiredRoots returns an error if a subscriber has received a firing under a root that was not canonical then.
 func (s *simulation) checkFiredRoots(isTolerated func(start, end time.Duration) bool) error {
-	return s.history.ReadRecords(func(record history.Record) error {
-		event, isEvent := record.(*history.Event)
-		if isEvent && event.Status == duty.Fired && !event.DependentRoot.IsZero() && !isTolerated(event.ReceivedAt, event.ReceivedAt) &&
-			event.DependentRoot != s.chain.GetCanonicalRoot(event.Type, s.chain.GetEpoch(event.Slot), event.ReceivedAt) {
-			return fmt.Errorf("subscriber %d received a %s duty under root %s in slot %s", event.Subscriber, event.Type, s.formatRoot(event.DependentRoot), s.formatTime(event.ReceivedAt))
+	for event := range s.listFirings {
+		canonicalRoot := s.chain.GetCanonicalRoot(event.Type, s.chain.GetEpoch(event.Slot), event.ReceivedAt)
+		if !event.DependentRoot.IsZero() && event.DependentRoot != canonicalRoot && !isTolerated(event.ReceivedAt, event.ReceivedAt) {
+			return fmt.Errorf("operator %d fired a %s duty under root %s in slot %s", event.Subscriber, event.Type, s.formatRoot(event.DependentRoot), s.formatTime(event.ReceivedAt))
 		}
-		return nil
-	})
+	}
+	return nil
 }

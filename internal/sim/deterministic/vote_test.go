@@ -4,13 +4,16 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -57,26 +60,42 @@ func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *pla
 
 // compareFirings returns an error unless scenario fires all that is required in reference, and breaks no promise. So
 // it has no stale answer, and the checker's model of the vote cannot excuse a loss.
-func compareFirings(reference, scenario *plan.Scenario) error {
+func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
 	missing := map[checker.Firing]bool{}
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
 		if firing.IsRequired {
-			firing.IsFired = true
-			missing[firing] = true
+			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
 		}
 	})}})
-	if err != nil {
-		return err
+	require.NoError(t, err)
+	requiredCount, s := len(missing), startSimulation(t, scenario)
+	result, err := s.runAndCheck()
+	for event := range s.listFirings {
+		for _, validator := range event.Validators {
+			delete(missing, checker.Firing{Operator: event.Subscriber, Type: event.Type, Slot: event.Slot, Validator: validator})
+		}
 	}
-	requiredCount := len(missing)
-	err = runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
-		firing.IsRequired, firing.Exemption = true, ""
-		delete(missing, firing)
-	}))
 	for firing := range missing {
 		return fmt.Errorf("%s: %d of %d required firings are lost, such as %+v", scenario.Name, len(missing), requiredCount, firing)
 	}
-	return err
+	return checkOutcome(&Outcome{scenario, result, err})
+}
+
+// listFirings yields the fired events of the primary subscribers, whose indices are those of their operators.
+func (s *simulation) listFirings(yield func(*history.Event) bool) {
+	_ = s.history.ReadRecords(func(record history.Record) error { // The only error is the one below.
+		if event, isEvent := record.(*history.Event); isEvent && event.Status == duty.Fired && event.Subscriber < len(s.operators) && !yield(event) {
+			return io.EOF
+		}
+		return nil
+	})
+}
+
+// removeLongGaps keeps a canonical upstream healthy, which it is not once a fork is 8 slots ahead of it. An upstream
+// that lags by 16 slots is then also 8 slots behind.
+func removeLongGaps(scenario *plan.Scenario) {
+	scenario.Chain.EmptySlotProbability = min(scenario.Chain.EmptySlotProbability, 0.03)
+	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool { return fault.Kind == plan.FaultSparseBlocks })
 }
 
 func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference, scenario *plan.Scenario)) {
@@ -84,7 +103,7 @@ func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference
 	var errs []error
 	for seed := range *voteSeedCount {
 		reference, scenario := buildScenarios(seed)
-		err := compareFirings(reference, scenario)
+		err := compareFirings(t, reference, scenario)
 		if errs = append(errs, err); err != nil && *printsVotePlans {
 			document, _ := scenario.Marshal()
 			t.Logf("the plan is:\n%s", document)
@@ -96,6 +115,7 @@ func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference
 func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
 	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
 		scenario, faults := newVoteScenario(t, seed, 2)
+		removeLongGaps(scenario)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
 		addFaults(scenario, 1, faults...)
 		return reference, scenario
@@ -108,9 +128,8 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
-		// An upstream that lags by 16 slots is 8 slots behind only on a chain without long gaps.
-		scenario.Chain.EmptySlotProbability, scenario.FirstSlot = 0.03, max(scenario.FirstSlot, 32)
-		scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool { return fault.Kind == plan.FaultSparseBlocks })
+		removeLongGaps(scenario)
+		scenario.FirstSlot = max(scenario.FirstSlot, 32)
 		healthy := random.IntN(scenario.Upstreams.Count)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
 		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
