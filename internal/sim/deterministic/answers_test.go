@@ -46,7 +46,7 @@ func TestQueriesStayResolved(t *testing.T) {
 	for _, name := range []string{"brief_flags_after_each_block", "frozen_upstream_catches_up_silently", "rejecting_upstream_imports_first"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			reportError(t, startSimulation(t, loadPlan(t, name)).checkAnswers(t, func(result duty.SetResult) bool { return result.Status != duty.Unresolved }))
+			require.NoError(t, startSimulation(t, loadPlan(t, name)).checkAnswers(t, func(result duty.SetResult) bool { return result.Status != duty.Unresolved }))
 		})
 	}
 }
@@ -57,7 +57,7 @@ func TestEpochIsNotPrunedBeforeItsEnd(t *testing.T) {
 			t.Parallel()
 			scenario := loadPlan(t, "silent_reorg_before_an_epoch_ends")
 			scenario.Faults[0].Mode = mode
-			reportError(t, startSimulation(t, scenario).checkAnswers(t, func(result duty.SetResult) bool { return result.Reason != duty.ReasonPruned }))
+			require.NoError(t, startSimulation(t, scenario).checkAnswers(t, func(result duty.SetResult) bool { return result.Reason != duty.ReasonPruned }))
 		})
 	}
 }
@@ -69,7 +69,7 @@ func TestStatusNamesResponsesWhoseRootContradictsTheEvents(t *testing.T) {
 	if err == nil && !strings.Contains(string(status), "name dependent root") {
 		err = fmt.Errorf("the upstream's status is %s, expected it to name the dependent root of a response", status)
 	}
-	reportError(t, err)
+	require.NoError(t, err)
 }
 
 func TestPowerLossLeavesAtMostTheLastCommitUnconfirmed(t *testing.T) {
@@ -88,5 +88,5 @@ func TestPowerLossLeavesAtMostTheLastCommitUnconfirmed(t *testing.T) {
 			errs = append(errs, fmt.Errorf("operator %d has unconfirmed records in %d slots, expected at most one", o.index, len(slots)))
 		}
 	}
-	reportError(t, errors.Join(errs...))
+	require.NoError(t, errors.Join(errs...))
 }

@@ -136,7 +136,7 @@ func TestFleetStartsAndRefetchesWithoutRetryStorm(t *testing.T) {
 	if current, next := reorg.getPercentile(0, 50), reorg.getPercentile(1, 50); current+fleetRoundTime > next {
 		err = errors.Join(err, fmt.Errorf("median resolve times are %s for the current epoch and %s for the next, expected at least %s between them", current, next, fleetRoundTime))
 	}
-	reportError(t, err)
+	require.NoError(t, err)
 }
 
 // Hedges can keep such a queue longer than a lease, and then no probe verifies anything.
@@ -149,7 +149,7 @@ func TestFleetStartsIfUpstreamsNeverReject(t *testing.T) {
 	if last, limit := max(start.getPercentile(0, 100), start.getPercentile(1, 100)), 2*startRequestCount*fleetRoundTime; last > limit {
 		err = fmt.Errorf("a process is unresolved after %s, expected at most %s", last, limit)
 	}
-	reportError(t, err)
+	require.NoError(t, err)
 }
 
 func TestReorgReachesFreshAnswersWithinASecondAtATailLatencyOfThree(t *testing.T) {
@@ -160,7 +160,7 @@ func TestReorgReachesFreshAnswersWithinASecondAtATailLatencyOfThree(t *testing.T
 	if _, reorg := measureFleet(t, config, 1); reorg.getPercentile(0, 99) > time.Second {
 		err = fmt.Errorf("%s; expected a p99 of at most 1 s for the current epoch", reorg)
 	}
-	reportError(t, err)
+	require.NoError(t, err)
 }
 
 func TestFleetSweep(t *testing.T) {
@@ -206,5 +206,5 @@ func TestFleetSpreadsProbesInEmptySlots(t *testing.T) {
 			maximum, mean, 2*fleetProcessCount, fleetProcessCount, unresolvedCount)
 	}
 	t.Logf("requests per second: maximum %d, mean %d", maximum, total/secondCount)
-	reportError(t, err)
+	require.NoError(t, err)
 }

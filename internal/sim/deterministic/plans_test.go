@@ -56,7 +56,7 @@ func TestPlans(t *testing.T) {
 		require.NoError(t, err)
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			reportError(t, runChecked(scenario))
+			require.NoError(t, runChecked(scenario))
 		})
 	}
 }
@@ -66,7 +66,7 @@ func TestSeeds(t *testing.T) {
 	for _, outcome := range RunBatch(48, func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }) {
 		errs = append(errs, checkOutcome(outcome))
 	}
-	reportError(t, errors.Join(errs...))
+	require.NoError(t, errors.Join(errs...))
 }
 
 func TestThreeOperatorsFireEveryDutyAtEveryClockCombination(t *testing.T) {

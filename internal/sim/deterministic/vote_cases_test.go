@@ -79,7 +79,7 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 					canonicalRoot := s.chain.GetCanonicalRoot(duty.Attester, s.chain.GetEpoch(s.chain.GetSlot(s.now)), s.now)
 					return result.Status == duty.Unresolved || result.DependentRoot == canonicalRoot || isTolerated(s.now, s.now)
 				})
-				reportError(t, errors.Join(runError, lossError, staleError, s.checkFiredRoots(isTolerated)))
+				require.NoError(t, errors.Join(runError, lossError, staleError, s.checkFiredRoots(isTolerated)))
 			})
 		}
 	}

@@ -30,11 +30,13 @@ func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *pl
 	scenario, err := plan.GenerateScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
 	require.NoError(t, err)
 	scenario.Daemon.KnowsNetwork, scenario.Upstreams.SameOrder, scenario.TimeServers = true, true, nil
+	// The chain has no long gaps, because a canonical upstream is not healthy once a fork is 8 slots ahead of it.
+	scenario.Chain.EmptySlotProbability = min(scenario.Chain.EmptySlotProbability, 0.03)
 	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
 		if fault.Kind.GetTargetClass() == plan.TargetUpstream {
 			upstreamFaults = append(upstreamFaults, fault)
 		}
-		return fault.Kind.GetTargetClass() != plan.TargetChain
+		return fault.Kind.GetTargetClass() != plan.TargetChain || fault.Kind == plan.FaultSparseBlocks
 	})
 	return scenario, upstreamFaults
 }
@@ -63,7 +65,9 @@ func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *pla
 func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
 	missing := map[checker.Firing]bool{}
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
-		if firing.IsRequired {
+		// Another upstream can supply the checkpoint for an epoch lock, which bars attestations that a reorg moves.
+		// Their aggregations depend on the vote alone.
+		if firing.IsRequired && firing.Type != duty.Attester {
 			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
 		}
 	})}})
@@ -91,13 +95,6 @@ func (s *simulation) listFirings(yield func(*history.Event) bool) {
 	})
 }
 
-// removeLongGaps keeps a canonical upstream healthy, which it is not once a fork is 8 slots ahead of it. An upstream
-// that lags by 16 slots is then also 8 slots behind.
-func removeLongGaps(scenario *plan.Scenario) {
-	scenario.Chain.EmptySlotProbability = min(scenario.Chain.EmptySlotProbability, 0.03)
-	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool { return fault.Kind == plan.FaultSparseBlocks })
-}
-
 func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference, scenario *plan.Scenario)) {
 	t.Parallel()
 	var errs []error
@@ -109,13 +106,12 @@ func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference
 			t.Logf("the plan is:\n%s", document)
 		}
 	}
-	reportError(t, errors.Join(errs...))
+	require.NoError(t, errors.Join(errs...))
 }
 
 func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
 	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
 		scenario, faults := newVoteScenario(t, seed, 2)
-		removeLongGaps(scenario)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
 		addFaults(scenario, 1, faults...)
 		return reference, scenario
@@ -128,18 +124,20 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
-		removeLongGaps(scenario)
 		scenario.FirstSlot = max(scenario.FirstSlot, 32)
 		healthy := random.IntN(scenario.Upstreams.Count)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
 		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
 		faults := []plan.FaultConfig{
 			newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0), newUpstreamFault(beacontest.FaultOptimisticFork, 0),
-			newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration), newUpstreamFault(beacontest.FaultOtherChain, 0),
+			newUpstreamFault(beacontest.FaultOtherChain, 0), newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration),
 		}
 		for upstream := range scenario.Upstreams.Count {
 			if upstream != healthy {
-				addFaults(scenario, upstream, faults[random.IntN(len(faults))])
+				fault := faults[random.IntN(len(faults))]
+				if addFaults(scenario, upstream, fault); fault.Mode == beacontest.FaultLagging {
+					faults = faults[:len(faults)-1] // A majority that lags through a reorg looks like a sparse canonical chain.
+				}
 			}
 		}
 		return reference, scenario
