@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // voteCase is a situation that the vote can resolve faster than the checker demands after a fault.
