@@ -42,7 +42,8 @@ test-experiments:
 	cd experiments && go test ./...
 
 test-mutation:
-	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants
+	go test -count 1 -v -timeout 20m ./test/mutation -mutants -run TestSimulation
+	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants -run TestProcesses
 
 SEED_COUNT ?= 10000
 simulate:

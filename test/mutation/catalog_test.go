@@ -15,6 +15,9 @@ type mutant struct {
 // replacement substitutes modified for original, which must occur exactly once in the file at path.
 type replacement struct{ path, original, modified string }
 
+// seeds runs drawn faults alone.
+const seeds = "TestSeeds"
+
 const waitForFetch = `
 	for {
 		snapshot := s.actor.GetSnapshot()
@@ -38,12 +41,12 @@ func listPromiseMutants() []mutant {
 	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
 	return []mutant{
 		{
-			name:         "no wait for the earliest bound",
+			name: "no wait for the earliest bound", simulationTest: seeds,
 			replacements: []replacement{ignoreEarliestBound},
 			scenario:     "timing", rule: "P1 slot_early",
 		},
 		{
-			name:         "early wake-up counts as the due time",
+			name: "early wake-up counts as the due time", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/slots.go", "f.getStartDelay(f.cursor.slot) <= 0", "f.getStartDelay(f.cursor.slot) <= 3*time.Millisecond"}},
 			test:         "TestEarlyWakeupNeitherRepeatsNorSkipsASlot",
 		},
@@ -55,57 +58,57 @@ func listPromiseMutants() []mutant {
 			test: "TestSubscriber150SlotsBehindReceivesEverySlotOnce",
 		},
 		{
-			name: "subscriber 3 slots behind is dropped",
+			name: "subscriber 3 slots behind is dropped", simulationTest: seeds,
 			replacements: []replacement{{
 				"internal/eventlog/read.go", "if b.position.slot > b.current.headSlot {", "if b.position.slot > b.current.headSlot || b.position.slot+2 < b.current.headSlot {",
 			}},
 			scenario: "timing", rule: "P1 stream_ended",
 		},
 		{
-			name: "slots of a downtime are not reported",
+			name: "slots of a downtime are not reported", simulationTest: seeds,
 			replacements: []replacement{{
 				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && (len(b.events.records) > 0 || b.position.slot >= b.current.firstSlot) {",
 			}},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},
 		{
-			name:         "cursor resumes at the start of its slot",
+			name: "cursor resumes at the start of its slot", simulationTest: seeds,
 			replacements: []replacement{{"internal/eventlog/position.go", ", lastID: options.Cursor}", "}"}},
 			scenario:     "restart", rule: "P1 slot_repeated",
 		},
 		{
-			name:         "late slot is not flagged",
+			name: "late slot is not flagged", simulationTest: seeds,
 			replacements: []replacement{{"internal/eventlog/delivery.go", `= duty.Late, ""`, `= duty.OnTime, ""`}},
 			scenario:     "timing", rule: "P1 slot_status",
 		},
 
 		{
-			name:         "attestations are keyed by slot",
+			name: "attestations are keyed by slot", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/dutytable/dutytable.go", "isUniquePerEpoch: true", "isUniquePerEpoch: false"}},
 			scenario:     "reorg", rule: "P2 fired_twice",
 		},
 		{
-			name:         "restart ignores the stored records",
+			name: "restart ignores the stored records", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/recovery.go", "if r.Rows != nil {", "if false {"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
-			name:         "wiped store is not fenced",
+			name: "wiped store is not fenced", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/fences.go", "markRow(rowIndex, excludedByFence)", "markRow(rowIndex, notExcluded)"}},
 			scenario:     "restart", rule: "P2 fired_twice",
 		},
 		{
-			name:         "record is published before its sync",
+			name: "record is published before its sync", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/write.go", "case p.durability != saved:", "case p.durability == unsaved:"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
-			name:         "deadline ignores the clock error",
+			name: "deadline ignores the clock error", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/slots.go", "(slot + 1).Sub(f.now.Latest)", "(slot + 1).Sub(f.now.Estimate)"}},
 			scenario:     "timing", rule: "P2 fired_after_deadline",
 		},
 		{
-			name:         "orphaned set keeps firing",
+			name: "orphaned set keeps firing", simulationTest: seeds,
 			replacements: append(keepOrphanedSet, replacement{"internal/core/firing_schedule.go", "case entry.Choice.CanFire(root):", "case true:"}),
 			scenario:     "reorg", rule: "P2 orphaned_definition",
 		},
@@ -119,12 +122,12 @@ func listPromiseMutants() []mutant {
 			scenario: "reorg", rule: "P3 query_slow", test: "TestQueriesDoNotWaitForASlowFetch",
 		},
 		{
-			name:         "reorg does not invalidate a set",
+			name: "reorg does not invalidate a set", simulationTest: seeds,
 			replacements: keepOrphanedSet,
 			scenario:     "reorg", rule: "P3 stale_answer",
 		},
 		{
-			name: "response for an orphaned root is installed",
+			name: "response for an orphaned root is installed", simulationTest: seeds,
 			replacements: []replacement{
 				{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k.isNew) &&"},
 				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: t.usableSince != 0, "},
@@ -133,12 +136,12 @@ func listPromiseMutants() []mutant {
 			test: "TestReorgNeverYieldsAStaleAnswer",
 		},
 		{
-			name:         "lease never expires",
+			name: "lease never expires", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/chainview/views.go", "s.spec.SlotDuration + AnswerTimeout", "time.Hour"}},
 			scenario:     "outage", rule: "P3 stale_answer",
 		},
 		{
-			name: "unresolved duty is answered not_assigned",
+			name: "unresolved duty is answered not_assigned", simulationTest: seeds,
 			replacements: []replacement{{
 				"internal/core/query.go", "duty.Result{Status: duty.Unresolved, Reason: entry.reason}", "duty.Result{Status: duty.NotAssigned}",
 			}},
@@ -169,19 +172,19 @@ func listPromiseMutants() []mutant {
 			scenario:     "timing", rule: "P5 fired_before_slot",
 		},
 		{
-			name:         "orphaned set is not refetched",
+			name: "orphaned set is not refetched", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/schedule/fetches.go", "case t.epoch < s.epoch ||", "case t.epoch < s.epoch || t.usableSince != 0 ||"}},
 			scenario:     "reorg", rule: "P5 no_quorum",
 		},
 		{
-			name: "unverified set does not fire",
+			name: "unverified set does not fire", simulationTest: seeds,
 			replacements: []replacement{{
 				"internal/core/firing/write.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},
 		{
-			name: "intact store is fenced after a restart",
+			name: "intact store is fenced after a restart", simulationTest: seeds,
 			replacements: []replacement{{"internal/core/firing/recovery.go", "f.history.isLoaded = true", `f.history.isLoaded = true
 				if len(result.History.Records) > 0 {
 					f.requestFence(record.Fence{}, f.startedAt, "mutant")

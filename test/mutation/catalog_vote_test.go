@@ -6,7 +6,6 @@ func listVoteMutants() []mutant {
 		evidence = "internal/core/chainview/evidence.go"
 		ballots  = "internal/core/quorum/ballots.go"
 		quorum   = "internal/core/quorum/quorum.go"
-		seeds    = "TestSeeds"
 		cases    = "TestVoteFollowsTheCanonicalRoot"
 	)
 	newMutant := func(name, simulationTest, path, original, modified string) mutant {

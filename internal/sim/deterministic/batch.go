@@ -40,7 +40,7 @@ func RunBatch(count int, getScenario func(index int) (*plan.Scenario, error)) fu
 	return func(yield func(int, *Outcome) bool) {
 		coreCount := runtime.GOMAXPROCS(0)
 		// A chunk bounds both the memory and the work that is wasted if the caller stops early.
-		for start, chunkSize := 0, 8*coreCount; start < count; start += chunkSize {
+		for start, chunkSize := 0, 4*coreCount; start < count; start += chunkSize {
 			var group errgroup.Group
 			group.SetLimit(coreCount)
 			outcomes := make([]Outcome, min(chunkSize, count-start))

@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -62,11 +61,9 @@ func TestPlans(t *testing.T) {
 }
 
 func TestSeeds(t *testing.T) {
-	var errs []error
 	for _, outcome := range RunBatch(48, func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }) {
-		errs = append(errs, checkOutcome(outcome))
+		require.NoError(t, checkOutcome(outcome))
 	}
-	require.NoError(t, errors.Join(errs...))
 }
 
 func TestThreeOperatorsFireEveryDutyAtEveryClockCombination(t *testing.T) {
