@@ -4,7 +4,7 @@ package mutation
 type mutant struct {
 	name         string
 	replacements []replacement
-	// simulationTest is a test of package deterministic that must fail.
+	// simulationTest is scriptsTest, or a test of package deterministic, that must fail.
 	simulationTest string
 	// scenario is a file in testdata on which dutysim must report a violation of rule, given as promise and name.
 	scenario, rule string
@@ -15,8 +15,12 @@ type mutant struct {
 // replacement substitutes modified for original, which must occur exactly once in the file at path.
 type replacement struct{ path, original, modified string }
 
-// seeds runs drawn faults alone.
-const seeds = "TestSeeds"
+const (
+	// seeds runs drawn faults alone.
+	seeds = "TestSeeds"
+	// scriptsTest is in package core. It has the orders of messages that a node model rarely produces.
+	scriptsTest = "TestScripts"
+)
 
 const waitForFetch = `
 	for {

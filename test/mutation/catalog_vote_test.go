@@ -13,10 +13,10 @@ func listVoteMutants() []mutant {
 	}
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.isSource(upstream, v) {", "if m.isSource(upstream, v) && upstream == 0 {"),
-		newMutant("any response changes a view", "TestPlans/response_shows_a_silent_reorg", evidence, "(isOutdated || from < fromProbe):", "isOutdated:"),
+		newMutant("any response changes a view", scriptsTest, evidence, "(isOutdated || from < fromProbe):", "isOutdated:"),
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "max(min(earliestEnd, s.now), 1),", "s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
-		newMutant("withdrawn root is trusted", cases, evidence, "|| slices.ContainsFunc(v.withdrawn, isWithdrawn))", ")"),
+		newMutant("withdrawn root is trusted", cases, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "(root == v.regressedHead ||", "(false ||"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
@@ -24,7 +24,7 @@ func listVoteMutants() []mutant {
 		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots, "2*count > len(reports)", "false"),
 		newMutant("optimistic view votes", cases, ballots, "return optimistic", "return current"),
 		newMutant("provisional root replaces a final one", "TestPlans/only_upstream_restarts_behind", quorum, "e.Previous.IsFinal && !next.IsFinal && !isReorged:", "false:"),
-		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) || IsSuspect", "case IsSuspect"),
+		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),
 		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(ballots, &next, supportedSlot):", "case false:"),
 		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/write.go", "if pendingSince == 0 {", "if true {"),

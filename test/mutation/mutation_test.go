@@ -13,15 +13,12 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-const simulationDirectory = moduleDirectory + "/internal/sim/deterministic"
-
 var runMutants = flag.Bool("mutants", false, "build and run every mutant, which takes several minutes")
 
 // The executables of one build.
 const (
-	daemonName         = "dutyd"
-	testName           = "scheduler.test"
-	simulationTestName = "deterministic.test"
+	daemonName = "dutyd"
+	testName   = "scheduler.test"
 )
 
 // TestSimulationCatchesMutants needs no quiet machine, because its tests run in virtual time. Each also runs on the
@@ -30,23 +27,24 @@ func TestSimulationCatchesMutants(t *testing.T) {
 	if !*runMutants {
 		t.Skip("run `make test-mutation`")
 	}
-	controlPath := buildTests(t, nil, "./internal/sim/deterministic", filepath.Join(t.TempDir(), simulationTestName))
-	isChecked := map[string]bool{"": true}
-	for _, defect := range listMutants() {
-		test := defect.simulationTest
-		if !isChecked[test] {
-			isChecked[test] = true
-			t.Run("unmodified/"+test, func(t *testing.T) {
-				t.Parallel()
-				requireTestResult(t, controlPath, simulationDirectory, test, "PASS")
-			})
+	addSubtest := func(name, test string, replacements []replacement, expected string) {
+		packagePath := "./internal/sim/deterministic"
+		if test == scriptsTest {
+			packagePath = "./internal/core"
 		}
-		if test != "" {
-			t.Run(test+"/"+defect.name, func(t *testing.T) {
-				t.Parallel()
-				path := buildTests(t, defect.replacements, "./internal/sim/deterministic", filepath.Join(t.TempDir(), simulationTestName))
-				requireTestResult(t, path, simulationDirectory, test, "FAIL")
-			})
+		t.Run(test+"/"+name, func(t *testing.T) {
+			t.Parallel()
+			path := buildTests(t, replacements, packagePath, filepath.Join(t.TempDir(), "simulation.test"))
+			requireTestResult(t, path, filepath.Join(moduleDirectory, packagePath), test, expected)
+		})
+	}
+	hasControl := map[string]bool{}
+	for _, defect := range listMutants() {
+		if test := defect.simulationTest; test != "" {
+			if addSubtest(defect.name, test, defect.replacements, "FAIL"); !hasControl[test] {
+				hasControl[test] = true
+				addSubtest("unmodified", test, nil, "PASS")
+			}
 		}
 	}
 }
