@@ -20,7 +20,7 @@ because a stored record suppresses the derived one.
 
 ## Limits
 
-The records name the stored root. If a reorg replaced it during the downtime, they list the orphaned duties. After a history loss
+The records name the stored root. If a reorg replaced it during the downtime, they list the orphaned duties. After a history loss or a reboot
 their reason is `history_unknown`, because a restored store cannot know what fired.
 
 ## Outcomes under a stalled disk

@@ -45,6 +45,25 @@ simulated disk. `test/mutation/restart_rules_test.go` plants the change, and req
 - **A commit without records** (a lock, a list, idle outcomes) waits if duties are due within twice the last commit's duration, and
   rides with them. Otherwise two lock commits per epoch could each delay a firing by a slow disk's sync.
 
+## What the seeds found
+
+- **A stale set was locked.** A node that has just caught up, or left a fork behind a buffered stream, shows its new head in a
+  header while its old root is still leased. The finality request then went out at once, and its answer, which names no dependent
+  root, justified the old set: all of that epoch's attestations were lost in 4 of 400 seeds. The answer now counts only from an
+  upstream whose head is known to have the root in use, and only for that root.
+- **No lock at all.** A 404 from one upstream counted as a negative answer for all, and so did the optimistic flag that some nodes
+  set just after each block, which is exactly when the request is sent. Retries are now per upstream (4 of 400 seeds).
+- **A repeated proposal.** The marker of `init` had no time, so a first start never followed a standby. One seed in 1,000 had a
+  standby between the two. `init` now dates its marker.
+- **An emptied marker** first counted as any history loss, which a lock exempts. That is safe if the validator went to a correct
+  dutyd, but a validator that returns across a restart was promised a fence. Now it exempts nothing, and a reload waits up to 1 s for
+  the removal's commit, so that a restart just after it costs nothing.
+- **Not fixed:** behind a load balancer, a backend on a fork can supply the root and another the justification. Asking for the
+  finality of the head's state root would tie the two together.
+
+With one operator dead, and the others crashing and rebooting as they fire (`restarts`, seeds 1 to 3), 0 of about 70,760 required
+firings were lost in each run.
+
 ## Cost
 
 Two small commits and one `finality_checkpoints` request per epoch. An assignment that changes after the lock is lost on all

@@ -1,8 +1,10 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,7 +77,16 @@ func TestSubscriberThatResumesReceivesTheDutiesOfTheDowntime(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.runUntilStop(startSlot + 2)
 		f.sleepUntil(boundarySlot+3, 0)
-		f.runUntilStop(boundarySlot + 4)
+		recorder := f.recordTelemetry()
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+4, 1600*time.Millisecond)
+		const downtimeSlotCount = int(boundarySlot - startSlot)
+		if count := strings.Count(recorder.readLogs(), "reason=downtime"); count != downtimeSlotCount {
+			t.Errorf("%d proposals of the downtime are logged, expected %d", count, downtimeSlotCount)
+		}
+		if expected := fmt.Sprintf(`{reason="downtime",type="proposer"} %d`, downtimeSlotCount); !strings.Contains(recorder.readMetrics(), expected) {
+			t.Errorf("the metrics lack %s", expected)
+		}
 		for slot := startSlot + 3; slot < boundarySlot+3; slot++ {
 			f.assertMissed(duty.Attester, slot, duty.ReasonDowntime, false)
 			if actual, expected := f.listDutyEvents(duty.Attester, slot)[0].Validators, f.listAssigned(duty.Attester, slot, f.getElapsed()); !slices.Equal(actual, expected) {

@@ -105,15 +105,18 @@ func TestLockIsNotConfirmedOutsideItsEpoch(t *testing.T) {
 	}
 }
 
+// attestAfterLock locks slotIndex, takes the backup that it returns, and offers the attestation in slot 0 to the next process.
+func (h *host) attestAfterLock(slotIndex int) memfs.Snapshot {
+	h.startAt(1)
+	h.offerLock(slotIndex, 0)
+	backup := h.takeBackup()
+	h.restartProcess()
+	h.offerAttestation(0)
+	return backup
+}
+
 func TestLockBindsAProcessWithACompleteHistory(t *testing.T) {
-	runTrace(t, func(h *host) {
-		h.startAt(1)
-		h.offerLock(1, 0)
-		backup := h.takeBackup()
-		h.restartProcess()
-		h.offerAttestation(0)
-		h.attestAfterRestore(backup)
-	})
+	runTrace(t, func(h *host) { h.attestAfterRestore(h.attestAfterLock(1)) })
 }
 
 func TestLockBindsTheOffset(t *testing.T) {
@@ -149,12 +152,7 @@ func TestUnconfirmedLockBinds(t *testing.T) { runLostLockEntryTrace(t, true) }
 // The fence reaches 2 × max-drift past the slow clock of the start, which is exactly as far as the fast clock was.
 func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
 	runTrace(t, func(h *host) {
-		h.startAt(1)
-		h.offerLock(0, 0)
-		backup := h.takeBackup()
-		h.restartProcess()
-		h.offerAttestation(0)
-		h.restoreBackup(backup)
+		h.restoreBackup(h.attestAfterLock(0))
 		h.startProcess(-1)
 		h.offerAttestation(0)
 	})

@@ -23,7 +23,10 @@ type downtimeReport struct {
 	spec     *duty.ChainSpec
 	registry *dutyset.Registry
 	sets     []stored.Set
-	reason   duty.Reason
+	// isHistoryUnknown is true if another process can have fired any of the duties, and fencedUntil if it can have fired
+	// those of the slots that start earlier.
+	isHistoryUnknown bool
+	fencedUntil      time.Time
 	// firstSlot and endSlot are inclusive and exclusive.
 	firstSlot, endSlot duty.Slot
 	incarnation        uint64
@@ -36,9 +39,12 @@ func newDowntimeReport(start *stored.Start) *downtimeReport {
 	if start.Spec == nil || start.List.Registry == nil || start.LastEarliest.IsZero() || len(sets) == 0 {
 		return nil
 	}
-	r := &downtimeReport{registry: start.List.Registry, sets: sets, reason: duty.ReasonDowntime, firstSlot: start.Spec.SlotAt(start.LastEarliest)}
-	if start.HistoryLoss != "" {
-		r.reason = duty.ReasonHistoryUnknown
+	r := &downtimeReport{registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.LastEarliest)}
+	r.isHistoryUnknown = start.HistoryLoss != "" || !start.Marker.IsOfThisBoot // A trusted store can still be a restored one.
+	for _, fence := range start.Fences {
+		if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
+			r.fencedUntil = fence.DueBefore
+		}
 	}
 	firstEpoch := duty.FarFutureEpoch
 	for _, set := range sets {
@@ -54,6 +60,10 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		return nil
 	}
 	epoch, slotEnd := r.spec.EpochOf(slot), r.spec.SlotStart(slot+1)
+	reason := duty.ReasonDowntime
+	if r.isHistoryUnknown || r.spec.SlotStart(slot).Before(r.fencedUntil) {
+		reason = duty.ReasonHistoryUnknown
+	}
 	for dutyType := range duty.TypeCount {
 		set := r.findSet(dutyType, slot)
 		isRecorded := slices.ContainsFunc(recorded, func(other record.Record) bool { return other.Header.Type == dutyType })
@@ -63,7 +73,7 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		if rows := set.GetView(r.registry, slot).BuildRows(r.registry); rows != nil {
 			missed = append(missed, record.Record{Rows: rows.StripDefinitions(), Header: duty.Event{
 				ID:   duty.EventID{Slot: slot, Incarnation: r.incarnation, Sequence: 1 + uint32(dutyType)},
-				Kind: duty.DutyEvent, Slot: slot, Epoch: epoch, Type: dutyType, Status: duty.Missed, Reason: r.reason, DependentRoot: set.DependentRoot,
+				Kind: duty.DutyEvent, Slot: slot, Epoch: epoch, Type: dutyType, Status: duty.Missed, Reason: reason, DependentRoot: set.DependentRoot,
 				SlotStart: r.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: slotEnd.Add(-r.maxDrift), DueAt: r.spec.SlotStart(slot).Add(r.spec.Offset(dutyType, epoch)),
 			}})
 		}

@@ -235,6 +235,17 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 	}
 }
 
+func TestDowntimeUnderAStoredFenceHasAnUnknownHistory(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.restoreBackup(nil)
+	h.advanceTo(tick)
+	h.startProcess(0)
+	h.killProcess()
+	h.advanceTo(2 * slotDuration)
+	h.runUntil(3 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 missed history_unknown [1]", "1 missed downtime [1]")
+}
+
 func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
 	const validatorCount, maxRowCount = 100_000, 400_000
 	h := newHost(t, func(h *host) {

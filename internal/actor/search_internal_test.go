@@ -73,7 +73,9 @@ func (s *search) moveValidator() {
 	case s.actor != nil && len(s.actor.reloads) > 0:
 		return
 	case s.peerState == peerIdle:
-		s.script.keepsSets = true
+		if s.script.keepsSets = true; s.actor == nil { // The manual's step for a node that is down.
+			s.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+		}
 		s.reloadValidators(otherValidator)
 		if s.peerState = peerFenced; s.now < 0 {
 			s.peerState = peerCanAttest
