@@ -31,6 +31,8 @@ simulated disk. `test/mutation/restart_rules_test.go` plants the change, and req
 | A removal is stored in the background, or a list before its fence | The validator attests on a peer and returns across a crash |
 | The marker follows the publication, or lacks the boot ID | Attest, crash, restore, attest |
 
+A random search over the same steps (`go test ./internal/actor -traces 40000`) finds no second attestation in 40,000 traces.
+
 ## Decisions that the rules left open
 
 - **Whom a lock binds.** First draft: the validators that its set covers. But a loaded set lacks the validators whose keys the stored

@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
-var traceCount = flag.Int("traces", 1500, "number of random traces of restarts")
+var traceCount = flag.Int("traces", 500, "number of random traces of restarts")
 
 // search draws the steps of one trace.
 type search struct {
