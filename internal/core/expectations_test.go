@@ -81,7 +81,7 @@ func assertAnswer(expected string, descriptions []string) {
 
 // queryDuties describes the answer for the first slot of an epoch: its status, and its reason, root or committee's branch.
 func (h *host) queryDuties(typeName, epoch, cluster string) []string {
-	dutyType := mustParse(duty.ParseType(typeName))
+	dutyType := mustGetValue(duty.ParseType(typeName))
 	result := h.snapshot.QueryDuties(h.getElapsed(), dutyType, h.spec.FirstSlot(duty.Epoch(parseInt(epoch))), cluster)
 	descriptions := []string{fmt.Sprint(result.Status), string(result.Reason)}
 	for definition := range result.Definitions.Values() {
@@ -103,7 +103,7 @@ func describeOrigin(root duty.Root, validator duty.ValidatorIndex) string {
 func (h *host) assertRecords(status duty.Status, typeName string, arguments []string) {
 	var actual, expected []string
 	for _, r := range h.published {
-		if r.Header.Status == status && r.Header.Type == mustParse(duty.ParseType(typeName)) && r.Header.Kind == duty.DutyEvent {
+		if r.Header.Status == status && r.Header.Type == mustGetValue(duty.ParseType(typeName)) && r.Header.Kind == duty.DutyEvent {
 			actual = append(actual, describeRecord(&r))
 		}
 	}
@@ -175,7 +175,7 @@ func (h *host) formatStatus() string {
 	text += fmt.Sprintf("stored head=%d confirmed=%t\n", h.state.HeadSlot, h.state.IsSpecConfirmed)
 	return rootPattern.ReplaceAllStringFunc(text, func(hex string) string {
 		var root duty.Root
-		mustParse(0, root.UnmarshalText([]byte(hex)))
+		mustSucceed(root.UnmarshalText([]byte(hex)))
 		return strings.ReplaceAll(formatRoot(root), "\x00", "")
 	})
 }

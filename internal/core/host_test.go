@@ -88,7 +88,12 @@ func (h *host) startMachine(config core.Config) {
 
 // sendInput steps the machine with input, and with every input that follows from it without a delay.
 func (h *host) sendInput(input core.Input) {
-	for h.inputs = append(h.inputs, input); len(h.inputs) > 0 && h.fatal == nil; h.inputs = h.inputs[1:] {
+	h.inputs = append(h.inputs, input)
+	h.drainInputs()
+}
+
+func (h *host) drainInputs() {
+	for ; len(h.inputs) > 0 && h.fatal == nil; h.inputs = h.inputs[1:] {
 		if h.stepCount++; h.stepCount > maxStepCount {
 			panic(fmt.Sprintf("the machine has taken over %d steps", maxStepCount))
 		}
@@ -97,7 +102,9 @@ func (h *host) sendInput(input core.Input) {
 			h.addTrace("response %d, error %v", response.RequestID, response.Err)
 		}
 		h.applyEffects(h.machine.Step(sample, h.inputs[0]))
-		mustParse(0, h.machine.CheckInvariants())
+		if h.fatal == nil {
+			mustSucceed(h.machine.CheckInvariants())
+		}
 		h.answerRequests()
 		h.runChecks()
 	}
@@ -209,11 +216,8 @@ func (h *host) advanceTo(target time.Time) {
 
 // deliverInputs passes the responses and the wake-ups that are due.
 func (h *host) deliverInputs() {
-	if h.answerRequests(); len(h.inputs) > 0 {
-		last := h.inputs[len(h.inputs)-1]
-		h.inputs = h.inputs[:len(h.inputs)-1]
-		h.sendInput(last)
-	}
+	h.answerRequests()
+	h.drainInputs()
 	for !h.wakeAt.After(h.now) && h.fatal == nil {
 		h.sendInput(core.Wakeup{})
 	}
@@ -230,7 +234,7 @@ func (h *host) getElapsed() clock.Instant {
 
 func (h *host) replaceValidators(validators []duty.Validator) {
 	base := h.snapshot.Registry
-	input := core.ReplaceValidators{Registry: mustParse(base.ReplaceValidators(validators))}
+	input := core.ReplaceValidators{Registry: mustGetValue(base.ReplaceValidators(validators))}
 	if added := input.Registry.ListChanges(base).Added; len(added) > 0 {
 		input.Change.Added = new(record.NewFence(added))
 	}
@@ -238,5 +242,5 @@ func (h *host) replaceValidators(validators []duty.Validator) {
 }
 
 func newDefaultRegistry() *dutyset.Registry {
-	return mustParse(dutyset.NewRegistry(parseValidators([]string{"1,2,3,4,5,6,9:main"})))
+	return mustGetValue(dutyset.NewRegistry(parseValidators([]string{"1,2,3,4,5,6,9:main"})))
 }

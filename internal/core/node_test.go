@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -71,7 +70,7 @@ func (t blockTree) addBranch(branch byte, base *block, lastSlot duty.Slot) {
 
 // getBlock returns the named block. A new one is a child of its branch's last block before it.
 func (t blockTree) getBlock(name string) *block {
-	branch, slot := name[0], duty.Slot(mustParse(strconv.ParseUint(name[1:], 10, 64)))
+	branch, slot := name[0], duty.Slot(mustGetValue(strconv.ParseUint(name[1:], 10, 64)))
 	parent := t[branch][0]
 	for _, b := range t[branch] {
 		if b.slot <= slot && b.slot >= parent.slot {
@@ -126,6 +125,8 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		n.justifiedLag = parseEpoch()
 	case "genesis":
 		n.spec.GenesisValidatorsRoot = duty.Root{byte(parseInt(value))}
+	case "genesis-delay":
+		n.spec.GenesisTime = n.spec.GenesisTime.Add(parseDuration(value))
 	case "slot-duration":
 		n.spec.SlotDuration = parseDuration(value)
 	case "slots-per-epoch":
@@ -139,7 +140,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 	case "gloas":
 		n.spec.GloasForkEpoch = parseEpoch()
 	case "attester-offset", "aggregator-offset":
-		dutyType := mustParse(duty.ParseType(key[:len(key)-len("-offset")]))
+		dutyType := mustGetValue(duty.ParseType(key[:len(key)-len("-offset")]))
 		n.spec.Offsets[dutyType], n.spec.GloasOffsets[dutyType] = parseDuration(value), parseDuration(value)
 	default:
 		if flags[key] == nil {
@@ -165,7 +166,7 @@ func (n *node) newHeadEvent(head *block) exchange.Event {
 // newReorgEvent measures the depth from the old head to the common ancestor.
 func (n *node) newReorgEvent(head *block) exchange.Event {
 	ancestor := n.head
-	for ancestor.parent != nil && head.findLastBefore(min(ancestor.slot, math.MaxUint64-1)+1) != ancestor {
+	for ancestor.parent != nil && head.findLastBefore(ancestor.slot+1) != ancestor {
 		ancestor = ancestor.parent
 	}
 	return exchange.Event{
@@ -263,13 +264,13 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
 	for offset := range slotCount {
 		for _, index := range validators {
-			mustParse(0, builder.AddDuty(&duty.Definition{
+			mustSucceed(builder.AddDuty(&duty.Definition{
 				PublicKey: duty.PublicKey{byte(index)}, ValidatorIndex: index, Slot: firstSlot + offset,
 				CommitteeLength: 1, CommitteesAtSlot: 1, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0},
 			}))
 		}
 	}
-	set := mustParse(builder.BuildSet(named))
+	set := mustGetValue(builder.BuildSet(named))
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
 		return request.Base.Merge(set, request.Registry)
 	}

@@ -29,7 +29,7 @@ type script struct {
 type scriptLine struct{ position, text string }
 
 func TestScripts(t *testing.T) {
-	for _, path := range mustParse(filepath.Glob("testdata/*.txt")) {
+	for _, path := range mustGetValue(filepath.Glob("testdata/*.txt")) {
 		for _, s := range readScripts(path) {
 			t.Run(strings.TrimSuffix(filepath.Base(path), ".txt")+"/"+s.name, func(t *testing.T) {
 				t.Parallel()
@@ -46,7 +46,7 @@ func TestScripts(t *testing.T) {
 }
 
 func readScripts(path string) (scripts []*script) {
-	for index, text := range strings.Split(string(mustParse(os.ReadFile(path))), "\n") {
+	for index, text := range strings.Split(string(mustGetValue(os.ReadFile(path))), "\n") {
 		text, _, _ = strings.Cut(text, "#")
 		switch fields := strings.Fields(text); {
 		case len(fields) == 0:
@@ -88,20 +88,24 @@ func runScript(t *testing.T, s *script, variables []string, seed uint64) (hasPas
 			h.runCommand(fields[0], fields[1:])
 		}
 	}
-	mustParse(0, h.fatal)
+	mustSucceed(h.fatal)
 	return true
 }
 
-func mustParse[T any](value T, err error) T {
+func mustSucceed(err error) {
 	if err != nil {
 		panic(err)
 	}
+}
+
+func mustGetValue[T any](value T, err error) T {
+	mustSucceed(err)
 	return value
 }
 
-func parseInt(text string) int { return mustParse(strconv.Atoi(text)) }
+func parseInt(text string) int { return mustGetValue(strconv.Atoi(text)) }
 
-func parseDuration(text string) time.Duration { return mustParse(time.ParseDuration(text)) }
+func parseDuration(text string) time.Duration { return mustGetValue(time.ParseDuration(text)) }
 
 // parseTime accepts SLOT+OFFSET, or a duration from now.
 func (h *host) parseTime(text string) time.Time {
