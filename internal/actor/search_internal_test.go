@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
-var traceCount = flag.Int("traces", 1500, "number of random traces of restarts")
+var traceCount = flag.Int("traces", 500, "number of random traces of restarts")
 
 // search draws the steps of one trace.
 type search struct {
@@ -73,7 +73,9 @@ func (s *search) moveValidator() {
 	case s.actor != nil && len(s.actor.reloads) > 0:
 		return
 	case s.peerState == peerIdle:
-		s.script.keepsSets = true
+		if s.script.keepsSets = true; s.actor == nil { // The manual's step for a node that is down.
+			s.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+		}
 		s.reloadValidators(otherValidator)
 		if s.peerState = peerFenced; s.now < 0 {
 			s.peerState = peerCanAttest

@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -56,17 +55,15 @@ func TestPlans(t *testing.T) {
 		require.NoError(t, err)
 		t.Run(scenario.Name, func(t *testing.T) {
 			t.Parallel()
-			reportError(t, runChecked(scenario))
+			require.NoError(t, runChecked(scenario))
 		})
 	}
 }
 
 func TestSeeds(t *testing.T) {
-	var errs []error
 	for _, outcome := range RunBatch(48, func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }) {
-		errs = append(errs, checkOutcome(outcome))
+		require.NoError(t, checkOutcome(outcome))
 	}
-	reportError(t, errors.Join(errs...))
 }
 
 func TestThreeOperatorsFireEveryDutyAtEveryClockCombination(t *testing.T) {

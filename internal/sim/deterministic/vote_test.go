@@ -4,13 +4,16 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
+	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -27,11 +30,13 @@ func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *pl
 	scenario, err := plan.GenerateScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
 	require.NoError(t, err)
 	scenario.Daemon.KnowsNetwork, scenario.Upstreams.SameOrder, scenario.TimeServers = true, true, nil
+	// The chain has no long gaps, because a canonical upstream is not healthy once a fork is 8 slots ahead of it.
+	scenario.Chain.EmptySlotProbability = min(scenario.Chain.EmptySlotProbability, 0.03)
 	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
 		if fault.Kind.GetTargetClass() == plan.TargetUpstream {
 			upstreamFaults = append(upstreamFaults, fault)
 		}
-		return fault.Kind.GetTargetClass() != plan.TargetChain
+		return fault.Kind.GetTargetClass() != plan.TargetChain || fault.Kind == plan.FaultSparseBlocks
 	})
 	return scenario, upstreamFaults
 }
@@ -57,26 +62,37 @@ func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *pla
 
 // compareFirings returns an error unless scenario fires all that is required in reference, and breaks no promise. So
 // it has no stale answer, and the checker's model of the vote cannot excuse a loss.
-func compareFirings(reference, scenario *plan.Scenario) error {
+func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
 	missing := map[checker.Firing]bool{}
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
-		if firing.IsRequired {
-			firing.IsFired = true
-			missing[firing] = true
+		// Another upstream can supply the checkpoint for an epoch lock, which bars attestations that a reorg moves.
+		// Their aggregations depend on the vote alone.
+		if firing.IsRequired && firing.Type != duty.Attester {
+			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
 		}
 	})}})
-	if err != nil {
-		return err
+	require.NoError(t, err)
+	requiredCount, s := len(missing), startSimulation(t, scenario)
+	result, err := s.runAndCheck()
+	for event := range s.listFirings {
+		for _, validator := range event.Validators {
+			delete(missing, checker.Firing{Operator: event.Subscriber, Type: event.Type, Slot: event.Slot, Validator: validator})
+		}
 	}
-	requiredCount := len(missing)
-	err = runChecked(scenario, checker.WithFiringObserver(func(firing checker.Firing) {
-		firing.IsRequired, firing.Exemption = true, ""
-		delete(missing, firing)
-	}))
 	for firing := range missing {
 		return fmt.Errorf("%s: %d of %d required firings are lost, such as %+v", scenario.Name, len(missing), requiredCount, firing)
 	}
-	return err
+	return checkOutcome(&Outcome{scenario, result, err})
+}
+
+// listFirings yields the fired events of the primary subscribers, whose indices are those of their operators.
+func (s *simulation) listFirings(yield func(*history.Event) bool) {
+	_ = s.history.ReadRecords(func(record history.Record) error { // The only error is the one below.
+		if event, isEvent := record.(*history.Event); isEvent && event.Status == duty.Fired && event.Subscriber < len(s.operators) && !yield(event) {
+			return io.EOF
+		}
+		return nil
+	})
 }
 
 func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference, scenario *plan.Scenario)) {
@@ -84,13 +100,13 @@ func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference
 	var errs []error
 	for seed := range *voteSeedCount {
 		reference, scenario := buildScenarios(seed)
-		err := compareFirings(reference, scenario)
+		err := compareFirings(t, reference, scenario)
 		if errs = append(errs, err); err != nil && *printsVotePlans {
 			document, _ := scenario.Marshal()
 			t.Logf("the plan is:\n%s", document)
 		}
 	}
-	reportError(t, errors.Join(errs...))
+	require.NoError(t, errors.Join(errs...))
 }
 
 func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
@@ -108,19 +124,20 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
-		// An upstream that lags by 16 slots is 8 slots behind only on a chain without long gaps.
-		scenario.Chain.EmptySlotProbability, scenario.FirstSlot = 0.03, max(scenario.FirstSlot, 32)
-		scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool { return fault.Kind == plan.FaultSparseBlocks })
+		scenario.FirstSlot = max(scenario.FirstSlot, 32)
 		healthy := random.IntN(scenario.Upstreams.Count)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[healthy])
 		addFaults(reference, 0, newUpstreamFault(beacontest.FaultSlow, time.Millisecond))
 		faults := []plan.FaultConfig{
 			newUpstreamFault(beacontest.FaultCutOff, 0), newUpstreamFault(beacontest.FaultHang, 0), newUpstreamFault(beacontest.FaultOptimisticFork, 0),
-			newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration), newUpstreamFault(beacontest.FaultOtherChain, 0),
+			newUpstreamFault(beacontest.FaultOtherChain, 0), newUpstreamFault(beacontest.FaultLagging, 16*scenario.Chain.SlotDuration),
 		}
 		for upstream := range scenario.Upstreams.Count {
 			if upstream != healthy {
-				addFaults(scenario, upstream, faults[random.IntN(len(faults))])
+				fault := faults[random.IntN(len(faults))]
+				if addFaults(scenario, upstream, fault); fault.Mode == beacontest.FaultLagging {
+					faults = faults[:len(faults)-1] // A majority that lags through a reorg looks like a sparse canonical chain.
+				}
 			}
 		}
 		return reference, scenario
