@@ -31,5 +31,7 @@ queries:
   rate: 500
 faults:
   - {kind: kill, targets: [2], slot: 125, trigger: firing, duration: 300ms}
+  # A reorg this deep needs an epoch without justification, unless a third of the stake is slashed.
+  - {kind: unjustified, slot: 96}
   # Depth 38 replaces the last block of epoch 2, on which the duties of epoch 4 (slots 128 to 159) depend.
   - {kind: reorg, slot: 131, offset: 1900ms, depth: 38}

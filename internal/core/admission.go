@@ -19,7 +19,7 @@ type heldInput struct {
 	receivedAt clock.Instant
 	// attempt is the request that the input answers, or nil.
 	attempt *dispatch.Attempt
-	// isReady adds a condition. It can be nil.
+	// isReady is set for data that names no root, and that no vote can therefore correct. It adds a condition.
 	isReady func() bool
 	apply   func()
 }
@@ -36,6 +36,9 @@ func (m *Machine) admitInput(input heldInput) bool {
 // timed out. It reports whether it has applied any.
 func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 	m.held = slices.DeleteFunc(m.held, func(h heldInput) bool {
+		if h.isReady != nil && h.attempt.SentAt < m.upstreams[h.upstream].unobservedUntil {
+			return true
+		}
 		if m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()) {
 			h.apply()
 			hasApplied = true

@@ -139,6 +139,9 @@ func (m *Machine) rereadClock() {
 
 func (m *Machine) notePause() {
 	m.resumeAt = m.now.Elapsed.Add(chainview.BurstDuration)
+	for index := range m.upstreams {
+		m.upstreams[index].unobservedUntil = m.now.Elapsed
+	}
 	if m.firer.NotePause(); m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())
 		m.views.NotePause()

@@ -120,7 +120,7 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	if request := &fetch.Request; request.Kind == exchange.FetchDuties {
 		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
 			v = m.findVote(dependency.Boundary)
-			need.Scope.Root = v.choice.Root
+			need.Root, need.Scope.Since = v.choice.Root, v.replacedAt
 		}
 	}
 	for upstream := range m.upstreams {

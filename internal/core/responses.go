@@ -20,6 +20,9 @@ type upstreamState struct {
 	lastFailure failure
 	// isDisconnected is true if the last request had no response.
 	isDisconnected bool
+	// unobservedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
+	// that chain while it answered an earlier request, and be back for the proof.
+	unobservedUntil clock.Instant
 }
 
 type failure struct {
@@ -62,6 +65,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		m.admitSet(attempt, response)
 	}
 	if m.identity.GetState(upstream) == identity.Foreign {
+		m.upstreams[upstream].unobservedUntil = m.now.Elapsed
 		m.views.RemoveView(upstream)
 		m.clock.RemoveUpstream(upstream)
 	}
@@ -99,7 +103,7 @@ func (m *Machine) isPrediction(attempt *dispatch.Attempt, set *dutyset.Set) bool
 		return false
 	}
 	previous := m.findVote(attempt.Epoch - 1)
-	return previous != nil && set.DependentRoot == previous.choice.Root
+	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
 }
 
 // noteOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably restarted.
@@ -191,11 +195,11 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	case dependency.IsRootless:
 		m.admitInput(heldInput{
 			upstream: upstream, since: m.now.Elapsed, attempt: attempt,
-			isReady: func() bool { return m.getSupporters().Contains(upstream) },
+			isReady: func() bool { return m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided },
 			apply:   func() { m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false) },
 		})
 		return
-	case own == nil, m.isPrediction(attempt, set) && root != own.choice.Root:
+	case own == nil, m.isPrediction(attempt, set):
 		return
 	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
 		// The response names R(e), R(e-1) or the head, so it is evidence only where it contradicts all three.
@@ -217,7 +221,7 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 // the upstream to hold both, with the R(e) for which the request was sent.
 func (m *Machine) keyForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) *dutyset.Set {
 	earlier, later := m.views.GetReport(attempt.Upstream, attempt.Epoch-1), m.views.GetReport(attempt.Upstream, attempt.Epoch)
-	if later.Standing == chainview.Leased && later.Root == attempt.Scope.Root && earlier.Root == set.DependentRoot {
+	if later.Standing == chainview.Leased && later.Root == attempt.Root && earlier.Root == set.DependentRoot {
 		return set.ReplaceDependentRoot(later.Root)
 	}
 	return set
@@ -225,7 +229,7 @@ func (m *Machine) keyForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) *du
 
 // noteRootMismatch reports an upstream whose duty endpoints contradict its own head.
 func (m *Machine) noteRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
-	if held := m.views.GetReport(attempt.Upstream, boundary).Root; held == attempt.Scope.Root && held != root && !held.IsZero() {
+	if held := m.views.GetReport(attempt.Upstream, boundary).Root; held == attempt.Root && held != root && !held.IsZero() {
 		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s", attempt.Endpoint, attempt.Epoch, root, held)
 		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
 	}

@@ -129,6 +129,7 @@ func (m *Machine) requestProbe(upstream int) {
 func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant) {
 	switch {
 	case m.isHeadEarly(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}):
+		m.views.EndLeases(event.Upstream, receivedAt)
 	case event.Kind == exchange.ChainReorg:
 		m.views.ApplyReorgEvent(event)
 	default:

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/quorum"
 )
@@ -11,6 +12,8 @@ type vote struct {
 	boundary duty.Epoch
 	election quorum.Election
 	choice   quorum.Choice
+	// replacedAt is when a root in use last gave way to another.
+	replacedAt clock.Instant
 }
 
 func newVote(boundary duty.Epoch, upstreamCount int) vote {
@@ -40,7 +43,9 @@ func (m *Machine) tallyVotes() {
 		if index > 0 {
 			e.EarlierReports, e.EarlierRoot = m.votes[index-1].election.Reports, m.votes[index-1].choice.Root
 		}
-		v.choice = e.Choose()
+		if v.choice = e.Choose(); v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
+			v.replacedAt = m.now.Elapsed
+		}
 	}
 }
 
@@ -76,7 +81,7 @@ func (m *Machine) isRootKnown(root duty.Root) bool {
 			return !root.IsZero()
 		}
 	}
-	return m.views != nil && m.views.HasRoot(root)
+	return m.views != nil && m.views.IsRootKnown(root)
 }
 
 // chainState implements schedule.Chain.

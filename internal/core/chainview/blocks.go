@@ -72,8 +72,8 @@ func (b *Blocks) resolveHead(slot duty.Slot, block, parent duty.Root) (head Head
 	return head, true
 }
 
-// HasRoot reports whether root is a known block or a dependent root of one, and so belongs to this chain.
-func (b *Blocks) HasRoot(root duty.Root) bool {
+// hasRoot reports whether root is a known block or a dependent root of one.
+func (b *Blocks) hasRoot(root duty.Root) bool {
 	return !root.IsZero() && slices.ContainsFunc(b.heads, func(h Head) bool {
 		return h.Block == root || h.CurrentRoot == root || h.PreviousRoot == root
 	})

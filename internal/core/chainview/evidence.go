@@ -65,6 +65,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event) {
 		if isCurrent := v.head.Block == head.Block && !v.isNamed && e.datedAt >= v.headDatedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
 			s.leaveRoot(v, e, fromEvent)
 			s.endLease(v, e, s.now)
+			e.isWithdrawn, e.adoptedSlot = true, s.slot
 		}
 	}
 	for index := range s.views {
@@ -72,6 +73,9 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event) {
 			other.missedBlock = datedBlock{}
 		}
 	}
+	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced datedBlock) bool {
+		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
+	}), datedBlock{event.OldHead, s.now})
 	v.reorg, v.overtakenAt = datedBlock{head.Block, s.now}, 0
 	s.moveHead(v, head, true, s.now, false)
 	v.setOptimistic(event.IsOptimistic, 0)
@@ -85,9 +89,10 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		return
 	}
 	head, isKnown := s.resolveHead(header.Slot, header.Block, header.Parent)
-	if isKnown && slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool { return sentAt < w.until && w.root == head.getRoot(s.spec, w.boundary) }) {
+	if s.isHeadWithdrawn(v, &head, sentAt) {
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
+	isKnown = isKnown || (v.isNamed && head == v.head) // A chain_reorg has named the block, though not its roots.
 	if header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
 	} else if header.Parent == v.regressedHead {
@@ -109,6 +114,13 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 }
 
+// isHeadWithdrawn reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
+func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool {
+	isReplaced := func(r datedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
+	hasWithdrawnRoot := func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until }
+	return !head.Block.IsZero() && head.Block != v.head.Block && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
+}
+
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
 // for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
 func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant, isProbe bool) {
@@ -122,7 +134,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
 	}
 	// The header and the duties can come from different backends. One that is behind names an old head as the root.
-	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.HasRoot(root) || s.hasFinalRoot(boundary, root))
+	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.hasRoot(root) || s.hasFinalRoot(boundary, root))
 	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 
@@ -189,12 +201,15 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 		if !e.root.IsZero() {
 			s.leaveRoot(v, e, from)
 			s.endLeases(v, datedAt) // The view's other roots can be of the branch that it has left.
+			if next := v.findEvidence(e.boundary + 1); next != nil && next.adoptedAt <= e.datedAt && next.leaseEnd != 0 && from != fromEvent {
+				s.endLease(v, next, s.now) // That root was held together with the old one, so it descends from it.
+			}
 		}
-		e.root, e.isFinal, e.adoptedSlot, e.leaseEnd = root, false, s.slot, 0
+		e.root, e.isFinal, e.adoptedSlot, e.adoptedAt, e.leaseEnd = root, false, s.slot, datedAt, 0
 	}
 	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
 	e.isFinal = e.isFinal || isFinal
-	e.isReorged = e.isReorged && !e.isFinal
+	e.isReorged, e.isWithdrawn = e.isReorged && !e.isFinal, false
 	e.datedAt, e.leaseEnd = max(e.datedAt, datedAt), max(e.leaseEnd, datedAt.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never

@@ -42,7 +42,9 @@ type Report struct {
 	IsFinal bool
 	// IsReorged is true if a chain_reorg has taken the view from a final root back to before the boundary.
 	IsReorged bool
-	// AdoptedSlot is the slot in which the view moved to Root.
+	// IsWithdrawn is true if a chain_reorg has put Root within its reach, and no evidence has confirmed a root since.
+	IsWithdrawn bool
+	// AdoptedSlot is the slot in which the view moved to Root, or withdrew it.
 	AdoptedSlot duty.Slot
 	LeaseEnd    clock.Instant
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
@@ -63,7 +65,10 @@ type evidence struct {
 	root        duty.Root
 	isFinal     bool
 	isReorged   bool
+	isWithdrawn bool
 	adoptedSlot duty.Slot
+	// adoptedAt is the date of the first evidence for root.
+	adoptedAt clock.Instant
 	// datedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
 	datedAt clock.Instant
 	// leaseEnd is zero if the lease was ended, or never began.

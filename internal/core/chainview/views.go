@@ -58,6 +58,8 @@ type view struct {
 
 	evidence  []evidence
 	withdrawn []withdrawnRoot
+	// replacedHeads holds the old heads of the chain_reorg events of the last lease duration.
+	replacedHeads []datedBlock
 
 	// probeLead is how long before its end a lease is renewed.
 	probeLead time.Duration
@@ -148,11 +150,18 @@ func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
 		return Report{}
 	}
 	return Report{
-		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged,
+		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: v.head.Slot, Optimism: v.optimism,
 		IsFailing: v.isFailing, DoubtedAt: v.doubtedAt, IsOfHead: e.leaseEnd > s.now && e.datedAt >= v.headDatedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
+}
+
+// IsRootKnown reports whether an event has named root or a view holds it, so that it is a block of this chain.
+func (s *Views) IsRootKnown(root duty.Root) bool {
+	return s.hasRoot(root) || (!root.IsZero() && slices.ContainsFunc(s.views, func(v view) bool {
+		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root })
+	}))
 }
 
 // GetHeadSlot returns the slot of the upstream's head. ok is false if it has reported none.

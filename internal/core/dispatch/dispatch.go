@@ -29,6 +29,8 @@ type Need struct {
 	// Request has the arguments. Its Kind, Endpoint and Epoch, with Scope, identify the need.
 	Request exchange.Request
 	Scope   Scope
+	// Root is the root that a duty set is expected to have, or zero.
+	Root duty.Root
 	// Sources holds the upstreams that can be asked now, in order of preference. It can be empty.
 	Sources []int
 	DueAt   clock.Instant
@@ -40,8 +42,6 @@ type Need struct {
 type Scope struct {
 	// Upstream is the subject of a probe or of an identity request.
 	Upstream int
-	// Root is the root that a duty set must have.
-	Root duty.Root
 	// Since is when the need arose, if an earlier request cannot satisfy it.
 	Since clock.Instant
 }
@@ -67,6 +67,7 @@ type job struct {
 type Attempt struct {
 	exchange.Request
 	Scope  Scope
+	Root   duty.Root
 	SentAt clock.Instant
 
 	job *job
@@ -225,7 +226,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 		d.cancelAttempts(changes, func(a *Attempt) bool { return a == last })
 	}
 	d.lastID++
-	attempt := &Attempt{Request: need.Request, Scope: need.Scope, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
+	attempt := &Attempt{Request: need.Request, Scope: need.Scope, Root: need.Root, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
 	attempt.ID, attempt.Upstream = d.lastID, best
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)

@@ -6,6 +6,7 @@ package quorum
 
 import (
 	"fmt"
+	"math/bits"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -40,6 +41,8 @@ type Choice struct {
 	Root duty.Root
 	// IsFinal is true if a winning view's head has passed the boundary.
 	IsFinal bool
+	// IsDecided is true if Root has supporters, and the answers of the awaited views cannot outvote them.
+	IsDecided bool
 	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
 	Ancestor duty.Root
 	// PendingSince is when the state became Awaiting or Disputed, and zero in the others.
@@ -104,7 +107,8 @@ func (e *Election) Choose() Choice {
 	case isAwaiting:
 		next.State = Awaiting
 	}
-	if isAwaiting && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
+	next.IsDecided = next.Supporters != 0 && (!isAwaiting || 2*bits.OnesCount32(uint32(next.Supporters)) > bits.OnesCount32(uint32(next.Voters)))
+	if !next.IsDecided && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
 		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
 	}
 	if next.Supporters != 0 {
@@ -137,12 +141,12 @@ func (e *Election) selectWinner(ballots []ballot) duty.Root {
 	return winner
 }
 
-// isDisputed reports whether a view has moved to a losing root, and no supporter has had a block since. Until then
+// isDisputed reports whether a view has left the winning root, and no supporter has had a block since. Until then
 // the supporters may only be slower to follow a reorg. A provisional root behind their head is merely an old one.
 func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
 	for index, b := range ballots {
 		r := &e.Reports[index]
-		isDissenting := b.rank != absent && !r.Root.IsZero() && r.Root != next.Root
+		isDissenting := b.rank != absent && !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
 		if isDissenting && (r.IsFinal || r.HeadSlot >= supportedSlot) && supportedSlot <= r.AdoptedSlot {
 			return true
 		}
