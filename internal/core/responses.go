@@ -130,6 +130,8 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		if response.IsUnsupported() {
 			m.applyFinality(attempt, response)
 		}
+	case response.StatusCode == exchange.StatusTooManyRequests:
+		// A rate limit delays the answer, and a pending vote lasts long enough for the retry.
 	default:
 		m.identity.FailRequest(attempt.Upstream)
 		if m.clock.RemoveUpstream(attempt.Upstream); m.views != nil {
