@@ -2,13 +2,77 @@
 
 ## Problem
 
-P5 holds "with three of four operators alive", and a chaos run always has some operator dead, restarting, fenced or refetching. If the daemon's own `missed` reason decided what is excused, any defect could excuse itself. If every duty near a fault were excused, chaos would check nothing.
+A run with faults always has an operator that is dead, restarting, fenced or refetching. If dutyd's own `missed` reason decided what is excused, a defect could excuse itself. If every duty near a fault were excused, the run would check nothing.
 
-## Decision
+Release 0.1.0 computed *outages* from the scenario, with allowances that had been measured on dutyd: a slot plus 8 s after an upstream's fault, four slots plus 5 s for a clock, and everything while one of two upstreams had any fault. A second oracle for seeds had its own, down to a predicate that restated the tie rule. Both passed while a second upstream on a fork made an operator fire the fork's duties, and a planted defect that disabled failover survived 200 seeds.
 
-Outages are computed from the scenario, per operator, and compared with that operator's firing window. A firing is required if 100 ms of the window are free. The rule is per operator because a quorum hides one broken operator.
+## Options
 
-## What was wrong, and how we knew
+| Option | Result |
+|-|-|
+| Tighten the allowances one by one | Tried throughout 0.1.0 (the table near the end). Each followed the implementation, so none could find what it lacked, such as stored duty sets. |
+| An oracle inside the simulation that reads the machine | Needs a second one for processes, and trusts the state that it judges |
+| Evaluate the conditions at fixed ticks | Not built. Ticks of 50 ms are too coarse for a window of 167 ms and a limit of 100 ms, and 12 s slots would need 240 each. |
+| **Define when a firing is required from ground truth, and evaluate it only where a term changes** | Chosen. One `Check` serves seeds, processes and library tests. It took 8% of the CPU time of 1,000 seeds, 0.16 ms per slot on a saturated host. |
+
+The sweep in `settlement.go` is the only stateful part, because a set stays settled until something unsettles it. The other conditions are sets of intervals, subtracted from the window in turn. The first that leaves under 100 ms names the miss, so classes need no ranking.
+
+## First results
+
+The first version of `Check`, with seeds of 200 slots. The generator changed between the rows, and each row includes the checker's own errors of that time.
+
+| Core | Run | Required | Avoidable loss |
+|-|-|-|-|
+| 0.1.0 | `demo` | 174,746 | 444, all after its one restart |
+| 0.1.0 | `fallback` | 67,442 | 3,194: 1,560 missed, 1,634 under a wrong root |
+| 0.1.0 | `restarts` | 70,760 | 21,910, all after restarts |
+| 0.1.0 | 1,000 seeds | 4,188,060 | 124,133 |
+| Rewritten, without stored sets | 400 seeds | 1,522,221 | 9,922 |
+| Rewritten, with stored sets and locks | 400 seeds | 1,518,720 | 502 |
+
+## Exemptions
+
+An exemption beyond the three conditions needs two runs that no operator can tell apart, in one of which firing is wrong or impossible.
+
+| Exemption | One run | The other |
+|-|-|-|
+| `interrupted` | After a start, a firing waits 1 s for a probe and is no loss | The same, until a kill at 300 ms or a sync that outlasts the window |
+| `chain_unknown` | At a first start this chain's only answering node is right | The only answering node, or most nodes, are on another chain |
+| Wrong time sources | Most sources are 400 ms fast, and the wall clock is right | The sources are right, and the wall clock is 400 ms slow |
+| An added validator has no lock | Nobody served it while it was not listed | A peer attested for it under another root |
+| A stop before a removal is stored | The removed validator stays away | A peer served it, and it is listed again |
+| A standby of up to two slots | The primary was restarted | A standby fired what was due. **The primary fires it again.** |
+| An attestation that moves after a standby | The standby never attested | It did, in an earlier slot |
+| A restore under `--trust-store` without a marker | The disk is intact after a reboot | It is an old copy |
+| `moved_after_lock` behind a balancer | One backend gives the root and the checkpoint | The root comes from a backend on a fork. A checkpoint names no dependent root. |
+| A misnamed root opposes until an event names the head | Responses name the previous epoch's root | The node is on a fork with that root |
+| A supporter lags until its event or probe can have arrived | Frozen nodes have just caught up | They are still frozen, and the fork has moved on |
+| A lease after a pause lasts one slot longer | An event waited in the socket | It was sent at the end of its slot |
+| `not_assigned` before a deposit | The only node is behind the deposit | The validator does not exist |
+| Time sources at a restart | The old process waits for the aligned due time | The new one has only the plain window, which has ended |
+
+Two classes are no such pairs. They follow from choices of the design that protect upstreams, so they are published and not counted as avoidable:
+
+- `before_prefetch`. The next epoch is fetched at a random time in the first half of the current one. If every upstream fails from slot 4 of epoch e until into e+1, a scheduler that fetched at the boundary has e+1, and most that spread their fetches do not. It cost 5,591 firings beside 4.6 million required ones in 1,200 seeds. The first payload committees, which are fetched after the fork slot's proposal, are in this class too.
+- A start at which every upstream has another genesis than the store exits. That is the documented error for a wrong data directory, so the process counts as down.
+
+## Wrong guesses
+
+| Guess | What showed it | Now |
+|-|-|-|
+| Adjacent runs of a primary and a standby can be one interval | A standby's first millisecond was `unresolved_without_cause` | A start always interrupts |
+| An `unconfirmed` record takes the outcome of a later listing | We blamed the store for reading a firing back as missed. The later listing was of another disk. | Only a durable or voided record replaces it |
+| `--trust-store` lifts both parts of the fence | Seven seeds in 400 | Only the attestations' part |
+| Any healthy stream has told the process of a reorg | An upstream that never held the root has nothing to tell | Only one that left it |
+| A head before the boundary never opposes a final root | A fork announces such a head by `chain_reorg` | Only a node that is merely behind |
+| An upstream with another slot duration has no vote | Its blocks are this chain's, and a connected operator never asks again | It can oppose and confirm, and does not support |
+| `unconfirmed` after `fired` in one stream is a second firing | 64 of 400 seeds, with a commit lead. The new process cannot know what was delivered. | Allowed; `missed` after `fired` is a new rule |
+
+## Size
+
+The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. We expected larger files and slower passes for 400,000 validators, did not measure it, and kept the codec.
+
+## Corrections of the first design
 
 | First version | Evidence | Now |
 |-|-|-|

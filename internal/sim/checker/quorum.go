@@ -94,7 +94,7 @@ func (q *quorumCheck) isReceipt(event *observation) bool {
 	return event.subscriber == event.operator && event.Status == duty.Fired && event.at >= period.start-q.tolerance && event.at < period.end+q.tolerance
 }
 
-// collectEvents indexes the slot's records. It prefers a receipt, and then a firing.
+// collectEvents indexes the slot's records. It prefers the first receipt, and then a firing.
 func (q *quorumCheck) collectEvents() {
 	clear(q.events)
 	for _, event := range q.observations {
@@ -107,7 +107,7 @@ func (q *quorumCheck) collectEvents() {
 		}
 		for _, validator := range event.Validators {
 			seat, events := q.findSeat(event.operator, validator), q.events[validator]
-			if seat >= 0 && (events[seat] == nil || isReceipt || event.isFired() && !events[seat].isFired()) {
+			if seat >= 0 && (events[seat] == nil || isReceipt && !q.isReceipt(events[seat]) || event.isFired() && !events[seat].isFired()) {
 				events[seat] = event
 				q.events[validator] = events
 			}
