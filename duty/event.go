@@ -10,8 +10,8 @@ import (
 )
 
 // ErrStoreRead is wrapped in the error of a subscription that cannot read the rest of a slot whose slot event it has
-// already delivered. It does not end the subscription. Further calls of Next repeat the read until the next slot
-// starts, and then continue with the events that are readable.
+// already delivered. It does not end the subscription. Further calls of Next repeat a failed read until the next slot
+// starts. After that, or at once if the record is corrupt, they continue with the events that are readable.
 var ErrStoreRead = errors.New("stored events are unreadable")
 
 // EventKind tells slot events, duty events and notices apart.

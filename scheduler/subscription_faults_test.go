@@ -74,7 +74,7 @@ func TestReadErrorInsideAReplayedSlotIsReturnedBeforeItsRecords(t *testing.T) {
 		restoreFiles := f.replaceLogFiles(func(path string) error { return os.Mkdir(path, 0o700) })
 		event, err := subscription.Next(t.Context())
 		restoreFiles()
-		if err == nil {
+		if !errors.Is(err, syscall.EISDIR) {
 			t.Fatalf("Next() = %s, %v; expected the error of the read", event.ID, err)
 		}
 		if event, err = subscription.Next(t.Context()); err != nil || event.ID != f.listDutyEvents(duty.Aggregator, slot)[0].ID {

@@ -18,7 +18,7 @@ const (
 // Archive reads the stored duty events.
 type Archive interface {
 	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
-	// If the slot is damaged, it returns the readable records and an error. If a read fails, it returns no record.
+	// If the slot is damaged, it returns the readable records and codec.ErrCorrupt. If a read fails, it returns no record.
 	ReadSlot(duty.Slot) ([]record.Record, error)
 }
 

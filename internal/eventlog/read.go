@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 // Causes for which a read is repeated.
@@ -135,11 +136,11 @@ func (b *batch) loadSlot() error {
 }
 
 // recordFailedRead follows the report of b.events.err to the subscriber. Damage is permanent, so the cursor goes on
-// with the readable records. A read that returned nothing is repeated, but only until the next slot starts: a bad
+// with the readable records. A failed read is repeated, but only until the next slot starts: a bad
 // sector must not keep a signer from the live duties.
 func (b *batch) recordFailedRead() {
 	b.position.retryEnd = cmp.Or(b.position.retryEnd, b.current.headSlot+1)
-	isPermanent := len(b.events.records) > 0 || errors.Is(b.events.err, errNotStored)
+	isPermanent := errors.Is(b.events.err, codec.ErrCorrupt) || errors.Is(b.events.err, errNotStored)
 	b.position.isLossReported = isPermanent || b.current.headSlot >= b.position.retryEnd
 }
 

@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 func TestBlockedArchiveReadDelaysOnlyReplays(t *testing.T) {
@@ -138,4 +139,12 @@ func TestFailingReadInsideASlotIsRepeatedUntilTheNextSlot(t *testing.T) {
 	node.PublishSlot(21)
 	expectNoEvent(t, cursor, duty.ErrStoreRead)
 	expectEvent(t, cursor, duty.SlotEvent, 11, duty.Missed, duty.ReasonDeadline)
+}
+
+func TestCorruptionInsideASlotIsReportedOnce(t *testing.T) {
+	node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error { return codec.ErrCorrupt }})
+	publishSlots(node, 10, 20)
+	cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}})
+	expectNoEvent(t, cursor, duty.ErrStoreRead)
+	expectEvent(t, cursor, duty.SlotEvent, 11, duty.Missed, duty.ReasonStoreError)
 }
