@@ -122,3 +122,41 @@ Delaying the slot cursor itself would have been shorter to write, but would also
 The first `EventSource` test never resumed after a restart, and the suspect was the unterminated chunked body. Against a
 minimal server, Node.js 20's experimental `EventSource` stopped after one refused connection with and without chunking.
 npm's `eventsource` resumes, and the test uses that.
+
+## Later: the actor's lock, and replays that never caught up
+
+Three faults shared a cause, work per subscriber in the wrong place.
+
+**The actor waited for subscribers.** `Publish` looked up each row's cluster under the notifier's mutex, and closing a cursor
+held that mutex for a linear search. 10,000 disconnects made another subscriber's aggregation expire. Now `Publish` stores a
+pointer and signals a dispatcher goroutine, and removal takes constant time. Letting a parked cursor dispatch was rejected
+unbuilt: all would wait on one channel, whose lock the actor takes. The test reads the block profile, so it needs no time limit.
+
+**Each cluster stream scanned every row.** Rows now have a lazy index by cluster, a table of linked lists in two `[]uint32`.
+
+**Replays reread the store.** The cache held 8 slots, so 10,000 subscribers 12 slots behind each decoded every slot, at a
+third of a core. At 400,000 validators, 1 of 10,000 was live after 52 s. A larger cache only moves that cliff: 100 slots of
+1,000,000 validators are 90 MB. Options, of which only the last was built:
+
+| Order of waiting cursors | Why not |
+|-|-|
+| Oldest slot first | One client that replays from genesis in a loop starves the others. |
+| Newest slot first | The leader runs ahead alone, so nobody shares a read. |
+| FIFO | Cursors that arrive a second apart interleave different ranges, and the cache thrashes. |
+| **FIFO of 32-slot ranges; all cursors of a range in a row** | The first fills the cache for the rest. 50 cursors over twelve times the cache read a slot at most twice. |
+
+With the index and this queue, and without the pause, all 10,000 were live 2.0 s after starting 28 slots behind, against 258 after 12 s.
+The three were measured only together. [Low priority](expensive-requests.md) replaced the pause. The separate semaphore for
+resuming cursors became the queue's first group, so a read that hangs now delays them too.
+
+**A read error inside a slot** was skipped silently, because only a slot event could carry `store_error`. It is now an error that
+consumes no event. Repeating the read until it works was rejected: a bad sector would keep a signer from every live duty. So it is
+repeated until the next slot starts. The first version took "no readable record" for a transient error, and the simulation showed a
+corrupt record costing a slot of live duties; corruption is now recognized by its error. A status of 503 was rejected, because it
+ends a stock `EventSource`.
+
+**Heartbeat events are opt-in.** The release's manual did not tell clients to skip unknown events, and the simulator's own
+subscriber decoded every `data` line as a slot or a duty.
+
+**A replaced chain** first restarted every cursor. The simulation found slots repeated when the two chains differed only in their
+genesis root, so a cursor keeps its position unless slots have other times.
