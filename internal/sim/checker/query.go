@@ -65,8 +65,8 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	}
 	summary.UnresolvedCount++
 	recent := interval{period.start - c.longSettleTime, period.end}
-	head, _ := c.truth.getHead(period.start - eventLatency)
-	hasCause := use.upstreamFaults.overlaps(recent) || !use.active.covers(recent) || c.truth.GetSlotStart(head.head.Slot)+c.lease <= period.end ||
+	head := use.upstreams.members[0].getState(period.start - eventLatency).ImportedHead
+	hasCause := use.upstreamFaults.overlaps(recent) || !use.active.covers(recent) || c.truth.GetSlotStart(head.Slot)+c.lease <= period.end ||
 		slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
 			return (fault.Kind.GetTargetClass() == plan.TargetChain || fault.Kind == plan.FaultRemoveValidators) && recent.overlaps(interval{fault.Start, fault.End})
 		}) || use.clock.stepping.overlaps(recent)

@@ -105,6 +105,10 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
 			// A reload takes effect when the process has had the time to read the list.
+			// It follows the reload that removed the validator, which waits for a blocked disk for up to maxFiringDelay.
+			if t.diskBlocked.overlaps(interval{fault.Start, fault.startedBy}) {
+				fault.endedBy = max(fault.endedBy, fault.startedBy+maxFiringDelay)
+			}
 			reload, _ := t.responsive.findFirstFit(fault.endedBy, m.delays.start)
 			t.unlisted = mergeIntervals(t.unlisted, []interval{{fault.Start, reload.start + m.delays.start}})
 			t.losses = append(t.losses, loss{at: fault.Start, keptUntil: -infinity})
