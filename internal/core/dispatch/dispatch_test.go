@@ -146,7 +146,7 @@ func TestRejectionsLimitConcurrencyAndTheEarliestDueTimeGoesFirst(t *testing.T) 
 	f := newFixture(1)
 	for epoch := range duty.Epoch(4) {
 		f.setNeeds(newNeed(epoch, 0))
-		f.completeRequest(0, exchange.StatusTooManyRequests)
+		f.completeRequest(0, []int{exchange.StatusTooManyRequests, exchange.StatusServiceUnavailable}[epoch%2])
 	}
 	needs := []dispatch.Need{newNeed(13, 0), newNeed(11, 0), newNeed(12, 0), newNeed(14, 0)}
 	for index := range needs {
