@@ -115,7 +115,7 @@ func (m *Machine) noteOutcome(attempt *dispatch.Attempt, response *exchange.Resp
 	}
 	u.isDisconnected = response.Err != nil && response.StatusCode == 0
 	isSameRoute := u.lastFailure.kind == attempt.Kind && u.lastFailure.endpoint == attempt.Endpoint
-	if (response.Err != nil && advice != exchange.Continue) || (response.Err == nil && isSameRoute) {
+	if (response.Err != nil && advice != exchange.Continue && (attempt.Kind != exchange.FetchFinality || !response.IsUnsupported())) || (response.Err == nil && isSameRoute) {
 		u.lastFailure = failure{response.Err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
 	}
 }
@@ -167,7 +167,7 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		input.since = sentAt
 		m.identity.MarkShown(upstream, sentAt)
 	}
-	if !m.admitInput(input) {
+	if !m.admitInput(input) && !m.views.GetReport(upstream, boundary).Root.IsZero() {
 		m.views.EndLeases(upstream, sentAt)
 	}
 }
@@ -181,8 +181,7 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 			return hasHead
 		},
 		apply: func() {
-			headSlot, _ := m.views.GetHeadSlot(attempt.Upstream)
-			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(headSlot))
+			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.getHeadSlot(attempt.Upstream)))
 		},
 	})
 }
@@ -210,7 +209,7 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		}
 	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
 		set = m.keyForkPTCSet(attempt, set)
-	case dependency.Boundary == attempt.Epoch && m.views.GetReport(upstream, attempt.Epoch).HeadSlot < m.spec.FirstSlot(attempt.Epoch):
+	case dependency.Boundary == attempt.Epoch && m.getHeadSlot(upstream) < m.spec.FirstSlot(attempt.Epoch):
 		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
 	default:
 		m.noteRootMismatch(attempt, dependency.Boundary, root)

@@ -74,6 +74,11 @@ func (m *Machine) getNewestHead(upstreams quorum.UpstreamSet) (newest duty.Block
 	return newest
 }
 
+func (m *Machine) getHeadSlot(upstream int) duty.Slot {
+	slot, _ := m.views.GetHeadSlot(upstream)
+	return slot
+}
+
 // isRootKnown reports whether root is certainly a block of this chain.
 func (m *Machine) isRootKnown(root duty.Root) bool {
 	for index := range m.votes {

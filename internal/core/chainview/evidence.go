@@ -200,20 +200,32 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 	case root != e.root:
 		if !e.root.IsZero() {
 			s.leaveRoot(v, e, from)
-			s.endLeases(v, datedAt) // The view's other roots can be of the branch that it has left.
-			if next := v.findEvidence(e.boundary + 1); next != nil && next.adoptedAt <= e.datedAt && next.leaseEnd != 0 && from != fromEvent {
-				s.endLease(v, next, s.now) // That root was held together with the old one, so it descends from it.
-			}
+			s.doubtOtherRoots(v, e, datedAt, from)
 		}
 		e.root, e.isFinal, e.adoptedSlot, e.adoptedAt, e.leaseEnd = root, false, s.slot, datedAt, 0
 	}
 	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
 	e.isFinal = e.isFinal || isFinal
+	if from >= fromProbe {
+		e.headSlot = v.head.Slot
+	}
 	e.isReorged, e.isWithdrawn = e.isReorged && !e.isFinal, false
 	e.datedAt, e.leaseEnd = max(e.datedAt, datedAt), max(e.leaseEnd, datedAt.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never
 		s.limitPendingVotes(e.boundary, datedAt)
+	}
+}
+
+// doubtOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two duty
+// responses can straddle a reorg, so a root that was held together with the old one needs a probe sent from now on.
+func (s *Views) doubtOtherRoots(v *view, e *evidence, datedAt clock.Instant, from origin) {
+	for index := range v.evidence {
+		if other := &v.evidence[index]; other != e && other.datedAt < datedAt {
+			s.endLease(v, other, datedAt)
+		} else if other != e && from != fromEvent && !v.isNamed && other.adoptedAt < datedAt && other.leaseEnd != 0 {
+			s.endLease(v, other, s.now)
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ type Report struct {
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 
+	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
@@ -67,6 +68,8 @@ type evidence struct {
 	isReorged   bool
 	isWithdrawn bool
 	adoptedSlot duty.Slot
+	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
+	headSlot duty.Slot
 	// adoptedAt is the date of the first evidence for root.
 	adoptedAt clock.Instant
 	// datedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.

@@ -151,7 +151,7 @@ func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
 	}
 	return Report{
 		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
-		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: v.head.Slot, Optimism: v.optimism,
+		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsFailing: v.isFailing, DoubtedAt: v.doubtedAt, IsOfHead: e.leaseEnd > s.now && e.datedAt >= v.headDatedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}

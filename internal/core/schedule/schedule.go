@@ -160,7 +160,7 @@ func (s *Schedule) selectSet(t *track) *keyedSet {
 		return s.confirmPastSet(t, next)
 	}
 	for _, k := range slices.Backward(t.sets) {
-		if s.keySet(t, k); t.IsRootless || (own.CanFire(k.DependentRoot) && !k.isUnkeyed && (k.descendant.IsZero() || next.CanFire(k.descendant))) {
+		if s.keySet(t, k); t.IsRootless || (own.CanFire(k.DependentRoot) && (k.descendant.IsZero() || next.CanFire(k.descendant))) {
 			return k
 		}
 	}
