@@ -85,7 +85,7 @@ func (m *Machine) addProbeNeeds(upstream int) {
 		startAt := m.now.Elapsed.Add(m.spec.SlotStart(m.spec.FirstSlot(boundary)).Sub(m.now.Estimate))
 		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, startAt)
 		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
-		m.addNeed(newUpstreamNeed(upstream, request, probe.Since, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
+		m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderAt, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
 	}
 }
 

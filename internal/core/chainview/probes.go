@@ -11,8 +11,8 @@ import (
 type Probe struct {
 	// IsNeeded is true if a lease has ended or is about to, or if the stream may have lost events.
 	IsNeeded bool
-	// Since changes when the requests in flight have become too old to serve.
-	Since clock.Instant
+	// Since changes when the header requests in flight have become too old to serve, and HeaderAt does for the others.
+	Since, HeaderAt clock.Instant
 	// DueAt is when the first lease ends.
 	DueAt clock.Instant
 	// Boundaries holds those whose roots the last header did not determine. A one-index request completes each.
@@ -28,7 +28,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	if isLate {
 		lead = 0
 	}
-	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.doubtedAt, DueAt: clock.Never}
+	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.doubtedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if probe.DueAt = min(probe.DueAt, e.leaseEnd); s.needsRenewal(v, e, lead) {
