@@ -1,0 +1,42 @@
+# The request controller
+
+## Problem
+
+The overload rules of 0.1.0 ([upstream-overload.md](upstream-overload.md), [hedge-recovery.md](hedge-recovery.md)) were
+fitted to one scenario: one constant was that scenario's drain time. At a constant latency of 900 ms they sent four requests
+per set, and a shared fallback received more routine requests than it could serve.
+
+## Method
+
+The fleet of [one-plan-for-seeds.md](one-plan-for-seeds.md): 256 processes and two upstreams in virtual time. Times are the
+p99 in seconds until a process answers under the canonical roots.
+
+## Forms
+
+All forms hedge at 1.25 times the upstream's median latency, from a budget that a success fills by half a token. Each row
+is one change to the first, as the mean of six seeds. "Queue" is an upstream that never rejects.
+
+| Form | 100%: start | Reorg, this / next epoch | Queue: start | Reorg, this / next epoch | Unlimited: start |
+|-|-|-|-|-|-|
+| Loss-based: a rejection halves the concurrency limit and takes a token; 4 initial tokens | 10.94 | 3.32 / 3.75 | 18.73 | 3.18 / 4.33 | 1.68 |
+| Delay-based in addition: a timeout counts as a rejection | 10.82 | 3.32 / 3.91 | 18.16 | 3.12 / 4.11 | 1.68 |
+| Delay-based in addition: two slow responses in a row raise the hedge delay at once | 10.91 | 3.17 / 3.81 | 18.52 | 2.90 / 4.27 | 1.67 |
+| A rejection takes no token | 10.74 | 3.23 / 3.68 | 18.73 | 3.18 / 4.33 | 1.68 |
+| Budget only: no token for a rejection, and no concurrency limit | 11.25 | 3.27 / 3.73 | 18.73 | 3.18 / 4.33 | 1.68 |
+| 2 initial tokens | 10.65 | 3.41 / 3.93 | 16.56 | 2.96 / 3.93 | 1.90 |
+| No token for a rejection, and unneeded probes are cancelled | 10.65 | 3.26 / 3.76 | 16.57 | 2.93 / 4.04 | 1.75 |
+| **The same with 3 initial tokens** | 10.70 | 3.23 / 3.73 | 15.83 | 2.65 / 4.00 | 1.87 |
+
+The delay-based forms gain no more than the seeds' spread, so the loss-based one was kept. Each losing form differs from
+`dispatch/controller.go` by one line, so none is kept under `experiments/`.
+
+Wrong guess: that the controller decides the result. The first version was 10 to 20% slower than 0.1.0 (start 11.65, reorg
+3.60), and the gap closed through what is requested: one genesis request per proof, no second lookup while the first awaits its
+proof, 50 ms instead of 20 for a reorg's events before a probe, and the next epoch's set only after the current one's. These four
+were measured only together (10.50, 3.30). The last one moved the median of the current epoch from 2.05 to 1.60.
+
+## Against 0.1.0
+
+The median of three seeds, as 0.1.0 → now.
+
+FLEET
