@@ -52,4 +52,4 @@ About half of the first failures were wrong expectations. Most forgot that a reo
 
 ## Disabling rules
 
-Each condition of the machine and of its subpackages but `firing`, and each operand of one, was made constant in turn, by a generated overlay that one binary switches at run time. The first scripts, one per rule, detected 494 of 885. Two scripts passed with their rule disabled, because a second mechanism gave the same `unresolved`; they now check the reason, or what fires.
+Each condition of the machine and of its subpackages but `firing`, and each operand of one, was made constant in turn, by a generated overlay that one binary switches at run time. The first scripts, one per rule, detected 494 of 885. Three scripts passed with their rule disabled, because a second mechanism gave an answer that they allowed; they now check the reason, or what fires. With scripts for the sub-rules, the queries and the status, the 245 scripts and the tests of `dispatch` detect 616 of 926, and each of 33 defects that disable one named evidence or vote rule. The other 310 were not all examined. Those that were are nil checks, terms that a neighbouring term implies, status details, and guards for orders of responses that no script produces; the simulations and the library's tests were not run against them.
