@@ -34,6 +34,8 @@ func (h *host) runCommand(name string, arguments []string) {
 		h.startProcess(arguments)
 	case "validators":
 		h.replaceValidators(parseValidators(arguments))
+	case "upstreams":
+		h.replaceUpstreams(parseInt(arguments[0]))
 	case "cancel":
 		h.sendInput(core.Cancel{})
 	case "advance":

@@ -75,9 +75,7 @@ type call struct {
 
 func (h *host) startMachine(config core.Config) {
 	config.MaxDrift, config.Retention, config.Seed, config.Firing.Start = 500*time.Millisecond, time.Hour, h.seed, config.Start
-	for index, n := range h.nodes {
-		config.UpstreamNames, n.isStreamOpen = append(config.UpstreamNames, fmt.Sprintf("node%d", index)), false
-	}
+	config.UpstreamNames = h.resetStreams()
 	h.machine, h.snapshot, h.state = core.New(config), core.NewSnapshot(config.Registry), config.Start.State
 	if len(h.published) > 0 {
 		h.previousIncarnation = h.published[0].Header.ID.Incarnation
@@ -239,6 +237,23 @@ func (h *host) replaceValidators(validators []duty.Validator) {
 		input.Change.Added = new(record.NewFence(added))
 	}
 	h.sendInput(input)
+}
+
+// replaceUpstreams keeps the first nodeCount nodes, or adds copies of the first one.
+func (h *host) replaceUpstreams(nodeCount int) {
+	for len(h.nodes) < nodeCount {
+		h.nodes = append(h.nodes, new(*h.nodes[0]))
+	}
+	h.nodes, h.inFlight = h.nodes[:nodeCount], nil
+	h.sendInput(core.ReplaceUpstreams{Names: h.resetStreams()})
+}
+
+// resetStreams closes all streams without an input, and returns the names of the nodes.
+func (h *host) resetStreams() (names []string) {
+	for index, n := range h.nodes {
+		names, n.isStreamOpen = append(names, fmt.Sprintf("node%d", index)), false
+	}
+	return names
 }
 
 func newDefaultRegistry() *dutyset.Registry {

@@ -14,7 +14,7 @@ type ReplaceUpstreams struct{ Names []string }
 // store: every view is pending until its first probe, and a due duty waits for that no longer than for any vote.
 func (m *Machine) replaceUpstreams(names []string) {
 	m.config.UpstreamNames, m.upstreams, m.held = names, make([]upstreamState, len(names)), nil
-	m.dispatcher = dispatch.New(len(names), m.random)
+	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)
 	m.clock.ResetUpstreams(len(names))
 	if m.rereadClock(); m.views != nil {
