@@ -127,14 +127,19 @@ func (m *Machine) requestProbe(upstream int) {
 
 // applyHeadEvent applies a head or chain_reorg event of this chain that arrived at receivedAt.
 func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant) {
-	switch {
-	case m.isHeadEarly(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}):
+	if m.isHeadEarly(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}) {
 		m.views.EndLeases(event.Upstream, receivedAt)
-	case event.Kind == exchange.ChainReorg:
-		m.views.ApplyReorgEvent(event)
+		return
+	}
+	slotEnd := m.spec.SlotStart(event.Slot + 1)
+	earliestEnd := max(min(m.now.Elapsed.Add(slotEnd.Sub(m.now.Latest)), receivedAt), 1)
+	switch {
+	case event.Kind == exchange.Head:
+		m.views.ApplyHeadEvent(event, earliestEnd, m.now.Elapsed.Add(slotEnd.Sub(m.now.Earliest)))
+	case receivedAt < m.resumeAt:
+		m.views.ApplyReorgEvent(event, earliestEnd)
 	default:
-		slotEnd := m.spec.SlotStart(event.Slot + 1)
-		m.views.ApplyHeadEvent(event, min(m.now.Elapsed.Add(slotEnd.Sub(m.now.Latest)), receivedAt), m.now.Elapsed.Add(slotEnd.Sub(m.now.Earliest)))
+		m.views.ApplyReorgEvent(event, m.now.Elapsed)
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(head)
-	datedAt, followsReorg := max(min(earliestEnd, s.now), 1), v.reorg.block == head.Block
+	datedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		datedAt = max(datedAt, v.reorg.at)
 	}
@@ -44,7 +44,8 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 }
 
 // ApplyReorgEvent withdraws the roots that a chain_reorg can reach. Its head event precedes it, follows it, or never comes.
-func (s *Views) ApplyReorgEvent(event *exchange.Event) {
+// Its slot says nothing about its age, so datedAt is now, unless it was buffered during a pause.
+func (s *Views) ApplyReorgEvent(event *exchange.Event, datedAt clock.Instant) {
 	v := &s.views[event.Upstream]
 	head, _ := s.resolveHead(event.Slot, event.Block, duty.Root{})
 	formerSlot := v.head.Slot
@@ -76,10 +77,10 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event) {
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced datedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), datedBlock{event.OldHead, s.now})
-	v.reorg, v.overtakenAt = datedBlock{head.Block, s.now}, 0
-	s.moveHead(v, head, true, s.now, false)
+	v.reorg, v.overtakenAt = datedBlock{head.Block, datedAt}, 0
+	s.moveHead(v, head, true, max(datedAt, v.headDatedAt), false)
 	v.setOptimistic(event.IsOptimistic, 0)
-	s.applyHeadRoots(v, &head, s.now, fromEvent)
+	s.applyHeadRoots(v, &head, datedAt, fromEvent)
 }
 
 // ApplyHeader applies the first response of a probe that was sent at sentAt.
@@ -121,21 +122,37 @@ func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool 
 	return !head.Block.IsZero() && head.Block != v.head.Block && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
 }
 
-// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
-// for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
-func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant, isProbe bool) {
+// ServedRoot is the dependent root of a duty response.
+type ServedRoot struct {
+	Boundary duty.Epoch
+	Root     duty.Root
+	SentAt   clock.Instant
+	// IsProbe is true for a one-index request.
+	IsProbe bool
+	// IsDissenting is true if another root is in use.
+	IsDissenting bool
+}
+
+// ApplyServedRoot applies served. Unless it completes a probe, it only confirms the view's root or ends its lease.
+func (s *Views) ApplyServedRoot(upstream int, served ServedRoot) {
 	v := &s.views[upstream]
-	e := v.findEvidence(boundary)
+	e := v.findEvidence(served.Boundary)
 	if e == nil {
 		return
 	}
 	from := fromDuties
-	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
-		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
+	if served.IsProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= served.SentAt) {
+		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && served.SentAt < v.headerReceivedAt, false
 	}
-	// The header and the duties can come from different backends. One that is behind names an old head as the root.
-	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.hasRoot(root) || s.hasFinalRoot(boundary, root))
-	s.applyRoot(v, e, root, isFinal, sentAt, from)
+	// The node can restart behind after the header, or another backend can answer. Its head then passes for a final root,
+	// so a known block does not count as one, and a new root does only in a second probe.
+	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(e.boundary)
+	if s.hasRoot(served.Root) {
+		isFinal = isFinal && s.hasFinalRoot(e.boundary, served.Root)
+	} else if isFinal && served.IsDissenting && served.Root != e.root {
+		isFinal, v.probeRequestedAt = false, s.now
+	}
+	s.applyRoot(v, e, served.Root, isFinal, served.SentAt, from)
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.

@@ -43,7 +43,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.doubtedAt, v.streamChangedAt)
+	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.doubtedAt, v.probeRequestedAt)
 }
 
 // isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
@@ -64,7 +64,7 @@ func (s *Views) IsStallInDoubt(upstream int) bool {
 }
 
 // RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
-func (s *Views) RequestProbe(upstream int) { s.views[upstream].streamChangedAt = s.now }
+func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
 
 // FailProbe ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
 // from an outage of all would otherwise decide alone.

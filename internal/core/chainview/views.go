@@ -65,8 +65,8 @@ type view struct {
 	probeLead time.Duration
 	// doubtedAt is when a lease last ended early. The probes in flight then cannot renew it.
 	doubtedAt clock.Instant
-	// streamChangedAt is when the stream last opened or closed. It has no replay, so a later probe is needed.
-	streamChangedAt clock.Instant
+	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
+	probeRequestedAt clock.Instant
 	// isFailing is true if the last probe has failed.
 	isFailing bool
 }

@@ -99,7 +99,7 @@ func (e *Election) Choose() Choice {
 	switch {
 	case e.Previous.IsFinal && !next.IsFinal && !isReorged:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		next = Choice{Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
+		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
