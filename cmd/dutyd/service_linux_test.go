@@ -76,19 +76,30 @@ func TestMemoryIsLockedOnlyWithoutALimit(t *testing.T) {
 	t.Parallel()
 	var hostLimit unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_MEMLOCK, &hostLimit))
-	for limit, expectsLock := range map[string]bool{"64": false, "unlimited": true} {
-		t.Run(limit, func(t *testing.T) {
-			if expectsLock && hostLimit.Max != unix.RLIM_INFINITY {
-				t.Skipf("the hard memlock limit is %d bytes", hostLimit.Max)
+	var capabilities [2]unix.CapUserData
+	require.NoError(t, unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &capabilities[0]))
+	// In a user namespace, which maps fewer user IDs, the capability does not lift the limit.
+	isExempt := capabilities[0].Effective&(1<<unix.CAP_IPC_LOCK) != 0 && strings.Contains(harness.ReadFile(t, "/proc/self/uid_map"), "4294967295")
+	for _, test := range []struct {
+		name, limit, wrapper    string
+		isPossible, expectsLock bool
+	}{
+		{"finite", "64", "", true, isExempt},
+		{"finite without the capability", "64", "setpriv --bounding-set -ipc_lock", isExempt, false},
+		{"unlimited", "unlimited", "", hostLimit.Max == unix.RLIM_INFINITY, true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			if !test.isPossible {
+				t.Skipf("the hard memlock limit is %d bytes, and CAP_IPC_LOCK is effective: %t", hostLimit.Max, isExempt)
 			}
 			n := newNodeWithUpstream(t)
 			run := n.newCommand("run")
-			command := exec.Command("sh", "-c", `ulimit -l "$1" && exec "$2" run`, "sh", limit, run.Path)
+			command := exec.Command("sh", "-c", `ulimit -l "$1" && exec $2 "$3" run`, "sh", test.limit, test.wrapper, run.Path)
 			command.Dir, command.Env = run.Dir, run.Env
 			harness.StartProcess(t, command).WaitForOutput(`"proposal fired"`)
 			status := harness.ReadFile(t, "/proc/"+strconv.Itoa(command.Process.Pid)+"/status")
-			if isLocked := regexp.MustCompile(`VmLck:\s+[1-9]`).MatchString(status); isLocked != expectsLock {
-				t.Errorf("memory is locked: %t, expected %t\n%s", isLocked, expectsLock, status)
+			if isLocked := regexp.MustCompile(`VmLck:\s+[1-9]`).MatchString(status); isLocked != test.expectsLock {
+				t.Errorf("memory is locked: %t, expected %t\n%s", isLocked, test.expectsLock, status)
 			}
 		})
 	}

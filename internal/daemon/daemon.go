@@ -51,7 +51,7 @@ func Run(ctx context.Context, options Options) error {
 	d.scheduler = &startingScheduler{ctx: groupContext, created: make(chan struct{})}
 	d.reloader = &reloader{options: &d.options, scheduler: d.scheduler, logger: d.logger}
 	d.reloads, d.registry = newReloadQueue(d.reloader.reloadFiles), newMetricsRegistry(options.Version, logs, d.reloader)
-	lockMemory(d.logger)
+	LockMemory(d.logger)
 	if err := runUntilCancelled(ctx, d.openAPI); err != nil || ctx.Err() != nil {
 		return err
 	}

@@ -4,4 +4,5 @@ package daemon
 
 import "log/slog"
 
-func lockMemory(*slog.Logger) {}
+// LockMemory does nothing on this platform.
+func LockMemory(*slog.Logger) {}
