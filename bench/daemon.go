@@ -60,10 +60,14 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 	}
 	dataFlag, runtimeFlag := "--data-dir="+config.DataDir+"-"+string(format), "--runtime-dir="+config.RuntimeDir
 	exitOnError(newCommand(w.Binary, "init", dataFlag, runtimeFlag).Run())
-	return &daemon{instance: &w.instance, listPath: listPath, arguments: []string{
+	d := &daemon{instance: &w.instance, listPath: listPath, arguments: []string{
 		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen", "127.0.0.1:0",
 		"--max-drift", config.MaxDrift.String(), "--duty-offsets", strings.Join(offsets, ","),
 	}}
+	if w.CommitLead > 0 {
+		d.arguments = append(d.arguments, "--commit-lead", w.CommitLead.String())
+	}
+	return d
 }
 
 // startDaemon starts an upstream and a daemon, and waits until that has finished its first fetches.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bifrost.internal/dutyd/duty"
+	dutyd "bifrost.internal/dutyd/internal/daemon"
 )
 
 // Sizes in bytes of an event and of each of its duties, in the segment log and in the event stream.
@@ -45,6 +47,10 @@ func (w *worker) getRowsPerSlot() int {
 	return w.ValidatorCount/slotsPerEpoch + min(syncCommitteeSize, w.ValidatorCount)
 }
 
+func (w *worker) getFloorDueTime(dutyType duty.Type, slot duty.Slot) time.Time {
+	return w.getDueTime(dutyType, slot).Add(w.chain.GetConfig().SlotDuration / 2)
+}
+
 // startFloor repeats each measured firing half a slot later in a process without a scheduler: a kernel
 // timer, one write and fdatasync in a preallocated file, and one loopback write. The result waits for its end.
 func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
@@ -52,7 +58,7 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 	for slot := *options.FromSlot; slot <= *options.ToSlot; slot++ {
 		// An aggregation's record refers to the rows that the attestation's record has stored.
 		for dutyType, rows := range [...]struct{ stored, sent int }{duty.Proposer: {1, 1}, duty.Attester: {rowCount, rowCount}, duty.Aggregator: {0, rowCount}} {
-			dueAt := w.getDueTime(duty.Type(dutyType), slot).Add(slotDuration / 2)
+			dueAt := w.getFloorDueTime(duty.Type(dutyType), slot)
 			config.Firings = append(config.Firings, floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
 		}
 	}
@@ -63,6 +69,7 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 			var dueAt, wokenAt, syncedAt time.Duration
 			requireValue(fmt.Fscan(bytes.NewReader(line.data), &dueAt, &wokenAt, &syncedAt))
 			w.addDuration("floor_timer", wokenAt-dueAt)
+			w.addDuration("floor_lag", line.receivedAt.Sub(time.Unix(0, int64(dueAt))))
 			w.addDuration("floor_sync", syncedAt-wokenAt)
 			w.addDuration("floor_sync_send", line.receivedAt.Sub(time.Unix(0, int64(wokenAt))))
 		}
@@ -87,6 +94,7 @@ func newFloorHandler() http.Handler {
 }
 
 func (c *floorConfig) serveFirings(writer http.ResponseWriter) {
+	dutyd.LockMemory(slog.New(slog.DiscardHandler))
 	file := requireValue(os.Create(filepath.Join(c.Directory, "floor")))
 	defer file.Close()
 	payload := bytes.Repeat([]byte("x"), c.Firings[duty.Attester].StreamSize)

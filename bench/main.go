@@ -24,6 +24,7 @@ type options struct {
 	casePattern   *regexp.Regexp
 	parallelCount int
 	isSmoke       bool
+	isBusyHost    bool
 	template      instance
 }
 
@@ -42,6 +43,9 @@ func main() {
 	flag.StringVar(&o.template.Directory, "directory", os.TempDir(), "`path` of a directory on the disk to measure")
 	flag.StringVar(&o.template.NodeCPUs, "node-cpus", "", "`list` of processors to which taskset pins each daemon and floor; use it with one case at a time")
 	flag.StringVar(&o.template.PhasePattern, "phases", "", "regular `expression` that selects the phases of the overload cases")
+	flag.BoolVar(&o.isBusyHost, "busy-host", false, "run only the host cases, which have 12 s slots and load this machine's disk, memory and processors")
+	flag.DurationVar(&o.template.CommitLead, "commit-lead", 0, "the daemon's --commit-lead in the host cases")
+	flag.StringVar(&o.template.NeighborCgroup, "neighbor-cgroup", "", "`path` of an existing cgroup for the load of the host cases")
 	flag.Parse()
 	o.template.ProcessorCount = nodeProcessorCount
 	if o.template.Divisor = 1; o.isSmoke {
@@ -51,13 +55,20 @@ func main() {
 		log.Fatalf("-slots is %d, the minimum is %d", o.template.SlotCount, minSlotCount)
 	}
 	results := &sampleSet{}
-	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
-	err := errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results), o.runCases(listBurstCases(), o.parallelCount, results),
-		o.runCases(listExclusiveCases(), o.getExclusiveParallelCount(), results))
+	err := o.runSelectedCases(results)
 	if err == nil && len(results.series) == 0 {
 		log.Fatalf("-cases %q selects no case", o.casePattern)
 	}
 	exitOnError(errors.Join(results.printTable(os.Stdout), err))
+}
+
+func (o *options) runSelectedCases(results *sampleSet) error {
+	if o.isBusyHost {
+		return o.runCases(listBusyHostCases(), o.getExclusiveParallelCount(), results)
+	}
+	// Burst cases saturate the disk, so they do not run beside the cases that measure firings.
+	return errors.Join(o.runCases(listSteadyCases(), o.parallelCount, results), o.runCases(listBurstCases(), o.parallelCount, results),
+		o.runCases(listExclusiveCases(), o.getExclusiveParallelCount(), results))
 }
 
 // getExclusiveParallelCount lets the cases of a smoke run, which measures nothing, run side by side.

@@ -22,6 +22,7 @@ const (
 	floorRole      = "floor"
 	queryRole      = "query"
 	loadRole       = "load"
+	neighborRole   = "neighbor"
 	startFloorRole = "start-floor"
 
 	nodeProcessorCount = 2
@@ -41,6 +42,8 @@ func runRole(role string) {
 		runOpenLoop(readConfig[openLoopConfig]())
 	case startFloorRole:
 		runStartFloor(readConfig[startFloorConfig]())
+	case neighborRole:
+		runNeighbor(readConfig[neighborConfig]())
 	case loadRole:
 		runLoad(readConfig[loadConfig]())
 	default:

@@ -46,12 +46,12 @@ func (s *sampleSet) addDuration(name string, duration time.Duration) {
 
 func (s *sampleSet) printTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "case\tmetric\tcount\tp50\tp99\tmax")
+	fmt.Fprintln(table, "case\tmetric\tcount\tp50\tp90\tp99\tmax")
 	for _, name := range slices.Sorted(maps.Keys(s.series)) {
 		values := s.series[name]
 		slices.Sort(values)
 		fmt.Fprintf(table, "%s\t%d", name, len(values))
-		for _, percent := range []int{50, 99, 100} {
+		for _, percent := range []int{50, 90, 99, 100} {
 			fmt.Fprint(table, "\t", formatValue(getPercentile(values, percent)))
 		}
 		fmt.Fprintln(table)

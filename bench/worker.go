@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log"
 	"math/rand/v2"
@@ -41,6 +42,9 @@ type instance struct {
 	// ProcessorCount is the GOMAXPROCS of a daemon or a floor, or 0 for the default. NodeCPUs pins them unless empty.
 	ProcessorCount         int
 	NodeCPUs, PhasePattern string
+	// CommitLead and NeighborCgroup are for the host cases. RuntimeDirectory replaces Directory for the marker unless empty.
+	CommitLead                       time.Duration
+	NeighborCgroup, RuntimeDirectory string
 }
 
 // worker runs one instance of a case on a chain with a new seed. The node manages every validator of that chain.
@@ -58,7 +62,7 @@ func runInstance(i instance) {
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
 	w := &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
-	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases())
+	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listBusyHostCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
 	w.printSamples()
 }
@@ -87,7 +91,7 @@ func (w *worker) listValidators() []duty.Validator {
 func (w *worker) newConfig() scheduler.Config {
 	config := scheduler.Config{
 		BeaconNodes: []string{"http://" + w.upstreamAddress}, MaxDrift: w.getMaxDrift(), DutyOffsets: map[duty.Type]time.Duration{},
-		DataDir: filepath.Join(w.Directory, "data"), RuntimeDir: filepath.Join(w.Directory, "runtime"),
+		DataDir: filepath.Join(w.Directory, "data"), RuntimeDir: filepath.Join(cmp.Or(w.RuntimeDirectory, w.Directory), "runtime"),
 	}
 	for dutyType := range duty.PayloadAttester {
 		config.DutyOffsets[dutyType] = w.getDueOffset(dutyType)

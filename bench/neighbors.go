@@ -1,0 +1,102 @@
+//go:build linux
+
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	neighborWriteSize = 64 << 20
+	// steadyWriteInterval is the mean. A fixed interval would always or never meet due times that are 4 s apart.
+	steadyWriteInterval   = 4 * time.Second
+	saturatingWriterCount = 4
+	// A CPU burst runs burstThreadsPerCPU threads per processor, from burstMargin before a due time until as long after it.
+	burstThreadsPerCPU = 8
+	burstMargin        = 250 * time.Millisecond
+)
+
+// neighborLoad selects what another process does to the host.
+type neighborLoad struct {
+	HasSteadyWriter, HasSaturatingWriters, HasCachePressure, HasCPUBursts bool
+}
+
+type neighborConfig struct {
+	neighborLoad
+	Instance instance
+	DueTimes []time.Time
+}
+
+// runNeighbor applies its load until its parent exits.
+func runNeighbor(config neighborConfig) {
+	if cgroup := config.Instance.NeighborCgroup; cgroup != "" {
+		exitOnError(os.WriteFile(filepath.Join(cgroup, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0))
+	}
+	if config.HasSteadyWriter {
+		go config.writeAndSync(steadyWriteInterval)
+	}
+	if config.HasSaturatingWriters {
+		for range saturatingWriterCount {
+			go config.writeAndSync(0)
+		}
+	}
+	if config.HasCachePressure {
+		go config.evictPageCache()
+	}
+	if config.HasCPUBursts {
+		threadCount := burstThreadsPerCPU * runtime.NumCPU()
+		runtime.GOMAXPROCS(threadCount)
+		for range threadCount {
+			go config.spinAtDueTimes()
+		}
+	}
+	time.Sleep(time.Until(config.DueTimes[len(config.DueTimes)-1]) + waitTimeout)
+}
+
+func (c *neighborConfig) createFile() *os.File {
+	return requireValue(os.CreateTemp(c.Instance.Directory, "neighbor-"))
+}
+
+// writeAndSync rewrites one file, with random pauses whose mean is meanInterval.
+func (c *neighborConfig) writeAndSync(meanInterval time.Duration) {
+	file, content := c.createFile(), make([]byte, neighborWriteSize/c.Instance.Divisor)
+	requireValue(rand.Read(content))
+	for {
+		_, err := file.WriteAt(content, 0)
+		exitOnError(errors.Join(err, file.Sync()))
+		time.Sleep(mathrand.N(2*meanInterval + 1))
+	}
+}
+
+// evictPageCache reads a mapped sparse file of twice the host's memory in a loop. Mapped pages, such as a database's,
+// compete with the code of other programs, which pages that read(2) has cached do not.
+func (c *neighborConfig) evictPageCache() {
+	var host unix.Sysinfo_t
+	exitOnError(unix.Sysinfo(&host))
+	file, size := c.createFile(), 2*int(host.Totalram)*int(host.Unit)/c.Instance.Divisor
+	exitOnError(file.Truncate(int64(size)))
+	mapping := requireValue(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))
+	for offset := 0; ; offset = (offset + os.Getpagesize()) % size {
+		if mapping[offset] != 0 {
+			exitOnError(fmt.Errorf("byte %d of the sparse file %s is not 0", offset, file.Name()))
+		}
+	}
+}
+
+func (c *neighborConfig) spinAtDueTimes() {
+	for _, dueAt := range c.DueTimes {
+		for time.Sleep(time.Until(dueAt) - burstMargin); time.Since(dueAt) < burstMargin; {
+			continue
+		}
+	}
+}
