@@ -36,7 +36,12 @@ Each was found by seeds, by the [scripts](core-test-scripts.md) or by a review.
 | Every failed probe ends a pending vote. | One 429 lets a fork win. | A 429 does not. |
 | A root is protected as final once a supporter has passed the boundary. | At a start the fork answers first, and the majority's provisional root can then never replace it. | Only once the awaited views cannot outvote it. |
 | A pending view always counts as being at the current slot. | After 8 empty slots the fallback's late probe demoted the first upstream once per lease. | Not if its lease on the same root has only run out. |
+| The boundaries are voted on separately. | A node restarts two epochs behind, and its old head becomes the next boundary's root. | A view has no vote on a boundary while it holds a losing root of the one before. |
+| The sync status, which names no block, is a new head. | Without the header endpoint, a frozen upstream never counted as stalled. | The same slot is no move. |
 | A chain's proof is requested until the upstream matches. | While the spec request was rejected, genesis was requested in a loop. | It is requested until its own time is late enough. |
+
+Tried and dropped: a root that a probe shows counts as final only in a second probe. It fixed one of four seeds in which a
+balancer has a backend that is behind, and let an orphan's descendant fire during the second round trip.
 
 ## Size
 

@@ -159,11 +159,7 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 // admitRoot admits the root of boundary that a duty response names.
 func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
-	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
-		v := m.findVote(boundary)
-		isDissenting := v != nil && v.choice.Root != root && !v.choice.Root.IsZero()
-		m.views.ApplyServedRoot(upstream, chainview.ServedRoot{Boundary: boundary, Root: root, SentAt: sentAt, IsProbe: isProbe, IsDissenting: isDissenting})
-	}}
+	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() { m.views.ApplyServedRoot(upstream, boundary, root, sentAt, isProbe) }}
 	if isProbe {
 		input.attempt = attempt
 	}

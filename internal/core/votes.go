@@ -39,9 +39,9 @@ func (m *Machine) tallyVotes() {
 				e.Reports[upstream] = chainview.Report{}
 			}
 		}
-		e.Previous, e.Now, e.Slot, e.EarlierReports, e.EarlierRoot = v.choice, m.now.Elapsed, m.getSlot(), nil, duty.Root{}
+		e.Previous, e.Now, e.Slot, e.EarlierReports, e.Earlier = v.choice, m.now.Elapsed, m.getSlot(), nil, quorum.Choice{}
 		if index > 0 {
-			e.EarlierReports, e.EarlierRoot = m.votes[index-1].election.Reports, m.votes[index-1].choice.Root
+			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice
 		}
 		if v.choice = e.Choose(); v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed

@@ -35,8 +35,9 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		return
 	}
 	// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
-	epoch := s.spec.EpochOf(v.head.Slot)
-	isChild := !followsReorg && head.Slot > v.head.Slot && head.getRoot(s.spec, epoch) == v.head.getRoot(s.spec, epoch)
+	isChild := !followsReorg && head.Slot > v.head.Slot && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
+		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
+	})
 	s.moveHead(v, head, true, max(datedAt, v.headDatedAt), isChild)
 	v.overtakenAt, v.regressedHead = 0, duty.Root{}
 	v.setOptimistic(event.IsOptimistic, 0)
@@ -94,6 +95,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
 	isKnown = isKnown || (v.isNamed && head == v.head) // A chain_reorg has named the block, though not its roots.
+	if header.Block.IsZero() && header.Slot == v.head.Slot {
+		head = v.head // The sync status names no block, so the view has not been seen to move.
+	}
 	if header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
 	} else if header.Parent == v.regressedHead {
@@ -101,10 +105,10 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
-	if header.Slot != v.head.Slot || (header.Block != v.head.Block && !header.Block.IsZero()) {
+	if head.Slot != v.head.Slot || head.Block != v.head.Block {
 		v.overtakenAt = sentAt
 	}
-	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block)
+	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	v.setOptimistic(header.IsOptimistic, s.now)
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
 	if isNewProbe {
@@ -122,37 +126,21 @@ func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool 
 	return !head.Block.IsZero() && head.Block != v.head.Block && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
 }
 
-// ServedRoot is the dependent root of a duty response.
-type ServedRoot struct {
-	Boundary duty.Epoch
-	Root     duty.Root
-	SentAt   clock.Instant
-	// IsProbe is true for a one-index request.
-	IsProbe bool
-	// IsDissenting is true if another root is in use.
-	IsDissenting bool
-}
-
-// ApplyServedRoot applies served. Unless it completes a probe, it only confirms the view's root or ends its lease.
-func (s *Views) ApplyServedRoot(upstream int, served ServedRoot) {
+// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
+// for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
+func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant, isProbe bool) {
 	v := &s.views[upstream]
-	e := v.findEvidence(served.Boundary)
+	e := v.findEvidence(boundary)
 	if e == nil {
 		return
 	}
 	from := fromDuties
-	if served.IsProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= served.SentAt) {
-		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && served.SentAt < v.headerReceivedAt, false
+	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
+		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
 	}
-	// The node can restart behind after the header, or another backend can answer. Its head then passes for a final root,
-	// so a known block does not count as one, and a new root does only in a second probe.
-	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(e.boundary)
-	if s.hasRoot(served.Root) {
-		isFinal = isFinal && s.hasFinalRoot(e.boundary, served.Root)
-	} else if isFinal && served.IsDissenting && served.Root != e.root {
-		isFinal, v.probeRequestedAt = false, s.now
-	}
-	s.applyRoot(v, e, served.Root, isFinal, served.SentAt, from)
+	// The header and the duties can come from different backends. One that is behind names an old head as the root.
+	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.hasRoot(root) || s.hasFinalRoot(boundary, root))
+	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
@@ -167,7 +155,9 @@ func (s *Views) getHeadRoot(v *view, boundary duty.Epoch) duty.Root {
 func (s *Views) moveHead(v *view, head Head, isNamed bool, datedAt clock.Instant, isChild bool) {
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
-			if other := &s.views[index]; isChild && !v.head.Block.IsZero() && other.head.Block == v.head.Block && other.missedBlock.at == 0 {
+			other := &s.views[index]
+			hasSameHead := other.head.Slot == v.head.Slot && (other.head.Block == v.head.Block || other.head.Block.IsZero() || v.head.Block.IsZero())
+			if isChild && hasSameHead && other.headDatedAt != 0 && other.missedBlock.at == 0 {
 				other.missedBlock = datedBlock{head.Block, s.now}
 			}
 		}

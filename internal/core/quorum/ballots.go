@@ -45,6 +45,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	for index := range e.Reports {
 		var b ballot
 		switch r := &e.Reports[index]; {
+		case e.isOnLostBranch(index):
 		case isPending(r) || (hasUnsuspected && IsSuspect(r, e.Previous.Root)):
 			b = ballot{root: e.Previous.Root, rank: current}
 		case r.Standing == chainview.Leased:
@@ -56,6 +57,16 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		ballots[index].isCounted = ballots[index].rank == topRank
 	}
 	return ballots
+}
+
+// isOnLostBranch reports whether the upstream holds another root of the previous boundary than the one in use. Its root
+// of this boundary then does not descend from that, whether it follows a fork or has restarted behind.
+func (e *Election) isOnLostBranch(upstream int) bool {
+	if e.EarlierReports == nil || e.Earlier.Root.IsZero() {
+		return false
+	}
+	earlier := &e.EarlierReports[upstream]
+	return earlier.Standing == chainview.Leased && earlier.Root != e.Earlier.Root
 }
 
 func (e *Election) getRank(upstream int) rank {

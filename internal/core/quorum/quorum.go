@@ -66,9 +66,9 @@ func (s UpstreamSet) Contains(upstream int) bool { return s>>upstream&1 != 0 }
 type Election struct {
 	// Reports has an element for each configured upstream, in order of preference.
 	Reports []chainview.Report
-	// EarlierReports and EarlierRoot describe the previous boundary. They are empty for the first one.
+	// EarlierReports and Earlier describe the previous boundary. They are empty for the first one.
 	EarlierReports []chainview.Report
-	EarlierRoot    duty.Root
+	Earlier        Choice
 	Previous       Choice
 	Now            clock.Instant
 	Slot           duty.Slot
@@ -112,9 +112,9 @@ func (e *Election) Choose() Choice {
 		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
 	}
 	if next.Supporters != 0 {
-		next.Ancestor = e.EarlierRoot
+		next.Ancestor = e.Earlier.Root
 	}
-	if isOrphaned := !next.Ancestor.IsZero() && !e.EarlierRoot.IsZero() && next.Ancestor != e.EarlierRoot; isOrphaned {
+	if isOrphaned := !next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root; isOrphaned {
 		next.State = Orphaned
 	} else if next.State == Awaiting || next.State == Disputed {
 		if next.PendingSince = e.Previous.PendingSince; next.PendingSince == 0 {
@@ -146,7 +146,7 @@ func (e *Election) selectWinner(ballots []ballot) duty.Root {
 func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
 	for index, b := range ballots {
 		r := &e.Reports[index]
-		isDissenting := b.rank != absent && !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
+		isDissenting := (b.rank != absent || (e.Earlier.State == Disputed && e.isOnLostBranch(index))) && !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
 		if isDissenting && (r.IsFinal || r.HeadSlot >= supportedSlot) && supportedSlot <= r.AdoptedSlot {
 			return true
 		}

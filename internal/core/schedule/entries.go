@@ -71,16 +71,19 @@ func (s *Schedule) getLeaseEnd(t *track) clock.Instant {
 	if t.IsRootless {
 		boundary = dutytable.GetPreviousEpoch(s.epoch)
 	}
-	choice := s.chain.GetChoice(boundary)
+	choice, limit := s.chain.GetChoice(boundary), clock.Never
 	if choice == nil {
-		if choice = s.chain.GetChoice(boundary + 1); choice == nil || choice.Root != t.inUse.descendant {
+		// The vote has ended. Unless an event links the set to the next root, only its last lease remains.
+		if choice = s.chain.GetChoice(boundary + 1); choice == nil || (choice.Root != t.inUse.descendant && choice.Root != t.lastNextRoot) {
 			return 0
+		} else if choice.Root != t.inUse.descendant {
+			limit = t.lastLeaseEnd
 		}
 	}
 	if choice.State != quorum.Verified {
 		return 0
 	}
-	return choice.LeaseEnd
+	return min(choice.LeaseEnd, limit)
 }
 
 // AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch.

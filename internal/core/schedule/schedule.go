@@ -53,6 +53,9 @@ type track struct {
 	inUse *keyedSet
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
+	// lastLeaseEnd is that of inUse in the last vote on its boundary, and lastNextRoot the next boundary's root then.
+	lastLeaseEnd clock.Instant
+	lastNextRoot duty.Root
 }
 
 // keyedSet is a set with the roots under which it is valid.
@@ -149,6 +152,9 @@ func (s *Schedule) Update(now clock.Instant) {
 		}
 		if t.inUse = selected; selected != nil && selected != t.sets[len(t.sets)-1] {
 			slices.Reverse(t.sets)
+		}
+		if next := s.chain.GetChoice(t.Boundary + 1); selected != nil && next != nil && s.chain.GetChoice(t.Boundary) != nil {
+			t.lastLeaseEnd, t.lastNextRoot = s.getLeaseEnd(t), next.Root
 		}
 	}
 }
