@@ -92,13 +92,14 @@ test-deploy:
 
 # Builds release 0.1.0 from this repository's history.
 RELEASE_COMMIT := d34e4db
-bin/0.1.0/dutyd:
-	mkdir -p bin/0.1.0/source
-	git archive $(RELEASE_COMMIT) | tar -x -C bin/0.1.0/source
-	cd bin/0.1.0/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
-	rm -r bin/0.1.0/source
+bin/0.1.0/source/go.mod:
+	mkdir -p $(@D)
+	git archive $(RELEASE_COMMIT) | tar -x -C $(@D)
+bin/0.1.0/dutyd: bin/0.1.0/source/go.mod
+	cd $(<D) && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
 test-upgrade: build bin/0.1.0/dutyd
-	go test -tags upgrade -count 1 ./test/upgrade -release "$(CURDIR)/bin/0.1.0/dutyd" -dutyd "$(CURDIR)/bin/dutyd"
+	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" \
+		-release "$(CURDIR)/bin/0.1.0/dutyd" -release-source "$(CURDIR)/bin/0.1.0/source"
 
 test-install:
 	go test -tags install -count 1 -timeout 30m ./test/install

@@ -1,5 +1,5 @@
-// Package lint checks the structural rules in docs/architecture.md. "make lint" also runs the tests that need
-// golangci-lint.
+// Package lint checks the structural rules in docs/architecture.md, and the links of the documentation. "make lint"
+// also runs the tests that need golangci-lint.
 package lint
 
 import (
