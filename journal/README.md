@@ -8,13 +8,23 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | Design | [Prior art](prior-art.md) | What six production clients do on early wake-ups, reorgs, slow fetches and slow subscribers, and what follows |
 | | [State machine](state-machine.md) | One write at a time, deduplication off the firing path, no periodic validator lookup |
 | | [Firing protocol](firing-protocol.md) | Save, check again, then deliver; a durable fence for added validators |
+| | [Commit lead](commit-lead.md) | Saving a batch ahead of its due time, and why that is off by default |
 | | [Cursor log](cursor-log.md) | One event log with a cursor per subscriber, instead of queues |
+| | [Notices](notices.md) | Notices are present state, not log records; one interface for the library and the client |
 | Time | [Interval clock](interval-clock.md) | Time as an interval, and the evidence that confirms a clock after a start or a step |
+| | [Clock check](clock-check.md) | Heads decide whether a clock is used; replaces the votes on slots |
 | | [Time sources](time-sources.md) | The estimator that narrows the interval from NTP or the kernel |
 | | [Timers](timers.md) | The runtime's timer plus a timerfd, without a busy-wait |
 | Store | [Store engine](store-engine.md) | A preallocated segment log instead of bbolt or a WAL library |
 | | [Rollback marker](rollback-marker.md) | An unsynced file outside the store detects a restored backup |
-| Upstreams | [Votes and leases](votes-and-leases.md) | How the root in use is chosen, and for how long it is verified |
+| | [Store format 2](store-format-2.md) | Key tables, durable outcomes, and writers that never delay a commit |
+| | [Epoch lock](epoch-lock.md) | Attesting after a reboot without trusting the disk, with a counterexample per rule |
+| | [Downtime report](downtime-report.md) | Missed duties are derived from the stored sets |
+| | [Start time](start-time.md) | From exec to the first firing |
+| Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |
+| | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
+| | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |
+| | [Upstream client](upstream-client.md) | The public client interface, fallbacks behind a rate limit, and the JSON decoders |
 | | [Batches and hedges](batches-and-hedges.md) | The batch size and the hedge schedule |
 | | [Probe bursts](probe-bursts.md) | A random probe lead, so that processes do not probe together |
 | | [Upstream overload](upstream-overload.md) | Later hedges and fewer requests after a 429 or 503 |
@@ -25,16 +35,25 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Beacon API review](beacon-api-review.md) | Mismatches with the specification and with server sources, and their fixes |
 | Daemon | [Firing path](firing-path.md) | Where a firing's lag and the idle CPU time go, and what reduced them |
 | | [Latency under load](latency-under-load.md) | Why the slowest queries and subscribers are slow, and pooled buffers |
+| | [Expensive requests](expensive-requests.md) | Whole slots, replays and new connections run at a lower priority |
+| | [List changes](list-changes.md) | A reload costs the change, not the list |
 | | [Simultaneous firing](simultaneous-firing.md) | The quorum lag by stage, and a timer slack on the monitor thread alone |
 | | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |
 | | [Exit time](exit-time.md) | Why closing 10,000 streams takes more than 100 ms |
-| | [Earlier benchmarks](earlier-benchmarks.md) | Superseded single-node figures |
+| | [Earlier benchmarks](earlier-benchmarks.md) | The figures of release 0.1.0 and before |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
 | | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |
 | | [Validator files](validator-files.md) | Which irregular input is accepted, and which is an error |
 | | [Logging](logging.md) | Logs that neither flood nor block |
+| | [Quorum view](quorum-view.md) | An observer computes each cluster's margin; reloading the beacon nodes |
+| | [Service settings](service-settings.md) | The unit's start, time synchronization, memory locking and CPU weight |
 | Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |
+| | [One plan for seeds](one-plan-for-seeds.md) | Seeds and process runs share a plan, a node and a checker |
+| | [Simulated node](simulated-node.md) | One model of a beacon node, and the avoidable loss that it shows |
+| | [State machine scripts](core-test-scripts.md) | Tests as scripts of inputs and expectations |
+| | [Signers on a real chain](signers.md) | Four example signers drive Lodestar to finality |
+| | [Inside Charon](charon-simnet.md) | dutyd in place of Charon's scheduler |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |

@@ -1,13 +1,234 @@
-# Earlier single-node figures
+# Earlier benchmarks
 
-These describe commits up to `09579e0`. [The benchmarks](../docs/benchmarks.md) have the method and the current figures.
+These figures describe release 0.1.0 and the commits before it, whose state machine, clock check and store have been replaced.
+[The benchmarks](../docs/benchmarks.md) have the current ones.
+
+## Release 0.1.0
+
+### Method
+
+- A node has `GOMAXPROCS=2`, 2 s slots, 32 slots per epoch and 40,000 validators unless stated. Its upstream is another
+  process, with a median latency of 150 ms and a p99 of 3 s. Daemons read lists of public keys unless stated.
+- Each node has a new chain. Cluster sizes and queried validators follow Zipf's law. Every event, definition and answer is
+  compared with that chain, and a record that is submitted before its due time fails the run.
+- Lag runs from the due time, computed from the chain, until the firing's last event has arrived. Over HTTP that excludes the
+  client's decoding. Without time sources a proposal is due `max-drift` into its slot.
+- The floors repeat each firing half a slot later in a process with no scheduler: `clock_nanosleep`, `fdatasync` of the record's
+  size in a preallocated file, and a loopback write of the event's size.
+- 23 nodes run side by side on one disk, with their due times 7 ms apart. Throughput, restarts and the CLI run afterwards.
+- CPU is measured in the steady state with one HTTP subscriber. Peak RSS includes the start.
+
+Hardware: a virtual machine with 32 AMD EPYC cores and ext4 on a virtual disk. It ran nothing else, but its host is shared.
+Commit `561ab00` (128 slots; 1,536 firings per run in `library-40k` and in `stream-40k`, 384 in other cases) and the earlier `0303b37`
+(32 slots, with `bench/` copied in) ran alternately, three times each. The unoptimized baseline `ca7908d` ran for 32 slots, three times, on
+another machine of this type. Shorter runs favour maxima. A cell lists the three runs or their range. Times are in milliseconds.
+
+### Results
+
+| Figure | Target | `561ab00` | Floor | Result | `0303b37` | Baseline `ca7908d` |
+|-|-|-|-|-|-|-|
+| Library lag, p50 | 1.5 × sync | 0.99, 0.95, 0.93 | 0.55, 0.53, 0.52 | **Missed**: 1.8 × | 0.90-1.06 | 2.6-2.7 |
+| Library lag, p99 | 1.5 × sync | 2.4, 2.7, 2.5 | 1.8, 1.4, 1.6 | **Missed** in two runs: 1.9 and 1.6 × | 2.0-4.4 | 5.6-8.0 |
+| Library lag, worst duty | 5 | 4.6, 5.2, 6.8 | 6.4, 4.5, 27 | **Missed** in two runs | 4.0-5.6 | 9.1-15 |
+| HTTP lag with definitions, p50 | | 1.35, 1.32, 1.29 | 0.79, 0.75, 0.73 | | 1.17-1.53 | 3.0-3.2 |
+| HTTP lag with definitions, p99 | 2 × (sync + write) | 3.5, 3.3, 3.4 | 2.4, 2.1, 2.0 | Met | 3.2-5.7 | 6.4-16 |
+| The same under load¹, p99 | 10 | 5.6, 4.5, 5.7 | | Met | 5.8-19 | 8.3-15 |
+| Peak RSS at 4 validators, MiB | 14 | 15.7, 15.7, 15.8 | | **Missed** | 15.2-15.3 | 17.3-17.6 |
+| Peak RSS at 40,000, highest of four nodes | 40 | 34, 30, 38 | | Met; 42, 32, 33 under load¹ | 30-39 | 32-43 |
+| Peak RSS at 400,000 | 200 | 157, 186, 133 | | Met | 139-157 | 172-214 |
+| CPU per epoch at 40,000, median of four nodes, s | 0.25 | 0.24, 0.22, 0.22 | 0.17-0.18 at 4 validators | **Marginal**: highest node 0.28, 0.24, 0.26 | 0.26-0.32 | 0.39-0.46 |
+| CPU per epoch at 400,000, s | 1.5 | 0.89, 0.81, 0.77 | | Met | 1.08-1.30 | 1.30-1.64 |
+| `QueryDuties`, cold caches, p99, µs | 10 | 40, 33, 29 | | **Missed** | 27-50 | 8.2-9.8 |
+| `QueryDuty`, allocations | 0 | 0 | | Met | 0 | 0 |
+| HTTP queries per second, in thousands² | 75% of the floor | 41.4, 43.3, 41.4 | 55.1, 54.7, 53.2 | **Marginal**: 75.2, 78.7, 76.6% | 74.5-77.9% | |
+| HTTP query under load¹, open-loop, p99 | | 4.1, 3.8, 3.8 | 3.0, 2.8, 2.7 | | 4.1-5.7 | 10-17 |
+| The same, maximum of 5 million | 50 | 29, 26, 29 | 26, 24, 25 | Met | 21-44 | 54-84 |
+| Reorg to fresh answers, no latency, maximum | Upstream + 100 | 57, 53, 64 | 36, 34, 35 | Met | 101-111 | 98-112 |
+| The same with latency, p99 | 1,000 | 802, 709, 730 | | Met | 688-1,059 | 589-859 |
+| Requests per fetch, median of six nodes | 2 | 1.31, 1.41, 1.39 | | Met | 1.29-1.42 | 1.25-1.29 |
+| Restart to ready, indices, no latency, p50 | 200 | 133, 134, 135 | | Met; maximum 154-172 | 172-180 | 267-277 |
+| The same with public keys | 200 | 159, 148, 165 | | Met; maximum 188-207 | 195-219 | 300-341 |
+| 1,000,000 validators: library lag, p99 | 10 | 3.1, 3.8, 2.7 | 2.5, 2.3, 2.5 | Met | 3.2-5.0 | 15-35 |
+| 1,000,000 validators: peak RSS, MiB | 450 | 358, 347, 332 | | Met | 354-374 | 426-462 |
+| 1,000,000 validators: exit during the start, maximum | 100 | 55, 47, 56 | | Met | 48-62 | |
+| 10,000 subscribers, one per cluster: durable to last served, p99 | | 18, 20, 20 | | | 18-22 | |
+| The same, maximum | 50 | 21, 56, 79 | | **Missed** in two runs | 18-22 | |
+| 10,000 subscribers: exit, maximum of five | 100 | 273, 192, 225 | 77-115³ | **Missed** | 207-223 | |
+| 100 stalled subscribers: growth of peak RSS in the second half, MiB | 0 | 0, 0, 0 | | Met | 0 | 0-3.0 |
+
+¹ 20,000 queries/s, a reorg with a refetch every third slot, and 32 subscribers that replay up to 100 slots every 1.7 s.
+² The percentage is the median of ten alternating pairs of seconds. The restart and exit cases run beside this one.
+³ A process that only closes 10,000 sockets on two processors: `go run ./exit` in `experiments/`, on another machine of this type.
+
+| Without a target, p50 | `561ab00` | `0303b37` | Baseline `ca7908d` |
+|-|-|-|-|
+| First start to ready at 40,000 / 400,000 / 1,000,000 public keys, s | 0.27-0.30 / 2.5-2.7 / 5.8-6.7 | 0.28-0.35 / 3.1-3.2 / 6.7-8.0 | 0.33-0.37 / 3.0-3.3 / not run |
+| Restart to ready at 400,000 / 1,000,000 public keys, s | 1.2-1.3 / 3.1-3.4 | 1.6-1.9 / 4.4-4.8 | 2.7-3.5 / not run |
+| `QueryDuty`, cold caches, p50 / p99, µs | 6.3-8.0 / 69-85 | 5.1-7.9 / 55-91 | 6.4-7.3 / 56-66 |
+| `dutyd query` for a public key / a whole slot | 7-8 / 15-16 | 8 / 14-16 | |
+| `dutyd records` on 246 MiB, by slot / public key / cluster | 12-20 / 195-220 / 771-1,696 | 12-15 / 212-223 / 732-895 | |
+
+#### A reorg and a crash at 1,000,000 validators
+
+Six seeds of a `dutysim` scenario at `e169c16`, each on 16 cores of that machine: four operators with 1,000,000 indices each, 500 queries/s,
+24 slots. [The journal](latency-under-load.md#1000000-validators) has the scenario.
+
+| Promise | Result |
+|-|-|
+| P1, P2, P4, P5 | Held in every run. Exits took up to 50 ms. |
+| P3 | **Failed** in two runs. No answer was wrong or stale, but 3 of 143,000 queries took 51 to 59 ms. |
+
+The start has little margin: in two runs of `00f256c` on a contended host, the restarted node missed one slot more than P5 allows.
+
+### The misses
+
+The profiles are from commits before `561ab00`, on a busier machine of the same type. [The journal](firing-path.md) has what was tried.
+
+| Miss | Profile and limit |
+|-|-|
+| Library lag, p50 and p99 | The target allows 0.27 ms beyond the sync. The kernel's timer takes 0.13 ms of it, and 0.6-0.7 ms at p99. Two actor steps, the marker write and the goroutine switches take 0.3 ms on a processor that was idle. |
+| Worst duty | The slowest `fdatasync` alone took 4.5 to 27 ms. |
+| RSS at 4 validators | 10.6 MiB is the binary, mostly the standard library and the Prometheus client, which all processes of a host share. See [the footprint](daemon-footprint.md). |
+| CPU at 40,000 | Most does not depend on the validator count. Approximate shares: requests and decoding 17%, the actor 17%, encoding 16%, the stream 15%, the Go scheduler 9%, the store 7%, logs and metrics 7%, garbage collection 6%. |
+| `QueryDuties` | It takes no lock and copies nothing; p50 is 4.4-5.5 µs. `0303b37` has the same p99 on the same machine. Why the baseline's is lower, on another, is not known. |
+| Last of 10,000 subscribers | At most 3 of a run's 384 firings exceeded 21 ms. In [an earlier trace](latency-under-load.md), slow firings overlapped a garbage collection with 20,000 stacks to scan. |
+| Exit with 10,000 subscribers | About 100 ms close the sockets, 45 follow the end of `main`, and 50 are the daemon's own. Without that part it took 133-154. **P4's 100 ms does not hold at this count.** See [exit time](exit-time.md). |
+| Slowest query at 1,000,000 | Not confirmed. Preparing a slot keeps a processor busy for about 15 ms, and a garbage collection, which uses the other, often starts inside that work. |
+
+### Beside Vouch
+
+Vouch v1.13.2 (`bc042a3`) ran its own controller, scheduler and Beacon API client, with stub accounts and signers. It had no sync
+committee duties, aggregations, committee subscriptions or `block` events, and it stores nothing. dutyd `8092457` ran as a daemon with
+a list of indices, stored every duty type, and sent proposals and attestations without definitions to an HTTP subscriber.
+
+Both were built with Go 1.26.8 and ran at the same time with `GOMAXPROCS=2`, each against its own `dutysim beacon` with the same seed and
+the latency above. The machine was of the same type, at a load average of 14 to 29. Each of three runs measured three epochs. Neither lost a duty.
+
+| | Vouch, 40,000 | dutyd, 40,000 | Vouch, 400,000 | dutyd, 400,000 |
+|-|-|-|-|-|
+| Attestation lag, p50 | 0.8, 0.8, 0.7 | 1.9, 2.1, 2.0 | 0.9, 0.9, 0.8 | 2.8, 3.3, 3.1 |
+| Proposal lag, p50 | 0.8, 0.5, 1.1 | 1.6, 2.1, 1.8 | 0.9, 0.6, 1.2 | 1.7, 2.2, 1.8 |
+| Worst duty | 960, 428, 886 | 78, 8.1, 5.0 | 1,017, 466, 947 | 14, 6.8, 5.9 |
+| Peak RSS, MiB | 132, 92, 104 | 24, 29, 24 | 1,336, 885, 1,146 | 115, 127, 115 |
+| CPU per epoch, s | 0.56, 0.74, 0.94 | 0.36, 0.37, 0.38 | 5.0, 5.1, 6.1 | 1.2, 1.2, 1.2 |
+
+Vouch's median is lower: it calls a function, where dutyd syncs a record and writes to a socket. Lag counts from each one's own due time.
+Vouch proposes at the slot's start on its wall clock; without time sources dutyd proposes 500 ms later.
+
+### Whole collective
+
+Each row is one run of a [scenario](../docs/simulator.md), with seed 1 unless stated, on virtual machines with AMD EPYC cores and shared hosts. Their speed
+varies by up to a factor of 2, and their network is a software tunnel with a round trip of about 2 ms. Runs on several machines have
+four sites 80 ms apart, and upstreams on machines of their own. Subscribers run beside their operator unless marked remote. Remote runs
+keep their stores on a loop device, which can drop unsynced writes. A machine was replaced if a bare sleep and sync on it had a p99 above 5 ms:
+one of set D after three runs, and two of set E before its run. No other machine was selected.
+
+"Clock" bounds a machine's error against the reference clock. It is mostly half of the round trip between sites. It applies to quorum
+lag. Excess lag compares times on one machine, or within one site for remote subscribers. Times are in milliseconds.
+
+| Run | Machines × cores | Commit | Clock | Excess lag p50 / p99: proposals | Attestations | Aggregations | Attestations' quorum lag p50 / p99 | Duties | No quorum, with exempt | Violations |
+|-|-|-|-|-|-|-|-|-|-|-|
+| `bifrost` | 1 × 32 | `a415d9c` | 0 | 1.2 / 7.4 | 1.1 / 5.3 | 1.1 / 5.3 | 270 / 465 | 225,600 | 0 | 0 |
+| The same, seed 2 | 1 × 32 | `a415d9c` | 0 | 1.6 / 5.0 | 1.4 / 5.1 | 1.3 / 4.9 | 236 / 484 | 225,600 | 0 | 0 |
+| The same, seed 3 | 1 × 32 | `a415d9c` | 0 | 1.0 / 3.4 | 1.0 / 2.1 | 1.0 / 2.3 | 294 / 491 | 225,600 | 0 | 0 |
+| `bifrost`, alternating with `0303b37` | 1 × 32 | `1ce8b34` | 0 | 1.3 / 3.8 | 1.1 / 2.8 | 1.1 / 3.2 | 271 / 464 | 225,600 | 0 | 0 |
+| The same | 1 × 32 | `1ce8b34` | 0 | 1.1 / 2.4 | 1.0 / 2.2 | 1.0 / 1.9 | 270 / 464 | 225,600 | 0 | 0 |
+| The same | 1 × 32 | `1ce8b34` | 0 | 1.1 / 4.1 | 1.0 / 2.1 | 0.9 / 2.0 | 270 / 464 | 225,600 | 0 | 0 |
+| `bifrost`, set D | 16 × 4 | `a415d9c` | 45 | 1.5 / 4.2 | 1.5 / 6.7 | 1.5 / 5.2 | 270 / 465 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `a415d9c` | 45 | 1.5 / 5.4 | 1.4 / 4.6 | 1.4 / 4.3 | 270 / 465 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `a415d9c` | 44 | 1.4 / 6.2 | 1.4 / 4.3 | 1.4 / 4.7 | 270 / 465 | 225,600 | 0 | 0 |
+| `bifrost`, set D with one machine replaced | 16 × 4 | `a415d9c` | 43 | 1.4 / 3.9 | 1.4 / 5.2 | 1.4 / 6.2 | 270 / 464 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `a415d9c` | 43 | 1.3 / 5.5 | 1.4 / 4.2 | 1.3 / 3.8 | 270 / 464 | 225,600 | 0 | 0 |
+| The same | 16 × 4 | `a415d9c` | 43 | 1.3 / 3.0 | 1.3 / 3.9 | 1.3 / 4.3 | 270 / 464 | 225,600 | 0 | 0 |
+| `bifrost-12s`, set E | 16 × 4 | `a415d9c` | 45 | 1.4 / 5.4 | 1.5 / 4.6 | 1.4 / 4.0 | 280 / 452 | 338,400 | 0 | 0 |
+| `bifrost-10x` | 52 × 8 | `09579e0` | 53 | 1.6 / 4.5 | 1.7 / 4.2 | 1.6 / 4.2 | 239 / 490 | 1,665,600 | 0 | 0 |
+| `bifrost`, set F, remote | 20 × 4 | `a415d9c` | 45 | 2.2 / 10 | 2.9 / 11 | 2.9 / 9.3 | 272 / 466 | 225,600 | 0 | 0 |
+| `bifrost-faults-external`, set F, remote | 20 × 4 | `a415d9c` | 47 | 2.5 / 105 | 3.3 / 48 | 3.2 / 11 | 278 / 492 | 592,200 | 0 | 0 |
+| The same | 20 × 4 | `0303b37`, upgraded to `a415d9c` after the other faults | 44 | 2.4 / 104 | 3.0 / 16 | 3.1 / 11 | 277 / 490 | 592,200 | 0 | 0 |
+| `bifrost`, set G, remote | 20 × 4 | `a415d9c` | 43 | 2.6 / 5.5 | 3.3 / 8.8 | 3.3 / 7.6 | 273 / 466 | 225,600 | 0 | 0 |
+| `bifrost-faults-external`, set G, remote | 20 × 4 | `a415d9c` | 44 | 2.7 / 106 | 3.3 / 47 | 3.3 / 12 | 280 / 495 | 592,200 | 0 | **2** |
+| The same | 20 × 4 | `0303b37`, upgraded to `a415d9c` after the other faults | 44 | 2.6 / 105 | 3.5 / 44 | 3.5 / 13 | 280 / 490 | 592,200 | 0 | **4** |
+| `per-seat` | 192 × 8 | `561ab00` | 97 | 1.3 / 10 | 1.3 / 5.9 | 1.1 / 4.8 | 116 / 462 | 204,421 | 485¹ | 0 |
+
+¹ All were due during the refetch after the reorg. The reorg also moved 9,900 attestations to slots that had passed.
+
+| Target | Result | Cause of a miss |
+|-|-|-|
+| `bifrost`: excess lag p99 ≤ 3 on one machine | Met in one of six runs, and **missed** by proposals only in two. **Missed** on [8 cores](simulator-harness.md#one-machine-with-8-cores) | The tail follows [the host's contention](simultaneous-firing.md): the virtual CPUs waited 5 s for the host in the run that met it, and 10 to 84 s in the others. The proposals' p99 is the worst of a run's 64 slots. |
+| The same ≤ 5 on separate machines | Met in one of six runs, and **missed** by proposals only in three. At 12 s slots, **missed** by proposals only. **Missed** with remote subscribers. | [The hosts' contention](host-delay.md): beside these runs, a bare sleep and sync had a p99 of 3.9 to 9.1 on the worst machine. [90% of a slow firing](wakeup-count.md) is in the timer, the sync and the socket. With 27% steal time on one large operator's machine, the p99 was 16 to 22. One byte's round trip has a p99 of 5 to 9. |
+| `bifrost`: no violation | Met in these runs. In [runs of `09579e0`](host-delay.md#earlier-runs), remote queries took up to 81, and 97 with faults. | |
+| `bifrost-10x`: p99 and cost per validator ≤ 1.5 × `bifrost` | Met, against the median of [its commit's four runs](host-delay.md#earlier-runs): p99 at most 1.0 ×, CPU 0.8 ×, RSS 1.0 × | |
+| Faults: every quorum, no acknowledged record lost on a surviving disk | Met in all four runs | |
+| Faults: no violation | Met on set F. **Missed** on set G, where 2 and 4 of 617,000 remote queries took 51 to 55. | Each run had one stall, in which one byte's round trip on that path took 49 and 33; in the second, that machine's bare sleep and sync took 54. [Idle machines](host-delay.md#the-cause-of-the-stalls) have round trips above 50 too. |
+| Faults: lag ≤ 2 × the run without faults | Quorum lag met: at most 1.1 ×. The live operators' excess lag p99, worst duty type: 1.3 and 1.5 × on set F; 2.5 × (**missed**) and 1.9 × on set G. | The largest operator's events took longer to arrive, [also in slots without a fault](host-delay.md#lag-under-faults); the cause is not established. The rows above also count the late firings of restarted operators and of those with a slow disk, and are up to 19 ×. |
+| `per-seat`: busiest second ≤ 3 × the mean | Met: 1.9 ×, of 33,595 requests/s. At 12 s slots a [model](probe-bursts.md) of 5,000 processes gives 2.7 to 2.8 ×. | |
+| `per-seat`: start within 1.5 × of capacity (8.75 s) | Met: 11.4 s sampled (1.30 ×); the last process was ready at 12.5 s (1.42 ×) | In the model, a start in the first half of an epoch has a lower floor and takes 1.5 to 1.6 × |
+| `per-seat`: refetch within 1.5 × of capacity (2.5 s) | Met: 2.8 s sampled (1.11 ×); the last process took 3.3 s (1.33 ×) | The hedge timing [is tuned to this capacity](hedge-recovery.md#costs-and-limits). At 80% of it the model takes 1.6 to 1.9 ×. |
+| `per-seat`: no retry storm | Met: 39 requests per process for the 14 of a start, and 9 for the 4 of a refetch | These include rejected and routine requests |
+| `per-seat`: duties due soonest first | Met by epoch after the reorg: medians of 1.6 s for the current one and 2.3 s for the next; 87% of the processes had that order | The next epoch is also requested while a slow response for the current one is awaited. At the start only the model measures it: 7.6 s and 8.0 s. |
+| `per-seat`: no violation | Met. The slowest query took 87, for at least 37 of which the simulator itself was stalled. | [Two runs of earlier commits](fleet-resolve.md#runs-on-separate-machines) had violations from packet loss and a stalled machine |
+
+`per-seat` has one upstream on each of 32 machines, and 250 processes on each other one. No machine was left out, and none lost
+many packets. Sampled times are those of the last `unresolved`
+answer to 2,000 queries per second. Times of processes are from the `ready` and `reorg changed duties` lines of all 40,000 logs.
+
+| Real fault | Firings lost by the affected operators, range of four runs | From the fault's end to full firing |
+|-|-|-|
+| Power loss of a machine for 6 s | 36,988 to 38,326 | 58 s: the `history_unknown` fence lasts to the epoch's end |
+| Machine replaced, down for about 47 s (set F) or 85 s (set G) | 14,944 to 28,682 | 42 s on set G, for the same reason. Set F recovered inside the declared window. |
+| Site partitioned for 16 s | 0 | |
+| Disk limited to 100 operations/s for 28 s | 12 to 114 | At most 7 s² |
+| Disk full for 28 s | 5,439 to 6,156 | At most 7 s² |
+| Machine paused for 15 s | 12,519 to 12,578 | At most 7 s² |
+| Clock 4 h ahead for 15 s | 0 | At most 7 s² |
+| Rolling upgrade or restart, per site | 218 to 2,144 | 2.3 to 4.9 s |
+
+² Measured at the first firing after the fault's declared window, which ends 5 to 6 s after the fault.
+
+#### Soak
+
+Three runs of `soak` at commit `a415d9c`, each for one hour on a 4-core virtual machine: 40,000 validators on 16 operators, 2 s slots and
+continuous random faults. Times are in milliseconds, and exclude operators that were down or paused.
+
+| Seed | Faults | Firings | Duties | No quorum, all exempt | Queries | Slowest query | Slowest exit | Violations |
+|-|-|-|-|-|-|-|-|-|
+| 1190 | 1,082 | 22,879,341 | 6,160,069 | 131,129 | 1,708,202 | 24 | 14 | 0 |
+| 1191 | 1,096 | 23,062,742 | 6,150,948 | 106,438 | 1,724,965 | 115 | 47 | **14** |
+| 1192 | 1,091 | 22,873,680 | 6,152,757 | 135,737 | 1,716,511 | 26 | 14 | 0 |
+
+The 14 violations are slow queries in two incidents, each on several operators at once. The larger one was during a reorg's refetch.
+That machine's CPUs waited 752 s for their host, against 318 and 125 s, and the simulator's own timer was up to 45 ms late.
+
+| Mean per operator, range over the runs | Minutes 0-15 | 15-30 | 30-45 | 45-60 |
+|-|-|-|-|-|
+| RSS, MiB | 18.4-18.5 | 18.5-18.7 | 18.6-18.7 | 18.5-18.7 |
+| Goroutines | 53-54 | 53 | 52-55 | 52-55 |
+| File descriptors | 29-30 | 29 | 28-30 | 29-31 |
+| Disk, MiB, with 10 minutes of retention | 6.8-7.4 | 10.3-10.6 | 9.2-10.8 | 10.0-10.6 |
+
+The faults restart each operator every few minutes, which could hide a leak. So one 48-minute run of `01c8031` had only faults that restart no
+operator: 8 operators, 8,000 validators and 180 epochs of 8 slots, on a busy machine. Added code made each daemon reload its list and collect
+its garbage every 10 s. It had no violation. Each figure is the mean of the operators' medians.
+
+| Minutes | 0-8 | 8-16 | 16-24 | 24-32 | 32-40 | 40-48 |
+|-|-|-|-|-|-|-|
+| Live heap, KiB | 2,212 | 2,243 | 2,213 | 2,312 | 2,347 | 2,374 |
+| RSS, MiB | 18.0 | 18.5 | 18.4 | 19.1 | 19.2 | 18.9 |
+| Goroutines | 57 | 54 | 52 | 54 | 56 | 54 |
+| File descriptors | 37 | 36 | 35 | 36 | 38 | 37 |
+
+Goroutines and descriptors do not leak. In the heap profiles of another such run, what grew was the store's cache of segment indexes, which
+is limited to about 2.5 MiB, and metric series, whose labels have fixed values.
+[The journal](soak.md) has both runs, and the defects that earlier ones found.
+
+## One node, up to `09579e0`
 
 Hardware: a virtual machine with 32 AMD EPYC cores and ext4 on a virtual disk. It ran nothing else, but its host is shared.
 Commit `8092457` (128 slots; 1,536 firings per run in `library-40k` and in `stream-40k`, 384 in other cases) and the unoptimized
 commit `ca7908d` (32 slots, with `bench/` copied in) ran alternately, three times each. A cell lists the three runs or their range.
 The baseline's runs are shorter, which favours its maxima. Times are in milliseconds.
 
-## Results at `8092457`
+### Results at `8092457`
 
 | Figure | Target | `8092457` | Floor | Result | Baseline `ca7908d` |
 |-|-|-|-|-|-|
@@ -59,7 +280,7 @@ and the figures include the duties that they delay.
 | Query latency, p99 / maximum | 0.9-1.0 / 4-16 | 0.9 / 10-20 |
 | Median operator: CPU per epoch, s / peak RSS, MiB | 0.7-0.8 / 17 | 0.9-1.0 / 19 |
 
-## Later commits
+### Later commits
 
 `09579e0` and `b23fd4f` ran alternately, three times each, with 32 slots and only the cases below. The host was busier during the older
 commit's runs, so lower lag is not a gain. `09579e0` misses the CPU target at 40,000 validators in all three runs.
@@ -81,7 +302,7 @@ commit's runs, so lower lag is not a gain. `09579e0` misses the CPU target at 40
 | Restart to ready, indices, p50 | 200 | 163, 154, 158 | 162, 153, 151 |
 | The same with public keys | 200 | 201, 179, 205 | 219, 185, 180 |
 
-## Throughput and fan-out
+### Throughput and fan-out
 
 Commit `d4d1b51` and the daemon of `89eafdb`, which has no pooled buffers, ran alternately in shorter runs, with 8 to 12 cores per case.
 
@@ -97,7 +318,7 @@ Commit `d4d1b51` and the daemon of `89eafdb`, which has no pooled buffers, ran a
 The percentage is the median of ten alternating pairs of seconds. It is about 8 points lower for `89eafdb` than it was for `8092457`
 without CPU affinity (72.5-74.5%), so compare only within this table.
 
-## A reorg and a crash at 1,000,000 validators
+### A reorg and a crash at 1,000,000 validators
 
 One `dutysim` run at `d4d1b51`, on 12 cores of a busy machine: four operators with 1,000,000 validators each, 500 queries/s, 24 slots.
 [The journal](latency-under-load.md) has the scenario.
@@ -108,7 +329,7 @@ One `dutysim` run at `d4d1b51`, on 12 cores of a busy machine: four operators wi
 | P3 | **Failed.** No answer was wrong or stale, but one of 24,332 queries took 52 ms (p99 3.6). The restarted node refused connections and answered `unresolved` for longer than the checker allows. |
 | P5 | **Failed** on the restarted node, which was ready about 7 s after the kill and missed one slot more than the checker allows. The kill cost no quorum. The reorg cost all operators one slot's attestations and aggregations, which the checker exempts. |
 
-## The misses
+### The misses
 
 Profiles and traces are from commits up to `d4d1b51`, on a busier machine of the same type. [The journal](firing-path.md) has what was tried.
 

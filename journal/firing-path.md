@@ -55,4 +55,4 @@ The rejected variants were a few lines each and are not in `experiments/`.
 - That `VmHWM` is a peak. One run read 43 MiB halfway and 40 MiB at the end, so the benchmark polls it.
 - That 10,000 streams connect within three slots. The first runs failed their check with `expired` events in the first measured slots.
 
-[The benchmarks](../docs/benchmarks.md) have the final figures and the remaining misses.
+[The earlier benchmarks](earlier-benchmarks.md) have the final figures and the remaining misses.

@@ -32,7 +32,7 @@ A pause now always starts the wait.
 | `5c99aad` | 6 of 20 minutes, 6 of one hour | 0 |
 | `09579e0` | 6 of one hour | 0 |
 | `3b480a2` | 8 of 10 minutes | 0 |
-| `a415d9c` | [3 of one hour](../docs/benchmarks.md#soak) | 1, with 14 slow queries on the machine with the most steal time. It was not repeated. |
+| `a415d9c` | [3 of one hour](earlier-benchmarks.md#soak) | 1, with 14 slow queries on the machine with the most steal time. It was not repeated. |
 
 The runs of `09579e0`, with times in milliseconds:
 
@@ -80,6 +80,6 @@ That run had 433 violations. 362 were `unresolved` answers; the 20 that the repo
 which the checker does not know of. 65 were slow queries; the 20 listed coincide with all eight daemons' first forced collection and profile.
 Six were one slot in which two operators' syncs exceeded 167 ms without an injected fault, on the shared disk.
 
-RSS had not levelled off, so the second run (`01c8031`, seed 702, 4 cores) had no profiler and no list changes. [The benchmarks](../docs/benchmarks.md#soak)
+RSS had not levelled off, so the second run (`01c8031`, seed 702, 4 cores) had no profiler and no list changes. [The benchmarks](earlier-benchmarks.md#soak)
 have its figures. Its RSS follows the heap that the runtime retains: 4.7, 5.0, 4.9, 5.6, 5.8 and 5.4 MiB. Its live heap still rose by 160 KiB in
 40 minutes, without a profile to attribute it. A leak of that size is not excluded, but the first run's profiles show none.

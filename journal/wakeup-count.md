@@ -87,7 +87,7 @@ sign to excess lag: the socket stage's median ranged from 0.04 to 0.31 ms betwee
 
 ## Final runs
 
-[The benchmarks](../docs/benchmarks.md#whole-collective) have all ten runs of `a415d9c`. Their number and the rule for replacing machines were fixed beforehand.
+[The benchmarks](earlier-benchmarks.md#whole-collective) have all ten runs of `a415d9c`. Their number and the rule for replacing machines were fixed beforehand.
 Replacing set D's worst machine did little: in the next run another one had 8.9% steal time, against 0.2 to 2.1% before. Fewer runs met the
 targets than with `09579e0`, at about the same medians on separate machines.
 
