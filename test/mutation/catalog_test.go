@@ -71,13 +71,13 @@ func listPromiseMutants() []mutant {
 		{
 			name: "slots of a downtime are not reported", simulationTest: seeds,
 			replacements: []replacement{{
-				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && (len(b.events.records) > 0 || b.position.slot >= b.current.firstSlot) {",
+				"internal/eventlog/read.go", "if b.position.lastID.IsZero() {", "if b.position.lastID.IsZero() && b.position.slot < b.current.firstSlot { b.position.slot++; continue } else if b.position.lastID.IsZero() {",
 			}},
 			scenario: "restart", rule: "P1 slot_skipped",
 		},
 		{
 			name: "cursor resumes at the start of its slot", simulationTest: seeds,
-			replacements: []replacement{{"internal/eventlog/position.go", ", lastID: options.Cursor}", "}"}},
+			replacements: []replacement{{"internal/eventlog/position.go", ", lastID: options.Cursor,", ","}},
 			scenario:     "restart", rule: "P1 slot_repeated",
 		},
 		{
