@@ -103,7 +103,7 @@ func listPromiseMutants() []mutant {
 		},
 		{
 			name: "record is published before its sync", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/write.go", "case p.durability != saved:", "case p.durability == unsaved:"}},
+			replacements: []replacement{{"internal/core/firing/write.go", "case p.durability != saved:", "case false:"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
