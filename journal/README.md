@@ -56,6 +56,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Inside Charon](charon-simnet.md) | dutyd in place of Charon's scheduler |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
+| | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, and the five that remain by choice |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |

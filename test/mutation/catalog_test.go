@@ -1,5 +1,7 @@
 package mutation
 
+import "slices"
+
 // mutant is one planted defect and the checks that must catch it.
 type mutant struct {
 	name         string
@@ -32,7 +34,9 @@ const waitForFetch = `
 		<-snapshot.Superseded
 	}`
 
-func listMutants() []mutant { return append(listVoteMutants(), listPromiseMutants()...) }
+func listMutants() []mutant {
+	return slices.Concat(listVoteMutants(), listPromiseMutants(), listAllowanceMutants())
+}
 
 func listPromiseMutants() []mutant {
 	ignoreStreamCancellation := replacement{

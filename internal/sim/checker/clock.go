@@ -163,9 +163,6 @@ func (m *model) buildClockTimeline(t *timeline) {
 	}
 	evidence = evidence.subtract(mergeIntervals(c.beyondDrift, c.stepping))
 	c.wrong = c.beyondDrift
-	for _, period := range c.beyondDrift {
-		largeSteps = append(largeSteps, period.end)
-	}
 	for _, step := range largeSteps {
 		c.wrong = mergeIntervals(c.wrong, []interval{{step, m.findSettledAt(t, evidence, step)}})
 	}

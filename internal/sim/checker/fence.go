@@ -87,9 +87,9 @@ func (t *timeline) hasEpochFence(period interval) bool {
 	return slices.ContainsFunc(t.fences, func(f fence) bool { return f.barsEpoch && f.overlaps(period) })
 }
 
-// mayHaveOtherLock reports whether the operator can have locked the attestations of key's epoch under another root than
-// root before instant: one that an upstream showed as justified while root was not settled.
-func (m *model) mayHaveOtherLock(t *timeline, key setKey, root duty.Root, instant time.Duration) bool {
+// listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's
+// epoch before instant: those that an upstream showed as justified while root was not settled.
+func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, instant time.Duration) (roots []duty.Root) {
 	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
 	settled := m.getSettlement(t, m.getSettlementKey(key.dutyType, firstSlot)).settled
 	period := interval{m.getEpochStart(key.epoch), instant}
@@ -98,15 +98,17 @@ func (m *model) mayHaveOtherLock(t *timeline, key setKey, root duty.Root, instan
 			state := &u.states[index]
 			shown := interval{max(state.start, period.start), min(state.Until, period.end)}
 			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
-			isJustified := slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
+			if !t.running.overlaps(shown) || !slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
 				return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
-			})
-			if isJustified && t.running.overlaps(shown) && slices.ContainsFunc(u.listRoots(state, boundary).served, func(served duty.Root) bool {
-				return served != root && (!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown))
 			}) {
-				return true
+				continue
+			}
+			for _, served := range u.listRoots(state, boundary).served {
+				if served != root && !slices.Contains(roots, served) && (!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown)) {
+					roots = append(roots, served)
+				}
 			}
 		}
 	}
-	return false
+	return roots
 }

@@ -40,7 +40,7 @@ func (c *checker) checkFiring(event *observation, digests digestCache) {
 		c.checkDefinitions(event, digests)
 	}
 	// The promises assume a wall clock within max-drift.
-	if use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
+	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
 		return
 	}
 	if event.isFired() {

@@ -52,7 +52,7 @@ func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 }
 
 // checkResolution counts the queries for a settled set of a slot that has not ended. To leave one unresolved is a
-// violation only without any cause: a fault, a recent reorg or start, or a lease that no block has renewed.
+// violation only without a cause.
 func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	period := c.widenPeriod(use.period)
 	if c.getSlotInterval(query.Slot).end <= period.end+2*c.scenario.Daemon.MaxDrift || c.findSeat(query.Operator, query.Validator) < 0 ||
@@ -64,15 +64,36 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 		return
 	}
 	summary.UnresolvedCount++
-	recent := interval{period.start - c.longSettleTime, period.end}
-	head := use.upstreams.members[0].getState(period.start - eventLatency).ImportedHead
-	hasCause := use.upstreamFaults.overlaps(recent) || !use.active.covers(recent) || c.truth.GetSlotStart(head.Slot)+c.lease <= period.end ||
-		slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
-			return (fault.Kind.GetTargetClass() == plan.TargetChain || fault.Kind == plan.FaultRemoveValidators) && recent.overlaps(interval{fault.Start, fault.End})
-		}) || use.clock.stepping.overlaps(recent)
-	if !hasCause {
+	if !c.hasUnresolvedCause(use, query, period) {
 		c.addQueryViolation(ruleUnresolvedCause, query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
 	}
+}
+
+// hasUnresolvedCause reports whether the operator can have been unable to confirm a settled set during period. A fault
+// of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown another root.
+func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
+	recent := interval{period.start - c.longSettleTime, period.end}
+	if !use.active.covers(recent) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return c.getCluster(v) == c.getCluster(query.Validator) })
+		return (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert || changesCluster) && recent.overlaps(interval{fault.Start, fault.End})
+	}) {
+		return true
+	}
+	head := use.upstreams.members[0].getState(period.start - eventLatency).ImportedHead
+	// A head that is two epochs old neither accepts a new clock nor shows which validators have duties now.
+	if earlier, _ := c.truth.getHead(recent.start); c.truth.GetEpoch(earlier.head.Slot)+2 <= c.getEpochAt(period.end) {
+		return true
+	}
+	needsProbe := c.truth.GetSlotStart(head.Slot)+c.lease <= period.end
+	if !use.upstreamFaults.overlaps(recent) {
+		// A probe takes up to two requests, and must return within probeTimeout to renew a lease before its end.
+		return needsProbe && 2*c.plan.RequestBound >= probeTimeout
+	}
+	boundary := min(c.truth.getBoundary(use.key), c.getEpochAt(period.start))
+	return use.upstreams.hasOtherRoot(boundary, selectRootPeriods(c.truth.listBoundaryRoots(boundary), period)[0].root, recent) ||
+		!slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
+			return !u.faulty.overlaps(recent) && c.truth.GetSlotStart(u.getState(period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
+		})
 }
 
 func (c *checker) checkAnswer(use rootUse, query *history.Query) {
@@ -91,7 +112,7 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	duties := c.truth.GetDuties(query.Type, use.key.epoch, root)
 	status, sum := duty.NotAssigned, history.Digest(0)
 	for offset := range duty.ValidatorIndex(count) {
-		if t := c.getTimeline(query.Operator, first+offset); t.unlisted.overlaps(interval{query.SentAt - c.longSettleTime, query.ReceivedAt}) {
+		if t := c.getTimeline(query.Operator, first+offset); t.unlisted.overlaps(c.widenPeriod(use.period)) {
 			if !c.isRemoved(t, first+offset, use.period) {
 				return
 			}

@@ -50,8 +50,8 @@ type tally struct {
 	*timeline
 	missCount, lostCount, lateCount int
 	firedAt                         time.Duration
-	// mayHaveOtherLock is computed at the first miss.
-	mayHaveOtherLock *bool
+	// lockableRoots is computed at the first miss.
+	lockableRoots *[]duty.Root
 }
 
 // seatResult is what one operator did with one duty.
@@ -215,17 +215,28 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 		return ""
 	case event != nil && event.DependentRoot != q.root.root:
 		return classRecorded
-	case event != nil && event.isFired() && (!counts.responsive.covers(interval{period.start - maxFiringDelay, period.end}) || q.streams[counts.operator].retries.overlaps(period)):
+	case event != nil && event.isFired() && q.isDeliveryInterrupted(counts.timeline, event):
 		return classUndelivered
 	case event != nil && !event.isFired() && counts.mayHaveRecord:
 		return classRecorded
-	case q.attestations != nil && counts.mayHaveOtherLock == nil:
-		counts.mayHaveOtherLock = new(q.mayHaveOtherLock(counts.timeline, q.key, q.root.root, counts.requiredAt))
+	case q.attestations != nil && counts.lockableRoots == nil:
+		counts.lockableRoots = new(q.listLockableRoots(counts.timeline, q.key, q.root.root, counts.requiredAt))
 	}
-	if q.attestations != nil && *counts.mayHaveOtherLock {
+	// A lock names a slot for each validator, so it does not bar one that has the same slot under both roots.
+	if q.attestations != nil && slices.ContainsFunc(*counts.lockableRoots, func(root duty.Root) bool {
+		return !q.truth.GetDuties(duty.Attester, q.key.epoch, root).IsAssigned(q.slot, validator)
+	}) {
 		return classMovedAfterLock
 	}
 	return ""
+}
+
+// isDeliveryInterrupted reports whether the primary subscriber can have been without a stream at a firing or until the
+// deadline after it, because of a start, a stop, a pause or a read error within maxFiringDelay.
+func (q *quorumCheck) isDeliveryInterrupted(t *timeline, event *observation) bool {
+	firedAt := q.getFiringTime(event)
+	period := interval{firedAt.start - maxFiringDelay, min(firedAt.end+maxFiringDelay, q.getSlotInterval(q.slot).end)}
+	return !t.responsive.covers(period) || q.streams[t.operator].retries.overlaps(period)
 }
 
 func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.SeatCount]seatResult) {

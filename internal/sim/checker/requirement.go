@@ -112,7 +112,8 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	long, _ := usable.findFirstFit(-infinity, maxFiringDelay+syncTime)
 	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+maxFiringDelay+syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
-	result.mayHaveRecord = !t.running.covers(before) || !settled.covers(before) || t.diskBlocked.overlaps(before) || t.clock.wrong.overlaps(before)
+	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longSettleTime, before.end})
+	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to maxFiringDelay while the upstreams cannot confirm its root. Until a fault interrupts
 	// that wait or slows the sync after it, the run equals one without the fault, in which the wait is no loss.
 	recent := interval{first.start - m.longSettleTime, first.end}

@@ -253,12 +253,16 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
 		start, _ := reachable.findFirstFit(event.at, 0)
 		evidence := t.upstreams.majority.intersect(reachable.subtract(t.diskBlocked))
+		// Without a majority the earliest URL decides, so a fit first upstream suffices unless most are foreign.
+		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !t.upstreams.isMostlyForeign(interval{start.start, infinity}) {
+			evidence = mergeIntervals(evidence, intervalSet{selection}.intersect(reachable.subtract(t.diskBlocked)))
+		}
 		if !event.isNewDisk || evidence.covers(interval{start.start + max(probeTimeout-2*m.plan.RequestBound, 0), start.start + probeTimeout + maxFiringDelay}) &&
 			2*m.plan.RequestBound < probeTimeout {
 			continue
 		}
 		undecided := interval{start.start, m.findSettledAt(t, evidence, start.start)}
-		if t.upstreams.isMajority(func(index int) bool { return t.upstreams.members[index].foreign.overlaps(undecided) }) {
+		if t.upstreams.isMostlyForeign(undecided) {
 			undecided.end = infinity
 			for _, later := range t.losses {
 				if later.at > event.at && later.keptUntil <= event.at {

@@ -222,12 +222,31 @@ func (l *upstreamList) isMajority(predicate func(index int) bool) bool {
 	return 2*count > len(l.members)
 }
 
+func (l *upstreamList) isMostlyForeign(period interval) bool {
+	return l.isMajority(func(index int) bool { return l.members[index].foreign.overlaps(period) })
+}
+
 func (l *upstreamList) findLastConfirmation(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
 	last := -infinity
 	for index := 0; index < len(l.members) && last < period.end; index++ {
 		last = max(last, l.members[index].findLastConfirmation(boundary, root, period))
 	}
 	return last
+}
+
+// hasOtherRoot reports whether a member has shown another root than root as R(boundary) during period, or has
+// followed a fork, whose chain_reorg can reach that boundary.
+func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period interval) bool {
+	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
+		for index := u.findIndex(period.start); index <= u.findIndex(period.end); index++ {
+			roots := u.listRoots(&u.states[index], boundary)
+			isOnFork := u.states[index].HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
+			if isOnFork || roots.imported != root || !roots.misnamed.IsZero() || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root }) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // isMisnamed reports whether a member's responses have named root for the rows of R(boundary) by instant.

@@ -60,9 +60,27 @@ func TestPlans(t *testing.T) {
 	}
 }
 
+// The totals show that the seeds reach each cause of a miss, and that the checker's exemptions leave most firings required.
 func TestSeeds(t *testing.T) {
+	var firingCount, requiredCount int
+	missCounts := map[string]int{}
 	for _, outcome := range RunBatch(48, func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }) {
 		require.NoError(t, checkOutcome(outcome))
+		firingCount, requiredCount = firingCount+outcome.Report.FiringCount, requiredCount+outcome.Report.RequiredFiringCount
+		for class, count := range outcome.Report.MissedFirings {
+			missCounts[class] += count
+		}
+	}
+	if 4*requiredCount < 3*firingCount {
+		t.Errorf("%d of %d firings are required, expected at least three quarters", requiredCount, firingCount)
+	}
+	for _, class := range []string{
+		"operator_down", "operator_paused", "validator_unlisted", "disk_fault", "clock_fault", "history_unknown", "moved_attestation", "moved_after_lock",
+		"unsettled_after_reorg", "unsettled_after_start", "unsettled_upstream_fault",
+	} {
+		if missCounts[class] == 0 {
+			t.Errorf("no seed has a miss of class %s", class)
+		}
 	}
 }
 

@@ -1,0 +1,20 @@
+package mutation
+
+// listAllowanceMutants returns defects that an exemption of the checker once hid. journal/checker-allowances.md has each.
+func listAllowanceMutants() []mutant {
+	newMutant := func(name, simulationTest, path, original, modified string) mutant {
+		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
+	}
+	return []mutant{
+		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
+			"internal/core/identity/selection.go", "if count > leaderCount {", "if count >= leaderCount {"),
+		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",
+			"internal/core/query.go", "isConfirmed && !entry.set.CoversValidator(s.Registry, index):", "false:"),
+		newMutant("late record is voided", "TestSeeds",
+			"internal/core/firing/write.go", "!= RootInUse {", "!= RootInUse || header.Late {"),
+		newMutant("lock bars an attestation that has not moved", "TestSeeds",
+			"internal/core/firing/locks.go", "isNamed := l.isUsable(f.spec)", "isNamed := l.isUsable(f.spec) && (set == nil || l.set.DependentRoot == set.DependentRoot)"),
+		newMutant("failing upstream leaves queries unresolved", "TestSeeds",
+			"internal/core/snapshot.go", "case m.isStopped ||", "case m.isStopped || len(m.upstreams) > 1 && m.votes[0].election.Reports[1].IsFailing ||"),
+	}
+}
