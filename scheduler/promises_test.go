@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
@@ -73,6 +74,11 @@ func (f *fixture) assertSafety() {
 	var stream history.Memory
 	stream.Append(&history.Subscription{FirstSlot: deliveries[0].Slot, LastSlot: f.getChain().GetSlot(f.getElapsed()) - 1})
 	for _, received := range deliveries {
+		// The checker does not judge times while a wall clock is wrong, but these tests expect the earlier clock to be kept.
+		if elapsed := f.getChain().GetElapsed(received.receivedAt); received.Kind == duty.SlotEvent && received.receivedAt.Before(received.SlotStart) ||
+			received.Status == duty.Fired && f.getChain().GetSlot(elapsed) != received.Slot {
+			f.t.Fatalf("%s event %q of slot %d arrived %s after the slot's start", received.Kind, received.Status, received.Slot, received.receivedAt.Sub(received.SlotStart))
+		}
 		stream.Append(history.NewEvent(0, received.receivedAt.Sub(chain.GenesisTime), &received.Event, chain.GenesisTime))
 	}
 	f.recordStore()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
+	const latestBlockDelay = slotDuration*3/10 + time.Millisecond
 	// These faults begin with another root, which can be a reorg that the other upstreams have yet to see.
 	disputingKinds := []beacontest.FaultKind{beacontest.FaultOptimisticFork, beacontest.FaultRestarted, beacontest.FaultFutureHead, beacontest.FaultWrongDependentRoot}
 	for _, kind := range beacontest.ListFaultKinds() {
@@ -25,10 +26,10 @@ func TestOneFaultyUpstreamOfThreeCostsNothing(t *testing.T) {
 						// Until the others have a block of a later slot, the fork looks like a reorg that they have yet to see.
 						f.sleepUntil(faultSlot, 390*time.Millisecond)
 						f.assertQueryReason(boundarySlot, duty.ReasonUnverified)
-						f.sleepUntil(faultSlot+2, 0)
+						f.sleepUntil(faultSlot+1, latestBlockDelay)
 					}
 					if slices.Contains(disputingKinds, kind) {
-						f.sleepUntil(faultSlot+2, 0)
+						f.sleepUntil(faultSlot+1, latestBlockDelay)
 					}
 					repeatFor(20*slotDuration, func() { f.assertQueryReason(boundarySlot, "") })
 					f.sleepUntil(boundarySlot+34, 0)

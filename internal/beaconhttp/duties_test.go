@@ -179,10 +179,17 @@ func TestHalfAMillionIndicesNeedOneRequest(t *testing.T) {
 	}
 }
 
-func TestDecodingDutiesDoesNotAllocatePerRow(t *testing.T) {
-	const rowCount = 5000
-	client, request := newBodyClient(t, formatResponse(formatRows(listIndices(rowCount), formatAttester))), newDutyRequest(t, dutyset.AttesterEndpoint, rowCount)
-	if allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, request) }); allocationCount > rowCount/10 {
-		t.Errorf("%v allocations for %d rows", allocationCount, rowCount)
+// A duty row is read without the JSON decoder. For a validator row, jx copies each of its 12 keys and nothing else.
+func TestDecodingAllocatesOnlyTheKeysOfValidatorRows(t *testing.T) {
+	const rowCount, validatorKeyCount = 10_000, 12
+	for _, test := range []struct {
+		formatRow      func(duty.ValidatorIndex) string
+		request        exchange.Request
+		keyCountPerRow int
+	}{{formatAttester, newDutyRequest(t, dutyset.AttesterEndpoint, rowCount), 0}, {formatValidator, newLookupRequest(t, rowCount), validatorKeyCount}} {
+		client, limit := newBodyClient(t, formatResponse(formatRows(listIndices(rowCount), test.formatRow))), test.keyCountPerRow*rowCount+rowCount/20
+		if allocationCount := testing.AllocsPerRun(1, func() { executeRequest(t, client, test.request) }); allocationCount > float64(limit) {
+			t.Errorf("%s: %v allocations for %d rows, expected at most %d", test.request.Kind, allocationCount, rowCount, limit)
+		}
 	}
 }

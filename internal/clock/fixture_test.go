@@ -2,7 +2,6 @@ package clock_test
 
 import (
 	"strings"
-	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -16,10 +15,17 @@ const (
 	latency             = 20 * time.Millisecond
 )
 
+// reporter is the part of testing.T that rapid.T has too.
+type reporter interface {
+	Helper()
+	Fatal(arguments ...any)
+	Fatalf(format string, arguments ...any)
+}
+
 // fixture is one process on a simulated host. It checks the invariant at each reading.
 type fixture struct {
 	*clock.Estimator
-	t       *testing.T
+	t       reporter
 	config  clock.Config
 	spec    duty.ChainSpec
 	reading clock.Reading
@@ -31,7 +37,7 @@ type fixture struct {
 }
 
 // newFixture starts the first process after a reboot, with an empty store.
-func newFixture(t *testing.T, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
+func newFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
 	f := &fixture{t: t, config: clock.Config{MaxDrift: min(maxDrift, slotDuration/4), UpstreamCount: upstreamCount, SourceNames: sourceNames}}
 	f.spec = duty.ChainSpec{GenesisTime: time.Unix(1_600_000_000, 0), SlotDuration: slotDuration, SlotsPerEpoch: 32, GloasForkEpoch: duty.FarFutureEpoch}
 	f.spec.Offsets[duty.Aggregator], f.spec.Offsets[duty.PayloadAttester] = slotDuration*2/3, slotDuration*3/4
@@ -42,7 +48,7 @@ func newFixture(t *testing.T, slotDuration time.Duration, upstreamCount int, wal
 }
 
 // newAcceptedFixture starts a process whose clock each upstream's head has accepted.
-func newAcceptedFixture(t *testing.T, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
+func newAcceptedFixture(t reporter, slotDuration time.Duration, upstreamCount int, wallError time.Duration, sourceNames ...string) *fixture {
 	f := newFixture(t, slotDuration, upstreamCount, wallError, sourceNames...)
 	for upstream := range upstreamCount {
 		f.probe(upstream, 0, 0)

@@ -174,9 +174,10 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 func FuzzParseSubscribeOptions(f *testing.F) {
 	f.Add("from_slot=1&to_slot=2&types=attester,proposer&cluster=a&definitions=false&subscriber=b", "1-a-2")
 	f.Fuzz(func(t *testing.T, query, cursor string) {
-		options, err := parseStreamOptions(&http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Last-Event-Id": {cursor}}})
+		request := &http.Request{URL: &url.URL{RawQuery: query}, Header: http.Header{"Last-Event-Id": {cursor}}}
+		options, err := parseStreamOptions(request)
 		if err == nil && (len(options.Name) > maxNameBytes || strings.ContainsFunc(options.Name, unicode.IsControl) ||
-			options.Cursor.IsZero() && cursor != "") {
+			options.Cursor.IsZero() != (cursor == "" && request.URL.Query().Get("lastEventId") == "")) {
 			t.Fatalf("query %q and cursor %q were accepted as %+v", query, cursor, options)
 		}
 	})

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -26,5 +27,12 @@ func TestConvertTimex(t *testing.T) {
 		if actual := convertTimex(&test.timex, test.state); actual != test.expected {
 			t.Errorf("%s: %+v, expected %+v", name, actual, test.expected)
 		}
+	}
+}
+
+func TestKernelStateOfThisHostHasABoundOrIsUnsynchronized(t *testing.T) {
+	state := ReadKernelState()
+	if state.Err != nil && !errors.Is(state.Err, errUnsynchronized) && !errors.Is(state.Err, errNoUpdateYet) || state.MaxError < 0 || state.MaxError > 16*time.Second {
+		t.Errorf("state is %+v, expected a MaxError of 0 to 16s or an unsynchronized clock", state)
 	}
 }

@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -29,8 +30,31 @@ func TestEntryOfAnUnknownKindIsSkipped(t *testing.T) {
 
 // FuzzDecodeBlock gives the decoders content with a valid checksum. Accepted metadata must survive a round trip, and
 // every row of accepted details must be readable.
+func decodeIndices(block []byte) ([]duty.ValidatorIndex, error) {
+	column, count, err := DecodeValidators(block)
+	if err != nil {
+		return nil, err
+	}
+	indices := make([]duty.ValidatorIndex, count)
+	codec.UnpackColumn(&column, 0, indices)
+	return indices, nil
+}
+
+// decodeDetailRows returns the rows of validators that a detail block holds. A name that is not inline is zero.
+func decodeDetailRows(block []byte, validators []duty.ValidatorIndex) (*record.Rows, error) {
+	details, err := DecodeDetails(block, len(validators))
+	if err != nil {
+		return nil, err
+	}
+	rows := &record.Rows{Validators: validators, Clusters: make([]record.ClusterKey, len(validators)), Definitions: make([]duty.Definition, len(validators))}
+	for rowIndex := range validators {
+		rows.Clusters[rowIndex], rows.Definitions[rowIndex].PublicKey, _ = details.FindInlineName(rowIndex)
+		details.FillDefinition(&rows.Definitions[rowIndex], rowIndex)
+	}
+	return rows, nil
+}
+
 func FuzzDecodeBlock(f *testing.F) {
-	const rowCount = 2
 	rows := &record.Rows{Validators: []duty.ValidatorIndex{1, 2}, Clusters: []record.ClusterKey{3, 1 << 63},
 		Definitions: []duty.Definition{{CommitteeLength: 500}, {SyncCommitteeIndices: []duty.SyncCommitteeIndex{9, 4}}}}
 	validatorBlock, detailBlock := EncodeRows(rows, nil).GetBlocks()
@@ -45,13 +69,19 @@ func FuzzDecodeBlock(f *testing.F) {
 				t.Fatalf("metadata %+v became %+v", metadata, decoded)
 			}
 		}
-		if validators, count, err := DecodeValidators(block); err == nil {
-			codec.UnpackColumn(&validators, 0, make([]uint64, count))
+		validators, err := decodeIndices(block)
+		if err == nil {
+			encodedBlock, _ := EncodeRows(&record.Rows{Validators: validators, Clusters: make([]record.ClusterKey, len(validators))}, nil).GetBlocks()
+			decoded, err := decodeIndices(encodedBlock)
+			if require.NoError(t, err); !slices.Equal(decoded, validators) {
+				t.Fatalf("validators %v became %v", validators, decoded)
+			}
 		}
-		if details, err := DecodeDetails(block, rowCount); err == nil {
-			for rowIndex := range rowCount {
-				details.FindInlineName(rowIndex)
-				details.FillDefinition(&duty.Definition{}, rowIndex)
+		if first, err := decodeDetailRows(block, rows.Validators); err == nil {
+			_, encodedBlock := EncodeRows(first, nil).GetBlocks()
+			second, err := decodeDetailRows(encodedBlock, rows.Validators)
+			if require.NoError(t, err); fmt.Sprint(first.Clusters, first.Definitions) != fmt.Sprint(second.Clusters, second.Definitions) {
+				t.Fatalf("rows %+v became %+v", first, second)
 			}
 		}
 	})
