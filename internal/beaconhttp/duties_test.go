@@ -109,9 +109,14 @@ func TestProbeRequestsOneIndex(t *testing.T) {
 func TestEmptyIndexListIsNeverSent(t *testing.T) {
 	client := newHandlerClient(t, func(_ http.ResponseWriter, r *http.Request) { t.Errorf("unexpected request for %s", r.URL) })
 	request := newDutyRequest(t, dutyset.AttesterEndpoint, 0)
-	for _, request.Kind = range []exchange.RequestKind{exchange.FetchDuties, exchange.ProbeRoot} {
-		checkFailure(t, client.Execute(t.Context(), request, nil), 0, "no validator is confirmed")
-	}
+	checkFailure(t, client.Execute(t.Context(), request, nil), 0, "no validator is confirmed")
+	request.Kind = exchange.ProbeRoot
+	executeRequest(t, newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if body, err := io.ReadAll(r.Body); err != nil || string(body) != `["0"]` {
+			t.Errorf("the probe's body is %s with error %v, expected index 0", body, err)
+		}
+		fmt.Fprint(w, formatResponse(""))
+	}), request)
 	request.Kind = exchange.LookUpValidators
 	if response := client.Execute(t.Context(), request, nil); response.Err != nil || response.Registry == nil {
 		t.Errorf("lookup without IDs = %+v, expected a registry", response)
