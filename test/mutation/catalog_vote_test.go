@@ -14,7 +14,7 @@ func listVoteMutants() []mutant {
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.isSource(upstream, v) {", "if m.isSource(upstream, v) && upstream == 0 {"),
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if e.leaseEnd > s.now {\n\t\t\ts.endLeases(", "if false {\n\t\t\ts.endLeases("),
-		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "max(min(earliestEnd, s.now), 1),", "s.now,"),
+		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "datedAt, followsReorg := earliestEnd,", "datedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
 		newMutant("withdrawn root is trusted", cases, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "(root == v.regressedHead ||", "(false ||"),
