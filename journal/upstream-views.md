@@ -38,6 +38,7 @@ Each was found by seeds, by the [scripts](core-test-scripts.md) or by a review.
 | A pending view always counts as being at the current slot. | After 8 empty slots the fallback's late probe demoted the first upstream once per lease. | Not if its lease on the same root has only run out. |
 | The boundaries are voted on separately. | A node restarts two epochs behind, and its old head becomes the next boundary's root. | A view has no vote on a boundary while it holds a losing root of the one before. |
 | The sync status, which names no block, is a new head. | Without the header endpoint, a frozen upstream never counted as stalled. | The same slot is no move. |
+| A known block never counts as a final root in a probe, since a backend that is behind names its head. | With silent streams, the canonical root could never replace that of a reverted reorg. | It counts if it is in the last slot before the boundary. |
 | A chain's proof is requested until the upstream matches. | While the spec request was rejected, genesis was requested in a loop. | It is requested until its own time is late enough. |
 
 Tried and dropped: a root that a probe shows counts as final only in a second probe. It fixed one of four seeds in which a

@@ -167,7 +167,7 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		input.since = sentAt
 		m.identity.MarkShown(upstream, sentAt)
 	}
-	if !m.admitInput(input) && !m.views.GetReport(upstream, boundary).Root.IsZero() {
+	if !m.admitInput(input) && m.views.GetReport(upstream, boundary).Standing == chainview.Leased {
 		m.views.EndLeases(upstream, sentAt)
 	}
 }

@@ -139,7 +139,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
 	}
 	// The header and the duties can come from different backends. One that is behind names an old head as the root.
-	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && (!s.hasRoot(root) || s.hasFinalRoot(boundary, root))
+	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && !s.mayBeOldHead(boundary, root)
 	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 

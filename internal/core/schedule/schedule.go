@@ -134,7 +134,7 @@ func (s *Schedule) keySet(t *track, k *keyedSet) {
 	switch {
 	case k.DependentRoot == own.Root:
 		root = own.Root
-	case root.IsZero() && next != nil && k.DependentRoot == next.Root && own.State == quorum.Verified && next.State == quorum.Verified:
+	case root.IsZero() && next != nil && k.DependentRoot == next.Root && own.Supporters&next.Supporters != 0:
 		root, k.descendant = own.Root, next.Root
 	}
 	if !root.IsZero() {
