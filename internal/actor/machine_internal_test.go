@@ -55,8 +55,10 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 	switch input := input.(type) {
 	case record.Result:
 		m.firer.CompleteOperation(input)
-	case firing.Input:
-		m.firer.Apply(input)
+	case firing.BackgroundResult:
+		m.firer.CompleteBackgroundOperation(input)
+	case firing.StateSaved:
+		m.firer.ApplySavedState(input)
 	case core.ReplaceValidators:
 		m.registry = lookUpValidators(input.Registry)
 		m.firer.ChangeList(input.Change)
@@ -74,7 +76,6 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		effects.State, effects.Snapshot = &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: m.sets}, core.NewSnapshot(m.registry)
 		effects.Snapshot.Spec, effects.Snapshot.Version = &m.spec, m.version
 	}
-	m.firer.StartCursor()
 	m.firer.Advance()
 	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
 	return effects

@@ -12,7 +12,7 @@ import (
 )
 
 // Input is one of Wakeup, Cancel, ReplaceValidators, ReplaceUpstreams, ResponseStarted, exchange.Response, exchange.Event,
-// record.Result, firing.Input and clock.Measurement.
+// record.Result, firing.BackgroundResult, firing.StateSaved and clock.Measurement.
 type Input any
 
 // Wakeup says that time may have passed. It can arrive early, late or without cause.

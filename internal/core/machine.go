@@ -153,8 +153,10 @@ func (m *Machine) applyInput(input Input) {
 	case Wakeup:
 	case record.Result:
 		m.firer.CompleteOperation(input)
-	case firing.Input:
-		m.firer.Apply(input)
+	case firing.BackgroundResult:
+		m.firer.CompleteBackgroundOperation(input)
+	case firing.StateSaved:
+		m.firer.ApplySavedState(input)
 	case exchange.Event:
 		m.applyStreamEvent(&input)
 	case exchange.Response:
@@ -188,7 +190,6 @@ func (m *Machine) reconcileState() {
 	}
 	m.schedule.Update(m.now.Elapsed)
 	m.updateJustification()
-	m.firer.StartCursor()
 	m.firer.Advance()
 	m.maintainStreams()
 	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)

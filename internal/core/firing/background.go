@@ -126,8 +126,9 @@ func (f *Firer) scheduleMaintenance() {
 	b.maintenanceAt, b.maintenanceSlot = f.now.Elapsed.Add(delay+maintenanceDelay+jitter), f.cursor.slot+1
 }
 
-// applyTo makes a commit test the disk after an error, which then decides whether the node is ready.
-func (r BackgroundResult) applyTo(f *Firer) {
+// CompleteBackgroundOperation applies the result of Effects.Background. After an error a commit tests the disk, and
+// decides whether the node is ready.
+func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 	if f.background.isBusy = false; r.Err != nil {
 		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.probe = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
 	}

@@ -90,9 +90,6 @@ type ListChange struct {
 	Generation uint64
 }
 
-// Input is a BackgroundResult or a StateSaved.
-type Input interface{ applyTo(*Firer) }
-
 // BackgroundResult completes Effects.Background.
 type BackgroundResult struct{ Err error }
 
@@ -104,14 +101,15 @@ type StateSaved struct {
 	Sets       []stored.Set
 }
 
-func (s StateSaved) applyTo(f *Firer) {
+// ApplySavedState lets the next commit name the saved list, and a lock name the saved sets.
+func (f *Firer) ApplySavedState(s StateSaved) {
 	if s.ListID != f.list.id || s.Generation != f.list.savedGeneration {
 		f.list.id, f.list.savedGeneration, f.list.durability = s.ListID, s.Generation, unsaved
 	}
 	f.applySavedSets(s.Sets)
 }
 
-// Firer holds the package's state. A step is BeginStep, at most one input, StartCursor, Advance and GetEffects.
+// Firer holds the package's state. A step is BeginStep, at most one input, Advance and GetEffects.
 type Firer struct {
 	config   Config
 	schedule Schedule
@@ -153,13 +151,6 @@ func New(config Config, schedule Schedule) *Firer {
 	return f
 }
 
-// loadStoredState applies Config.Start when the cursor starts, and releases its sets.
-func (f *Firer) loadStoredState() {
-	f.loadLocks()
-	f.loadFences()
-	f.config.Start.Locks = nil
-}
-
 // BeginStep discards the effects of the last step.
 func (f *Firer) BeginStep(now clock.Reading) {
 	clear(f.effects.Publish)
@@ -168,9 +159,6 @@ func (f *Firer) BeginStep(now clock.Reading) {
 		f.startedAt, f.startWall = now.Counter, now.Wall
 	}
 }
-
-// Apply applies the result of work that ran outside the machine.
-func (f *Firer) Apply(input Input) { input.applyTo(f) }
 
 // ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
 func (f *Firer) ReplaceChain() {
@@ -208,15 +196,17 @@ func (f *Firer) Cancel() {
 
 var errCancelled = errors.New("the process is stopping")
 
-// Advance does whatever is due. It closes at most one slot, and returns false while the cursor may be behind.
-func (f *Firer) Advance() (isCurrent bool) {
-	f.spec, isCurrent = f.schedule.GetSpec(), true
+// Advance does whatever is due. It closes at most one slot, and NextDeadline is then the present.
+func (f *Firer) Advance() {
+	if f.spec = f.schedule.GetSpec(); f.spec != nil && f.now.Confirmed {
+		f.startCursor()
+		f.dateFences()
+	}
 	if f.cursor.state != cursorUnset {
-		isCurrent = f.advanceCursor()
+		f.advanceCursor()
 		f.submitBackgroundWork()
 	}
 	f.submitCommit()
-	return isCurrent
 }
 
 // GetEffects returns the effects of the current step. They are valid until the next one.
@@ -224,15 +214,11 @@ func (f *Firer) GetEffects() Effects { return f.effects }
 
 // NextDeadline returns the time at which Advance next has work without an input.
 func (f *Firer) NextDeadline() clock.Instant {
-	next := deadline{now: f.now.Elapsed, at: clock.Never}
-	if f.cursor.state != cursorUnset {
-		f.addCursorDeadlines(&next)
-		next.addInstant(f.background.maintenanceAt)
-		next.addInstant(f.background.retryAt)
-		next.addInstant(f.background.markerRefreshAt)
+	next := clock.Never
+	if b := &f.background; f.cursor.state != cursorUnset {
+		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt, b.markerRefreshAt)
 	}
-	next.addInstant(f.storage.retryAt)
-	return next.at
+	return next.GetNext(f.now.Elapsed, f.storage.retryAt)
 }
 
 // CheckInvariants returns an error if the current step has broken the package's invariant.
@@ -249,14 +235,3 @@ func (f *Firer) CheckInvariants() error {
 	}
 	return nil
 }
-
-// deadline finds the earliest of several times that are still ahead.
-type deadline struct{ now, at clock.Instant }
-
-func (d *deadline) addInstant(instant clock.Instant) {
-	if instant > d.now {
-		d.at = min(d.at, instant)
-	}
-}
-
-func (d *deadline) addDelay(delay time.Duration) { d.addInstant(d.now.Add(delay)) }

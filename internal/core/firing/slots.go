@@ -50,17 +50,15 @@ func (f *Firer) NotePause() {
 	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.now.Elapsed.Add(bufferedEventDelay))
 }
 
-// StartCursor selects the first slot once a clock is in use, and dates the requested fences. No earlier process can
+// startCursor selects the first slot, applies Config.Start and releases the sets of its locks. No earlier process can
 // have published an event of a later slot, so the event log stays sorted across restarts.
-func (f *Firer) StartCursor() {
-	if f.spec = f.schedule.GetSpec(); f.spec == nil || !f.now.Confirmed {
-		return
-	}
+func (f *Firer) startCursor() {
 	if f.cursor.state == cursorUnset {
 		f.cursor = slotCursor{state: cursorBeforeSlot, slot: f.spec.SlotAt(f.now.Latest)}
-		f.loadStoredState()
+		f.loadLocks()
+		f.loadFences()
+		f.config.Start.Locks = nil
 	}
-	f.dateFences()
 }
 
 func (f *Firer) getEpoch() duty.Epoch { return f.spec.EpochOf(f.cursor.slot) }
@@ -78,12 +76,9 @@ func (f *Firer) getDeadlineDelay(slot duty.Slot) time.Duration {
 func (f *Firer) canAdvance() bool { return f.now.Confirmed && f.history.isLoaded }
 
 // advanceCursor opens the slot, fires what is due and closes the slot at its deadline.
-func (f *Firer) advanceCursor() (isCurrent bool) {
-	if f.cursor.closedAt = 0; !f.canAdvance() {
-		return true
-	}
-	if f.now.Elapsed < f.cursor.resumeAt {
-		return false
+func (f *Firer) advanceCursor() {
+	if f.cursor.closedAt = 0; !f.canAdvance() || f.now.Elapsed < f.cursor.resumeAt {
+		return
 	}
 	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
 		f.openSlot()
@@ -92,7 +87,7 @@ func (f *Firer) advanceCursor() (isCurrent bool) {
 	// An ambiguous interval can narrow again, which reopens the window.
 	if f.cursor.state == cursorInSlot && !isInWindow && (!f.now.Ambiguous || f.getStartDelay(f.cursor.slot+1) <= 0) {
 		f.closeSlot()
-		return false
+		return
 	}
 	f.cursor.resumeAt = 0
 	f.updateLocks()
@@ -105,32 +100,27 @@ func (f *Firer) advanceCursor() (isCurrent bool) {
 		f.reserveRecords()
 	}
 	f.prepareBatches()
-	return true
 }
 
-// addCursorDeadlines adds each time at which a condition of advanceCursor changes.
-func (f *Firer) addCursorDeadlines(next *deadline) {
-	if f.cursor.closedAt != 0 {
-		next.at = f.cursor.closedAt
-	}
+// getCursorDeadline returns the next time at which a condition of advanceCursor changes.
+func (f *Firer) getCursorDeadline() clock.Instant {
 	if f.cursor.closedAt != 0 || !f.canAdvance() {
-		return
+		return cmp.Or(f.cursor.closedAt, clock.Never)
 	}
-	next.addInstant(f.cursor.resumeAt)
-	next.addDelay(f.getIncarnationDelay())
-	next.addDelay(f.getDeadlineDelay(f.cursor.slot))
+	now := f.now.Elapsed
+	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	for _, slot := range f.listSlots() {
-		next.addDelay(f.getStartDelay(slot))
-		if next.addDelay(f.getPrepareDelay(slot)); f.getPrepareDelay(slot) > 0 {
+		next = next.GetNext(now, now.Add(f.getStartDelay(slot)), now.Add(f.getPrepareDelay(slot)))
+		if f.getPrepareDelay(slot) > 0 {
 			break
 		}
 		for dutyType := range duty.TypeCount {
 			if len(f.pending) > 0 || f.hasDuties(dutyType, slot) {
-				next.addDelay(f.getCommitDelay(dutyType, slot))
-				next.addDelay(f.getFiringDelay(dutyType, slot))
+				next = next.GetNext(now, now.Add(f.getCommitDelay(dutyType, slot)), now.Add(f.getFiringDelay(dutyType, slot)))
 			}
 		}
 	}
+	return next
 }
 
 func (f *Firer) openSlot() {

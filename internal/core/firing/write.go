@@ -74,7 +74,7 @@ func (f *Firer) reserveRecords() {
 	canReserve := f.storage.inFlight == nil && (isAhead || f.canPublishNewEvent())
 	for _, slot := range f.listSlots() {
 		for dutyType := range duty.TypeCount {
-			if f.getDueDelay(dutyType, slot) > f.config.CommitLead || !f.hasDuties(dutyType, slot) || f.getVoteDelay(dutyType, slot) > 0 {
+			if f.getCommitDelay(dutyType, slot) > 0 || !f.hasDuties(dutyType, slot) {
 				continue
 			}
 			switch b := f.getBatch(dutyType, slot); {
