@@ -24,7 +24,7 @@ type heldInput struct {
 	apply   func()
 }
 
-// admitInput applies input now if it can, and otherwise holds it. It reports whether it was applied.
+// admitInput applies input now if it can, and otherwise holds it. It returns false if the input is still held.
 func (m *Machine) admitInput(input heldInput) bool {
 	input.receivedAt = m.now.Elapsed
 	m.held = append(m.held, input)

@@ -31,7 +31,7 @@ func (m *Machine) updateJustification() {
 // canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has just
 // left a fork or caught up still has a lease on its old root, but answers for its new head.
 func (m *Machine) canShowJustification(upstream int) bool {
-	report := m.views.GetReport(upstream, m.getAttesterBoundary())
+	report := m.getAttesterReport(upstream)
 	return report.IsOfHead && report.Root == m.justification.root && report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
 }
 
@@ -42,7 +42,7 @@ func (m *Machine) addFinalityNeed() {
 	}
 	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
 	for upstream, retry := range j.retries {
-		headSlot, _ := m.views.GetHeadSlot(upstream)
+		headSlot := m.views.GetHead(upstream).Slot
 		if retryAt := retry.backoff.GetRetryTime(); retryAt > m.now.Elapsed {
 			m.needs.deadline = min(m.needs.deadline, retryAt)
 		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && headSlot >= retry.headSlot {
@@ -63,11 +63,11 @@ func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Re
 		return
 	}
 	retry, firstSlot := &j.retries[attempt.Upstream], m.spec.FirstSlot(j.epoch)
-	switch headSlot, _ := m.views.GetHeadSlot(attempt.Upstream); {
+	switch {
 	case response.Err != nil:
 		retry.headSlot = m.spec.FirstSlot(j.epoch + 1)
 	case response.Finality.JustifiedEpoch+1 < j.epoch:
-		retry.headSlot = 2*headSlot - firstSlot + 1
+		retry.headSlot = 2*m.views.GetHead(attempt.Upstream).Slot - firstSlot + 1
 	case response.Finality.IsOptimistic:
 		retry.backoff.AddFailure(m.now.Elapsed, m.random, dispatch.MinBackoff, m.spec.SlotDuration)
 	default:

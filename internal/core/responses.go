@@ -176,12 +176,9 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
 	m.admitInput(heldInput{
 		upstream: attempt.Upstream, since: m.now.Elapsed, attempt: attempt,
-		isReady: func() bool {
-			_, hasHead := m.views.GetHeadSlot(attempt.Upstream)
-			return hasHead
-		},
+		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
 		apply: func() {
-			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.getHeadSlot(attempt.Upstream)))
+			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
 		},
 	})
 }
@@ -209,7 +206,7 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		}
 	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
 		set = m.keyForkPTCSet(attempt, set)
-	case dependency.Boundary == attempt.Epoch && m.getHeadSlot(upstream) < m.spec.FirstSlot(attempt.Epoch):
+	case dependency.Boundary == attempt.Epoch && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(attempt.Epoch):
 		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
 	default:
 		m.noteRootMismatch(attempt, dependency.Boundary, root)

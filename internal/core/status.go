@@ -46,10 +46,7 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	u := &m.upstreams[index]
 	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen}
 	if m.views != nil {
-		status.HeadSlot, _ = m.views.GetHeadSlot(index)
-	}
-	if len(m.votes) > 0 {
-		status.DependentRoot = m.views.GetReport(index, m.getAttesterBoundary()).Root
+		status.HeadSlot, status.DependentRoot = m.views.GetHead(index).Slot, m.getAttesterReport(index).Root
 	}
 	// A request that has failed is repeated for as long as it is needed, so an old failure is over.
 	isRecent := m.now.Elapsed < u.lastFailure.at.Add(exchange.RequestTimeout/4)
@@ -67,10 +64,7 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 }
 
 func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
-	u, report := &m.upstreams[index], chainview.Report{}
-	if len(m.votes) > 0 {
-		report = m.views.GetReport(index, m.getAttesterBoundary())
-	}
+	u, report := &m.upstreams[index], m.getAttesterReport(index)
 	isLeased := report.Standing == chainview.Leased
 	switch {
 	case m.identity.GetState(index) == identity.Foreign || (len(m.votes) > 0 && m.identity.IsOnOtherFork(index, m.getEpoch())):

@@ -49,9 +49,18 @@ func (m *Machine) tallyVotes() {
 	}
 }
 
+// getAttesterReport returns the upstream's report on the root of the current epoch's attestations. It is Absent until
+// there is a vote.
+func (m *Machine) getAttesterReport(upstream int) chainview.Report {
+	if len(m.votes) == 0 {
+		return chainview.Report{}
+	}
+	return m.views.GetReport(upstream, m.getAttesterBoundary())
+}
+
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
-	report := m.views.GetReport(upstream, m.getAttesterBoundary())
+	report := m.getAttesterReport(upstream)
 	isLagging := report.Standing == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
 	return report.Standing != chainview.Absent && report.Optimism != chainview.Optimistic && !isLagging
 }
@@ -72,11 +81,6 @@ func (m *Machine) getNewestHead(upstreams quorum.UpstreamSet) (newest duty.Block
 		}
 	}
 	return newest
-}
-
-func (m *Machine) getHeadSlot(upstream int) duty.Slot {
-	slot, _ := m.views.GetHeadSlot(upstream)
-	return slot
 }
 
 // isRootKnown reports whether root is certainly a block of this chain.

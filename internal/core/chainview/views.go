@@ -164,10 +164,8 @@ func (s *Views) IsRootKnown(root duty.Root) bool {
 	}))
 }
 
-// GetHeadSlot returns the slot of the upstream's head. ok is false if it has reported none.
-func (s *Views) GetHeadSlot(upstream int) (slot duty.Slot, ok bool) {
-	return s.views[upstream].head.Slot, s.views[upstream].headDatedAt != 0
-}
+// HasHead reports whether the upstream has reported a head.
+func (s *Views) HasHead(upstream int) bool { return s.views[upstream].headDatedAt != 0 }
 
 // GetHead returns an upstream's head, which is zero until one is known.
 func (s *Views) GetHead(upstream int) Head { return s.views[upstream].head }

@@ -60,15 +60,24 @@ func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream i
 
 // selectValue returns the value of most votes, or in a tie the first one.
 func selectValue[T comparable](votes []*duty.ChainSpec, getValue func(*duty.ChainSpec) T) T {
-	countVotes := func(spec *duty.ChainSpec) (count int) {
+	winner, _ := findPlurality(votes, getValue)
+	return getValue(winner)
+}
+
+// findPlurality returns the first vote with the most frequent value, or nil if votes is empty.
+func findPlurality[T comparable](votes []*duty.ChainSpec, getValue func(*duty.ChainSpec) T) (winner *duty.ChainSpec, winnerCount int) {
+	for _, vote := range votes {
+		count := 0
 		for _, other := range votes {
-			if getValue(other) == getValue(spec) {
+			if getValue(other) == getValue(vote) {
 				count++
 			}
 		}
-		return count
+		if count > winnerCount {
+			winner, winnerCount = vote, count
+		}
 	}
-	return getValue(slices.MaxFunc(votes, func(a, b *duty.ChainSpec) int { return countVotes(a) - countVotes(b) }))
+	return winner, winnerCount
 }
 
 // IsOnOtherFork reports whether the upstream disagrees on which forks have started by epoch, so that its blocks are

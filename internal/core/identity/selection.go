@@ -49,21 +49,13 @@ func (c Chain) matches(spec *duty.ChainSpec) bool {
 
 // findLeadingChain returns the spec of the earliest upstream of the permitted chain that most upstreams serve, or nil.
 func (t *Tracker) findLeadingChain() (leader *duty.ChainSpec, hasMajority bool) {
-	leaderCount := 0
-	for index := range t.nodes {
-		spec, count := t.nodes[index].spec, 0
-		if spec == nil || !t.config.Required.matches(spec) {
-			continue
-		}
-		for _, other := range t.nodes {
-			if other.spec != nil && NewChain(other.spec) == NewChain(spec) {
-				count++
-			}
-		}
-		if count > leaderCount {
-			leader, leaderCount = spec, count
+	var votes []*duty.ChainSpec
+	for _, n := range t.nodes {
+		if n.spec != nil && t.config.Required.matches(n.spec) {
+			votes = append(votes, n.spec)
 		}
 	}
+	leader, leaderCount := findPlurality(votes, NewChain)
 	return leader, 2*leaderCount > len(t.nodes) || (leader != nil && NewChain(leader) == t.config.Required)
 }
 
