@@ -49,8 +49,6 @@ type Config struct {
 	SourceNames []string
 	// UpstreamCount is the exclusive upper limit of HeadReport.Upstream.
 	UpstreamCount int
-	// DutyOffsets overrides the spec's offsets.
-	DutyOffsets map[duty.Type]time.Duration
 	// Record is the last Reading.Record of an earlier process of this boot, or zero.
 	Record Record
 }
@@ -256,19 +254,15 @@ func (e *Estimator) getWindowSlack() time.Duration {
 	var lastOffset time.Duration
 	epoch := spec.EpochOf(spec.SlotAt(e.reading.Latest))
 	for dutyType := range duty.TypeCount {
-		offset, isOverridden := e.config.DutyOffsets[dutyType]
-		if !isOverridden {
-			offset = spec.Offset(dutyType, epoch)
-		}
 		if dutyType != duty.PayloadAttester || epoch >= spec.GloasForkEpoch {
-			lastOffset = max(lastOffset, offset)
+			lastOffset = max(lastOffset, spec.Offset(dutyType, epoch))
 		}
 	}
 	return spec.SlotDuration - lastOffset - minWindow
 }
 
-// SetChain sets the chain and what its store holds: the newest head, and Accepted.Earliest at the last commit.
-// Both are zero if unknown.
+// SetChain sets the spec, which includes the host's duty offsets, and what the chain's store holds: the newest head,
+// and Accepted.Earliest at the last commit. Both are zero if unknown.
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
 	e.heads.setChain(spec, storedHead, lastCommitEarliest)
 }

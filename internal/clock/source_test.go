@@ -56,7 +56,7 @@ func TestOnlyNTPSourcesMoveTheDeadlineAndOnlyWhereAWindowNeedsIt(t *testing.T) {
 		{2 * time.Second, 1333 * millisecond, 900 * millisecond, clock.KernelSourceName},
 	} {
 		f := newAcceptedFixture(t, test.slotDuration, 1, 400*millisecond, test.source)
-		f.config.DutyOffsets = map[duty.Type]time.Duration{duty.Aggregator: test.aggregatorOffset}
+		f.spec.Offsets[duty.Aggregator] = test.aggregatorOffset
 		f.sample.Kernel = &clock.KernelState{MaxError: millisecond}
 		f.restart(f.reading.Record, 0, time.Time{})
 		f.measure()

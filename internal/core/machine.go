@@ -95,9 +95,7 @@ func New(config Config) *Machine {
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(chainState{m}, config.Registry, m.random.Float64())
-	m.clock = clock.NewEstimator(clock.Config{
-		MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), DutyOffsets: config.DutyOffsets, Record: config.ClockRecord,
-	})
+	m.clock = clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), Record: config.ClockRecord})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
 	return m
