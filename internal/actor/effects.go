@@ -66,7 +66,7 @@ func (a *Actor) installSnapshot(snapshot *core.Snapshot) {
 			a.downtime = nil
 			a.archive.downtime.Store(nil)
 		}
-		a.logChain, a.archive.store = record.NewChainID(spec), a.store
+		a.logChain = record.NewChainID(spec)
 		a.log.Start(spec, &a.archive)
 	}
 	a.stateWriter.setRegistry(snapshot.Registry)

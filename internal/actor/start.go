@@ -24,6 +24,7 @@ func (a *Actor) Open(ctx context.Context) (err error) {
 	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
+	a.archive.store = a.store
 	if err := cmp.Or(a.loadMachine(), ctx.Err()); err != nil {
 		return errors.Join(err, a.Close())
 	}
