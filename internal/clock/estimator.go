@@ -131,7 +131,7 @@ func (e *Estimator) hasTwoClocks() bool { return e.state != provisional && e.sta
 // updateState makes the transitions that need no new head.
 func (e *Estimator) updateState() {
 	now := e.reading.Counter
-	e.wall = e.wall.follow(e.wallOffset, now)
+	e.wall = e.wall.followWall(e.wallOffset, now)
 	switch keptBounds := e.kept.getBounds(now, e.config.MaxDrift); e.state {
 	case provisional:
 		if e.heads.hasCurrentHead(e.getWallBounds()) {

@@ -31,9 +31,9 @@ func (r Record) getBounds(now Counter, radius time.Duration) interval {
 	return timedBounds{newInterval(r.Offset, radius), r.ValidAt}.widenByAge(now)
 }
 
-// follow moves the record towards the wall clock's offset, but no faster than rate error explains. A slew or a series
+// followWall moves the record towards the wall clock's offset, but no faster than rate error explains. A slew or a series
 // of small steps therefore leaves it behind, and is detected like one large step.
-func (r Record) follow(wallOffset time.Duration, now Counter) Record {
+func (r Record) followWall(wallOffset time.Duration, now Counter) Record {
 	r.Offset, r.ValidAt = r.getBounds(now, 0).clamp(wallOffset), now
 	return r
 }

@@ -27,7 +27,7 @@ func (m *Machine) startIdentity() {
 	}, m.now.Elapsed)
 }
 
-// updateChain brings the spec, the views and the tracks to the present.
+// updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
 	if replacement := m.identity.SelectChain(m.now.Elapsed); replacement != nil {
 		m.replaceChain(replacement)
@@ -65,12 +65,12 @@ func (m *Machine) replaceChain(spec *duty.ChainSpec) {
 	m.firer.ReplaceChain()
 }
 
-// advanceEpoch moves the boundaries and the tracks forward to epoch. The first call loads the saved sets.
+// advanceEpoch moves the boundaries and the schedule forward to epoch. The first call loads the saved sets.
 func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 	isFirstCall := len(m.votes) == 0
 	if isFirstCall || epoch > m.getEpoch() {
 		m.views.SetEpoch(epoch)
-		m.votes = slices.DeleteFunc(m.votes, func(v vote) bool { return v.boundary+1 < epoch })
+		m.votes = slices.DeleteFunc(m.votes, func(v rootVote) bool { return v.boundary+1 < epoch })
 		for boundary := dutytable.GetPreviousEpoch(epoch) + duty.Epoch(len(m.votes)); boundary <= epoch; boundary++ {
 			m.votes = append(m.votes, newVote(boundary, len(m.upstreams)))
 		}

@@ -74,7 +74,7 @@ type Machine struct {
 	spec  *duty.ChainSpec
 	views *chainview.Views
 	// votes holds those of the previous and the current epoch's boundary. It is empty until a clock is in use.
-	votes []vote
+	votes []rootVote
 
 	upstreams     []upstreamState
 	held          []heldInput

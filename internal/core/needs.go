@@ -66,11 +66,11 @@ func (m *Machine) addIdentityNeeds(upstream int) {
 }
 
 func (m *Machine) addProbeNeeds(upstream int) {
-	probe, isInDoubt := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
+	probe, isPolled := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
 	if m.views != nil {
 		isRedundant := m.isRedundant(upstream)
-		probe, isInDoubt = m.views.GetProbe(upstream, isRedundant), m.isFlagInDoubt(upstream) || (!isRedundant && m.views.IsStallInDoubt(upstream))
-		if isInDoubt || m.clock.NeedsProbe(upstream) {
+		probe, isPolled = m.views.GetProbe(upstream, isRedundant), m.needsFlagProbe(upstream) || (!isRedundant && m.views.NeedsStallProbe(upstream))
+		if isPolled || m.clock.NeedsProbe(upstream) {
 			probe.IsNeeded, probe.IsHeaderNeeded, probe.DueAt = true, true, 0
 		}
 	}
@@ -78,7 +78,7 @@ func (m *Machine) addProbeNeeds(upstream int) {
 		return
 	}
 	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.Since, probe.DueAt, probe.IsHeaderNeeded)
-	header.IsPolled = isInDoubt
+	header.IsPolled = isPolled
 	m.addNeed(header)
 	for _, boundary := range probe.Boundaries {
 		// An upstream refuses the request until the boundary's epoch starts on its clock.
@@ -100,8 +100,8 @@ func (m *Machine) isRedundant(upstream int) bool {
 	return upstream == 1 && len(m.upstreams) == 2
 }
 
-// isFlagInDoubt reports whether the vote needs to know if the upstream's optimistic flag lasts.
-func (m *Machine) isFlagInDoubt(upstream int) bool {
+// needsFlagProbe reports whether the vote needs to know if the upstream's optimistic flag lasts.
+func (m *Machine) needsFlagProbe(upstream int) bool {
 	for index := range m.votes {
 		if v := &m.votes[index]; quorum.IsSuspect(&v.election.Reports[upstream], v.choice.Root) {
 			return true
@@ -113,7 +113,7 @@ func (m *Machine) isFlagInDoubt(upstream int) bool {
 // addFetchNeed asks the upstreams that confirm the root of the data, or while none does, those that may.
 func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	need := dispatch.Need{Request: fetch.Request, Scope: dispatch.Scope{Since: fetch.Since}, DueAt: fetch.DueAt}
-	var v *vote
+	var v *rootVote
 	if len(m.votes) > 0 {
 		v = &m.votes[0]
 	}
@@ -132,7 +132,7 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 }
 
 // isSource reports whether the upstream can be asked for data that must be of the branch of v, which can be nil.
-func (m *Machine) isSource(upstream int, v *vote) bool {
+func (m *Machine) isSource(upstream int, v *rootVote) bool {
 	if v == nil {
 		return m.identity.GetState(upstream) != identity.Foreign
 	}

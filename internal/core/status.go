@@ -73,7 +73,7 @@ func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
 		return duty.UpstreamUnreachable
 	case report.Root.IsZero():
 		return duty.UpstreamConnecting
-	case report.Standing == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.DoubtedAt).Add(chainview.AnswerTimeout)):
+	case report.Standing == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
 		return duty.UpstreamSlow
 	case report.Optimism == chainview.Optimistic:
 		return duty.UpstreamSyncing

@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/internal/core/quorum"
 )
 
-// vote is the last election on one boundary, and its outcome.
-type vote struct {
+// rootVote is the last election on one boundary, and its outcome.
+type rootVote struct {
 	boundary duty.Epoch
 	election quorum.Election
 	choice   quorum.Choice
@@ -16,11 +16,11 @@ type vote struct {
 	replacedAt clock.Instant
 }
 
-func newVote(boundary duty.Epoch, upstreamCount int) vote {
-	return vote{boundary: boundary, election: quorum.Election{Reports: make([]chainview.Report, upstreamCount)}}
+func newVote(boundary duty.Epoch, upstreamCount int) rootVote {
+	return rootVote{boundary: boundary, election: quorum.Election{Reports: make([]chainview.Report, upstreamCount)}}
 }
 
-func (m *Machine) findVote(boundary duty.Epoch) *vote {
+func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
 	for index := range m.votes {
 		if m.votes[index].boundary == boundary {
 			return &m.votes[index]

@@ -14,7 +14,7 @@ import (
 // fence can bar duties in the epoch after its LastEpoch.
 const fenceLifetimeEpochs = 2
 
-// coversHistoryLoss reports whether one of fences bars everything that a lost record could have spent.
+// coversHistoryLoss reports whether one of fences bars everything that a lost record could have reserved.
 func coversHistoryLoss(fences []record.Fence) bool {
 	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsGlobal() && !fence.IsDueOnly })
 }

@@ -83,7 +83,7 @@ func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.C
 		minInterval := max(min(interval, minPollInterval), schedule.backoff)
 		// A step outdates the measurements, so it ends the wait as soon as minInterval allows.
 		for remaining, delay := interval+rand.N(interval/16), minInterval; remaining > 0; delay = min(remaining, minPollInterval) {
-			if remaining -= delay; !sleep(ctx, delay) {
+			if remaining -= delay; !waitForDelay(ctx, delay) {
 				return
 			}
 			if now := hostClock.Now(); now.HasSteppedSince(pollStart) {
@@ -93,8 +93,8 @@ func runPolls(ctx context.Context, hostClock *host.Clock, measure func(context.C
 	}
 }
 
-// sleep reports whether delay passed before ctx was cancelled.
-func sleep(ctx context.Context, delay time.Duration) bool {
+// waitForDelay reports whether delay passed before ctx was cancelled.
+func waitForDelay(ctx context.Context, delay time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false

@@ -207,7 +207,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 	case root != e.root:
 		if !e.root.IsZero() {
 			s.leaveRoot(v, e, from)
-			s.doubtOtherRoots(v, e, datedAt, from)
+			s.invalidateOtherRoots(v, e, datedAt, from)
 		}
 		e.root, e.isFinal, e.adoptedSlot, e.adoptedAt, e.leaseEnd = root, false, s.slot, datedAt, 0
 	}
@@ -224,9 +224,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 	}
 }
 
-// doubtOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two duty
+// invalidateOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two duty
 // responses can straddle a reorg, so a root that was held together with the old one needs a probe sent from now on.
-func (s *Views) doubtOtherRoots(v *view, e *evidence, datedAt clock.Instant, from origin) {
+func (s *Views) invalidateOtherRoots(v *view, e *evidence, datedAt clock.Instant, from origin) {
 	for index := range v.evidence {
 		if other := &v.evidence[index]; other != e && other.datedAt < datedAt {
 			s.endLease(v, other, datedAt)
@@ -255,7 +255,7 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 		v := &s.views[index]
 		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
 			if e.awaitedUntil = s.now.Add(AnswerTimeout); v.isFailing {
-				v.doubtedAt = s.now // The vote waits for its next attempt.
+				v.invalidatedAt = s.now // The vote waits for its next attempt.
 			}
 		}
 	}
@@ -263,7 +263,7 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 
 // endLease ends a lease, so that only evidence from since or later renews it.
 func (s *Views) endLease(v *view, e *evidence, since clock.Instant) {
-	e.leaseEnd, e.datedAt, v.doubtedAt = 0, since, max(v.doubtedAt, since)
+	e.leaseEnd, e.datedAt, v.invalidatedAt = 0, since, max(v.invalidatedAt, since)
 }
 
 // endLeases ends the view's leases that rest on evidence from before since.
@@ -289,7 +289,7 @@ func (s *Views) NotePause() {
 		for evidenceIndex := range v.evidence {
 			v.evidence[evidenceIndex].leaseEnd = 0
 		}
-		v.doubtedAt = s.now
+		v.invalidatedAt = s.now
 	}
 }
 

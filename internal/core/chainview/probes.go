@@ -28,7 +28,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	if isLate {
 		lead = 0
 	}
-	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.doubtedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
+	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.invalidatedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if probe.DueAt = min(probe.DueAt, e.leaseEnd); s.needsRenewal(v, e, lead) {
@@ -38,17 +38,17 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		}
 	}
 	// An event of the same burst can make the probe unnecessary.
-	probe.IsHeaderNeeded = probe.IsNeeded && probe.Boundaries == nil && s.now >= v.doubtedAt.Add(BurstDuration)
+	probe.IsHeaderNeeded = probe.IsNeeded && probe.Boundaries == nil && s.now >= v.invalidatedAt.Add(BurstDuration)
 	return probe
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.doubtedAt, v.probeRequestedAt)
+	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.invalidatedAt, v.probeRequestedAt)
 }
 
 // isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
 func (s *Views) isRootAwaited(v *view, e *evidence) bool {
-	isHeaderCurrent := v.headerReceivedAt >= max(v.doubtedAt, 1) && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
+	isHeaderCurrent := v.headerReceivedAt >= max(v.invalidatedAt, 1) && s.now < v.headerReceivedAt.Add(s.GetLeaseDuration())
 	return e.isRootAwaited && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
 }
 
@@ -57,8 +57,8 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 	return s.views[upstream].optimism == Flagged && s.views[upstream].optimisticSince != 0
 }
 
-// IsStallInDoubt reports whether the view is about to count as stalled, or does, although only its stream may be silent.
-func (s *Views) IsStallInDoubt(upstream int) bool {
+// NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
+func (s *Views) NeedsStallProbe(upstream int) bool {
 	v := &s.views[upstream]
 	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headDatedAt < v.missedBlock.at.Add(propagationTime)
 }

@@ -55,9 +55,9 @@ type Report struct {
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
 	Optimism  Optimism
-	// IsFailing is true if the last probe has failed, and DoubtedAt is when a lease last ended early.
-	IsFailing bool
-	DoubtedAt clock.Instant
+	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
+	IsFailing     bool
+	InvalidatedAt clock.Instant
 }
 
 // evidence is what is known about one upstream's root of one boundary.

@@ -63,8 +63,8 @@ type view struct {
 
 	// probeLead is how long before its end a lease is renewed.
 	probeLead time.Duration
-	// doubtedAt is when a lease last ended early. The probes in flight then cannot renew it.
-	doubtedAt clock.Instant
+	// invalidatedAt is when a lease last ended early. The probes in flight then cannot renew it.
+	invalidatedAt clock.Instant
 	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
 	// isFailing is true if the last probe has failed.
@@ -152,7 +152,7 @@ func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
 	return Report{
 		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
-		IsFailing: v.isFailing, DoubtedAt: v.doubtedAt, IsOfHead: e.leaseEnd > s.now && e.datedAt >= v.headDatedAt,
+		IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.datedAt >= v.headDatedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
 }
@@ -175,7 +175,7 @@ func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
-		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.doubtedAt.Add(BurstDuration))
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd, e.awaitedUntil)

@@ -109,7 +109,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
 	d.deadline = clock.Never
-	for _, isRepeat := range [...]bool{false, true} { // No hedge takes the place of a first attempt.
+	for _, isRepeat := range [...]bool{false, true} { // First attempts get the concurrency limit before hedges do.
 		for index := range needs {
 			if j := d.getJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
 				d.sendAttempt(now, &needs[index], j, changes)
@@ -158,7 +158,7 @@ func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
 // getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
 func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
 	c := &d.controllers[upstream]
-	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getVacancyTime(now, upstream))
+	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream))
 	last := d.findLastAttempt(j)
 	if last == nil || last.lostAt <= max(now, dueAt) {
 		return dueAt, false
@@ -174,8 +174,8 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	return min(dueAt, last.lostAt), dueAt < last.lostAt
 }
 
-// getVacancyTime returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
-func (d *Dispatcher) getVacancyTime(now clock.Instant, upstream int) clock.Instant {
+// getConcurrencyWaitEnd returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
+func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int) clock.Instant {
 	count, nextLostAt := 0, clock.Never
 	for _, a := range d.attempts {
 		if a.Upstream == upstream && a.lostAt > now {

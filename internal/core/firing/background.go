@@ -88,7 +88,7 @@ func (f *Firer) submitBackgroundWork() {
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
 		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
 		if f.hasIdleOutcomes() {
-			f.storage.probe = unsaved
+			f.storage.emptyCommit = unsaved
 		}
 	case f.now.Elapsed >= b.retryAt && !f.storage.rebinds:
 		f.effects.Background = f.storage.outcomes.startAppend()
@@ -130,7 +130,7 @@ func (f *Firer) scheduleMaintenance() {
 // decides whether the node is ready.
 func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 	if f.background.isBusy = false; r.Err != nil {
-		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.probe = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
+		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.emptyCommit = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
 	}
 }
 

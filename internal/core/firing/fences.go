@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxMarkerAgeSlots is the age of the marker from which a standby may have run in place of this node.
+	// maxMarkerAgeSlots is the age of the marker from which a standby may have run instead of this node.
 	maxMarkerAgeSlots = 2
 	// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
 	fenceRetentionEpochs = 2

@@ -163,7 +163,7 @@ func (f *Firer) BeginStep(now clock.Reading) {
 // ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
 func (f *Firer) ReplaceChain() {
 	f.chainState, f.effects.Publish = chainState{history: historyState{isLoaded: true}}, nil
-	f.storage.outcomes, f.storage.probe, f.storage.rebinds = outcomeQueue{}, unsaved, true
+	f.storage.outcomes, f.storage.emptyCommit, f.storage.rebinds = outcomeQueue{}, unsaved, true
 	f.background.maintenanceAt, f.background.maintenanceSlot = 0, 0
 	f.list.id, f.list.durability = 0, saved
 	f.config.Start = stored.Start{BootID: f.config.Start.BootID, HistoryLoss: "the beacon nodes' majority has replaced the store's chain"}
@@ -187,7 +187,7 @@ func (f *Firer) Cancel() {
 		return
 	}
 	f.effects.Background, f.effects.RefreshesMarker = f.storage.outcomes.startAppend(), f.storage.hasCommitted
-	if f.history.isLoaded && f.hasUnsavedPromise() && !f.hasUndatedFence() {
+	if f.history.isLoaded && f.hasUnsavedState() && !f.hasUndatedFence() {
 		// The commit in flight can fail, so the last one repeats its content.
 		f.completeCommit(&record.Commit{}, errCancelled)
 		f.effects.Store = f.newCommit()

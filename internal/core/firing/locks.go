@@ -9,7 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// lock is the store's promise to attest in one epoch only at the instants of one set. A second attestation needs a
+// lock restricts a store's attestations of one epoch to the instants of one set. A second attestation needs a
 // second instant, so a start that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
 // a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
 type lock struct {
@@ -89,7 +89,7 @@ func (f *Firer) updateLocks() {
 			l.IsConfirmed, l.durability = true, unsaved
 		}
 	}
-	// An assignment that changes after the lock costs all operators the same attestations, so it must be settled.
+	// An assignment that changes after the lock costs all operators the same attestations, so a lock requires justification.
 	if f.hasLock(epoch) || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}

@@ -144,8 +144,8 @@ func (f *Firer) closeSlot() {
 	for dutyType := range duty.TypeCount {
 		// The vote on a disputed root takes a round trip, which the slots of a pause do not wait for.
 		duties := f.schedule.GetDuties(dutyType, slot)
-		isInDoubt := f.cursor.resumeAt != 0 && duties.IsDisputed
-		if f.hasDuties(dutyType, slot) && !isInDoubt {
+		awaitsVote := f.cursor.resumeAt != 0 && duties.IsDisputed
+		if f.hasDuties(dutyType, slot) && !awaitsVote {
 			b := f.getBatch(dutyType, slot)
 			f.reportExcluded(dutyType, b)
 			if rows := f.takeRows(dutyType, b, notExcluded, false); rows != nil {
@@ -153,7 +153,7 @@ func (f *Firer) closeSlot() {
 			}
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
-		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (isInDoubt || !duties.IsComplete) {
+		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (awaitsVote || !duties.IsComplete) {
 			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
 		}
 	}

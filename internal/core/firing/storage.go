@@ -64,8 +64,8 @@ type storageState struct {
 	lastDuration time.Duration
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
-	// probe is unsaved while a commit is needed for its own sake: at the start, after an error, and for idle outcomes.
-	probe durability
+	// emptyCommit is unsaved while a commit is needed for its own sake: at the start, after an error, and for idle outcomes.
+	emptyCommit durability
 	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
 	hasCommitted bool
 	// rebinds is true from ReplaceChain until a commit has bound the store to the new chain.
@@ -94,14 +94,14 @@ func (f *Firer) submitCommit() {
 		}
 		s.inFlight = f.newCommit()
 	case slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.durability == unsaved }),
-		(s.probe == unsaved || f.hasUnsavedPromise()) && !f.isCommitImminent():
+		(s.emptyCommit == unsaved || f.hasUnsavedState()) && !f.isCommitImminent():
 		s.inFlight = f.newCommit()
 	}
 	f.effects.Store, s.submittedAt = s.inFlight, f.now.Elapsed
 }
 
-// hasUnsavedPromise reports whether a fence, a lock or the list waits for a commit.
-func (f *Firer) hasUnsavedPromise() bool {
+// hasUnsavedState reports whether a fence, a lock or the list waits for a commit.
+func (f *Firer) hasUnsavedState() bool {
 	return f.list.durability == unsaved || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.durability == unsaved }) ||
 		slices.ContainsFunc(f.locks, func(l lock) bool { return l.durability == unsaved && f.canWriteLock(l.Epoch) })
 }
@@ -125,7 +125,7 @@ func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
 	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit()}
 	if f.cursor.state != cursorUnset {
-		s.probe.startSaving()
+		s.emptyCommit.startSaving()
 		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.rebinds, time.Duration(f.now.Counter)
 		if f.now.Confirmed {
 			commit.Earliest = f.now.Accepted.Earliest
@@ -163,7 +163,7 @@ func (f *Firer) CompleteOperation(result record.Result) {
 		f.completeCommit(&operation.Commit, err)
 	}
 	if s.lastError = err; err != nil {
-		s.probe, s.retryAt = unsaved, f.now.Elapsed.Add(idleRetryDelay)
+		s.emptyCommit, s.retryAt = unsaved, f.now.Elapsed.Add(idleRetryDelay)
 		if len(f.pending) > 0 {
 			s.retryAt = f.now.Elapsed.Add(writeRetryDelay)
 		}
@@ -174,7 +174,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s := &f.storage
 	s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
 	s.outcomes.finishCommit(err)
-	if s.probe.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
+	if s.emptyCommit.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
 		s.hasCommitted, s.rebinds = true, s.rebinds && !commit.Rebinds
 	}
 	f.list.durability.finishSaving(err)

@@ -82,12 +82,12 @@ func (e *Election) getRank(upstream int) rank {
 }
 
 // isBehind reports whether another view is LagLimit slots ahead of r. A pending view can be at the current slot,
-// but one whose lease on the same root has merely run out, as a fallback's does in empty slots, is no reason to doubt r.
+// but one whose lease on the same root has expired, as a fallback's does in empty slots, does not count as ahead.
 func (e *Election) isBehind(r *chainview.Report) bool {
 	for index := range e.Reports {
 		other := &e.Reports[index]
-		hasRunOut := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+LagLimit
-		if isAhead(other, r) || (isPending(other) && !hasRunOut && r.HeadSlot+LagLimit <= e.Slot) {
+		hasExpired := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+LagLimit
+		if isAhead(other, r) || (isPending(other) && !hasExpired && r.HeadSlot+LagLimit <= e.Slot) {
 			return true
 		}
 	}

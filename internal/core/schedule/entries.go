@@ -26,18 +26,18 @@ type Entry struct {
 	Choice *quorum.Choice
 }
 
-// FindEntry returns the entry of an endpoint and epoch. It is pruned if there is no track.
+// FindEntry returns the entry of an endpoint and epoch. It is pruned if the schedule lacks that epoch.
 func (s *Schedule) FindEntry(endpoint dutyset.Endpoint, epoch duty.Epoch) Entry {
-	if t := s.findTrack(endpoint, epoch); t != nil {
+	if t := s.findEpochDuties(endpoint, epoch); t != nil {
 		return s.getEntry(t)
 	}
 	return Entry{Endpoint: endpoint, Epoch: epoch, Reason: duty.ReasonPruned}
 }
 
-// ListEntries yields the entry of each track.
+// ListEntries yields the entry of each endpoint and epoch.
 func (s *Schedule) ListEntries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for _, t := range s.tracks {
+		for _, t := range s.duties {
 			if !yield(s.getEntry(t)) {
 				return
 			}
@@ -45,7 +45,7 @@ func (s *Schedule) ListEntries() iter.Seq[Entry] {
 	}
 }
 
-func (s *Schedule) getEntry(t *track) Entry {
+func (s *Schedule) getEntry(t *epochDuties) Entry {
 	entry := Entry{Endpoint: t.endpoint, Epoch: t.epoch, UsableSince: t.usableSince}
 	if !t.IsRootless {
 		entry.Choice = s.chain.GetChoice(t.Boundary)
@@ -65,8 +65,8 @@ func (s *Schedule) getEntry(t *track) Entry {
 	return entry
 }
 
-// getLeaseEnd returns until when the track's set in use is verified, or zero. A sync committee needs any current view.
-func (s *Schedule) getLeaseEnd(t *track) clock.Instant {
+// getLeaseEnd returns until when the set in use of t is verified, or zero. A sync committee needs any current view.
+func (s *Schedule) getLeaseEnd(t *epochDuties) clock.Instant {
 	boundary := t.Boundary
 	if t.IsRootless {
 		boundary = dutytable.GetPreviousEpoch(s.epoch)
@@ -88,7 +88,7 @@ func (s *Schedule) getLeaseEnd(t *track) clock.Instant {
 
 // AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch.
 func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
-	for _, t := range s.tracks {
+	for _, t := range s.duties {
 		for _, k := range t.sets {
 			if t.epoch >= s.epoch && !k.isUnkeyed {
 				isFinal := k == t.inUse && !t.IsRootless && s.chain.GetChoice(t.Boundary).IsFinal

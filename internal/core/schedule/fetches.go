@@ -40,7 +40,7 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 		lookup.DueAt = getInstant(now, s.getEpochTime(1))
 		fetches = append(fetches, lookup)
 	}
-	for _, t := range s.tracks {
+	for _, t := range s.duties {
 		if s.isSetNeeded(t) && isReached(s.getFetchTime(t, maxDrift)) {
 			fetches = append(fetches, s.newFetch(t, now))
 		}
@@ -48,9 +48,9 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	return fetches, nextDeadline
 }
 
-// isSetNeeded reports whether the track lacks duties that a request can supply.
-func (s *Schedule) isSetNeeded(t *track) bool {
-	registry, previous := s.validators.registry, s.findReusableTrack(t)
+// isSetNeeded reports whether t lacks duties that a request can supply.
+func (s *Schedule) isSetNeeded(t *epochDuties) bool {
+	registry, previous := s.validators.registry, s.findReusableDuties(t)
 	switch {
 	case t.epoch < s.epoch || len(registry.GetIndices()) == 0:
 		return false
@@ -65,12 +65,12 @@ func (s *Schedule) isSetNeeded(t *track) bool {
 	}
 }
 
-// getFetchTime returns the earliest time at which the track's set is requested.
-func (s *Schedule) getFetchTime(t *track, maxDrift time.Duration) (fetchTime time.Time) {
+// getFetchTime returns the earliest time at which the set of t is requested.
+func (s *Schedule) getFetchTime(t *epochDuties, maxDrift time.Duration) (fetchTime time.Time) {
 	switch start := s.getEpochTime(0); {
 	case t.epoch > s.epoch:
 		fetchTime = s.getEpochTime(s.prefetchPhase)
-		if current := s.findTrack(t.endpoint, s.epoch); current != nil && current.inUse == nil {
+		if current := s.findEpochDuties(t.endpoint, s.epoch); current != nil && current.inUse == nil {
 			// After a start or a reorg all processes fetch at once, so the duties that are due sooner go first.
 			fetchTime = s.getEpochTime(0.75)
 		}
@@ -90,7 +90,7 @@ func (s *Schedule) getFetchTime(t *track, maxDrift time.Duration) (fetchTime tim
 	return fetchTime
 }
 
-func (s *Schedule) newFetch(t *track, now *clock.Reading) Fetch {
+func (s *Schedule) newFetch(t *epochDuties, now *clock.Reading) Fetch {
 	registry := s.validators.registry
 	fetch := Fetch{Request: exchange.Request{Kind: exchange.FetchDuties, Spec: s.spec, Registry: registry, Endpoint: t.endpoint, Epoch: t.epoch}}
 	switch {

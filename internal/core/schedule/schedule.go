@@ -15,9 +15,9 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// maxSetsPerTrack leaves room for one set beside that in use. A response can overtake the vote on its root, and an
+// maxSetsPerEpoch leaves room for one set beside that in use. A response can overtake the vote on its root, and an
 // orphaned root can become canonical again.
-const maxSetsPerTrack = 2
+const maxSetsPerEpoch = 2
 
 // Chain is what the upstreams have shown about the canonical chain. Its methods have no side effect.
 type Chain interface {
@@ -29,20 +29,20 @@ type Chain interface {
 	GetHeadSlot() duty.Slot
 }
 
-// Schedule holds a track for each endpoint in the previous, the current and the next epoch.
+// Schedule holds each endpoint's duties of the previous, the current and the next epoch.
 type Schedule struct {
 	chain Chain
 	// spec is nil until SetEpoch.
 	spec   *duty.ChainSpec
 	epoch  duty.Epoch
-	tracks []*track
+	duties []*epochDuties
 	// prefetchPhase is the fraction of each epoch after which this process fetches the next one.
 	prefetchPhase float64
 	validators    validatorState
 }
 
-// track follows one endpoint's duties of one epoch.
-type track struct {
+// epochDuties holds one endpoint's duty sets of one epoch.
+type epochDuties struct {
 	endpoint dutyset.Endpoint
 	epoch    duty.Epoch
 	dutytable.Dependency
@@ -68,32 +68,32 @@ type keyedSet struct {
 	descendant duty.Root
 }
 
-// New returns a schedule without tracks. phase is a random number in [0, 1).
+// New returns a schedule without duties. phase is a random number in [0, 1).
 func New(chain Chain, registry *dutyset.Registry, phase float64) *Schedule {
 	// The prefetch follows the epoch's first block, and has time for a retry in the first half.
 	return &Schedule{chain: chain, prefetchPhase: 0.03 + 0.42*phase, validators: validatorState{registry: registry}}
 }
 
-// SetEpoch adds the tracks of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.
+// SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.
 func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) {
-	if spec == s.spec && epoch == s.epoch && (len(s.tracks) == 0 || s.tracks[0].epoch >= firstEpoch) {
+	if spec == s.spec && epoch == s.epoch && (len(s.duties) == 0 || s.duties[0].epoch >= firstEpoch) {
 		return
 	}
 	s.spec, s.epoch = spec, epoch
-	s.tracks = slices.DeleteFunc(s.tracks, func(t *track) bool {
+	s.duties = slices.DeleteFunc(s.duties, func(t *epochDuties) bool {
 		return t.epoch < firstEpoch || t.Dependency != dutytable.GetDependency(spec, t.endpoint, t.epoch)
 	})
-	for _, trackEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
+	for _, dutyEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
-			if d := dutytable.GetDependency(spec, endpoint, trackEpoch); d.Exists && d.Boundary <= epoch && s.findTrack(endpoint, trackEpoch) == nil {
-				s.tracks = append(s.tracks, &track{endpoint: endpoint, epoch: trackEpoch, Dependency: d})
+			if d := dutytable.GetDependency(spec, endpoint, dutyEpoch); d.Exists && d.Boundary <= epoch && s.findEpochDuties(endpoint, dutyEpoch) == nil {
+				s.duties = append(s.duties, &epochDuties{endpoint: endpoint, epoch: dutyEpoch, Dependency: d})
 			}
 		}
 	}
 }
 
-func (s *Schedule) findTrack(endpoint dutyset.Endpoint, epoch duty.Epoch) *track {
-	for _, t := range s.tracks {
+func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) *epochDuties {
+	for _, t := range s.duties {
 		if t.endpoint == endpoint && t.epoch == epoch {
 			return t
 		}
@@ -103,7 +103,7 @@ func (s *Schedule) findTrack(endpoint dutyset.Endpoint, epoch duty.Epoch) *track
 
 // AddSet adds the response for an endpoint and epoch. isProposerV1 says that it names the root that this endpoint does.
 func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *dutyset.Set, isProposerV1 bool) {
-	t := s.findTrack(endpoint, epoch)
+	t := s.findEpochDuties(endpoint, epoch)
 	if t == nil {
 		return
 	}
@@ -117,7 +117,7 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 			return
 		}
 		t.sets = slices.Delete(t.sets, index, index+1)
-	} else if len(t.sets) == maxSetsPerTrack {
+	} else if len(t.sets) == maxSetsPerEpoch {
 		t.sets = slices.Delete(t.sets, 0, 1)
 	}
 	t.sets = append(t.sets, added)
@@ -125,7 +125,7 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the
 // head, or R(e-1) itself.
-func (s *Schedule) keySet(t *track, k *keyedSet) {
+func (s *Schedule) keySet(t *epochDuties, k *keyedSet) {
 	own, next := s.chain.GetChoice(t.Boundary), s.chain.GetChoice(t.Boundary+1)
 	if !k.isUnkeyed || own == nil {
 		return
@@ -142,9 +142,9 @@ func (s *Schedule) keySet(t *track, k *keyedSet) {
 	}
 }
 
-// Update applies the roots in use to each track.
+// Update applies the roots in use to each entry.
 func (s *Schedule) Update(now clock.Instant) {
-	for _, t := range s.tracks {
+	for _, t := range s.duties {
 		s.reuseSyncSet(t)
 		selected := s.selectSet(t)
 		if selected != nil && t.inUse == nil {
@@ -159,8 +159,8 @@ func (s *Schedule) Update(now clock.Instant) {
 	}
 }
 
-// selectSet returns the track's set whose root is in use, or nil.
-func (s *Schedule) selectSet(t *track) *keyedSet {
+// selectSet returns the set of t whose root is in use, or nil.
+func (s *Schedule) selectSet(t *epochDuties) *keyedSet {
 	own, next := s.chain.GetChoice(t.Boundary), s.chain.GetChoice(t.Boundary+1)
 	if own == nil && !t.IsRootless {
 		return s.confirmPastSet(t, next)
@@ -173,9 +173,9 @@ func (s *Schedule) selectSet(t *track) *keyedSet {
 	return nil
 }
 
-// confirmPastSet keeps the set in use of a track whose boundary has no vote any more, unless the next boundary's
+// confirmPastSet keeps the set in use of an epoch whose boundary has no vote any more, unless the next boundary's
 // root in use has another ancestor. next can be nil.
-func (s *Schedule) confirmPastSet(t *track, next *quorum.Choice) *keyedSet {
+func (s *Schedule) confirmPastSet(t *epochDuties, next *quorum.Choice) *keyedSet {
 	k := t.inUse
 	if k == nil || next == nil || k.descendant == next.Root {
 		return k
@@ -188,25 +188,25 @@ func (s *Schedule) confirmPastSet(t *track, next *quorum.Choice) *keyedSet {
 	return k
 }
 
-// reuseSyncSet gives the track the sync committee that was fetched for the previous epoch of the same period.
+// reuseSyncSet gives t the sync committee that was fetched for the previous epoch of the same period.
 // A reused set is not passed on, so a wrong response lasts for at most two epochs.
-func (s *Schedule) reuseSyncSet(t *track) {
-	if previous := s.findReusableTrack(t); previous != nil && previous.inUse != nil && previous.inUse.Epoch == previous.epoch {
+func (s *Schedule) reuseSyncSet(t *epochDuties) {
+	if previous := s.findReusableDuties(t); previous != nil && previous.inUse != nil && previous.inUse.Epoch == previous.epoch {
 		t.sets = []*keyedSet{{Set: previous.inUse.Set}}
 	}
 }
 
-// findReusableTrack returns the previous epoch's track if t lacks a sync committee and has the same one, or else nil.
-func (s *Schedule) findReusableTrack(t *track) *track {
+// findReusableDuties returns the previous epoch's duties if t lacks a sync committee and has the same one, or else nil.
+func (s *Schedule) findReusableDuties(t *epochDuties) *epochDuties {
 	if t.endpoint != dutyset.SyncEndpoint || t.sets != nil || uint64(t.epoch)%s.spec.EpochsPerSyncCommitteePeriod == 0 {
 		return nil
 	}
-	return s.findTrack(t.endpoint, t.epoch-1)
+	return s.findEpochDuties(t.endpoint, t.epoch-1)
 }
 
 // CheckInvariants returns an error if a set is in use under another root than the root in use.
 func (s *Schedule) CheckInvariants() error {
-	for _, t := range s.tracks {
+	for _, t := range s.duties {
 		if choice := s.chain.GetChoice(t.Boundary); t.inUse != nil && !t.IsRootless && choice != nil && !choice.CanFire(t.inUse.DependentRoot) {
 			return fmt.Errorf("schedule: the %s set of epoch %d has root %s, but the root in use is %s in state %d",
 				t.endpoint, t.epoch, t.inUse.DependentRoot, choice.Root, choice.State)
