@@ -16,6 +16,8 @@ type binding struct {
 	// uncovered holds the confirmed validators whose duties the set does not determine, in increasing index.
 	uncovered         []duty.ValidatorIndex
 	uncoveredClusters map[record.ClusterKey]bool
+	// omitted is the part of Set.omitted that registry holds active.
+	omitted []duty.ValidatorIndex
 	// slots is parallel to Set.slots.
 	slots []boundSlot
 }
@@ -49,7 +51,8 @@ func (s *Set) getBinding(registry *Registry) *binding {
 }
 
 func (s *Set) newBinding(registry *Registry) *binding {
-	b := &binding{registry: registry, uncovered: s.ListOmitted(registry), slots: make([]boundSlot, len(s.slots))}
+	omitted := slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
+	b := &binding{registry: registry, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
 	for position := range registry.findPositionsNotIn(s.members) {
 		// A validator has no duty before its activation. A sync committee also serves the epoch after its own.
 		if registry.lifetimes[position].activationEpoch <= s.Epoch+1 {
@@ -80,6 +83,12 @@ func (s *Set) CoversCluster(registry *Registry, cluster record.ClusterKey) bool 
 // those added since the request, and those of ListOmitted. The caller must not modify them.
 func (s *Set) ListUncovered(registry *Registry) []duty.ValidatorIndex {
 	return s.getBinding(registry).uncovered
+}
+
+// ListOmitted returns the validators that registry holds active, but that the upstream assigned no attestation.
+// Either they have exited since their lookup, or the response was incomplete. The caller must not modify them.
+func (s *Set) ListOmitted(registry *Registry) []duty.ValidatorIndex {
+	return s.getBinding(registry).omitted
 }
 
 // GetView returns the duties in slot of the validators that registry manages. Equal arguments yield one pointer while

@@ -79,12 +79,6 @@ func (s *Set) CoversValidator(registry *Registry, index duty.ValidatorIndex) boo
 	return !isUncovered
 }
 
-// ListOmitted returns the validators that registry holds active, but that the upstream assigned no attestation.
-// Either they have exited since their lookup, or the response was incomplete.
-func (s *Set) ListOmitted(registry *Registry) []duty.ValidatorIndex {
-	return slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
-}
-
 // HasDuties reports whether the set has a duty in slot.
 func (s *Set) HasDuties(slot duty.Slot) bool { return s.getSlot(slot).Len() > 0 }
 

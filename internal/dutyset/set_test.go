@@ -106,6 +106,9 @@ func TestOmittedAttesterIsUncoveredUntilItsExitIsKnown(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1, 2)
 	set, err := buildSet(registry, dutyset.AttesterEndpoint, newAttestation(1, 4))
 	require.NoError(t, err)
+	if count := testing.AllocsPerRun(10, func() { set.ListOmitted(registry) }); count != 0 {
+		t.Errorf("a repeated ListOmitted makes %v allocations, expected 0: the actor calls it in each step", count)
+	}
 	if set.CoversValidator(registry, 2) || set.CoversRegistry(registry) || !slices.Equal(set.ListOmitted(registry), []duty.ValidatorIndex{2}) {
 		t.Error("the set covers active validator 2, which has no attestation")
 	}
