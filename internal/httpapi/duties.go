@@ -55,11 +55,7 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	query, err := parseQuery(request, "cluster")
-	if err != nil {
-		return err
-	}
-	cluster, err := parseCluster(query)
+	cluster, err := parseClusterQuery(request)
 	if err != nil {
 		return err
 	}

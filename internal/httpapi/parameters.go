@@ -94,6 +94,15 @@ func parseTypes(lists []string) ([]duty.Type, error) {
 	return types, nil
 }
 
+// parseClusterQuery parses a query that can have no other parameter than cluster.
+func parseClusterQuery(request *http.Request) (string, error) {
+	query, err := parseQuery(request, "cluster")
+	if err != nil {
+		return "", err
+	}
+	return parseCluster(query)
+}
+
 func parseCluster(query url.Values) (string, error) {
 	if query.Has("cluster") && query.Get("cluster") == "" {
 		return "", errors.New("parameter cluster is empty: omit it to select every cluster")

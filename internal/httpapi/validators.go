@@ -11,11 +11,7 @@ const validatorsPerTask = 250
 
 // handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
 func (s *server) handleValidators(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "cluster")
-	if err != nil {
-		return err
-	}
-	cluster, err := parseCluster(query)
+	cluster, err := parseClusterQuery(request)
 	if err != nil {
 		return err
 	}

@@ -30,8 +30,8 @@ func newValidatorList() *validatorList {
 	return &validatorList{positions: map[uint32]int32{}, seed: maphash.MakeSeed()}
 }
 
-// reserve allocates an empty list for capacity validators, because growing allocates five times the final size.
-func (l *validatorList) reserve(capacity int) {
+// reserveCapacity allocates an empty list for capacity validators, because growing allocates five times the final size.
+func (l *validatorList) reserveCapacity(capacity int) {
 	if capacity = min(capacity, dutyset.MaxValidatorCount); cap(l.validators) == 0 {
 		l.validators, l.locations, l.positions = make([]duty.Validator, 0, capacity), make([]location, 0, capacity), make(map[uint32]int32, capacity)
 	}

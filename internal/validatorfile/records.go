@@ -33,9 +33,9 @@ func newRecordReader() *recordReader {
 func (r *recordReader) readRecord(text string, delimiter byte) (fields []string, length int, err error) {
 	r.csv.Comma, r.csv.TrimLeadingSpace = rune(delimiter), delimiter != '\t'
 	// Lazy quoting accepts `19" rack`, but it also lets an unclosed quote take all later rows into one field.
-	if fields, length, err = r.read(text, false); err != nil {
+	if fields, length, err = r.readFields(text, false); err != nil {
 		line, _, _ := strings.Cut(text, "\n")
-		if fields, length, err = r.read(line+"\n", true); err != nil || strings.HasSuffix(fields[len(fields)-1], "\n") {
+		if fields, length, err = r.readFields(line+"\n", true); err != nil || strings.HasSuffix(fields[len(fields)-1], "\n") {
 			return nil, 0, errQuote
 		}
 	}
@@ -48,7 +48,7 @@ func (r *recordReader) readRecord(text string, delimiter byte) (fields []string,
 	return fields[:fieldCount], length, nil
 }
 
-func (r *recordReader) read(text string, isLazy bool) (fields []string, length int, err error) {
+func (r *recordReader) readFields(text string, isLazy bool) (fields []string, length int, err error) {
 	r.source.Reset(text)
 	r.buffer.Reset(&r.source)
 	start := r.csv.InputOffset()

@@ -43,7 +43,7 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 		// A failed export or a shell redirection in progress leaves this, and a reload must not remove its validators.
 		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	}
-	list.reserve(strings.Count(text, "\n"))
+	list.reserveCapacity(strings.Count(text, "\n"))
 	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1}
 	for text != "" {
 		length, err := parser.parseRecord(text)
