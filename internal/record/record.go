@@ -42,14 +42,6 @@ func (r *Rows) Len() int {
 	return len(r.Validators)
 }
 
-// AppendToEvent appends a row's validator to event, and its definition if withDefinition is true.
-func (r *Rows) AppendToEvent(event *duty.Event, rowIndex int, withDefinition bool) {
-	event.Validators = append(event.Validators, r.Validators[rowIndex])
-	if withDefinition {
-		event.Definitions = append(event.Definitions, r.Definitions[rowIndex])
-	}
-}
-
 // SelectRows copies the rows for which keep returns true. It returns nil if there is none.
 func (r *Rows) SelectRows(keep func(rowIndex int) bool, withDefinitions bool) *Rows {
 	selected := &Rows{}
