@@ -7,7 +7,7 @@ func listAllowanceMutants() []mutant {
 	}
 	return []mutant{
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
-			"internal/core/identity/selection.go", "if count > leaderCount {", "if count >= leaderCount {"),
+			"internal/core/identity/selection.go", "leader, leaderCount := findPlurality(", "slices.Reverse(votes)\nleader, leaderCount := findPlurality("),
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",
 			"internal/core/query.go", "isConfirmed && !entry.set.CoversValidator(s.Registry, index):", "false:"),
 		newMutant("late record is voided", "TestSeeds",
