@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -21,6 +22,7 @@ const (
 	// steadyWriteInterval is the mean. A fixed interval would always or never meet due times that are 4 s apart.
 	steadyWriteInterval   = 4 * time.Second
 	saturatingWriterCount = 4
+	pageCacheSize         = 256 << 20
 	// A CPU burst runs burstThreadsPerCPU threads per processor, from burstMargin before a due time until as long after it.
 	burstThreadsPerCPU = 8
 	burstMargin        = 250 * time.Millisecond
@@ -42,12 +44,14 @@ func runNeighbor(config neighborConfig) {
 	if cgroup := config.Instance.NeighborCgroup; cgroup != "" {
 		exitOnError(os.WriteFile(filepath.Join(cgroup, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0))
 	}
+	content := make([]byte, neighborWriteSize/config.Instance.Divisor)
+	requireValue(rand.Read(content))
 	if config.HasSteadyWriter {
-		go config.writeAndSync(steadyWriteInterval)
+		go config.writeAndSync(content, steadyWriteInterval)
 	}
 	if config.HasSaturatingWriters {
 		for range saturatingWriterCount {
-			go config.writeAndSync(0)
+			go config.writeAndSync(content, 0)
 		}
 	}
 	if config.HasCachePressure {
@@ -68,9 +72,8 @@ func (c *neighborConfig) createFile() *os.File {
 }
 
 // writeAndSync rewrites one file, with random pauses whose mean is meanInterval.
-func (c *neighborConfig) writeAndSync(meanInterval time.Duration) {
-	file, content := c.createFile(), make([]byte, neighborWriteSize/c.Instance.Divisor)
-	requireValue(rand.Read(content))
+func (c *neighborConfig) writeAndSync(content []byte, meanInterval time.Duration) {
+	file := c.createFile()
 	for {
 		_, err := file.WriteAt(content, 0)
 		exitOnError(errors.Join(err, file.Sync()))
@@ -78,12 +81,12 @@ func (c *neighborConfig) writeAndSync(meanInterval time.Duration) {
 	}
 }
 
-// evictPageCache reads a mapped sparse file of twice the host's memory in a loop. Mapped pages, such as a database's,
-// compete with the code of other programs, which pages that read(2) has cached do not.
+// evictPageCache takes all memory but pageCacheSize, and reads a larger sparse file through a mapping in a loop. Mapped
+// pages, such as a database's, compete with the code of other programs, which pages that read(2) has cached do not.
 func (c *neighborConfig) evictPageCache() {
-	var host unix.Sysinfo_t
-	exitOnError(unix.Sysinfo(&host))
-	file, size := c.createFile(), 2*int(host.Totalram)*int(host.Unit)/c.Instance.Divisor
+	availableSize := int(*requireValue(requireValue(procfs.NewDefaultFS()).Meminfo()).MemAvailableBytes)
+	requireValue(unix.Mmap(-1, 0, (availableSize-pageCacheSize)/c.Instance.Divisor, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE))
+	file, size := c.createFile(), 16*pageCacheSize/c.Instance.Divisor
 	exitOnError(file.Truncate(int64(size)))
 	mapping := requireValue(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))
 	for offset := 0; ; offset = (offset + os.Getpagesize()) % size {
