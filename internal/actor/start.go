@@ -107,6 +107,13 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 			return list, err
 		}
 	}
+	// NewFenceOfAdded reads only unconfirmed validators, so this follows it. A lookup replaces rows that are refused.
+	if rows := start.ImportedLookups; len(rows) > 0 {
+		start.ImportedLookups = nil
+		if confirmed, err := list.Registry.ApplyStoredLookups(a.ctx, rows); err == nil {
+			list.Registry = confirmed
+		}
+	}
 	if list != start.List {
 		a.firstChange.Generation = 1
 	}

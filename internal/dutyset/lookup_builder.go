@@ -141,3 +141,20 @@ func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 	next.computeSummary()
 	return next, nil
 }
+
+// ApplyStoredLookups confirms the listed validators that rows has. The others still count as never looked up.
+func (r *Registry) ApplyStoredLookups(ctx context.Context, rows []LookupRow) (*Registry, error) {
+	builder := NewLookupBuilder(r)
+	for _, row := range rows {
+		if err := cmp.Or(ctx.Err(), builder.AddRow(row)); err != nil && !errors.Is(err, errNotRequested) {
+			return nil, err
+		}
+	}
+	next, err := builder.BuildRegistry(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next.notFound = nil
+	next.computeSummary()
+	return next, nil
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -47,7 +48,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot = m.Spec, m.IsSpecConfirmed, m.headSlot
 	switch start.ListOrigin {
 	case stored.ListImported:
-		err = s.importListRecord(start)
+		err = errors.Join(s.importListRecord(start), s.importLookupCache(start))
 	case stored.ListLoaded:
 		err = s.loadList(ctx, start, chain)
 	}

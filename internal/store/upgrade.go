@@ -28,6 +28,14 @@ func (s *Store) importListRecord(start *stored.Start) error {
 	return nil
 }
 
+// importLookupCache spares the first start after an upgrade a validator lookup, for which its first duties would wait.
+func (s *Store) importLookupCache(start *stored.Start) error {
+	return ignoreCorruption(s.directory.readFile(lookupCacheName, func(reader *fileReader) (err error) {
+		start.ImportedLookups, err = format1.DecodeLookupCache(reader.readBytes(0, reader.size), start.Chain)
+		return err
+	}))
+}
+
 // removeImportedFiles deletes the files that a committed list replaces.
 func (s *Store) removeImportedFiles() error {
 	var hasImportedFiles bool

@@ -5,10 +5,12 @@ package upgrade
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +42,8 @@ type node struct {
 	cursor               duty.EventID
 	// firingCounts counts the deliveries of each fired duty.
 	firingCounts map[string]int
+	// failsLookups makes the upstream answer validator lookups with 503.
+	failsLookups atomic.Bool
 }
 
 func newNode(t *testing.T) *node {
@@ -48,7 +52,14 @@ func newNode(t *testing.T) *node {
 	config.SlotDuration = slotDuration
 	beacon, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(t, err)
-	n := &node{t: t, directory: t.TempDir(), beaconURL: harness.ServeHandler(t, beacon), firingCounts: map[string]int{}}
+	n := &node{t: t, directory: t.TempDir(), firingCounts: map[string]int{}}
+	n.beaconURL = harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if n.failsLookups.Load() && strings.HasSuffix(request.URL.Path, "/validators") {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		beacon.ServeHTTP(writer, request)
+	}))
 	n.writeList(validatorCount / 2)
 	n.runCommand(*releasePath, "init --runtime-dir runtime")
 	return n
@@ -134,6 +145,22 @@ func TestUpgradeInsideAnEpochRepeatsNothingAndSetsNoFence(t *testing.T) {
 	if records := n.runCommand(*currentPath, "records"); !strings.HasPrefix(records, releaseRecords) || releaseRecords == "" {
 		t.Errorf("records after the upgrade do not start with those of the release:\n%.2000s", records)
 	}
+}
+
+func TestUpgradeNeedsNoValidatorLookup(t *testing.T) {
+	n := newNode(t)
+	n.runDaemon(*releasePath)
+	n.failsLookups.Store(true)
+	requireAttestations(t, n.runDaemon(*currentPath), "")
+}
+
+func TestUpgradeReplacesADamagedLookupCache(t *testing.T) {
+	n := newNode(t)
+	n.runDaemon(*releasePath)
+	cache := []byte(harness.ReadFile(t, filepath.Join(n.directory, "dutyd-data", "validators.cache")))
+	cache[len(cache)-5] ^= 1 // In the last public key, which the upstream's duties would contradict.
+	harness.WriteFile(t, n.directory, "dutyd-data/validators.cache", string(cache))
+	requireAttestations(t, n.runDaemon(*currentPath), "")
 }
 
 func TestUpgradeFencesOnlyTheValidatorsThatTheReleaseLacked(t *testing.T) {

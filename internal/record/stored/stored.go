@@ -74,6 +74,8 @@ type Start struct {
 	// ListID names List.
 	ListID        record.ListID
 	ImportedNames dutyset.ListDigest
+	// ImportedLookups holds the lookup results of release 0.1.0, if they are intact and of Chain.
+	ImportedLookups []dutyset.LookupRow
 
 	// Chain is zero if no commit has bound the store. Otherwise Spec is nil or of this chain.
 	Chain record.ChainID
