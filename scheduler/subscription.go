@@ -5,7 +5,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
-	"bifrost.internal/dutyd/internal/record"
 )
 
 var (
@@ -38,7 +37,7 @@ func (s *Subscription) Close() { (*eventlog.Cursor)(s).Close() }
 // A Cluster that is not in the validator list is logged but accepted, since a later list can add it.
 func (s *Scheduler) Subscribe(options SubscribeOptions) (*Subscription, error) {
 	cursor, err := s.log.Subscribe(options)
-	if err == nil && options.Cluster != "" && !s.actor.GetSnapshot().Registry.HasCluster(record.NewClusterKey(options.Cluster)) {
+	if err == nil && options.Cluster != "" && s.actor.IsClusterUnlisted(options.Cluster) {
 		s.telemetry.ObserveUnknownCluster(options.Name, options.Cluster)
 	}
 	if len(options.Notices) > 0 {

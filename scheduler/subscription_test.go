@@ -27,3 +27,19 @@ func TestSubscribeWarnsOfAnUnknownCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestSubscribeDoesNotWarnBeforeTheListIsLoaded(t *testing.T) {
+	var logs strings.Builder
+	node, err := scheduler.New(scheduler.Config{
+		BeaconNodes: []string{"http://127.0.0.1:1"}, DataDir: t.TempDir(), Logger: slog.New(slog.NewTextHandler(&logs, nil)),
+		LoadValidators: func([32]byte) ([]duty.Validator, [32]byte, error) {
+			return []duty.Validator{{Index: 1, Cluster: "alpha"}}, [32]byte{}, nil
+		},
+	})
+	require.NoError(t, err)
+	subscription, err := node.Subscribe(duty.SubscribeOptions{Cluster: "alpha"})
+	require.NoError(t, err)
+	if subscription.Close(); logs.Len() > 0 {
+		t.Errorf("logs are %q, expected none", logs.String())
+	}
+}

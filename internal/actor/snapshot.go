@@ -3,6 +3,7 @@ package actor
 import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // Snapshot is the immutable state that answers queries.
@@ -25,6 +26,11 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 	if previous != nil {
 		close(previous.Superseded)
 	}
+}
+
+// IsClusterUnlisted is false while the list is still being loaded. It is safe for concurrent use.
+func (a *Actor) IsClusterUnlisted(clusterID string) bool {
+	return a.hasList.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
 }
 
 // QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
