@@ -16,7 +16,7 @@ const ntpsecInitialError = 16
 
 var (
 	errUnsynchronized = errors.New("the kernel reports an unsynchronized clock: no time daemon has updated it (chrony needs rtcsync)")
-	errNoUpdateYet    = errors.New("the time daemon has started, but has had no answer from a server")
+	errNoUpdateYet    = errors.New("the time daemon has started, but has not yet updated the kernel (NTPsec without a drift file needs over 5 minutes)")
 )
 
 // ReadKernelState calls adjtimex, without changing anything.
