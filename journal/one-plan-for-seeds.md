@@ -15,7 +15,7 @@ The driver now supplies only time, processes, disks and transport. The productio
 | Every latency is capped at the request bound | "Of two consecutive attempts, one is fast" | That assumption depended on how the daemon retries. |
 | A kill at a firing is timed in the plan, 0 to 3 ms after the due time | A trigger on the machine's effects | The checker and the process runner see the same instant. The disk takes 0 to 3 ms, and a kill interrupts the task after a random number of file system calls. |
 
-A seed of 200 slots takes about 0.45 CPU-seconds with the checker, on a loaded machine. That is under half of the aim of 1,000 slots per CPU-second. Without the checker, 60% of the time is in the actor's steps and 10% in listing the stores.
+A seed of 200 slots took about 0.45 CPU-seconds with the checker and the released core, on a loaded machine, and takes 0.75 to 0.85 with the new core and its invariants. The aim of 1,000 slots per CPU-second is missed by a factor of four. In the first profile, without the checker, 60% of the time was in the actor's steps and 10% in listing the stores.
 
 ## Equal weights do not find faults of the vote
 
@@ -41,15 +41,33 @@ The planted defect counts as found in the first seed that loses a required firin
 
 ## Release 0.1.0 under the new checker
 
-Seeds 1 to 1,000 of 200 slots, at commit `2e9d115`, whose core behaves as the release's. 774 seeds fail, one of them by a busy loop. Of 3,938,150 required firings, **179,438 are avoidable loss (4.6%)**. Fault rates are far above a real chain's.
+Seeds 1 to 1,000 of 200 slots, at commit `2e9d115`, whose core behaves as the release's, with the checker of `24aef95`. 722 seeds fail, one of them by a busy loop. Of 3,853,911 required firings, **167,862 are avoidable loss (4.4%)**. Fault rates are far above a real chain's.
 
 | Avoidable loss | Count | Of the same kind after a restart |
 |-|-|-|
-| Not fired | 143,443 | 16,957 |
-| Over 1.1 s late | 6,263 | 884 |
-| Fired under another root | 11,595 | 296 |
+| Not fired | 135,214 | 14,780 |
+| Over 1.1 s late | 5,984 | 759 |
+| Fired under another root | 10,934 | 191 |
 
-Other misses: `unsettled_upstream_fault` 272,857, `operator_down` 152,845, `no_window` 130,428, `disk_fault` 78,790, `operator_paused` 40,469, `history_unknown` 29,654, `clock_fault` 25,517, `unsettled_after_start` 20,989, `before_prefetch` 17,576, `unsettled_no_lookahead` 17,208, `unsettled_after_reorg` 14,572, `validator_unlisted` 4,101, `moved_attestation` 3,729, `chain_unknown` 2,789, `interrupted` 662, `moved_after_lock` 268, `already_recorded` 131, `fired_not_delivered` 62.
+Other misses: `unsettled_upstream_fault` 273,978, `operator_down` 153,083, `no_window` 130,428, `disk_fault` 78,781, `operator_paused` 40,469, `clock_fault` 31,342, `history_unknown` 30,972, `unsettled_after_start` 22,696, `unsettled_no_lookahead` 16,952, `before_prefetch` 16,667, `unsettled_after_reorg` 14,527, `validator_unlisted` 4,101, `chain_unknown` 3,994, `moved_attestation` 3,731, `interrupted` 869, `moved_after_lock` 323, `already_recorded` 92, `fired_not_delivered` 46.
+
+At `24aef95`, the rewritten core has 2,437 avoidable losses in 3,857,553 required firings (2,027 not fired, 248 late, 162 under another root), none after a restart. 20 seeds fail. Of the 14 that were shrunk shortly before, three have several upstreams that restart behind at once.
+
+## The vote's properties
+
+Each property runs a seed twice: with the faulty upstreams, and without them. Every firing that the second run requires must happen in the first, so the checker's own model of the vote cannot excuse a loss. The first version failed 12 of 600 runs, and each of the eight that were traced is a limit of the design.
+
+| Counterexample | Consequence for the test |
+|-|-|
+| A second upstream supplies the checkpoint for an epoch lock that the first alone would take later or never. A reorg then moves attestations, which the lock bars. | Attestations are compared through their aggregations. |
+| The canonical chain has no block for 8 slots beside a fork, so its upstreams are not healthy. Three of four lose too, if their root is provisional. | The chains have no long gaps. A stored plan covers the sparse majority. |
+| Two of three upstreams lag by 16 slots through a reorg. They hold a final root as a majority, so they keep their votes. One healthy upstream is then not enough, although the others are 8 slots behind. | At most one upstream lags. |
+
+All three properties then pass 200 seeds each.
+
+## Planted defects
+
+With the first 48 seeds, most rules of the vote were "caught" by one or two seeds, and by other seeds after each change of timing. Such a rule now has a written case that must lose no duty at all, which is stricter than the checker. Seeds alone catch the failover, the vote count, the lag limit and the pending vote. Two defects were left out because a second rule hides them: counting headers in their order of arrival, and letting a duty response change a view.
 
 ## The fleet
 
@@ -69,10 +87,24 @@ Release 0.1.0:
 | 100% | 900ms | 16.2 to 16.3 | 71.1 | 6.5 to 6.5 | 7.1 to 7.1 | 31.2 |
 | 100% | 3s | 28.9 to 31.1 | 84.6 | 8.9 to 11.1 | 12.3 to 14.7 | 26.5 |
 
+The rewritten core at `136cf3a`:
+
+| Capacity | Latency | Start | Requests | Reorg, this epoch | Next epoch | Requests |
+|-|-|-|-|-|-|-|
+| 50% | p99 3s | 20.5 to 21.0 | 45.5 | 5.5 to 5.7 | 6.2 to 6.3 | 10.7 |
+| 80% | p99 3s | 13.4 to 13.6 | 42.5 | 3.6 to 3.8 | 4.2 to 4.2 | 10.6 |
+| 100% | p99 3s | 11.2 to 11.6 | 39.8 | 3.1 to 3.4 | 3.5 to 3.6 | 10.3 |
+| 200% | p99 3s | 6.5 to 7.0 | 34.3 | 1.9 to 2.1 | 2.3 to 2.5 | 8.7 |
+| unlimited | p99 3s | 1.9 to 2.1 | 43.8 | 0.6 to 0.6 | 0.8 to 0.9 | 7.2 |
+| 100% | 10ms | 10.2 to 10.8 | 45.2 | 2.8 to 3.0 | 3.0 to 3.4 | 12.0 |
+| 100% | 100ms | 10.2 to 10.5 | 41.5 | 2.6 to 3.0 | 2.9 to 3.2 | 11.7 |
+| 100% | 900ms | 12.2 to 12.5 | 33.6 | 3.2 to 3.2 | 4.2 to 4.2 | 7.2 |
+| 100% | 3s | 23.7 to 23.8 | 33.6 | 10.1 to 10.1 | 13.1 to 13.1 | 5.9 |
+
 Requests per process and steady epoch of 12 s slots, with 1% empty slots:
 
-| Upstreams | Release 0.1.0 |
-|-|-|
-| 1 | 42.2: 28.6 one-index probes, 9.5 health, 2.5 duty sets, 1.6 identity |
-| 2 | 76.0, of which 33.9 go to the second |
-| 3 | 116.1 |
+| Upstreams | Release 0.1.0 | `136cf3a` |
+|-|-|-|
+| 1 | 42.2: 28.6 one-index probes, 9.5 health, 2.5 duty sets, 1.6 identity | 14.9: 9.8 headers, 2.5 duty sets, 1.8 checkpoints, 0.8 identity |
+| 2 | 76.0, of which 33.9 go to the second | 22.5, of which 3.6 go to the second |
+| 3 | 116.1 | 37.6 |
