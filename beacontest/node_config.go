@@ -90,9 +90,6 @@ var endpoints = [...]Endpoint{
 	EndpointValidators, EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC, EndpointEvents,
 }
 
-// ListEndpoints returns every endpoint.
-func ListEndpoints() []Endpoint { return slices.Clone(endpoints[:]) }
-
 func validateEndpoints(names ...Endpoint) error {
 	for _, name := range names {
 		if !slices.Contains(endpoints[:], name) {

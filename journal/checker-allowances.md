@@ -28,7 +28,7 @@ Six allowances hid planted defects or were wider than their reason, and two more
 
 `fired_not_delivered` also now needs an interruption within 1.1 s of the firing, not anywhere in its slot; no mutant was tried. `make test-mutation` keeps five of the mutants.
 
-The narrower rule on `unresolved` found a fault at once. After 8 empty slots, the first of two healthy upstreams lost its vote for a round trip in each lease, while the second was probed. Two mutants found another by changing the timing of seed 51: v1 proposers were keyed by roots from two backends of one balancer.
+The narrower rule on `unresolved` found a fault at once. After 8 empty slots, the first of two healthy upstreams lost its vote for a round trip in each lease, while the second was probed. Two mutants found another by changing the timing of seed 51: v1 proposers were keyed by roots from two backends of one balancer. That one still fires wrong proposals, and is among [the known limits](upstream-views.md#limits-that-seeds-still-show).
 
 ### Remaining, although a scheduler could do without them
 

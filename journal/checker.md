@@ -70,7 +70,7 @@ Two classes are no such pairs. They follow from choices of the design that prote
 
 ## Size
 
-The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. We expected larger files and slower passes for 400,000 validators, did not measure it, and kept the codec.
+The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. In one run of each, side by side, that doubled both the files and the check: `soak` took 55 MiB and 49 s instead of 26 MiB and 27 s, and `bifrost-10x` 49 MiB and 25 s instead of 21 MiB and 13 s. The codec stays. A sketch of it with reflection instead of one layout per record would have saved about 110 lines.
 
 ## Corrections of the first design
 

@@ -49,12 +49,8 @@ func findMisleadingSources(p *plan.Plan) (misledAt, maxError time.Duration) {
 	misledAt = infinity
 	for _, instant := range instants {
 		wrongCount := 0
-		for index, server := range p.Scenario.TimeServers {
-			for _, fault := range p.ListFaults(plan.TargetTimeServer, index) {
-				if fault.IsActive(instant) {
-					server.Error += fault.Step
-				}
-			}
+		for index := range p.Scenario.TimeServers {
+			server := p.GetTimeServer(index, instant)
 			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject it.
 			if server.Error.Abs() > sourceUncertainty && server.Error.Abs() <= 2*p.Scenario.Daemon.MaxDrift+sourceUncertainty {
 				wrongCount, maxError = wrongCount+1, max(maxError, server.Error.Abs()+sourceUncertainty)

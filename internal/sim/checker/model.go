@@ -72,7 +72,7 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 	}
 	if nodes == nil {
 		var err error
-		if nodes, err = createNodes(p, observed.GenesisTime); err != nil {
+		if nodes, err = p.NewNodes(observed.GenesisTime); err != nil {
 			return nil, err
 		}
 	}

@@ -44,15 +44,6 @@ type groundTruth struct {
 	rootPeriods map[duty.Epoch][]rootPeriod
 }
 
-func createNodes(p *plan.Plan, genesisTime time.Time) ([]*beacontest.Node, error) {
-	chain, err := beacontest.NewChain(p.NewChainConfig(genesisTime))
-	nodes := make([]*beacontest.Node, len(p.Upstreams))
-	for index := 0; index < len(nodes) && err == nil; index++ {
-		nodes[index], err = beacontest.NewNode(chain, p.NewNodeConfig(index))
-	}
-	return nodes, err
-}
-
 func newGroundTruth(p *plan.Plan, nodes []*beacontest.Node, period interval) *groundTruth {
 	chain := nodes[0].GetChain()
 	truth := &groundTruth{Chain: chain, period: period, rootPeriods: map[duty.Epoch][]rootPeriod{}}

@@ -77,17 +77,10 @@ func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err err
 	if slices.ContainsFunc(s.plan.Faults, func(fault plan.Fault) bool { return fault.External }) {
 		return nil, errors.New("the deterministic driver cannot apply an external fault")
 	}
-	s.now = scenario.GetLaunchTime()
-	if s.chain, err = beacontest.NewChain(s.plan.NewChainConfig(s.genesisTime)); err != nil {
+	if s.nodes, err = s.plan.NewNodes(s.genesisTime); err != nil {
 		return nil, err
 	}
-	for index := range s.plan.Upstreams {
-		node, err := beacontest.NewNode(s.chain, s.plan.NewNodeConfig(index))
-		if err != nil {
-			return nil, fmt.Errorf("upstream %d: %w", index, err)
-		}
-		s.nodes = append(s.nodes, node)
-	}
+	s.now, s.chain = scenario.GetLaunchTime(), s.nodes[0].GetChain()
 	for index := range s.plan.Operators {
 		s.operators = append(s.operators, newOperator(s, index))
 	}

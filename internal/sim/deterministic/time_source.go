@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 const (
@@ -21,15 +20,9 @@ func (p *process) startTimeSources() {
 
 // pollTimeServer measures one time server, and schedules the next poll of a history that began at historyStart.
 func (p *process) pollTimeServer(index int, historyStart time.Duration) {
-	server := p.plan.Scenario.TimeServers[index]
+	server := p.plan.GetTimeServer(index, p.now)
 	measurement := clock.Measurement{Source: index, Sample: p.host.Now(), Duration: server.RequestDelay + server.ResponseDelay}
-	isLost := p.random.Float64() < server.LossProbability
-	for _, fault := range p.plan.ListFaults(plan.TargetTimeServer, index) {
-		if fault.IsActive(p.now) {
-			server.Error, isLost = server.Error+fault.Step, isLost || fault.Kind == plan.FaultTimeServerDown
-		}
-	}
-	if isLost {
+	if p.random.Float64() < server.LossProbability {
 		measurement.Err = os.ErrDeadlineExceeded
 	}
 	serverTime := p.genesisTime.Add(p.now + server.RequestDelay + server.Error)

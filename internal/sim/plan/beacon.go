@@ -78,11 +78,13 @@ func newNodeParameters(fault beacontest.Fault) Parameters {
 	}
 }
 
-// validateChain refuses a plan whose chain or upstreams beacontest refuses, such as a revert without a reorg.
-func (p *Plan) validateChain() error {
-	_, err := beacontest.NewChain(p.NewChainConfig(time.Unix(0, 0)))
-	for upstream := 0; upstream < len(p.Upstreams) && err == nil; upstream++ {
-		err = new(p.NewNodeConfig(upstream)).Validate()
+// NewNodes returns a node for each upstream, all of one chain. It fails for a plan that beacontest refuses, such as one
+// with a revert but no reorg.
+func (p *Plan) NewNodes(genesisTime time.Time) ([]*beacontest.Node, error) {
+	chain, err := beacontest.NewChain(p.NewChainConfig(genesisTime))
+	nodes := make([]*beacontest.Node, len(p.Upstreams))
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		nodes[index], err = beacontest.NewNode(chain, p.NewNodeConfig(index))
 	}
-	return err
+	return nodes, err
 }

@@ -119,3 +119,16 @@ func (p *Plan) ListFaults(class TargetClass, index int) []Fault {
 	}
 	return faults
 }
+
+// GetTimeServer returns the behavior of a time server under the faults that are active at instant.
+func (p *Plan) GetTimeServer(index int, instant time.Duration) TimeServer {
+	server := p.Scenario.TimeServers[index]
+	for _, fault := range p.ListFaults(TargetTimeServer, index) {
+		if fault.IsActive(instant) && fault.Kind == FaultTimeServerDown {
+			server.LossProbability = 1
+		} else if fault.IsActive(instant) {
+			server.Error += fault.Step
+		}
+	}
+	return server
+}

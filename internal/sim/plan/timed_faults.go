@@ -36,7 +36,8 @@ func (p *Plan) expandFaults(random *rand.Rand) error {
 		}
 		p.sortFaults()
 	}
-	return p.validateChain()
+	_, err := p.NewNodes(time.Unix(0, 0))
+	return err
 }
 
 func (p *Plan) sortFaults() {

@@ -57,11 +57,13 @@ func (s *beaconSupervisor) reconcileNode(transition shard.Transition) error {
 func (s *beaconSupervisor) startNode() error {
 	name := s.shard.Plan.Upstreams[s.index].Name
 	pathPrefix := filepath.Join(s.shard.StateDirectory, name)
-	config, err := json.Marshal(s.buildConfig())
+	config := beacontest.Config{Chain: s.shard.Chain.GetConfig(), NodeConfig: s.shard.Plan.NewNodeConfig(s.index)}
+	config.HostClockOffset = -s.shard.Clock.GetHostOffset()
+	document, err := json.Marshal(config)
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(pathPrefix+".json", config, 0o644); err != nil {
+	if err := os.WriteFile(pathPrefix+".json", document, 0o644); err != nil {
 		return err
 	}
 	command := s.shard.Processes.NewLowPriorityCommand(s.shard.SimulatorPath,
@@ -81,12 +83,6 @@ func (s *beaconSupervisor) getLocalAddress(localHost string) placement.Address {
 		address.Host = localHost
 	}
 	return address
-}
-
-func (s *beaconSupervisor) buildConfig() beacontest.Config {
-	config := beacontest.Config{Chain: s.shard.Plan.NewChainConfig(s.shard.Clock.GetGenesisTime()), NodeConfig: s.shard.Plan.NewNodeConfig(s.index)}
-	config.HostClockOffset = -s.shard.Clock.GetHostOffset()
-	return config
 }
 
 func (s *beaconSupervisor) stopNode() error {

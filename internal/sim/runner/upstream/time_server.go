@@ -30,15 +30,6 @@ func RunTimeServer(ctx context.Context, localShard *shard.Shard, index int) erro
 }
 
 func computeBehavior(localShard *shard.Shard, index int, sinceGenesis time.Duration) ntpserver.Behavior {
-	config := localShard.Plan.Scenario.TimeServers[index]
-	behavior := ntpserver.Behavior{
-		Error: config.Error, RequestDelay: config.RequestDelay, ResponseDelay: config.ResponseDelay, LossProbability: config.LossProbability,
-	}
-	for _, fault := range localShard.ListActiveFaults(plan.TargetTimeServer, index, sinceGenesis) {
-		behavior.Error += fault.Step
-		if fault.Kind == plan.FaultTimeServerDown {
-			behavior.LossProbability = 1
-		}
-	}
-	return behavior
+	config := localShard.Plan.GetTimeServer(index, sinceGenesis)
+	return ntpserver.Behavior{Error: config.Error, RequestDelay: config.RequestDelay, ResponseDelay: config.ResponseDelay, LossProbability: config.LossProbability}
 }
