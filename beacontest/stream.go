@@ -50,8 +50,11 @@ func (s *Stream) Advance(at time.Duration) ([]upstream.Event, error) {
 		}
 		previous = s.view
 	}
-	hasRestarted := s.view.hasFault(FaultRestarted) && (!previous.hasFault(FaultRestarted) ||
-		previous.findFault(FaultRestarted).Start != s.view.findFault(FaultRestarted).Start)
+	hasRestarted := slices.ContainsFunc(s.view.faults, func(fault *scheduledFault) bool {
+		return fault.Kind == FaultRestarted && !slices.ContainsFunc(previous.faults, func(earlier *scheduledFault) bool {
+			return earlier.Kind == FaultRestarted && earlier.Start == fault.Start
+		})
+	})
 	if hasRestarted || s.view.hasFault(FaultCutOff) || s.view.hasFault(FaultStreamDropped) || s.view.hasEffect(changesIdentity) != previous.hasEffect(changesIdentity) {
 		return nil, ErrConnectionClosed
 	}

@@ -42,7 +42,8 @@ Each was found by seeds, by the [scripts](core-test-scripts.md) or by a review.
 | A chain's proof is requested until the upstream matches. | While the spec request was rejected, genesis was requested in a loop. | It is requested until its own time is late enough. |
 
 Tried and dropped: a root that a probe shows counts as final only in a second probe. It fixed one of four seeds in which a
-balancer has a backend that is behind, and let an orphan's descendant fire during the second round trip.
+balancer has a backend that is behind, and let an orphan's descendant fire during the second round trip. Nor does it pay to
+refuse finality for one lease after any head before the boundary: that fixed one of nine.
 
 ## Size
 
@@ -52,8 +53,14 @@ reload of upstreams and the warnings are new.
 
 ## Limits that seeds still show
 
+The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `seeds run`.
+
+- A balancer can answer a probe's header from a current backend and its duty request from one that is behind. If no event has
+  named the head, that backend's head then counts as a final root.
 - A balancer whose backends are on different branches can answer the two requests of one probe from both. A v1 proposer set
   can then carry the other branch's R(e−1), and the PTC set of the fork epoch can come from a frozen backend.
 - Two of three upstreams that stand still on an orphaned final root keep the vote, also while they refuse duty requests.
+- A buffered stream delivers an old `chain_reorg` as if it were new.
+- A store that is created while most upstreams report a wrong slot length stays bound to it.
 - After a silent return from a fork to an older provisional head, nothing fires until the next block.
 - If the canonical majority has no block for a whole epoch, a dense fork wins the next boundary.

@@ -82,7 +82,9 @@ func (b *Blocks) hasRoot(root duty.Root) bool {
 // mayBeOldHead reports whether root is known, but not as the last block before boundary: no known block beyond the
 // boundary has it as R(boundary), and slots are left between it and the boundary.
 func (b *Blocks) mayBeOldHead(boundary duty.Epoch, root duty.Root) bool {
-	return b.hasRoot(root) && !slices.ContainsFunc(b.heads, func(h Head) bool { return h.Slot+1 >= b.spec.FirstSlot(boundary) && h.getRoot(b.spec, boundary) == root })
+	return b.hasRoot(root) && !slices.ContainsFunc(b.heads, func(h Head) bool {
+		return h.Slot+1 >= b.spec.FirstSlot(boundary) && h.getRoot(b.spec, boundary) == root
+	})
 }
 
 // FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
