@@ -39,4 +39,19 @@ were measured only together (10.50, 3.30). The last one moved the median of the 
 
 The median of three seeds, as 0.1.0 → now.
 
-FLEET
+| Capacity, latency | Start: p99 | Requests | Reorg: p99, this epoch | Next epoch | Requests |
+|-|-|-|-|-|-|
+| Unlimited | 1.75 → 1.60 | 35 → 38 | 0.85 → 0.60 | 1.05 → 0.90 | 6.4 → 7.1 |
+| 50% | 20.70 → 20.70 | 47 → 45 | 6.00 → 5.80 | 6.15 → 6.00 | 13.1 → 10.9 |
+| 80% | 12.60 → **13.40** | 37 → 42 | 3.80 → **3.95** | 4.35 → 4.00 | 10.7 → 10.3 |
+| 100% | 10.60 → 10.95 | 34 → 40 | 2.95 → 3.35 | 3.10 → 3.55 | 8.9 → 9.9 |
+| 200% | 6.95 → 6.40 | 37 → 34 | 2.20 → 2.15 | 2.55 → 2.40 | 9.4 → 8.5 |
+| 100%, constant 10 ms | 10.85 → 10.65 | 42 → 45 | 2.80 → **2.85** | 2.90 → 2.90 | 9.6 → 11.6 |
+| 100%, constant 100 ms | 10.95 → 10.25 | 38 → 42 | 2.75 → **2.80** | 3.10 → 2.95 | 9.3 → 10.9 |
+| 100%, constant 900 ms | 16.25 → 12.50 | 71 → 34 | 6.50 → 3.95 | 7.10 → 4.90 | 31.2 → 7.2 |
+| 100%, constant 3 s | 29.00 → 25.55 | 85 → 35 | 11.05 → **12.10** | 13.60 → 12.25 | 24.7 → 6.8 |
+
+Bold times miss the target, which is no slower than 0.1.0, or at most 20% slower at 100% with the usual latency.
+
+The next epoch's request waits for the current epoch's set for at most 2 s. Without that limit the current epoch gains
+(3.25 at 100%, 10.10 at a constant 3 s), but the next one takes 3.75 to 3.80, over 20% more than in 0.1.0.

@@ -16,6 +16,9 @@ const (
 	dueInNextEpoch
 )
 
+// priorityDuration is how long a missing set of the current epoch delays the request for the next epoch.
+const priorityDuration = 2 * time.Second
+
 // Fetch is a request that the schedule needs.
 type Fetch struct {
 	Request exchange.Request
@@ -41,7 +44,7 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 		fetches = append(fetches, lookup)
 	}
 	for _, t := range s.duties {
-		if s.isSetNeeded(t) && isReached(s.getFetchTime(t, maxDrift)) {
+		if s.isSetNeeded(t) && isReached(s.getFetchTime(t, now, maxDrift)) {
 			fetches = append(fetches, s.newFetch(t, now))
 		}
 	}
@@ -66,13 +69,15 @@ func (s *Schedule) isSetNeeded(t *epochDuties) bool {
 }
 
 // getFetchTime returns the earliest time at which the set of t is requested.
-func (s *Schedule) getFetchTime(t *epochDuties, maxDrift time.Duration) (fetchTime time.Time) {
+func (s *Schedule) getFetchTime(t *epochDuties, now *clock.Reading, maxDrift time.Duration) (fetchTime time.Time) {
 	switch start := s.getEpochTime(0); {
 	case t.epoch > s.epoch:
 		fetchTime = s.getEpochTime(s.prefetchPhase)
 		if current := s.findEpochDuties(t.endpoint, s.epoch); current != nil && current.inUse == nil {
 			// After a start or a reorg all processes fetch at once, so the duties that are due sooner go first.
-			fetchTime = s.getEpochTime(0.75)
+			if end := now.Estimate.Add(current.missingSince.Add(priorityDuration).Sub(now.Elapsed)); end.After(fetchTime) {
+				fetchTime = end
+			}
 		}
 	case t.Boundary != t.epoch || t.epoch == 0:
 	case t.endpoint == dutyset.PTCEndpoint:

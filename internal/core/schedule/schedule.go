@@ -53,6 +53,8 @@ type epochDuties struct {
 	inUse *keyedSet
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
+	// missingSince is when the entry was first seen without a set in use. It is zero while one is.
+	missingSince clock.Instant
 	// lastLeaseEnd is that of inUse in the last vote on its boundary, and lastNextRoot the next boundary's root then.
 	lastLeaseEnd clock.Instant
 	lastNextRoot duty.Root
@@ -148,7 +150,9 @@ func (s *Schedule) Update(now clock.Instant) {
 		s.reuseSyncSet(t)
 		selected := s.selectSet(t)
 		if selected != nil && t.inUse == nil {
-			t.usableSince = now
+			t.usableSince, t.missingSince = now, 0
+		} else if selected == nil && t.missingSince == 0 {
+			t.missingSince = now
 		}
 		if t.inUse = selected; selected != nil && selected != t.sets[len(t.sets)-1] {
 			slices.Reverse(t.sets)
