@@ -16,7 +16,7 @@ func listVoteMutants() []mutant {
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if e.leaseEnd > s.now {\n\t\t\ts.endLeases(", "if false {\n\t\t\ts.endLeases("),
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "datedAt, followsReorg := earliestEnd,", "datedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
-		newMutant("withdrawn root is trusted", cases, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
+		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "(root == v.regressedHead ||", "(false ||"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
