@@ -10,7 +10,7 @@ Two experiments, both with `go build -overlay`. A *mutant* plants a defect that 
 
 ## Verdict
 
-Six allowances hid planted defects or were wider than their reason, and two more were unnecessary. They are narrowed or removed. **Five that a scheduler could do without remain**, because they are choices of the design; they are listed below with their cost.
+Six allowances hid planted defects or were wider than their reason, and three more were unnecessary. They are narrowed or removed. **Five that a scheduler could do without remain**, because they are choices of the design; they are listed below with their cost.
 
 ### Narrowed or removed
 
@@ -18,6 +18,7 @@ Six allowances hid planted defects or were wider than their reason, and two more
 |-|-|-|-|-|
 | Any fault of any upstream explains `unresolved` | Queries are unresolved while a fallback fails beside a healthy first upstream | Survived | 10 seeds | Only if no fault-free upstream has had a block within a lease, or one has shown another root |
 | Any empty slots, chain fault or reload of any operator explain `unresolved` | A lease is renewed only at its end | 2 seeds | 5 seeds | Reorgs, reloads of the queried cluster, a head that is two epochs old, and empty slots if a probe can take 3 s |
+| A reorg explains `unresolved` for the long S | Ablation | | No further failure in 600 seeds | For the short S while no upstream has a fault |
 | `already_recorded` whenever the process started, the disk failed or the set settled after the due time | A record that was due before the start is voided | Survived | 4 seeds | A process must have stopped, or an upstream shown another root. A failed sync can be repeated. |
 | | Every late record is voided | Survived | 10 seeds; 104 of its misses stay excused | |
 | `moved_after_lock` for the whole epoch | A lock also bars the attestations that kept their slot | Survived | 11 seeds | Only a validator whose slot differs under a root that can be locked |
@@ -52,7 +53,7 @@ The last is the widest in volume: in 1,000 seeds, 19% of the firings that happen
 | `moved_attestation` | P2's identity |
 | `interrupted` | The wait for a pending root cannot know that a stop follows. It held 118 misses in 1,000 seeds. |
 | No rule on times while the wall clock is beyond `max-drift` | The premise of the promises. dutyd does better, so a mutant that opens a slot early after a forward step survives the seeds, and the library's tests assert the true slot themselves. |
-| Both windows at a restart with time sources | With the ablations together, seed 40 lost 8 firings at a restart. We attribute that to this one, and did not isolate it. |
+| Both windows at a restart with time sources | Its ablation fails seed 40. |
 | A longer lease after a pause, a deposit on a branch that ends early, a standby of up to two slots, a restore under `--trust-store`, a misnamed root | Each has two indistinguishable runs in [the checker's entry](checker.md#exemptions). The ablation of the first two changed nothing in 200 seeds. |
 | 0.1 ms, the clock's rate, 100 ms for an event; in real time 500 ms for a start, 20 ms for a signal, 50 ms for a delivery, and the runner's stalls | Errors of the measurement |
 
@@ -63,4 +64,3 @@ No mutant was tried for these.
 - Once most time sources have been wrong, their error is allowed for the rest of the run, and a lost source allows the whole run's rate error. A bound needs a longest poll interval, which the definition lacks.
 - An upstream that fails any one endpoint is no supporter, and a rate limit disqualifies it below five requests per operator and request bound. Five is the size of dutyd's start. Its ablation changed nothing in 200 seeds.
 - A disk with any injected latency, even 5 ms, never counts as having stored a set or a lock.
-- A reorg explains `unresolved` for the long S, even while no upstream has a fault.

@@ -75,7 +75,9 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	recent := interval{period.start - c.longSettleTime, period.end}
 	if !use.active.covers(recent) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
 		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return c.getCluster(v) == c.getCluster(query.Validator) })
-		return (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert || changesCluster) && recent.overlaps(interval{fault.Start, fault.End})
+		isRecentReorg := (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) &&
+			period.overlaps(interval{fault.Start, fault.Start + c.getSettleTime(use.timeline, period.start)})
+		return isRecentReorg || changesCluster && recent.overlaps(interval{fault.Start, fault.End})
 	}) {
 		return true
 	}

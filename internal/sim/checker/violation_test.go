@@ -133,6 +133,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"root of no canonical block", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).DependentRoot[0]++ }, []rule{ruleStaleAnswer}},
 		{"unresolved without cause", "", func(r *syntheticRun) { r.addCurrentQuery(128, 0).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
 		{"unresolved during a refetch", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(126, 400).Status = duty.Unresolved }, nil},
+		{"unresolved after the settling time", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(128, 100).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
 		{"unresolved without upstreams", upstreamCutOff, func(r *syntheticRun) {
 			r.replaceQueries(124, 0)
 			r.addCurrentQuery(130, 0).Status = duty.Unresolved
