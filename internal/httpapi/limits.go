@@ -42,7 +42,10 @@ func computeLimits(fileLimit uint64) limits {
 func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) error {
 	if getConnection(request).isRefused {
 		writer.Header().Set("Connection", "close")
-		return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
+		// A liveness probe opens a new connection each time, and a 503 would get a node restarted that is firing.
+		if request.URL.Path != "/livez" {
+			return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
+		}
 	}
 	if length := len(request.RequestURI); length > maxTargetBytes {
 		return newError(http.StatusRequestURITooLong, "path and query have %d bytes, the limit is %d", length, maxTargetBytes)

@@ -188,9 +188,19 @@ func TestConnectionOverTheLimitAffectsNoOther(t *testing.T) {
 	f.limits.maxConnections, f.limits.refusalConnections = 1, 2
 	f.startServer().expectSuccess("/livez")
 	f.openConnection("")
-	if response := f.readText(f.openConnection("GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
+	if response := f.readText(f.openConnection("GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
 		t.Errorf("the third connection received %q, expected a refusal", response)
 	}
 	f.expectSuccess("/livez")
 	f.expectSuccess("/v1/duties/attester/1/1")
+}
+
+func TestLivenessProbeOverTheConnectionLimitIsAnsweredAndClosed(t *testing.T) {
+	f := newFixture(t)
+	f.limits.maxConnections, f.limits.refusalConnections = 1, 1
+	f.startServer().expectSuccess("/v1/status")
+	response := f.readText(f.openConnection("GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+	if !strings.HasPrefix(response, "HTTP/1.1 200") || !strings.Contains(response, "Connection: close") {
+		t.Errorf("the second connection received %q, expected status 200 and Connection: close", response)
+	}
 }
