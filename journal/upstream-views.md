@@ -64,3 +64,7 @@ The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `s
 - A store that is created while most upstreams report a wrong slot length stays bound to it.
 - After a silent return from a fork to an older provisional head, nothing fires until the next block.
 - If the canonical majority has no block for a whole epoch, a dense fork wins the next boundary.
+- Without a stream, a probe's header and its duty request can straddle an instant restart behind. The old head then counts as a
+  final root, and proposals of the wrong set fire until the node has caught up.
+- A clock that is less than two epochs fast at a reboot looks like an old head, so it moves the cursor. Once it is corrected,
+  nothing is published until the true time reaches that cursor.
