@@ -68,3 +68,6 @@ The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `s
   final root, and proposals of the wrong set fire until the node has caught up.
 - A clock that is less than two epochs fast at a reboot looks like an old head, so it moves the cursor. Once it is corrected,
   nothing is published until the true time reaches that cursor.
+
+Tried for the straddled probe: a second probe before an unknown block replaces a final root. It fixes that plan but not the
+balancer's, delays every silent reorg by two round trips, and fails three scripts of paired roots. It was not kept.
