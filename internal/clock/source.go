@@ -69,6 +69,8 @@ type source struct {
 	history []timedBounds
 	// update is the sample in which the kernel source first saw the daemon's last update. Its Kernel can be nil.
 	update Sample
+	// beforeStep is the last value of combined before a step. It is empty once a later bound has agreed with it.
+	beforeStep timedBounds
 }
 
 func (s *source) getBounds(now Counter) interval {
@@ -122,9 +124,20 @@ func (s *source) observeKernel(sample Sample, wallOffset time.Duration) {
 	}
 	margin := s.update.Kernel.MaxError + scaleDuration(age, maxRateWander) + sample.Kernel.PendingCorrection.Abs()
 	s.combined = timedBounds{newInterval(wallOffset, margin), sample.Counter}
+	// After another program's step, NTPsec reports its old root distance for the minutes in which it takes the offset
+	// for a spike. A bound that lies after the one from before the step would then make proposals early.
+	if !s.beforeStep.isEmpty() && sample.Counter.Sub(s.beforeStep.measuredAt) <= maxMeasurementAge &&
+		s.combined.lower > s.beforeStep.widenByAge(sample.Counter).upper {
+		s.combined.interval, s.lastError = newEmptyInterval(), errKernelStepped
+	} else {
+		s.beforeStep.interval = newEmptyInterval()
+	}
 }
 
-var errKernelNotRead = errors.New("the clock sample has no kernel state")
+var (
+	errKernelNotRead = errors.New("the clock sample has no kernel state")
+	errKernelStepped = errors.New("the wall clock was stepped forward by more than the time daemon's error bound")
+)
 
 // sourceSet holds the configured time sources.
 type sourceSet struct {
@@ -134,8 +147,9 @@ type sourceSet struct {
 
 func newSourceSet(names []string) sourceSet {
 	set := sourceSet{steppedAt: -Counter(maxUnixTime)}
+	noBounds := timedBounds{interval: newEmptyInterval()}
 	for _, name := range names {
-		set.members = append(set.members, source{name: name, combined: timedBounds{interval: newEmptyInterval()}})
+		set.members = append(set.members, source{name: name, combined: noBounds, beforeStep: noBounds})
 	}
 	return set
 }
@@ -153,9 +167,12 @@ func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
 func (s *sourceSet) observeStep(step time.Duration, now Counter) {
 	s.steppedAt = now
 	for index := range s.members {
-		s.members[index].history = s.members[index].history[:0]
+		member := &s.members[index]
+		if member.history = member.history[:0]; !member.combined.isEmpty() {
+			member.beforeStep = member.combined
+		}
 		if step < -minLeapStep {
-			s.members[index].combined.interval = newEmptyInterval()
+			member.combined.interval = newEmptyInterval()
 		}
 	}
 }

@@ -149,6 +149,34 @@ func TestKernelMarginIsTheAgedRootDistancePlusThePendingCorrection(t *testing.T)
 	}
 }
 
+func TestKernelBoundThatIgnoresAForwardStepIsNotUsed(t *testing.T) {
+	const rootDistance, step = 15 * millisecond, 300 * millisecond
+	for name, test := range map[string]struct{ correction, duration, reportedError time.Duration }{
+		"until the clock is stepped back":     {-step, 0, rootDistance},
+		"until the daemon reports the offset": {0, 0, step + rootDistance},
+		"until the earlier bound has aged":    {0, time.Hour, rootDistance},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newAcceptedFixture(t, mainnetSlot, 1, 0, clock.KernelSourceName)
+			f.sample.Kernel = &clock.KernelState{MaxError: rootDistance}
+			f.read()
+			f.sample.Kernel = &clock.KernelState{Err: errors.New("unsynchronized")}
+			f.stepWall(step)
+			f.run(20 * time.Second)
+			f.sample.Kernel = &clock.KernelState{MaxError: rootDistance}
+			f.run(5*time.Minute, func() {
+				if f.reading.Earliest.After(f.trueTime) {
+					t.Fatalf("earliest is %s after true time", f.reading.Earliest.Sub(f.trueTime))
+				}
+			})
+			f.advance(test.duration)
+			f.sample.Kernel = &clock.KernelState{MaxError: test.reportedError}
+			f.stepWall(test.correction)
+			f.assertNear("the margin", f.getMargin(), test.reportedError, millisecond)
+		})
+	}
+}
+
 func TestReadDoesNotAllocate(t *testing.T) {
 	f := newAcceptedFixture(t, 2*time.Second, 3, 0, threeSources...)
 	f.measure()
