@@ -11,8 +11,8 @@ settings have their own status, 78. It applies only with `NOTIFY_SOCKET`, becaus
 has no timeout: an unreachable NTP server would stop all duties. `ExecStartPre` would delay every restart on such a host. A separate
 oneshot unit waits once per boot, for at most 30 s.
 
-**Memory and CPU.** These figures are from release 0.1.0 on a loaded host with four cores, each change by itself, and were not repeated
-with the shipped unit.
+**Memory and CPU.** These figures are from release 0.1.0 on a loaded host with four cores, each change by itself, and
+[A busy host](busy-host.md) repeats them.
 
 | Change | Before | After |
 |-|-|-|
@@ -21,7 +21,7 @@ with the shipped unit.
 | `SCHED_FIFO` instead; not adopted | | 5 ms, for 21% more CPU time |
 
 `MCL_FUTURE` counts each later mapping against `RLIMIT_MEMLOCK`, and the Go runtime cannot survive a refused one, so dutyd locks
-nothing under a finite limit.
+nothing under a finite limit that applies to it.
 
 **Reloads.** Each request used to run its own reload, also after its client had gone: one behind 50 abandoned requests took 29 s at
 400,000 validators. Sharing the reload in progress would miss an edit made after it began, so waiting requests share the next one.

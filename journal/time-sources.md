@@ -57,3 +57,34 @@ now changes the next epoch instead. A proposal that a reorg changes that late st
 | The same, on a busier machine | 40, 37, 84 | 2.2, 2.6, 2.9 | 7.1, 7.9, 6.5 | 3.2, 2.4, 3.7 | 7.3, 16.1, 12.4 | 4.5, 6.4, 11.5 |
 | `aligned-asymmetric` (40 ms on the request path) | 43, 37, 30 | 3.9, 3.0, 3.3 | 193, 51, 194 | 17.2, 17.2, 17.3 | 18.2, 18.6, 18.3 | 18.2, 18.8, 18.4 |
 | 40 ms on the return path, `faults: []`, seed 1 | 9 | 43.2 | 45.1 | 22.3 | 23.1 | 26.2 |
+
+## The `kernel` source under real daemons
+
+Six hosts ran chrony 4.3, NTPsec 1.2.2 or systemd-timesyncd 252 for 24 to 27 minutes, against one server 20 to 24 ms away. Each ran commit
+`a773762` and 0.1.0 side by side, with 40,000 validators and 12 s slots. Lag runs from the true slot start until a subscriber has the proposal,
+from the daemon's first update on. True time came over a second path, and is known to about 4 ms, at worst 11. Times are in milliseconds.
+
+| Daemon | Longest time without an update, s | Proposals | Lag p50 / p99 | In 0.1.0 | Lag minus margin and clock error, p99 |
+|-|-|-|-|-|-|
+| chrony | 128 | 132 | 18 / 28 | 35 / 79 | 5.2 |
+| chrony, poll 1,024 s | 1,028 | 120 | 23 / 32 | 195 / 503 | 10.4 |
+| NTPsec | 537 | 88 | 19 / 23 | 100 / 279 | 5.8 |
+| NTPsec, poll 1,024 s | 1,428 | 119 | 216 / 229 | 505 / 511 | 7.2 |
+| timesyncd | 1,366 | 133 | 17 / 33 | 291 / 515 | 4.3 |
+| timesyncd, poll 2,048 s | 1,440 | 120 | 15 / 24 | 363 / 506 | 4.4 |
+| The last of the three daemons at their default polls | | 88 | 22 / 34 | 426 / 516 | |
+
+No proposal was early. The last column has a median of 2 ms, and includes the sync on a disk that both versions use at once.
+
+- Without a drift file, NTPsec first updated the kernel after 540 s. Until then proposals waited 500 ms.
+- Started at its longest poll, NTPsec reported a root distance of 198 ms after its initial burst, and did not update it again.
+
+### A step that the daemon did not make
+
+The wall clock was stepped 300 ms forward, which is inside `max-drift`. The kernel marks that as unsynchronized. chrony and timesyncd then
+reported the offset, and no proposal was early. NTPsec cleared the mark after 20 s with its old root distance of 17 ms, and **every proposal fired 280 ms
+before its slot**, in 0.1.0 too.
+
+`adjtimex` does not say who made a step. So the source keeps its bound from before the step, on the unadjusted counter, and is unavailable
+while the daemon's bound lies wholly after it. That ends when the clock is stepped back, when the daemon reports the offset, when the old
+bound has widened enough at 200 ppm, or after an hour. A right step after a pause of the virtual machine thus costs up to an hour of the default wait.
