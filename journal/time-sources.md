@@ -88,3 +88,6 @@ before its slot**, in 0.1.0 too.
 `adjtimex` does not say who made a step. So the source keeps its bound from before the step, on the unadjusted counter, and is unavailable
 while the daemon's bound lies wholly after it. That ends when the clock is stepped back, when the daemon reports the offset, when the old
 bound has widened enough at 200 ppm, or after an hour. A right step after a pause of the virtual machine thus costs up to an hour of the default wait.
+
+Three more hosts, on which NTPsec polled every 4 s, stayed unsynchronized after a step of 400 ms, so it does not always happen. On two of them the
+observed state was then written with `adjtimex`: proposals fired 380 ms early without the change, and 102 to 109 ms into the slot with it.

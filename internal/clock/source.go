@@ -124,8 +124,8 @@ func (s *source) observeKernel(sample Sample, wallOffset time.Duration) {
 	}
 	margin := s.update.Kernel.MaxError + scaleDuration(age, maxRateWander) + sample.Kernel.PendingCorrection.Abs()
 	s.combined = timedBounds{newInterval(wallOffset, margin), sample.Counter}
-	// After another program's step, NTPsec reports its old root distance for the minutes in which it takes the offset
-	// for a spike. A bound that lies after the one from before the step would then make proposals early.
+	// After another program's step, NTPsec can report its old root distance again without having corrected the
+	// clock. A bound that lies after the one from before the step would then make proposals early.
 	if !s.beforeStep.isEmpty() && sample.Counter.Sub(s.beforeStep.measuredAt) <= maxMeasurementAge &&
 		s.combined.lower > s.beforeStep.widenByAge(sample.Counter).upper {
 		s.combined.interval, s.lastError = newEmptyInterval(), errKernelStepped
