@@ -48,28 +48,23 @@ func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 	boundary := len(buffer)
 	binary.LittleEndian.PutUint32(buffer, uint32(boundary-rowsPrefixSize))
 
-	var inlineRows, syncRows []uint64
-	var inlineKeys []duty.PublicKey
-	search := tables.NewSearch()
-	for rowIndex, validator := range rows.Validators {
-		var publicKey *duty.PublicKey
-		if rows.Definitions != nil {
-			if publicKey = &rows.Definitions[rowIndex].PublicKey; len(rows.Definitions[rowIndex].SyncCommitteeIndices) > 0 {
-				syncRows = append(syncRows, uint64(rowIndex))
-			}
-		}
-		if !search.HasName(validator, rows.Clusters[rowIndex], publicKey) {
-			if inlineRows = append(inlineRows, uint64(rowIndex)); publicKey != nil {
-				inlineKeys = append(inlineKeys, *publicKey)
-			}
-		}
-	}
+	inlineRows := tables.ListUnnamedRows(rows)
 	buffer = codec.AppendDeltas(appendContents(buffer, &Contents{HasInlineNames: len(inlineRows) > 0, KeyTables: tables.ListIDs()}), inlineRows)
 	buffer = codec.AppendColumn(buffer, len(inlineRows), func(index int) uint64 { return uint64(rows.Clusters[inlineRows[index]]) })
 	if rows.Definitions != nil {
+		inlineKeys := make([]duty.PublicKey, len(inlineRows))
+		for index, rowIndex := range inlineRows {
+			inlineKeys[index] = rows.Definitions[rowIndex].PublicKey
+		}
 		buffer = appendPublicKeys(buffer, inlineKeys)
 		for column := range definitionColumnCount {
 			buffer = codec.AppendColumn(buffer, len(rows.Definitions), func(index int) uint64 { return *getColumnFields(&rows.Definitions[index])[column] })
+		}
+		var syncRows []uint64
+		for rowIndex := range rows.Definitions {
+			if len(rows.Definitions[rowIndex].SyncCommitteeIndices) > 0 {
+				syncRows = append(syncRows, uint64(rowIndex))
+			}
 		}
 		buffer = codec.AppendDeltas(buffer, syncRows)
 		for _, rowIndex := range syncRows {

@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/codec"
 )
 
 // maxOverlayFraction limits an overlay to 1/16 of the list. A reload then writes at most that share of a base.
@@ -44,6 +45,29 @@ func (s Stack) PlanUpdate(names Names) (kept Stack, added Names) {
 	default:
 		return s[:1:1], added
 	}
+}
+
+// ListUnnamedRows returns the indices of the rows for which HasName is false.
+func (s Stack) ListUnnamedRows(rows *record.Rows) (rowIndices []uint64) {
+	type candidate struct {
+		table                 *Table
+		position, keyChecksum uint32
+	}
+	search, candidates := s.NewSearch(), make([]candidate, len(rows.Validators))
+	for rowIndex, validator := range rows.Validators {
+		table, position := search.FindValidator(validator)
+		if candidates[rowIndex] = (candidate{table: table, position: uint32(position)}); rows.Definitions != nil {
+			candidates[rowIndex].keyChecksum = codec.ComputeChecksum(rows.Definitions[rowIndex].PublicKey[:])
+		}
+	}
+	// A slot's validators are far apart in a table, so each comparison misses the cache. The processor overlaps those
+	// misses only in a short loop without calls and without the search's mispredicted branches.
+	for rowIndex, c := range candidates {
+		if c.table == nil || c.table.Clusters[c.position] != rows.Clusters[rowIndex] || rows.Definitions != nil && c.table.keyChecksums[c.position] != c.keyChecksum {
+			rowIndices = append(rowIndices, uint64(rowIndex))
+		}
+	}
+	return rowIndices
 }
 
 // Search finds validators in a stack. Calls must be in increasing index.
