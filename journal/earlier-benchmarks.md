@@ -221,6 +221,29 @@ Goroutines and descriptors do not leak. In the heap profiles of another such run
 is limited to about 2.5 MiB, and metric series, whose labels have fixed values.
 [The journal](soak.md) has both runs, and the defects that earlier ones found.
 
+### Measured quorum lag
+
+`dutysim run SCENARIO --seed N` at commit `09579e0`: 40,000 validators, 16 operator processes, 16 slots of 2 s, clocks off by up to ±500 ms and ±100 ppm. `aligned` has three correct sources and one that is 400 ms wrong. Cells are absolute quorum lag in milliseconds for seeds 1, 2 and 3, or 4, 5 and 6 with 52 slots (`--set slot_count=52`). At either length, a p99 is close to the worst slot. The machines are AMD EPYC virtual machines on shared hosts, each with one disk for all of its operators.
+
+| Scenario | Machines × cores | Proposer p50 | Proposer p99 | Attester p50 | Attester p99 | Aggregator p99 | Sync types p99 |
+|-|-|-|-|-|-|-|-|
+| `demo` (no sources) | 1 × 8 | 797, 499, 877 | 952, 882, 980 | 295, 218, 351 | 500, 499, 500 | 452, 500, 500 | 500, 500, 500 |
+| `aligned` | 1 × 32 | 1.7, 1.5, 1.6 | 2.1, 2.3, 2.5 | 2.2, 2.3, 2.4 | 3.2, 3.0, 2.7 | 3.0, 2.6, 2.8 | 3.2, 3.1, 2.8 |
+| `aligned-one-dead` | 1 × 32 | 1.6, 1.7, 1.5 | 2.4, 2.9, 3.8 | 2.1, 2.1, 2.1 | 2.8, 3.4, 2.6 | 2.3, 2.3, 3.0 | 2.8, 3.5, 3.1 |
+| `aligned`, 52 slots | 1 × 32 | 1.7, 1.6, 1.6 | 3.2, 2.1, 3.0 | 2.4, 2.4, 2.2 | 3.5, 3.7, 2.8 | 2.7, 3.0, 2.7 | 3.5, 3.7, 2.9 |
+| `aligned-one-dead`, 52 slots, commit `a6e5d2e` | 1 × 32 | 1.7, 1.9, 1.7 | 4.95, **13**, 3.7 | 2.1, 2.5, 2.2 | 3.2, **24**, 3.1 | 3.3, **16**, 2.6 | 3.4, **24**, 3.1 |
+| `aligned`, each seat of a cluster on another machine | 5 × 4 to 8 | 3.4, 4.2, 3.6 | 4.8, **6.7**, **5.2** | 1.8, 1.7, 2.0 | 2.7, 4.5, 3.7 | 4.8, 4.4, 3.6 | 4.9, 4.6, 3.8 |
+| `aligned-one-dead`, the same | 5 × 4 to 8 | 5.4, 4.4, 3.8 | **8.7**, **8.9**, **5.5** | 1.9, 2.0, 2.2 | 2.5, 4.6, 3.6 | **5.3**, **5.9**, **5.4** | **5.3**, **6.1**, **5.5** |
+| `aligned-asymmetric` (40 ms on the request path) | 1 × 8 | 3.6, 2.7, 2.7 | 7.5, 4.2, 7.2 | 15.8, 17.3, 17.3 | 18.0, 18.6, 18.2 | 18.0, 19.0, 18.3 | 18.0, 18.9, 18.2 |
+| 40 ms on the return path, `faults: []`, seed 1, commit `1e4e276` | 1 × 32 | 43.2 | 45.1 | 22.3 | 23.1 | 26.2 | |
+
+- The target is a p99 of 5 ms, or 50 ms with asymmetric paths. Bold cells miss it.
+- On 32 cores, 11 of 12 runs meet it. In the other, the virtual CPUs waited 26 s for the host, against under 1 s. The largest part of the lag is [16 simultaneous syncs on one disk](simultaneous-firing.md).
+- On separate machines, 1 of 6 runs meets it. The time servers are a round trip of about 2 ms away, for which a proposal waits. True time itself is known only to 1.8 to 3.4 ms there, and to 17 ms in one run.
+- No run has a violation or a missed firing outside the checker's exemptions, and none fires a proposal before its true slot. That includes `aligned-minority-wrong`, `aligned-all-wrong`, `aligned-lost` and `aligned-flapping`, with seeds 1 to 3 on 8 cores.
+
+`make test-chrony` runs the `dutyd` binary against Debian's chronyd 4.3 on loopback, started with `-x` so that it never sets the clock; `CHRONYD=PATH` selects another binary. With the wall clock 400 ms slow or 200 ms fast, ten proposals fired at most 1.4 to 4.0 ms after their true slot start (commit `0ab5a59`).
+
 ## One node, up to `09579e0`
 
 Hardware: a virtual machine with 32 AMD EPYC cores and ext4 on a virtual disk. It ran nothing else, but its host is shared.

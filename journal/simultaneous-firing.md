@@ -78,7 +78,7 @@ showed that. Now 15 of 16 daemons had it on the monitor alone.
 
 The new commit was lower in the runs with little steal, but those are few, and steal outweighs the change. The run with 123 s of steal also
 had 19 queries over 50 ms. On 8 cores, `aligned-minority-wrong` had a worst p99 of 4.9 to 15 ms in nine runs, and 24 operators of `bifrost`
-5.8 and 6.5 ms, mostly in the sync. [The manual](../docs/clock.md#measured-quorum-lag) has the final runs.
+5.8 and 6.5 ms, mostly in the sync. [The manual](earlier-benchmarks.md#measured-quorum-lag) has the final runs.
 
 ## Wrong guesses
 
