@@ -108,3 +108,9 @@ Requests per process and steady epoch of 12 s slots, with 1% empty slots:
 | 1 | 42.2: 28.6 one-index probes, 9.5 health, 2.5 duty sets, 1.6 identity | 14.9: 9.8 headers, 2.5 duty sets, 1.8 checkpoints, 0.8 identity |
 | 2 | 76.0, of which 33.9 go to the second | 22.5, of which 3.6 go to the second |
 | 3 | 116.1 | 37.6 |
+
+## A seed that does not finish
+
+Seed 500843 with `--slots 1000` puts every upstream on another chain for good. Each start then exits, the driver restarts the
+process every second, and each start leaves files that the next one lists. The cost is quadratic: a batch with this seed was
+stopped after 40 minutes. Neither the restart delay nor the store's cleanup has been changed for it.
