@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -112,7 +111,7 @@ func (m *Machine) saveState() {
 
 // findFatalError returns why the configuration cannot work, or nil.
 func (m *Machine) findFatalError() error {
-	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; cmp.Or(network, bound) != cmp.Or(bound, network) {
+	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; !network.IsZero() && !bound.IsZero() && network != bound {
 		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
 	}
 	if required, served, hasConflict := m.identity.FindConflict(); hasConflict {

@@ -30,8 +30,7 @@ type Fetch struct {
 // AppendFetches appends the requests that are needed now, and returns when that list next grows without an input.
 func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift time.Duration) (_ []Fetch, nextDeadline clock.Instant) {
 	nextDeadline = clock.Never
-	isReached := func(instant time.Time) bool {
-		at := getInstant(now, instant)
+	isReached := func(at clock.Instant) bool {
 		nextDeadline = nextDeadline.GetNext(now.Elapsed, at)
 		return at <= now.Elapsed
 	}
@@ -39,12 +38,12 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
 	if !s.IsLookupCurrent() || len(v.recheck) > 0 {
 		fetches = append(fetches, lookup)
-	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch && isReached(s.getEpochTime(s.prefetchPhase)) {
+	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch && isReached(getInstant(now, s.getEpochTime(s.prefetchPhase))) {
 		lookup.DueAt = getInstant(now, s.getEpochTime(1))
 		fetches = append(fetches, lookup)
 	}
 	for _, t := range s.duties {
-		if s.isSetNeeded(t) && isReached(s.getFetchTime(t, now, maxDrift)) {
+		if s.isSetNeeded(t) && isReached(max(getInstant(now, s.getFetchTime(t, maxDrift)), s.getPriorityEnd(t))) {
 			fetches = append(fetches, s.newFetch(t, now))
 		}
 	}
@@ -68,17 +67,20 @@ func (s *Schedule) isSetNeeded(t *epochDuties) bool {
 	}
 }
 
+// getPriorityEnd returns until when the set of t waits for that of the current epoch, or zero. After a start or a reorg
+// all processes fetch at once, so the duties that are due sooner go first.
+func (s *Schedule) getPriorityEnd(t *epochDuties) clock.Instant {
+	if current := s.findEpochDuties(t.endpoint, s.epoch); t.epoch > s.epoch && current != nil && current.inUse == nil {
+		return current.missingSince.Add(priorityDuration)
+	}
+	return 0
+}
+
 // getFetchTime returns the earliest time at which the set of t is requested.
-func (s *Schedule) getFetchTime(t *epochDuties, now *clock.Reading, maxDrift time.Duration) (fetchTime time.Time) {
+func (s *Schedule) getFetchTime(t *epochDuties, maxDrift time.Duration) (fetchTime time.Time) {
 	switch start := s.getEpochTime(0); {
 	case t.epoch > s.epoch:
 		fetchTime = s.getEpochTime(s.prefetchPhase)
-		if current := s.findEpochDuties(t.endpoint, s.epoch); current != nil && current.inUse == nil {
-			// After a start or a reorg all processes fetch at once, so the duties that are due sooner go first.
-			if end := now.Estimate.Add(current.missingSince.Add(priorityDuration).Sub(now.Elapsed)); end.After(fetchTime) {
-				fetchTime = end
-			}
-		}
 	case t.Boundary != t.epoch || t.epoch == 0:
 	case t.endpoint == dutyset.PTCEndpoint:
 		// The request blocks some servers, so it follows the proposal of the fork's first slot.
