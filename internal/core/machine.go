@@ -165,8 +165,8 @@ func (m *Machine) applyInput(input Input) {
 		m.clock.AddMeasurement(input)
 		m.rereadClock()
 	case ReplaceValidators:
-		m.schedule.ReplaceRegistry(input.Registry, m.now.Elapsed)
 		m.firer.ChangeList(input.Change)
+		m.schedule.ReplaceRegistry(input.Registry, m.now.Elapsed)
 	case ReplaceUpstreams:
 		m.replaceUpstreams(input.Names)
 	case Cancel:

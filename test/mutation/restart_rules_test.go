@@ -47,7 +47,7 @@ func listRestartMutants() []restartMutant {
 			{fences, "	if fence.IsDueOnly || isExempt", "if isExempt { return time.Time{} }\nif fence.IsDueOnly || isExempt"},
 		}},
 		{"fence's instant is the estimate", dueTest, []replacement{
-			{fences, "clock.Counter(fence.Clock.Counter))", "clock.Counter(fence.Clock.Counter)).Add(-f.config.MaxDrift)"},
+			{fences, "GetLatestAt(requestedAt)", "GetLatestAt(requestedAt).Add(-f.config.MaxDrift)"},
 		}},
 		{"fence's instant has no margin", dueTest, []replacement{{fences, "f.config.MaxDrift + time.Nanosecond", "time.Nanosecond"}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{

@@ -67,9 +67,8 @@ func (f *Firer) dateFences() {
 		if fence.isDated() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == clockID) {
 			continue
 		}
-		// The other process's clock can be MaxDrift fast, so it has fired what is due up to that much after latest.
-		latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
-		if dueBefore := latest.Add(f.config.MaxDrift + time.Nanosecond); dueBefore.After(fence.DueBefore) {
+		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
+			latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
 			fence.DueBefore, fence.LastEpoch, fence.durability = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), unsaved
 			f.barVersion++
 		}
@@ -78,6 +77,12 @@ func (f *Firer) dateFences() {
 	f.fences = slices.DeleteFunc(f.fences, func(fence fence) bool {
 		return fence.durability == saved && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
 	})
+}
+
+// getDueBefore returns the end of a fence that was requested at requestedAt. The other process's clock can be MaxDrift
+// fast, so it has fired what is due up to that much after latest.
+func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
+	return f.now.GetLatestAt(requestedAt).Add(f.config.MaxDrift + time.Nanosecond)
 }
 
 func (f *Firer) hasUndatedFence() bool {

@@ -173,10 +173,13 @@ func (f *Firer) ReplaceChain() {
 // SetReading replaces the reading of the current step.
 func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 
-// ChangeList fences the added validators. Schedule.GetRegistry returns the new list from this step on.
+// ChangeList fences the added validators. Schedule.GetRegistry returns the old list until it has returned.
 func (f *Firer) ChangeList(change ListChange) {
 	if f.list.generation = change.Generation; change.Added != nil {
 		f.requestFence(*change.Added, f.now.Counter, "validators were added")
+		if f.cursor.state != cursorUnset {
+			f.noteAddition()
+		}
 	}
 }
 

@@ -34,6 +34,8 @@ type slotCursor struct {
 	publishedSequence uint32
 	// hasRecoveredRecord is true for each type that an earlier process has a record of in the slot.
 	hasRecoveredRecord [duty.TypeCount]bool
+	// beforeAddition holds each type's duties from before the slot's last addition whose fence bars that type.
+	beforeAddition [duty.TypeCount]Duties
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
 	resumeAt clock.Instant
 	// closedAt is the time of the step that closed the previous slot, until the next step.
@@ -154,14 +156,34 @@ func (f *Firer) closeSlot() {
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
 		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (awaitsVote || !duties.IsComplete) {
-			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
+			f.publishMissed(dutyType, f.getIncompleteReason(dutyType, duties), nil)
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
 	f.cursor.sequences, f.cursor.publishedSequence = [2]uint32{f.cursor.sequences[1]}, 0
 	clear(f.cursor.hasRecoveredRecord[:])
+	clear(f.cursor.beforeAddition[:])
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
+}
+
+// noteAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
+func (f *Firer) noteAddition() {
+	dueBefore := f.getDueBefore(f.now.Counter)
+	for dutyType := range duty.TypeCount {
+		if duties := f.schedule.GetDuties(dutyType, f.cursor.slot); duties.IsComplete && f.getIdealTime(dutyType, f.cursor.slot).Before(dueBefore) {
+			f.cursor.beforeAddition[dutyType] = duties
+		}
+	}
+}
+
+// getIncompleteReason returns the reason for the unknown duties of the cursor's slot. A validator that is added one
+// round trip before the deadline is still unresolved then, but its fence would have barred its duties anyway.
+func (f *Firer) getIncompleteReason(dutyType duty.Type, duties Duties) duty.Reason {
+	if before := f.cursor.beforeAddition[dutyType]; before.IsComplete && !duties.IsDisputed && (duties.Set != nil || before.Set == nil) {
+		return duty.ReasonHistoryUnknown
+	}
+	return duty.ReasonUnresolved
 }
 
 // takeEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
