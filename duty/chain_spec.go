@@ -23,6 +23,9 @@ func (s *ChainSpec) SlotStart(slot Slot) time.Time {
 	return s.GenesisTime.Add(time.Duration(slot) * s.SlotDuration)
 }
 
+// EpochStart returns the instant at which the first slot of epoch starts.
+func (s *ChainSpec) EpochStart(epoch Epoch) time.Time { return s.SlotStart(s.FirstSlot(epoch)) }
+
 // SlotAt returns the slot that contains instant, or slot 0 before genesis.
 func (s *ChainSpec) SlotAt(instant time.Time) Slot {
 	return Slot(max(instant.Sub(s.GenesisTime), 0) / s.SlotDuration)
