@@ -59,6 +59,11 @@ func (r Reading) Advance(sample Sample) Reading {
 	return r
 }
 
+// GetInstant returns when current, which is Estimate, Earliest or Latest, shows target. That can be in the past.
+func (r Reading) GetInstant(current, target time.Time) Instant {
+	return r.Elapsed.Add(target.Sub(current))
+}
+
 // GetDeadline returns the wall clock time at which Latest reaches slotEnd.
 func (r Reading) GetDeadline(slotEnd time.Time) time.Time {
 	return slotEnd.Add(r.Wall.Sub(r.Latest))

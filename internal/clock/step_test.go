@@ -194,3 +194,13 @@ func TestAdvanceSpansAStepThatTheEstimatorHasNotSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestGetInstantIsWhenEachTimeOfALaterReadingShowsTheTarget(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	first, target := f.reading, f.trueTime.Add(5*time.Second)
+	f.run(first.GetInstant(first.Latest, target).Sub(f.reading.Elapsed))
+	f.assertNear("Latest", f.reading.Latest.Sub(target), 0, 0)
+	f.run(first.GetInstant(first.Earliest, target).Sub(f.reading.Elapsed))
+	f.assertNear("Earliest", f.reading.Earliest.Sub(target), 0, 0)
+	f.assertNear("a past instant", f.reading.GetInstant(f.reading.Estimate, target).Sub(f.reading.Elapsed), -maxDrift, 0)
+}
