@@ -53,6 +53,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Service settings](service-settings.md) | The unit's start, time synchronization, memory locking and CPU weight |
 | Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |
 | | [One plan for seeds](one-plan-for-seeds.md) | Seeds and process runs share a plan, a node and a checker |
+| | [Simulation speed](simulation-speed.md) | Where a seed spends its CPU time, and what reduced it |
 | | [Simulated node](simulated-node.md) | One model of a beacon node, and the avoidable loss that it shows |
 | | [State machine scripts](core-test-scripts.md) | Tests as scripts of inputs and expectations |
 | | [Signers on a real chain](signers.md) | Four example signers drive Lodestar to finality |

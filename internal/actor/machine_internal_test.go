@@ -136,8 +136,16 @@ func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
 
 func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.script.isJustified }
 
+func (m *scriptedMachine) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
+	return m.GetDuties(dutyType, slot).Set
+}
+
+func (m *scriptedMachine) GetPendingSince(duty.Type, duty.Slot) clock.Instant {
+	return m.script.pendingSince
+}
+
 func (m *scriptedMachine) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
-	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.pendingSince == 0, PendingSince: m.script.pendingSince}
+	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.pendingSince == 0}
 	for _, set := range m.sets {
 		if set.Endpoint == dutytable.GetEndpoint(dutyType) && set.Epoch == m.spec.EpochOf(slot) {
 			duties.Set = set.Duties

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/quorum"
@@ -22,11 +23,23 @@ func (m firingSchedule) IsPreviousEpochJustified(epoch duty.Epoch) bool {
 func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
-	duties := firing.Duties{Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.isComplete(entry.Set), IsVerified: entry.Reason == ""}
-	if choice := entry.Choice; choice != nil {
-		duties.PendingSince, duties.IsDisputed = choice.PendingSince, choice.State == quorum.Disputed
+	return firing.Duties{
+		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.isComplete(entry.Set), IsVerified: entry.Reason == "",
+		IsDisputed: entry.Choice != nil && entry.Choice.State == quorum.Disputed,
 	}
-	return duties
+}
+
+func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {
+	endpoint := dutytable.GetEndpoint(dutyType)
+	return m.schedule.FindSet(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
+}
+
+func (m firingSchedule) GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
+	endpoint := dutytable.GetEndpoint(dutyType)
+	if choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); choice != nil {
+		return choice.PendingSince
+	}
+	return 0
 }
 
 func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) firing.RootState {

@@ -87,7 +87,7 @@ type slotBatches struct {
 
 // getBatch returns the current batch of a type and slot for which hasDuties is true.
 func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
-	set, registry, cache := f.schedule.GetDuties(dutyType, slot).Set, f.schedule.GetRegistry(), &f.batches[slot%2]
+	set, registry, cache := f.schedule.GetSet(dutyType, slot), f.schedule.GetRegistry(), &f.batches[slot%2]
 	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.barVersion}
 	b := &cache.byType[dutyType]
 	if b.key == key {
@@ -156,7 +156,7 @@ func (f *Firer) isEnabled(dutyType duty.Type, slot duty.Slot) bool {
 
 // hasDuties reports whether the type is enabled and its usable set has a duty in slot.
 func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
-	set := f.schedule.GetDuties(dutyType, slot).Set
+	set := f.schedule.GetSet(dutyType, slot)
 	return set != nil && set.HasDuties(slot) && f.isEnabled(dutyType, slot)
 }
 

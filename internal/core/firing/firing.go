@@ -23,6 +23,10 @@ type Schedule interface {
 	GetSpec() *duty.ChainSpec
 	GetRegistry() *dutyset.Registry
 	GetDuties(dutyType duty.Type, slot duty.Slot) Duties
+	// GetSet returns Duties.Set at a fraction of the cost. Each step asks for it dozens of times.
+	GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set
+	// GetPendingSince returns zero unless the root is disputed or only pending views hold it. Due duties then wait.
+	GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
 	// IsPreviousEpochJustified reports whether an upstream has shown the epoch before epoch as justified.
@@ -37,8 +41,6 @@ type Duties struct {
 	// IsComplete is true if the duties of every managed validator are known.
 	IsComplete bool
 	IsVerified bool
-	// PendingSince is zero unless the root is disputed or only pending views hold it. Due duties then wait.
-	PendingSince clock.Instant
 	// IsDisputed is true if an upstream has left the root.
 	IsDisputed bool
 }

@@ -41,7 +41,7 @@ func (f *Firer) canPublishNewEvent() bool {
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
 // or that of the fastest upstream, may be orphaned, and a record under it would reserve the identities for good.
 func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	pendingSince := f.schedule.GetDuties(dutyType, slot).PendingSince
+	pendingSince := f.schedule.GetPendingSince(dutyType, slot)
 	if pendingSince == 0 {
 		return 0
 	}
@@ -73,8 +73,11 @@ func (f *Firer) reserveRecords() {
 	isAhead := f.config.CommitLead > 0
 	canReserve := f.storage.inFlight == nil && (isAhead || f.canPublishNewEvent())
 	for _, slot := range f.listSlots() {
+		if f.getStartDelay(slot) > f.config.CommitLead {
+			return
+		}
 		for dutyType := range duty.TypeCount {
-			if f.getCommitDelay(dutyType, slot) > 0 || !f.hasDuties(dutyType, slot) {
+			if !f.hasDuties(dutyType, slot) || f.getCommitDelay(dutyType, slot) > 0 {
 				continue
 			}
 			switch b := f.getBatch(dutyType, slot); {

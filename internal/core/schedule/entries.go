@@ -34,6 +34,22 @@ func (s *Schedule) FindEntry(endpoint dutyset.Endpoint, epoch duty.Epoch) Entry 
 	return Entry{Endpoint: endpoint, Epoch: epoch, Reason: duty.ReasonPruned}
 }
 
+// FindSet returns the Set of FindEntry without computing the rest.
+func (s *Schedule) FindSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *dutyset.Set {
+	if t := s.findEpochDuties(endpoint, epoch); t != nil && t.inUse != nil {
+		return t.inUse.Set
+	}
+	return nil
+}
+
+// FindChoice returns the Choice of FindEntry without computing the rest.
+func (s *Schedule) FindChoice(endpoint dutyset.Endpoint, epoch duty.Epoch) *quorum.Choice {
+	if t := s.findEpochDuties(endpoint, epoch); t != nil && !t.IsRootless {
+		return s.chain.GetChoice(t.Boundary)
+	}
+	return nil
+}
+
 // ListEntries yields the entry of each endpoint and epoch.
 func (s *Schedule) ListEntries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {

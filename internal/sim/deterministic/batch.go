@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,30 +37,24 @@ func (o *Outcome) ListFailures() (names []string) {
 	return names
 }
 
-// RunBatch runs the scenarios that getScenario returns for 0 to count-1 on all cores, and yields their outcomes in order.
-func RunBatch(count int, getScenario func(index int) (*plan.Scenario, error)) func(yield func(int, *Outcome) bool) {
-	return func(yield func(int, *Outcome) bool) {
-		coreCount := runtime.GOMAXPROCS(0)
-		// A chunk bounds both the memory and the work that is wasted if the caller stops early.
-		for start, chunkSize := 0, 4*coreCount; start < count; start += chunkSize {
-			var group errgroup.Group
-			group.SetLimit(coreCount)
-			outcomes := make([]Outcome, min(chunkSize, count-start))
-			for offset := range outcomes {
-				group.Go(func() error {
-					outcome := &outcomes[offset]
-					if outcome.Scenario, outcome.Err = getScenario(start + offset); outcome.Err == nil {
-						outcome.Report, outcome.Err = Run(outcome.Scenario, Options{})
-					}
-					return nil
-				})
+// RunBatch runs the scenarios that getScenario returns for 0 to count-1 on all cores, and passes each outcome to visit
+// as soon as its run ends, one at a time. Once visit returns false, no further run starts.
+func RunBatch(count int, getScenario func(index int) (*plan.Scenario, error), visit func(index int, outcome *Outcome) bool) {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	var isStopped atomic.Bool
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := 0; index < count && !isStopped.Load(); index++ {
+		group.Go(func() error {
+			var outcome Outcome
+			if outcome.Scenario, outcome.Err = getScenario(index); outcome.Err == nil {
+				outcome.Report, outcome.Err = Run(outcome.Scenario, Options{})
 			}
-			_ = group.Wait() // Errors are in the outcomes.
-			for offset := range outcomes {
-				if !yield(start+offset, &outcomes[offset]) {
-					return
-				}
-			}
-		}
+			mutex.Lock()
+			defer mutex.Unlock()
+			isStopped.CompareAndSwap(false, !visit(index, &outcome))
+			return nil
+		})
 	}
+	_ = group.Wait() // Errors are in the outcomes.
 }

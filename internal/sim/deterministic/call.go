@@ -8,33 +8,72 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 )
 
-// call runs blocking client code as a coroutine of the simulation. It implements beacontest.Clock.
+// coroutine runs one job after another. It is reused because a new one spends most of a request on growing its stack.
+type coroutine struct {
+	job    func()
+	yield  func(until time.Duration) bool
+	resume func() (until time.Duration, ok bool)
+	stop   func()
+}
+
+// takeCoroutine returns an idle coroutine. It becomes idle again when its job returns.
+func (s *simulation) takeCoroutine() *coroutine {
+	if last := len(s.idleCoroutines) - 1; last >= 0 {
+		c := s.idleCoroutines[last]
+		s.idleCoroutines = s.idleCoroutines[:last]
+		return c
+	}
+	c := &coroutine{}
+	c.resume, c.stop = iter.Pull(func(yield func(time.Duration) bool) {
+		for c.yield = yield; c.job != nil; yield(0) {
+			c.job()
+			c.job, s.idleCoroutines = nil, append(s.idleCoroutines, c)
+		}
+	})
+	s.coroutines = append(s.coroutines, c)
+	return c
+}
+
+// stopCoroutines ends the goroutines of the run.
+func (s *simulation) stopCoroutines() {
+	for _, c := range s.coroutines {
+		c.stop()
+	}
+}
+
+// call runs blocking client code in virtual time. It implements beacontest.Clock.
 type call struct {
-	queue    *eventQueue
-	deadline time.Duration
-	// suspend returns control to the event queue until the given time. It reports false once the call is cancelled.
-	suspend func(time.Duration) bool
-	// cancel makes SleepUntil fail, and returns after the call has ended.
-	cancel func()
+	queue *eventQueue
+	// coroutine is nil once the call has ended.
+	coroutine   *coroutine
+	deadline    time.Duration
+	isCancelled bool
 }
 
 // startCall passes run a client of node after delay.
-func startCall(queue *eventQueue, delay time.Duration, node *beacontest.Node, run func(*call, *beacontest.Client)) *call {
-	c := &call{queue: queue, deadline: beacontest.Never}
-	var resume func()
-	next, stop := iter.Pull(func(yield func(time.Duration) bool) {
-		c.suspend = yield
-		yield(queue.now + delay)
+func (s *simulation) startCall(delay time.Duration, node *beacontest.Node, run func(*call, *beacontest.Client)) *call {
+	c := &call{queue: &s.eventQueue, coroutine: s.takeCoroutine(), deadline: beacontest.Never}
+	c.coroutine.job = func() {
 		run(c, node.NewClientWithClock(c))
-	})
-	resume = func() {
-		if until, isSuspended := next(); isSuspended {
-			queue.scheduleAt(until, resume)
-		}
+		c.coroutine = nil
 	}
-	c.cancel = stop
-	resume()
+	s.scheduleAt(s.now+delay, c.resume)
 	return c
+}
+
+func (c *call) resume() {
+	if c.coroutine == nil {
+		return
+	}
+	if until, _ := c.coroutine.resume(); c.coroutine != nil {
+		c.queue.scheduleAt(until, c.resume)
+	}
+}
+
+// cancel makes SleepUntil fail, and returns after the call has ended.
+func (c *call) cancel() {
+	c.isCancelled = true
+	c.resume()
 }
 
 // Now implements beacontest.Clock.
@@ -43,7 +82,7 @@ func (c *call) Now() time.Duration { return c.queue.now }
 // SleepUntil implements beacontest.Clock.
 func (c *call) SleepUntil(_ context.Context, at time.Duration) error {
 	switch {
-	case !c.suspend(min(at, c.deadline)):
+	case c.isCancelled || !c.coroutine.yield(min(at, c.deadline)) || c.isCancelled:
 		return context.Canceled
 	case at > c.deadline:
 		return context.DeadlineExceeded

@@ -51,7 +51,7 @@ func (n *network) closeConnections() {
 func (p *process) SendRequest(request exchange.Request) {
 	p.traceRequest(&request)
 	p.requestCounts[requestKey{request.Upstream, request.Kind}]++
-	p.network.requests[request.ID] = startCall(&p.eventQueue, 0, p.getNode(request.Upstream), func(c *call, client *beacontest.Client) {
+	p.network.requests[request.ID] = p.startCall(0, p.getNode(request.Upstream), func(c *call, client *beacontest.Client) {
 		c.deadline = p.now + exchange.RequestTimeout
 		response := adapter.Execute(p.ctx, client, request, func() {
 			c.deadline = p.now + exchange.RequestTimeout
@@ -116,7 +116,7 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 		}
 	}
 	node := p.getNode(subscription.Upstream)
-	p.network.streams[subscription.Upstream] = startCall(&p.eventQueue, p.drawDuration(0, maxEventDelay), node, func(_ *call, client *beacontest.Client) {
+	p.network.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client *beacontest.Client) {
 		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
 			queue = append(queue, event)
 			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)

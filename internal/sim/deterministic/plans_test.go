@@ -43,7 +43,7 @@ func startSimulation(t *testing.T, scenario *plan.Scenario) *simulation {
 	t.Helper()
 	s, err := newSimulation(scenario, Trace{})
 	require.NoError(t, err)
-	t.Cleanup(s.closeConnections)
+	t.Cleanup(s.stopCoroutines)
 	return s
 }
 
@@ -64,7 +64,12 @@ func TestPlans(t *testing.T) {
 func TestSeeds(t *testing.T) {
 	var firingCount, requiredCount int
 	missCounts := map[string]int{}
-	for _, outcome := range RunBatch(48, func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }) {
+	outcomes := make([]*Outcome, 48)
+	RunBatch(len(outcomes), func(index int) (*plan.Scenario, error) { return plan.GenerateScenario(uint64(index), 200) }, func(index int, outcome *Outcome) bool {
+		outcomes[index] = outcome
+		return true
+	})
+	for _, outcome := range outcomes {
 		require.NoError(t, checkOutcome(outcome))
 		firingCount, requiredCount = firingCount+outcome.Report.FiringCount, requiredCount+outcome.Report.RequiredFiringCount
 		for class, count := range outcome.Report.MissedFirings {

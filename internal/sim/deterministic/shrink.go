@@ -11,16 +11,18 @@ import (
 // the simplifications in listSimplerScenarios. scenario must list its faults, as plan.GetFixedScenario does.
 func Shrink(scenario *plan.Scenario, failure string) *plan.Scenario {
 	for {
-		previous, candidates := scenario, listSimplerScenarios(scenario)
-		for _, outcome := range RunBatch(len(candidates), func(index int) (*plan.Scenario, error) { return candidates[index], nil }) {
+		candidates := listSimplerScenarios(scenario)
+		firstIndex := len(candidates)
+		RunBatch(len(candidates), func(index int) (*plan.Scenario, error) { return candidates[index], nil }, func(index int, outcome *Outcome) bool {
 			if slices.Contains(outcome.ListFailures(), failure) {
-				scenario = outcome.Scenario
-				break
+				firstIndex = min(firstIndex, index)
 			}
-		}
-		if scenario == previous {
+			return firstIndex == len(candidates)
+		})
+		if firstIndex == len(candidates) {
 			return scenario
 		}
+		scenario = candidates[firstIndex]
 	}
 }
 

@@ -40,6 +40,8 @@ type simulation struct {
 	history       history.Memory
 	trace         Trace
 	requestCounts map[requestKey]int
+	// idleCoroutines is a subset of coroutines.
+	coroutines, idleCoroutines []*coroutine
 	// err is a failed white-box assertion. It ends the run.
 	err error
 }
@@ -51,7 +53,7 @@ func Run(scenario *plan.Scenario, options Options) (result *report.Report, err e
 	if err != nil {
 		return nil, err
 	}
-	defer s.closeConnections()
+	defer s.stopCoroutines()
 	return s.runAndCheck(options.Checker...)
 }
 
@@ -101,14 +103,6 @@ func (s *simulation) runUntil(end time.Duration) (err error) {
 		s.runNextAction(end)
 	}
 	return s.err
-}
-
-func (s *simulation) closeConnections() {
-	for _, o := range s.operators {
-		if o.process != nil {
-			o.process.network.closeConnections()
-		}
-	}
 }
 
 // failRun ends the run. assertion names the kind of failure.

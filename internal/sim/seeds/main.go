@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -24,8 +25,15 @@ type source struct {
 	overrides []string
 }
 
+// heapBytesPerCore is about five times the live heap of a seed of 1,000 slots. Collecting only at this limit avoids the
+// page faults of a heap that shrinks after each run (journal/simulation-speed.md).
+const heapBytesPerCore = 192 << 20
+
 func main() {
-	debug.SetGCPercent(400)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapBytesPerCore * int64(runtime.GOMAXPROCS(0)))
+	}
+	debug.SetGCPercent(-1)
 	var s source
 	root := &cobra.Command{Use: "seeds", Short: "Run plans in virtual time. A PLAN is a seed or a scenario file.", SilenceUsage: true}
 	root.PersistentFlags().Uint64Var(&s.slotCount, "slots", 200, "number of slots of a seed")

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -41,12 +43,11 @@ func (s *source) newRunCommand() *cobra.Command {
 			messageCount = 3
 		}
 		sum := totals{counts: map[string]int{}, failedPlans: map[string][]string{}}
-		for index, outcome := range deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) { return s.loadScenario(names[index]) }) {
+		deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) { return s.loadScenario(names[index]) }, func(index int, outcome *deterministic.Outcome) bool {
 			writeMessages(command.OutOrStdout(), names[index], outcome, messageCount)
-			if sum.addOutcome(names[index], outcome); stopsAtFailure && len(sum.failedPlans) > 0 {
-				break
-			}
-		}
+			sum.addOutcome(names[index], outcome)
+			return !stopsAtFailure || len(sum.failedPlans) == 0
+		})
 		if sum.writeTotals(command.OutOrStdout()); len(sum.failedPlans) > 0 {
 			return fmt.Errorf("%d of %d plans failed", sum.counts["plans that failed"], sum.counts["plans"])
 		}
@@ -56,6 +57,9 @@ func (s *source) newRunCommand() *cobra.Command {
 }
 
 func writeMessages(output io.Writer, name string, outcome *deterministic.Outcome, limit int) {
+	if failures := outcome.ListFailures(); len(failures) > 0 {
+		fmt.Fprintf(output, "%s failed: %s\n", name, strings.Join(failures, " "))
+	}
 	if outcome.Err != nil {
 		if limit > 0 {
 			fmt.Fprintf(output, "%s: %v\n", name, outcome.Err)
@@ -102,6 +106,7 @@ func (t *totals) writeTotals(output io.Writer) {
 	}
 	for _, failure := range slices.Sorted(maps.Keys(t.failedPlans)) {
 		names := t.failedPlans[failure]
+		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }) // Seeds in numeric order.
 		fmt.Fprintf(output, "%s in %d plans: %v\n", failure, len(names), names[:min(len(names), maxListedPlanCount)])
 	}
 }
