@@ -155,6 +155,8 @@ type QueryConfig struct {
 	KeySkew float64 `yaml:"key_skew"`
 	// ClusterFraction is the share of queries for a cluster's set instead of one validator.
 	ClusterFraction float64 `yaml:"cluster_fraction"`
+	// SlotFraction is the share of queries for a slot's whole set. Only the process runner sends them.
+	SlotFraction float64 `yaml:"slot_fraction,omitempty"`
 }
 
 // FaultConfig is a fault at a fixed time. Without a Duration it never ends.

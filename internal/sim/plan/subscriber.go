@@ -16,7 +16,7 @@ const (
 	BehaviorSlow         Behavior = "slow"         // waits Delay after each event
 	BehaviorStalling     Behavior = "stalling"     // reads for Period, then stops reading for Delay
 	BehaviorReconnecting Behavior = "reconnecting" // reads for Period, then disconnects for Delay
-	BehaviorPerCluster   Behavior = "per_cluster"  // reads one cluster's events at full speed
+	BehaviorPerCluster   Behavior = "per_cluster"  // reads one cluster's events; with Period and Delay, it also reconnects
 )
 
 // AllClusters is the value of Subscriber.Cluster for a stream without a cluster filter.
@@ -52,6 +52,9 @@ func (p *Plan) expandSubscribers(random *rand.Rand) {
 			}
 			if group.Behavior == BehaviorPerCluster {
 				subscriber.Cluster = cluster
+			}
+			if group.Behavior == BehaviorPerCluster && group.Period > 0 {
+				subscriber.Behavior = BehaviorReconnecting
 			}
 			p.Subscribers = append(p.Subscribers, subscriber)
 		}

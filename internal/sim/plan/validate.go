@@ -135,7 +135,7 @@ func (c SubscriberConfig) validate() error {
 	var errs []error
 	for index, group := range c.Groups {
 		key := fmt.Sprintf("subscribers.groups[%d]", index)
-		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting
+		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting || group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
 		errs = append(errs,
 			checkChoice(key+".behavior", group.Behavior,
 				BehaviorNormal, BehaviorSlow, BehaviorStalling, BehaviorReconnecting, BehaviorPerCluster),
@@ -153,6 +153,7 @@ func (c QueryConfig) validate() error {
 		checkRange("queries.rate", c.Rate, 0, 1_000_000),
 		checkRange("queries.key_skew", c.KeySkew, 0, 3),
 		checkRange("queries.cluster_fraction", c.ClusterFraction, 0, 1),
+		checkRange("queries.slot_fraction", c.SlotFraction, 0, 1),
 	)
 }
 
