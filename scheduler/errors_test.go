@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -29,7 +28,7 @@ func TestErrorsOfTheStoreCanBeMatched(t *testing.T) {
 		assertError(runScheduler(), scheduler.ErrStoreLocked)
 		f.stopScheduler()
 		assertError(scheduler.InitStore(f.config), scheduler.ErrStoreExists)
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain}))
+		f.config.Network = "hoodi"
 		assertError(runScheduler(), scheduler.ErrWrongChain)
 	})
 }

@@ -45,12 +45,12 @@ func TestRunRefusesAConfigurationWithoutAWindow(t *testing.T) {
 	})
 }
 
-func TestRunRefusesTheStoreOfAnotherChain(t *testing.T) {
+func TestRunRefusesTheStoreOfAnotherNetwork(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+1, 0)
 		f.stopScheduler()
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain}))
+		f.config.Network = "hoodi"
 		assertRunFails(t, f.config, "data-dir belongs to another chain")
 	})
 }

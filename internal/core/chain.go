@@ -28,7 +28,7 @@ func (m *Machine) startIdentity() {
 
 // updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
-	if replacement := m.identity.SelectChain(m.now.Elapsed); replacement != nil {
+	if replacement := m.identity.SelectChain(m.now.Elapsed, m.now.Confirmed); replacement != nil {
 		m.replaceChain(replacement)
 	}
 	if len(m.votes) > 0 {
@@ -53,7 +53,7 @@ func (m *Machine) updateChain() {
 
 // replaceChain starts again on the chain of a majority, as after a lost disk.
 func (m *Machine) replaceChain(spec *duty.ChainSpec) {
-	m.saved, m.config.Start.LastEarliest = stored.State{Spec: spec, IsSpecConfirmed: true}, time.Time{}
+	m.saved, m.config.Start.LastEarliest = stored.State{Spec: spec}, time.Time{}
 	m.effects.State = new(m.saved)
 	m.startIdentity()
 	m.schedule = schedule.New(chainState{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())

@@ -30,17 +30,15 @@ type catalog struct {
 	prunedBefore duty.Slot
 }
 
-// listFiles adds the segments that have a file in the directory, and returns the lists, sets and key tables there.
-func (c *catalog) listFiles() (stateFiles []string, err error) {
+// listSegments adds the segments that have a file in the directory.
+func (c *catalog) listSegments() error {
 	entries, err := c.directory.listFiles()
 	for _, entry := range entries {
 		if file, isSegmentFile := parseFileName(entry.Name); isSegmentFile {
 			c.ensureSegment(file.segmentNumber).fileSizes[file.kind] = entry.Size
-		} else if isStateFile(entry.Name) {
-			stateFiles = append(stateFiles, entry.Name)
 		}
 	}
-	return stateFiles, err
+	return err
 }
 
 func (c *catalog) searchSegments(number uint64) (index int, isFound bool) {

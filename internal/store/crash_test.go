@@ -50,7 +50,7 @@ func TestRandomCrashes(t *testing.T) {
 			m.options.TrustStore = seed%2 == 0
 			m.disk.SetHook(m.injectFault)
 			for m.slot = 1; m.slot <= 300; m.slot++ {
-				if isCrashed := m.runSlot(); isCrashed || m.random.IntN(50) == 0 {
+				if isCrashed := recoverCrash(m.runSlot); isCrashed || m.random.IntN(50) == 0 {
 					m.restartProcess()
 				}
 			}
@@ -77,13 +77,18 @@ func (m *crashModel) injectFault(operation memfs.Operation, path string) error {
 	return nil
 }
 
-func (m *crashModel) runSlot() (isCrashed bool) {
+func recoverCrash(run func()) (isCrashed bool) {
 	defer func() {
 		value := recover()
 		if _, isCrashed = value.(simulatedCrash); value != nil && !isCrashed {
 			panic(value)
 		}
 	}()
+	run()
+	return false
+}
+
+func (m *crashModel) runSlot() {
 	commit := newCommit(newRecord(m.slot, duty.Attester, newRows(m.slot, 3)))
 	if m.needsFence {
 		commit.Fences = newFenceCommit(m.slot).Fences
@@ -109,7 +114,6 @@ func (m *crashModel) runSlot() (isCrashed bool) {
 	if m.AppendOutcomes([]record.Record{newFiredOutcome(commit.Records[0])}) != nil || m.Maintain(m.getFromSlot()) != nil {
 		m.counts["other failures"]++
 	}
-	return false
 }
 
 func (m *crashModel) restartProcess() {
@@ -124,7 +128,9 @@ func (m *crashModel) restartProcess() {
 		m.disk.RestoreSnapshot(testDataDir, m.backups[m.random.IntN(len(m.backups))])
 		m.isLossPossible = true
 	}
-	m.openStore()
+	for recoverCrash(m.openStore) {
+		m.disk.KillProcess()
+	}
 	start := m.loadStart()
 	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot()})
 	if m.options.TrustStore {

@@ -22,13 +22,14 @@ const (
 
 // recovery is what the newest checkpoint and the frames after it say about a data directory.
 type recovery struct {
-	catalog    *catalog
-	state      frame.State
-	stateFiles []string
+	catalog *catalog
+	state   frame.State
+	// referencedFiles names the lists and sets of state, and of each earlier state since the checkpoint.
+	referencedFiles []string
 	// checkpointSegment is the newest segment whose log starts with a valid frame, or nil.
 	checkpointSegment *segment
-	// hasInvalidBytes is true if the logs from checkpointSegment on hold a torn or corrupt frame.
-	hasInvalidBytes bool
+	// invalidSegment is the newest segment from checkpointSegment on whose log holds a torn or corrupt frame, or nil.
+	invalidSegment *segment
 	// hasGap is true if a frame follows such bytes. state then lacks a commit from the middle of the history.
 	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
@@ -43,7 +44,7 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	// A running node moves outcomes from this file to the log, so the file is read first.
 	outcomes, outcomesStoreID, err := c.readPendingOutcomes()
 	if err == nil {
-		r.stateFiles, err = c.listFiles()
+		err = c.listSegments()
 	}
 	if err != nil {
 		return nil, err
@@ -66,9 +67,12 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	}
 	for _, s := range c.segments {
 		for index := range commits[s] {
-			if applyCommit(&r.state, s.Number, &commits[s][index]); commits[s][index].Checkpoint != nil {
-				c.prunedBefore = commits[s][index].Checkpoint.PrunedBefore
+			commit := &commits[s][index]
+			if applyCommit(&r.state, s.Number, commit); commit.Checkpoint != nil {
+				c.prunedBefore = commit.Checkpoint.PrunedBefore
+				r.referencedFiles = append(r.referencedFiles, listReferencedFiles(&commit.Checkpoint.Changes)...)
 			}
+			r.referencedFiles = append(r.referencedFiles, listReferencedFiles(&commit.Changes)...)
 		}
 	}
 	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not lift.
@@ -77,6 +81,14 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	}
 	if c.pending.storeID = r.state.StoreID; outcomesStoreID == r.state.StoreID {
 		c.pending.records = outcomes
+	}
+	// Otherwise each start of a crash loop would commit the same outcomes, and so leave a segment that is not empty.
+	if first := commits[r.checkpointSegment]; first != nil {
+		committed := map[outcomeKey]bool{}
+		for _, event := range first[0].Events {
+			committed[outcomeKey{event.Header.ID, event.Header.Status}] = event.IsOutcome
+		}
+		c.pending.records = removeOutcomes(c.pending.records, committed)
 	}
 	return r, nil
 }
@@ -123,7 +135,9 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		r.lastFrameSlots.IncludeRange(lastFrame.Slots)
 		r.hasGap = r.hasGap || intactLength < lastFrame.GetEndOffset()
 	}
-	r.intactLengths[s], r.hasInvalidBytes = intactLength, r.hasInvalidBytes || hasInvalidBytes
+	if r.intactLengths[s] = intactLength; hasInvalidBytes && r.invalidSegment == nil {
+		r.invalidSegment = s
+	}
 	return commits, nil
 }
 
@@ -133,7 +147,7 @@ func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
 	isBehindMarker := lastMarker != nil && !r.reachesMarker(lastMarker)
 	switch {
 	// Only a marker from this boot can prove that invalid bytes are a torn commit, which was never published.
-	case r.hasInvalidBytes && (isBehindMarker || !hasCurrentMarker):
+	case r.invalidSegment != nil && (isBehindMarker || !hasCurrentMarker):
 		return lossCorrupt
 	case r.checkpointSegment == nil:
 		return lossWiped
@@ -172,4 +186,21 @@ func (r *recovery) reachesMarker(lastMarker *marker) bool {
 func (r *recovery) markDurable(published position) {
 	s := r.catalog.ensureSegment(published.segmentNumber)
 	s.DurableLength = max(s.DurableLength, published.offset)
+}
+
+// removeLeftovers deletes an outcomes file without pending outcomes, and the segments without records that no later Open
+// needs. Each start creates a log, and a process in a crash loop does not live until Maintain. One log with invalid bytes
+// stays, to prove a history loss. An error is left to the first commit, which reports the state of the disk.
+func (r *recovery) removeLeftovers(markedNumber uint64) {
+	if len(r.catalog.pending.records) == 0 && r.catalog.directory.removeFile(pendingOutcomesName) != nil {
+		return
+	}
+	for _, s := range slices.Clone(r.catalog.segments) {
+		_, isFromCheckpointOn := r.intactLengths[s]
+		hasRecoveredFrames := isFromCheckpointOn && s.FileID != 0
+		isRequired := s.Number == markedNumber || s == r.checkpointSegment || s == r.invalidSegment || hasRecoveredFrames
+		if s.Slots.IsEmpty() && !isRequired && r.catalog.removeSegment(s) != nil {
+			return
+		}
+	}
 }

@@ -63,7 +63,10 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	if generation != saver.generation { // Commit has found the directory deleted, so the files may be gone.
 		*saver = stateSaver{generation: generation, manifest: manifestWriter{syncedSequence: saver.manifest.syncedSequence}, setDigests: map[*dutyset.Set]record.SetDigest{}}
 	}
-	err = s.saveList(state)
+	if saver.keptFiles == nil { // A crash loop can end each process inside this call, so its files are deleted first.
+		err = s.removeUnusedFiles(state.Sets)
+	}
+	err = errors.Join(err, s.saveList(state))
 	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed}
 	var sets []stored.Set
 	for _, set := range state.Sets {
@@ -151,22 +154,24 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 			kept = append(kept, getKeyTableName(id))
 		}
 	})
+	var setNames []string
+	for _, set := range sets {
+		setNames = append(setNames, getSetName(saver.setDigests[set.Duties]))
+	}
 	maps.DeleteFunc(saver.setDigests, func(set *dutyset.Set, digest record.SetDigest) bool {
-		isLockedOnly := slices.Contains(kept, getSetName(digest)) && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Digest == digest })
+		isLockedOnly := slices.Contains(kept, getSetName(digest)) && !slices.Contains(setNames, getSetName(digest))
 		return !isLockedOnly && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Duties == set })
 	})
-	for _, set := range sets {
-		kept = append(kept, getSetName(set.Digest))
-	}
-	if slices.Equal(kept, saver.keptFiles) {
+	kept = append(kept, setNames...)
+	if slices.Sort(kept); slices.Equal(kept, saver.keptFiles) {
 		return nil
 	}
 	entries, err := s.directory.listFiles()
 	var size int64
 	for _, entry := range entries {
-		switch {
+		switch _, isKept := slices.BinarySearch(kept, entry.Name); {
 		case !isStateFile(entry.Name):
-		case slices.Contains(kept, entry.Name):
+		case isKept:
 			size += entry.Size
 		default:
 			err = errors.Join(err, s.directory.removeFile(entry.Name))

@@ -176,7 +176,7 @@ func (s *Store) recoverState(trustStore bool) error {
 		s.state, s.shared.firstRequiredSegment = recovered.state, recovered.checkpointSegment.Number
 	}
 	// The last frame may be unsynced, so a power loss can bring back the list before it until this process has committed.
-	s.shared.committedFiles = recovered.stateFiles
+	s.shared.committedFiles = recovered.referencedFiles
 	if lastMarker != nil && (lastMarker.IsOfThisBoot || lastMarker.IsEmptied) {
 		s.lastMarker, s.markers.uptime = lastMarker.Marker, lastMarker.Uptime
 	}
@@ -189,6 +189,7 @@ func (s *Store) recoverState(trustStore bool) error {
 		reader := recordReader{catalog: s.catalog}
 		s.unsyncedTailRecords, err = reader.readRecords(recovered.lastFrameSlots, func(duty.Slot) rowDetail { return withDefinitions })
 	}
+	recovered.removeLeftovers(s.shared.firstRequiredSegment)
 	return err
 }
 

@@ -164,12 +164,16 @@ func (f *Firer) BeginStep(now clock.Reading) {
 
 // ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
 func (f *Firer) ReplaceChain() {
-	f.chainState, f.effects.Publish = chainState{history: historyState{isLoaded: true}}, nil
+	// A process that has not started its cursor has fired nothing, so its fences still date from its start and its reloads.
+	if f.cursor.state != cursorUnset {
+		f.chainState, f.startedAt = chainState{}, f.now.Counter
+	}
+	f.history.isLoaded, f.savedSets, f.effects.Publish = true, nil, nil
 	f.storage.outcomes, f.storage.emptyCommit, f.storage.rebinds = outcomeQueue{}, unsaved, true
 	f.background.maintenanceAt, f.background.maintenanceSlot = 0, 0
 	f.list.id, f.list.durability = 0, saved
 	f.config.Start = stored.Start{BootID: f.config.Start.BootID, HistoryLoss: "the beacon nodes' majority has replaced the store's chain"}
-	f.config.IsFirstStart, f.startedAt = false, f.now.Counter
+	f.config.IsFirstStart = false
 }
 
 // SetReading replaces the reading of the current step.

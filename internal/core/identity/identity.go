@@ -43,8 +43,6 @@ type Tracker struct {
 	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first.
 	reported, spec *duty.ChainSpec
 	isConfirmed    bool
-	// wasServed is true once an upstream has matched the spec in use.
-	wasServed bool
 	// selectionDeadline is when the wait for a majority ends.
 	selectionDeadline clock.Instant
 	err               error

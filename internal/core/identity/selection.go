@@ -59,12 +59,12 @@ func (t *Tracker) findLeadingChain() (leader *duty.ChainSpec, hasMajority bool) 
 	return leader, 2*leaderCount > len(t.nodes) || (leader != nil && NewChain(leader) == t.config.Required)
 }
 
-// SelectChain adopts a chain once a majority has named it, or else that of the earliest upstream as unconfirmed. It
-// returns the spec of a majority that has since named another chain, or nil. The caller then starts again with that.
-func (t *Tracker) SelectChain(now clock.Instant) (replacement *duty.ChainSpec) {
-	for upstream := 0; upstream < len(t.nodes) && !t.wasServed; upstream++ {
-		t.wasServed = t.GetState(upstream) == Matching
-	}
+// SelectChain adopts a chain once a majority has named it, or else that of the earliest upstream. It returns the spec of
+// a majority that has since named another chain, or nil. The caller then starts again with that.
+//
+// A majority confirms the chain only while isClockInUse. Under a wrong slot duration no head agrees with the clock, so
+// nothing fires, and the chain must stay replaceable until the upstreams are corrected.
+func (t *Tracker) SelectChain(now clock.Instant, isClockInUse bool) (replacement *duty.ChainSpec) {
 	if t.isConfirmed {
 		return nil
 	}
@@ -73,9 +73,10 @@ func (t *Tracker) SelectChain(now clock.Instant) (replacement *duty.ChainSpec) {
 		return nil
 	}
 	if t.spec != nil {
-		if t.isConfirmed = hasMajority && NewChain(leader) == NewChain(t.spec); hasMajority && !t.isConfirmed {
+		if hasMajority && NewChain(leader) != NewChain(t.spec) {
 			return leader
 		}
+		t.isConfirmed = hasMajority && isClockInUse
 		return nil
 	}
 	// A refused connection ends the wait only if the genesis is given. Otherwise the majority may be about to listen.
@@ -84,7 +85,7 @@ func (t *Tracker) SelectChain(now clock.Instant) (replacement *duty.ChainSpec) {
 	if hasMajority || isWaitOver {
 		// The upstreams that have yet to answer can outvote an offset that leaves no window.
 		err := t.adoptSpec(t.voteOnParameters(leader, func(n int) *duty.ChainSpec { return t.nodes[n].spec }))
-		if t.isConfirmed = hasMajority && err == nil; isWaitOver {
+		if isWaitOver {
 			t.err = err
 		}
 	}
@@ -110,16 +111,11 @@ func (t *Tracker) adoptSpec(reported *duty.ChainSpec) error {
 // GetError returns why the configuration cannot work on the chain, or nil.
 func (t *Tracker) GetError() error { return t.err }
 
-// FindConflict returns the required chain and that of the first upstream, if every upstream serves another one and
-// none has served the required one since the start. That is a fault of the configuration, not of an upstream.
+// FindConflict returns the required chain and that of the first upstream, if no spec is in use and every upstream serves
+// another chain. With a stored spec the process has duties to fire, and reports such upstreams as in any outage.
 func (t *Tracker) FindConflict() (required, served Chain, hasConflict bool) {
-	if required = t.config.Required; t.isConfirmed {
-		required = Chain{GenesisValidatorsRoot: t.spec.GenesisValidatorsRoot, GenesisUnixSeconds: t.spec.GenesisTime.Unix()}
+	if t.spec != nil || slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil || t.config.Required.matches(n.spec) }) {
+		return Chain{}, Chain{}, false
 	}
-	for index := range t.nodes {
-		if spec := t.nodes[index].spec; spec == nil || required.matches(spec) || t.wasServed {
-			return Chain{}, Chain{}, false
-		}
-	}
-	return required, NewChain(t.nodes[0].spec), true
+	return t.config.Required, NewChain(t.nodes[0].spec), true
 }
