@@ -21,7 +21,7 @@ type ClockStatus struct {
 	// Synchronized is true if a majority of the time sources narrows the interval.
 	Synchronized bool               `json:"synchronized"`
 	Sources      []TimeSourceStatus `json:"sources,omitempty"`
-	// Suspect is the reason to doubt the wall clock. Firing goes on while Confirmed is true.
+	// Suspect says what contradicts the wall clock, or is empty. Firing goes on while Confirmed is true.
 	Suspect string `json:"suspect,omitempty"`
 	// Problem describes a clock fault that needs an operator's attention: Suspect, or a failure of the time sources.
 	Problem string `json:"problem,omitempty"`

@@ -1,14 +1,11 @@
 package duty
 
-import (
-	"iter"
-	"strconv"
-)
+import "iter"
 
-// SyncCommitteeIndex is a position in a sync committee.
+// SyncCommitteeIndex is an index into a sync committee.
 type SyncCommitteeIndex uint64
 
-// UnmarshalText decodes a decimal position.
+// UnmarshalText decodes a decimal sync committee index.
 func (i *SyncCommitteeIndex) UnmarshalText(text []byte) error {
 	return decodeDecimal(i, "sync committee index", text)
 }
@@ -28,34 +25,6 @@ type Definition struct {
 
 	// SyncCommitteeIndices is set in sync committee duties. It is shared: do not modify it.
 	SyncCommitteeIndices []SyncCommitteeIndex `json:"validator_sync_committee_indices"`
-}
-
-// MarshalJSON encodes the Beacon API's duty object.
-func (d Definition) MarshalJSON() ([]byte, error) { return d.AppendJSON(nil), nil }
-
-// AppendJSON appends the Beacon API's duty object to buffer.
-func (d *Definition) AppendJSON(buffer []byte) []byte {
-	buffer = appendHex(append(buffer, `{"pubkey":"`...), d.PublicKey[:])
-	buffer = appendDecimal(buffer, `","validator_index":"`, uint64(d.ValidatorIndex))
-	if len(d.SyncCommitteeIndices) > 0 {
-		prefix := `","validator_sync_committee_indices":["`
-		for _, index := range d.SyncCommitteeIndices {
-			buffer = appendDecimal(buffer, prefix, uint64(index))
-			prefix = `","`
-		}
-		return append(buffer, `"]}`...)
-	}
-	if d.CommitteeLength > 0 {
-		buffer = appendDecimal(buffer, `","committee_index":"`, d.CommitteeIndex)
-		buffer = appendDecimal(buffer, `","committee_length":"`, d.CommitteeLength)
-		buffer = appendDecimal(buffer, `","committees_at_slot":"`, d.CommitteesAtSlot)
-		buffer = appendDecimal(buffer, `","validator_committee_index":"`, d.ValidatorCommitteeIndex)
-	}
-	return append(appendDecimal(buffer, `","slot":"`, uint64(d.Slot)), `"}`...)
-}
-
-func appendDecimal(buffer []byte, prefix string, value uint64) []byte {
-	return strconv.AppendUint(append(buffer, prefix...), value, 10)
 }
 
 // DefinitionSource is the immutable storage behind a DefinitionList.

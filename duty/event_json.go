@@ -1,11 +1,9 @@
 package duty
 
 import (
-	"encoding"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/go-faster/jx"
 )
@@ -70,7 +68,7 @@ func (e *Event) appendDutyFields(buffer []byte) []byte {
 // AppendJSONSuffix appends the rest of AppendJSON's output. In a duty event it depends only on Validators and
 // Definitions, so a server can encode it once for all subscribers.
 func (e *Event) AppendJSONSuffix(buffer []byte) []byte {
-	if e.Kind == SlotEvent || len(e.Validators) == 0 && e.Kind.IsNotice() {
+	if e.Kind == SlotEvent || (len(e.Validators) == 0 && e.Kind.IsNotice()) {
 		return append(buffer, '}')
 	}
 	buffer = slices.Grow(buffer, len(e.Validators)*validatorJSONBytes+len(e.Definitions)*definitionJSONBytes)
@@ -87,40 +85,6 @@ func (e *Event) AppendJSONSuffix(buffer []byte) []byte {
 		buffer = closeArray(buffer)
 	}
 	return append(buffer, '}')
-}
-
-// closeArray ends an array in which a comma follows each element.
-func closeArray(buffer []byte) []byte {
-	if last := len(buffer) - 1; buffer[last] == ',' {
-		buffer = buffer[:last]
-	}
-	return append(buffer, ']')
-}
-
-func appendString(buffer []byte, prefix, value string) []byte {
-	writer := jx.Writer{Buf: append(buffer, prefix...)}
-	writer.Str(value)
-	return writer.Buf
-}
-
-func appendStatus(buffer []byte, status Status, reason Reason) []byte {
-	buffer = appendString(buffer, `"status":`, string(status))
-	if reason != "" {
-		buffer = appendString(buffer, `,"reason":`, string(reason))
-	}
-	return buffer
-}
-
-// appendTime appends nothing if value is zero.
-func appendTime(buffer []byte, prefix string, value time.Time) []byte {
-	if value.IsZero() {
-		return buffer
-	}
-	return append(value.UTC().AppendFormat(append(buffer, prefix...), time.RFC3339Nano), '"')
-}
-
-func appendDependentRoot(buffer []byte, root *Root) []byte {
-	return append(appendHex(append(buffer, `,"dependent_root":"`...), root[:]), '"')
 }
 
 // UnmarshalJSON decodes what MarshalJSON encodes and ignores unknown keys. An object with a type is a duty event,
@@ -148,9 +112,10 @@ func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 	case "epoch":
 		err = decodeText(decoder, &e.Epoch)
 	case "type":
-		if err = decodeText(decoder, &e.Type); e.Kind == SlotEvent {
+		if e.Kind == SlotEvent {
 			e.Kind = DutyEvent
 		}
+		err = decodeText(decoder, &e.Type)
 	case "notice":
 		*(*string)(&e.Kind), err = decoder.Str()
 	case "block_root":
@@ -191,62 +156,4 @@ func (e *Event) decodeField(decoder *jx.Decoder, key []byte) (err error) {
 		err = decoder.Skip()
 	}
 	return err
-}
-
-func decodeDefinitions(decoder *jx.Decoder, expectedCount int) ([]Definition, error) {
-	definitions := slices.Grow([]Definition(nil), expectedCount)
-	err := decoder.Arr(func(decoder *jx.Decoder) error {
-		definitions = append(definitions, Definition{})
-		return decoder.ObjBytes(definitions[len(definitions)-1].decodeField)
-	})
-	return definitions, err
-}
-
-func (d *Definition) decodeField(decoder *jx.Decoder, key []byte) (err error) {
-	switch string(key) {
-	case "pubkey":
-		err = decodeText(decoder, &d.PublicKey)
-	case "validator_index":
-		err = decodeText(decoder, &d.ValidatorIndex)
-	case "slot":
-		err = decodeText(decoder, &d.Slot)
-	case "committee_index":
-		err = decodeQuotedDecimal(decoder, &d.CommitteeIndex, "committee_index")
-	case "committee_length":
-		err = decodeQuotedDecimal(decoder, &d.CommitteeLength, "committee_length")
-	case "committees_at_slot":
-		err = decodeQuotedDecimal(decoder, &d.CommitteesAtSlot, "committees_at_slot")
-	case "validator_committee_index":
-		err = decodeQuotedDecimal(decoder, &d.ValidatorCommitteeIndex, "validator_committee_index")
-	case "validator_sync_committee_indices":
-		d.SyncCommitteeIndices, err = decodeDecimals[SyncCommitteeIndex](decoder, "sync committee index")
-	default:
-		err = decoder.Skip()
-	}
-	return err
-}
-
-func decodeText(decoder *jx.Decoder, target encoding.TextUnmarshaler) error {
-	text, err := decoder.StrBytes()
-	if err != nil {
-		return err
-	}
-	return target.UnmarshalText(text)
-}
-
-func decodeQuotedDecimal[T ~uint64](decoder *jx.Decoder, target *T, name string) error {
-	text, err := decoder.StrBytes()
-	if err != nil {
-		return err
-	}
-	return decodeDecimal(target, name, text)
-}
-
-func decodeDecimals[T ~uint64](decoder *jx.Decoder, name string) ([]T, error) {
-	var values []T
-	err := decoder.Arr(func(decoder *jx.Decoder) error {
-		values = append(values, 0)
-		return decodeQuotedDecimal(decoder, &values[len(values)-1], name)
-	})
-	return values, err
 }

@@ -69,12 +69,12 @@ type UpstreamState string
 // The states of an upstream.
 const (
 	UpstreamVoting      UpstreamState = "voting"
-	UpstreamConnecting  UpstreamState = "connecting"
-	UpstreamUnreachable UpstreamState = "unreachable"
-	UpstreamSlow        UpstreamState = "slow"
-	UpstreamSyncing     UpstreamState = "syncing"
-	UpstreamOtherChain  UpstreamState = "other_chain"
-	UpstreamFrozen      UpstreamState = "frozen"
+	UpstreamConnecting  UpstreamState = "connecting"  // It has not reported a dependent root yet.
+	UpstreamUnreachable UpstreamState = "unreachable" // Its requests fail, and its last confirmation has expired.
+	UpstreamSlow        UpstreamState = "slow"        // It has not answered a probe within 3 s.
+	UpstreamSyncing     UpstreamState = "syncing"     // Its head has been optimistic for 3 s or more.
+	UpstreamOtherChain  UpstreamState = "other_chain" // It has another genesis, slot duration or current fork.
+	UpstreamFrozen      UpstreamState = "frozen"      // Its head is 8 or more slots old.
 )
 
 // UpstreamStatus describes one beacon node.
@@ -122,7 +122,7 @@ type StoreStatus struct {
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
 	// RebootCost says why a reboot would cost the rest of this epoch's attestations. It is empty if it would not.
 	RebootCost string `json:"reboot_cost,omitempty"`
-	// RebootSafeUntil is the time on the node's wall clock by which a rebooted node must have started again for that to
-	// hold. It is zero with RebootCost, and if there is no such limit.
+	// RebootSafeUntil is the time on the node's wall clock by which a rebooted node must be running again to resume its
+	// attestations at once. It is zero if RebootCost is set, and if there is no such limit.
 	RebootSafeUntil time.Time `json:"reboot_safe_until,omitzero"`
 }

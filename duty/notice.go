@@ -8,8 +8,8 @@ import (
 // The kinds of notices, which a subscription selects in SubscribeOptions.Notices. A notice is an Event without an ID.
 // It is not stored or replayed, never has status Fired, and is no permission to sign.
 //
-// The first three describe the present state. A subscriber receives it at first and after each change, but only while
-// no slot or duty event waits, so a slow one skips intermediate states.
+// EpochNotice, UpcomingNotice and HeadNotice describe the current state. A subscriber receives them when it subscribes
+// and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate states.
 const (
 	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with Reason.
 	EpochNotice EventKind = "epoch"

@@ -29,6 +29,26 @@ type Source interface {
 	ReadStatus(ctx context.Context) (NodeStatus, error)
 }
 
+// SubscribeOptions selects the range and the content of a subscription.
+// The zero value starts with the slot in progress and delivers everything.
+type SubscribeOptions struct {
+	// Name identifies the subscriber in the status and in logs.
+	Name string
+	// Cursor resumes after that event. It overrides FromSlot.
+	Cursor EventID
+	// FromSlot and ToSlot are inclusive. After ToSlot, Next returns io.EOF.
+	FromSlot, ToSlot *Slot
+	// Types and Cluster filter duty events, never slot events.
+	Types   []Type
+	Cluster string
+	// OmitDefinitions leaves Event.Definitions empty.
+	OmitDefinitions bool
+	// Notices selects kinds of notices, such as HeadNotice. There are none by default, because a subscriber may assume
+	// that every event is a slot or duty event. Set it to prepare duties ahead of their firing.
+	// See journal/notices.md.
+	Notices []EventKind
+}
+
 // Subscription delivers every slot once, in increasing order, each followed by its duty events.
 type Subscription interface {
 	// Next waits for the next event, and returns io.EOF after ToSlot. The error of ctx and ErrStoreRead consume no

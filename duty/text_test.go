@@ -95,7 +95,7 @@ func TestEventIDsSortInLogOrder(t *testing.T) {
 	}
 }
 
-func TestTypeNames(t *testing.T) {
+func TestTypeNamesRoundTrip(t *testing.T) {
 	for expected, name := range []string{"proposer", "attester", "aggregator", "sync_message", "sync_contribution", "payload_attester"} {
 		if encoded, _ := checkTextRoundTrip[duty.Type](t, name); encoded != name || duty.Type(expected).String() != name {
 			t.Errorf("%q encodes to %q, and type %d is %s", name, encoded, expected, duty.Type(expected))

@@ -84,8 +84,8 @@ func newDefinition(publicKey phase0.BLSPubKey, index phase0.ValidatorIndex, slot
 
 func convertIndices[To, From ~uint64](indices []From) []To {
 	converted := make([]To, len(indices))
-	for position, index := range indices {
-		converted[position] = To(index)
+	for rowIndex, index := range indices {
+		converted[rowIndex] = To(index)
 	}
 	return converted
 }

@@ -41,12 +41,13 @@ func (s *clientSession) bindCommand(command *cobra.Command, run func(*cobra.Comm
 		if s.Client, err = client.New(url, s.options); err != nil {
 			return fmt.Errorf("--url: %w", err)
 		}
-		return explainRequestError(run(command, arguments), url)
+		return addRequestErrorHint(run(command, arguments), url)
 	}
 	return command
 }
 
-func explainRequestError(err error, url string) error {
+// addRequestErrorHint names the flag that resolves a refused connection or a 401. It returns other errors unchanged.
+func addRequestErrorHint(err error, url string) error {
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return fmt.Errorf("connection refused at %s: start \"dutyd run\", or set --url", url)
 	}

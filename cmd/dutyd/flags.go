@@ -1,11 +1,11 @@
 package main
 
 import (
+	"encoding"
 	"time"
 
 	"github.com/spf13/pflag"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -36,7 +36,11 @@ func addClusterFlag(flags *pflag.FlagSet, cluster *string) {
 	flags.StringVar(cluster, "cluster", "", "only the cluster with this `ID`")
 }
 
-func parseSlot(text string) (slot duty.Slot, err error) {
-	err = slot.UnmarshalText([]byte(text))
-	return slot, err
+// parseText returns the T that UnmarshalText decodes from text.
+func parseText[T any, Pointer interface {
+	*T
+	encoding.TextUnmarshaler
+}](text string) (value T, err error) {
+	err = Pointer(&value).UnmarshalText([]byte(text))
+	return value, err
 }

@@ -18,7 +18,7 @@ import (
 func main() {
 	root := newRootCommand()
 	command, _, _ := root.Find(os.Args[1:]) // Execute reports an unknown command.
-	err := cmp.Or(settings.RequireFlagValues(command.Flags(), os.Args), settings.RequireFlagValues(root.PersistentFlags(), os.Args))
+	err := cmp.Or(settings.CheckFlagValues(command.Flags(), os.Args), settings.CheckFlagValues(root.PersistentFlags(), os.Args))
 	if err == nil {
 		err = root.Execute()
 	}
@@ -44,14 +44,15 @@ of the YAML file in --config, in that order of precedence.`,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command) },
 	}
 	root.PersistentFlags().String(configFlag, "", "YAML `FILE` whose keys are flag names; one file serves all commands")
-	root.SetFlagErrorFunc(describeFlagError)
+	root.SetFlagErrorFunc(wrapFlagError)
 	root.AddCommand(newInitCommand(), newRunCommand(), newRecordsCommand(), newVersionCommand(),
 		newStatusCommand(), newQueryCommand(), newDutiesCommand(), newValidatorsCommand(), newQuorumCommand(), newWatchCommand(), newReloadCommand())
 	return root
 }
 
-// describeFlagError replaces the error for "-name=value", which quotes the value and so can quote credentials.
-func describeFlagError(command *cobra.Command, err error) error {
+// wrapFlagError adds a pointer to --help. It also replaces pflag's error for "-name=value", which quotes the value and
+// so can quote credentials.
+func wrapFlagError(command *cobra.Command, err error) error {
 	if unknown, isUnknown := errors.AsType[*pflag.NotExistError](err); isUnknown && unknown.GetSpecifiedShortnames() != "" {
 		err = fmt.Errorf("unknown flag -%s: a flag name follows two dashes", unknown.GetSpecifiedName())
 	} else if _, isInvalid := errors.AsType[*pflag.InvalidSyntaxError](err); isInvalid {

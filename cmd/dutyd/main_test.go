@@ -65,7 +65,7 @@ func TestCommandsAgreeOnAProposal(t *testing.T) {
 	}
 }
 
-func TestReload(t *testing.T) {
+func TestReloadAppliesAValidListAndKeepsTheOldOneOnError(t *testing.T) {
 	t.Parallel()
 	n := newNodeWithUpstream(t)
 	n.runCommand("init")

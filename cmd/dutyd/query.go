@@ -33,12 +33,13 @@ VALIDATOR is an index or a public key.`,
 	addClusterFlag(command.Flags(), &cluster)
 	return session.bindCommand(command, func(command *cobra.Command, arguments []string) error {
 		dutyType, typeErr := duty.ParseType(arguments[0])
-		slot, slotErr := parseSlot(arguments[1])
+		slot, slotErr := parseText[duty.Slot](arguments[1])
 		switch err := errors.Join(typeErr, slotErr); {
 		case err != nil:
 			return err
 		case len(arguments) == 2:
-			return session.printDuties(command.Context(), dutyType, slot, cluster)
+			result, err := session.ReadDuties(command.Context(), dutyType, slot, cluster)
+			return printResult(&session, display.FormatSetResult, result, err)
 		case cluster != "":
 			return errors.New("query takes either VALIDATOR or --cluster")
 		default:
@@ -47,26 +48,11 @@ VALIDATOR is an index or a public key.`,
 	})
 }
 
-func (s *clientSession) printDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, cluster string) (err error) {
-	var result duty.SetResult
-	if cluster == "" {
-		result, err = s.QueryDuties(ctx, dutyType, slot)
-	} else {
-		result, err = s.QueryClusterDuties(ctx, dutyType, slot, cluster)
-	}
-	return printResult(s, display.FormatSetResult, result, err)
-}
-
 func (s *clientSession) printDuty(ctx context.Context, dutyType duty.Type, slot duty.Slot, validatorName string) error {
 	validator, err := validatorfile.ParseValidator(validatorName)
 	if err != nil {
 		return err
 	}
-	var result duty.Result
-	if validator.PublicKey.IsZero() {
-		result, err = s.QueryDuty(ctx, dutyType, slot, validator.Index)
-	} else {
-		result, err = s.QueryDutyByPublicKey(ctx, dutyType, slot, validator.PublicKey)
-	}
+	result, err := s.ReadDuty(ctx, dutyType, slot, validator)
 	return printResult(s, display.FormatResult, result, err)
 }

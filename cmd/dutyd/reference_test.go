@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/test/harness"
 )
 
-func TestFlagReference(t *testing.T) {
+func TestFlagReferenceMatchesTheCommands(t *testing.T) {
 	type flagRow struct{ syntax, defaultValue, usage string }
 	commandsByFlag := map[flagRow][]string{}
 	for _, command := range newRootCommand().Commands() {

@@ -44,7 +44,7 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 	flags.StringVar(&options.ListenAddress, listenFlag, defaultListenAddress, "`HOST:PORT` of the HTTP API; a non-loopback address needs --auth-token-file")
 	addAuthTokenFlag(flags, &options.AuthTokenFile)
 	addSchedulerFlags(flags, &options.Scheduler)
-	flags.Var(settings.NewValue(&options.LogJSON, "text", isJSONFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
+	flags.Var(settings.NewValue(&options.LogJSON, "text", parseLogFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
 	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
 	cobra.CheckErr(command.MarkFlagRequired(beaconNodesFlag))
 	cobra.CheckErr(command.MarkFlagRequired("validators"))
@@ -64,7 +64,7 @@ func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	flags.StringVar(&config.FaultFile, "fault-file", "", "JSON `FILE` of clock and disk faults to inject; for tests only")
 }
 
-func isJSONFormat(text string) (bool, error) {
+func parseLogFormat(text string) (isJSON bool, err error) {
 	if text != "text" && text != "json" {
 		return false, fmt.Errorf("unknown log format %.40q, expected text or json", text)
 	}

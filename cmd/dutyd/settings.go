@@ -54,7 +54,7 @@ func applySettings(command *cobra.Command) error {
 	return nil
 }
 
-// listSettingKeys returns the flag names of all commands.
+// listSettingKeys returns the flag names of all commands, because one configuration file serves all of them.
 func listSettingKeys(root *cobra.Command) map[string]bool {
 	keys := map[string]bool{}
 	for _, command := range root.Commands() {

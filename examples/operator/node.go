@@ -56,6 +56,8 @@ func (n *operatorNode) consumeEvents(ctx context.Context, subscription *schedule
 		switch event, err := subscription.Next(ctx); {
 		case ctx.Err() != nil || errors.Is(err, scheduler.ErrStopped):
 			return nil // Run reports why it stopped.
+		case errors.Is(err, duty.ErrStoreRead): // The subscription goes on with the readable events.
+			slog.Warn("events are unreadable", "operator", n.index, "error", err)
 		case err != nil:
 			return err
 		case event.Kind == duty.SlotEvent:

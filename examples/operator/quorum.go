@@ -67,7 +67,8 @@ func (c *quorumCollector) addOperator(id dutyID, operator int) {
 	if slices.Contains(c.operators[id], operator) {
 		return
 	}
-	if c.operators[id] = append(c.operators[id], operator); len(c.operators[id]) == quorumSize {
+	c.operators[id] = append(c.operators[id], operator)
+	if len(c.operators[id]) == quorumSize {
 		c.onQuorum(id)
 	}
 }

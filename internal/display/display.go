@@ -18,7 +18,7 @@ func formatTable(rows [][]string) string {
 	writer := tabwriter.NewWriter(&aligned, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		for _, cell := range row {
-			fmt.Fprint(writer, escapeControls(cell), "\t")
+			fmt.Fprint(writer, quoteIfNonGraphic(cell), "\t")
 		}
 		fmt.Fprintln(writer)
 	}
@@ -55,8 +55,8 @@ func formatBool(value bool) string {
 	return "no"
 }
 
-// escapeControls quotes text from subscribers and upstreams if a terminal would interpret it.
-func escapeControls(text string) string {
+// quoteIfNonGraphic quotes text from subscribers and upstreams if a terminal would interpret it.
+func quoteIfNonGraphic(text string) string {
 	if strings.ContainsFunc(text, func(character rune) bool { return !unicode.IsGraphic(character) }) {
 		return strconv.Quote(text)
 	}

@@ -10,34 +10,37 @@ import (
 	"bifrost.internal/dutyd/internal/inspect"
 )
 
-// maxQuorumRows bounds the tables of clusters, which lists the smallest margins first, and of duties, which lists the newest.
+// maxQuorumRows bounds the table of clusters, sorted by increasing margin, and that of duties, sorted newest first.
 const maxQuorumRows = 20
 
 // FormatQuorum returns tables of the operators, the clusters and the duties without a quorum.
 func FormatQuorum(quorum inspect.Quorum) string {
-	numbers := map[string]string{}
+	numbersByURL := map[string]string{}
 	operatorRows := [][]string{{"#", "OPERATOR", "UP", "READY", "FENCED UNTIL", "ROOT", "CLOCK OFFSET", "PROBLEM"}}
 	for index, operator := range quorum.Operators {
-		numbers[operator.URL] = strconv.Itoa(index + 1)
-		row := []string{numbers[operator.URL], operator.URL, formatBool(operator.Up), formatBool(operator.Ready), "-", abbreviateRoot(operator.DependentRoot), "-"}
+		numbersByURL[operator.URL] = strconv.Itoa(index + 1)
+		fencedUntil, clockOffset := "-", "-"
 		if operator.Fenced {
-			row[4] = formatTime(operator.FencedUntil)
+			fencedUntil = formatTime(operator.FencedUntil)
 		}
 		if operator.Up {
-			row[6] = fmt.Sprintf("%+.3fs", operator.ClockOffsetSeconds)
+			clockOffset = fmt.Sprintf("%+.3fs", operator.ClockOffsetSeconds)
 		}
-		operatorRows = append(operatorRows, append(row, cmp.Or(strings.Join(operator.NotReadyReasons, "; "), operator.Error)))
+		operatorRows = append(operatorRows, []string{
+			numbersByURL[operator.URL], operator.URL, formatBool(operator.Up), formatBool(operator.Ready), fencedUntil,
+			abbreviateRoot(operator.DependentRoot), clockOffset, cmp.Or(strings.Join(operator.NotReadyReasons, "; "), operator.Error),
+		})
 	}
 	return fmt.Sprintf("Slot %d (epoch %d), threshold %d\n\n", quorum.Slot, quorum.Epoch, quorum.Threshold) +
-		formatTables(operatorRows, listClusterRows(quorum.Clusters, numbers), listShortfallRows(quorum.DutiesWithoutQuorum))
+		formatTables(operatorRows, listClusterRows(quorum.Clusters, numbersByURL), listShortfallRows(quorum.DutiesWithoutQuorum))
 }
 
-// listClusterRows names each operator by numbers[URL].
-func listClusterRows(clusters []inspect.Cluster, numbers map[string]string) [][]string {
+// listClusterRows names each operator by its row number in the table of operators.
+func listClusterRows(clusters []inspect.Cluster, numbersByURL map[string]string) [][]string {
 	formatOperators := func(urls []string) string {
 		var names []string
 		for _, url := range urls {
-			names = append(names, "#"+numbers[url])
+			names = append(names, "#"+numbersByURL[url])
 		}
 		return cmp.Or(strings.Join(names, " "), "-")
 	}
@@ -51,12 +54,12 @@ func listClusterRows(clusters []inspect.Cluster, numbers map[string]string) [][]
 func listShortfallRows(shortfalls []inspect.Shortfall) [][]string {
 	var rows [][]string
 	for _, shortfall := range slices.Backward(shortfalls) {
-		verdict := "lost"
+		quorumState := "lost"
 		if !shortfall.Certain {
-			verdict = "unknown: not all operators were read"
+			quorumState = "unknown: not all operators were read"
 		}
 		rows = append(rows, []string{
-			fmt.Sprint(shortfall.Slot), shortfall.Type.String(), cmp.Or(shortfall.Cluster, "-"), formatIndices(shortfall.Validators), strconv.Itoa(shortfall.FiredCount), verdict,
+			fmt.Sprint(shortfall.Slot), shortfall.Type.String(), cmp.Or(shortfall.Cluster, "-"), formatIndices(shortfall.Validators), strconv.Itoa(shortfall.FiredCount), quorumState,
 		})
 	}
 	return append([][]string{{"SLOT", "DUTY", "CLUSTER", "VALIDATORS", "FIRED BY", "QUORUM"}}, limitRows(rows, maxQuorumRows)...)

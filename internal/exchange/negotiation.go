@@ -22,7 +22,7 @@ type Advice uint8
 
 // The kinds of advice.
 const (
-	// BackOff means that the failure counts, as any other.
+	// BackOff means that the failure lengthens the backoff.
 	BackOff Advice = iota
 	// Continue means that the next attempt has another variant, smaller batches or fewer batches. The failure must not
 	// lengthen the backoff. Retry-After still applies.
@@ -38,8 +38,8 @@ const (
 //
 // The zero value is ready for use. Each now is a reading of one monotonic clock.
 type Negotiation struct {
-	variants    map[route]variant
-	checkpoints map[checkpointKey]checkpoint
+	variants      map[route]variant
+	progressByKey map[progressKey]savedProgress
 	// nextRecheckEpoch is the first request epoch for which RecheckValidators has not been advised.
 	nextRecheckEpoch duty.Epoch
 }
@@ -55,35 +55,35 @@ type variant struct {
 	expiresAt  time.Duration
 }
 
-type checkpointKey struct {
+type progressKey struct {
 	route
 	epoch duty.Epoch
 }
 
-// checkpoint is a failed request, whose Progress is that of its response.
-type checkpoint struct {
+// savedProgress is a failed request with the Progress of its response.
+type savedProgress struct {
 	request   Request
 	expiresAt time.Duration
 }
 
-func getCheckpointKey(request *Request) checkpointKey {
-	return checkpointKey{route{request.Kind, request.Endpoint}, request.Epoch}
+func getProgressKey(request *Request) progressKey {
+	return progressKey{route{request.Kind, request.Endpoint}, request.Epoch}
 }
 
 // PrepareRequest sets IsFallback, MaxIDCount and Progress. All other arguments of request must be set.
 func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
-	maps.DeleteFunc(n.checkpoints, func(_ checkpointKey, c checkpoint) bool { return now >= c.expiresAt })
-	key := getCheckpointKey(request)
+	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
+	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
 	request.Progress = n.findProgress(request)
 }
 
 // findProgress returns the progress of an earlier request for the same list of validators, or nil.
 func (n *Negotiation) findProgress(request *Request) *Progress {
-	failed := n.checkpoints[getCheckpointKey(request)].request
+	failed := n.progressByKey[getProgressKey(request)].request
 	isSameList := failed.Registry == request.Registry && slices.Equal(failed.Recheck, request.Recheck) && slices.Equal(failed.Indices, request.Indices)
-	// Both variants of a lookup name the same validators, and those of a duty request do not.
+	// The fallback of a duty request omits inactive validators, so Progress.IDCount of one variant is invalid in the other.
 	if isSameList && (request.Kind == LookUpValidators || failed.IsFallback == request.IsFallback) {
 		return failed.Progress
 	}
@@ -94,12 +94,13 @@ func (n *Negotiation) findProgress(request *Request) *Progress {
 // caller can explain, such as status 400 for an epoch that has not started on the upstream's clock.
 func (n *Negotiation) ObserveResponse(request *Request, response *Response, now time.Duration) Advice {
 	hasAdvanced := n.saveProgress(request, response, now)
-	switch namesValidators := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint); {
+	hasValidatorIndices := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint)
+	switch {
 	case response.isTooLarge():
 		return n.splitBatches(request, response.FailedIDCount, now)
-	case namesValidators && (response.StatusCode == StatusBadRequest || response.StatusCode == StatusInternalError):
+	case hasValidatorIndices && (response.StatusCode == StatusBadRequest || response.StatusCode == StatusInternalError):
 		return n.excludeValidators(request, now)
-	case !namesValidators && response.IsUnsupported():
+	case !hasValidatorIndices && response.IsUnsupported():
 		return n.switchVariant(request, now)
 	case hasAdvanced:
 		return Continue
@@ -109,23 +110,23 @@ func (n *Negotiation) ObserveResponse(request *Request, response *Response, now 
 
 // saveProgress reports whether response has more batches than any earlier attempt.
 func (n *Negotiation) saveProgress(request *Request, response *Response, now time.Duration) bool {
-	key, progress := getCheckpointKey(request), response.Progress
+	key, progress := getProgressKey(request), response.Progress
 	if progress == nil {
-		// The failure of an attempt that started without progress says nothing about the progress of its hedge.
+		// A failed attempt that started without Progress leaves the saved progress, which its hedge may have made.
 		if response.Err == nil || request.Progress != nil {
-			delete(n.checkpoints, key)
+			delete(n.progressByKey, key)
 		}
 		return false
 	}
 	if saved := n.findProgress(request); saved != nil && saved.IDCount >= progress.IDCount {
 		return false
 	}
-	if n.checkpoints == nil {
-		n.checkpoints = map[checkpointKey]checkpoint{}
+	if n.progressByKey == nil {
+		n.progressByKey = map[progressKey]savedProgress{}
 	}
 	failed := *request
 	failed.Progress = progress
-	n.checkpoints[key] = checkpoint{failed, now + NegotiationLifetime}
+	n.progressByKey[key] = savedProgress{failed, now + NegotiationLifetime}
 	return true
 }
 
@@ -133,12 +134,12 @@ func (n *Negotiation) setVariant(request *Request, isFallback bool, maxIDCount i
 	if n.variants == nil {
 		n.variants = map[route]variant{}
 	}
-	n.variants[getCheckpointKey(request).route] = variant{isFallback, maxIDCount, now + NegotiationLifetime}
+	n.variants[getProgressKey(request).route] = variant{isFallback, maxIDCount, now + NegotiationLifetime}
 }
 
 func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time.Duration) Advice {
 	if failedIDCount <= minSplitIDCount {
-		// The size is not the cause, so small batches must not outlast the failure.
+		// A batch of at most minSplitIDCount IDs was refused, so its size is not the cause: reset maxIDCount.
 		n.setVariant(request, request.IsFallback, 0, now)
 		return BackOff
 	}
@@ -146,9 +147,11 @@ func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time
 	return Continue
 }
 
-// switchVariant alternates between the variants, so that a failure with another cause does not leave the wrong one.
+// switchVariant selects the fallback after the first variant is refused, and the first variant after the fallback is.
+// A proxy that answers 404 to everything while its node restarts then does not leave the fallback selected.
 func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice {
-	hasFallback := request.Kind == FetchHead || request.Kind == LookUpValidators || (request.Kind == FetchDuties && !request.IsProposerV1())
+	isProposerV2 := request.Kind == FetchDuties && !request.IsProposerV1()
+	hasFallback := request.Kind == FetchHead || request.Kind == LookUpValidators || isProposerV2
 	isFallbackNext := hasFallback && !request.IsFallback
 	n.setVariant(request, isFallbackNext, 0, now)
 	if isFallbackNext {

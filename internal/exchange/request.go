@@ -78,7 +78,8 @@ type Request struct {
 // IsProposerV1 reports whether the request is for the v1 proposer endpoint. Up to and including the Fulu fork epoch,
 // servers disagree on the dependent root of v2.
 func (r *Request) IsProposerV1() bool {
-	return r.Kind == FetchDuties && r.Endpoint == dutyset.ProposerEndpoint && (r.IsFallback || r.Epoch <= r.Spec.FuluForkEpoch)
+	isProposerRequest := r.Kind == FetchDuties && r.Endpoint == dutyset.ProposerEndpoint
+	return isProposerRequest && (r.IsFallback || r.Epoch <= r.Spec.FuluForkEpoch)
 }
 
 // Progress holds the completed batches of a failed attempt. It is immutable, so that hedges can share it: the adapter

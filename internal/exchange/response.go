@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// The HTTP statuses that the state machine distinguishes. It does not import net/http.
+// The HTTP statuses that the state machine distinguishes. They are repeated here because it must not import net/http.
 const (
 	// StatusInvalidResponse is the status of a response that was accepted, but whose body was truncated or invalid.
 	StatusInvalidResponse    = 200

@@ -26,5 +26,8 @@ func (n *TopicNegotiation) ObserveEvent(event *Event) {
 // announced. A server can ignore an unknown topic, so the other one is selected, unless this one has delivered a head
 // since the last silence: then the connection has stalled.
 func (n *TopicNegotiation) ObserveSilence() {
-	*n = TopicNegotiation{isFallback: n.isFallback == n.hasDeliveredHead}
+	if !n.hasDeliveredHead {
+		n.isFallback = !n.isFallback
+	}
+	n.hasDeliveredHead = false
 }

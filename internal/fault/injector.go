@@ -20,9 +20,10 @@ type Injector struct {
 // generation is the result of one read of the fault file.
 type generation struct {
 	settings Settings
-	changed  chan struct{}
-	loadedAt time.Time
-	// earlierSlew is what the earlier generations slewed until loadedAt.
+	// superseded is closed when the next generation replaces this one.
+	superseded chan struct{}
+	loadedAt   time.Time
+	// earlierSlew is the total slew of the earlier generations at loadedAt, so that a new rate causes no clock step.
 	earlierSlew time.Duration
 }
 
@@ -57,10 +58,10 @@ func (i *Injector) Reload() error {
 	if err != nil {
 		return fmt.Errorf("fault file %s: %w", i.path, err)
 	}
-	next := &generation{settings: settings, changed: make(chan struct{}), loadedAt: time.Now()}
+	next := &generation{settings: settings, superseded: make(chan struct{}), loadedAt: time.Now()}
 	if previous := i.current.Load(); previous != nil {
 		next.earlierSlew = previous.getSlew(next.loadedAt)
-		defer close(previous.changed)
+		defer close(previous.superseded)
 	}
 	i.current.Store(next)
 	return nil
@@ -88,5 +89,5 @@ func (i *Injector) GetReloadChannel() <-chan struct{} {
 	if i == nil {
 		return nil
 	}
-	return i.current.Load().changed
+	return i.current.Load().superseded
 }

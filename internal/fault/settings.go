@@ -13,7 +13,7 @@ import (
 // maxMilliseconds is 100 years. A sum of two such durations still fits in a time.Duration.
 const maxMilliseconds = 100 * 365 * 24 * 3600 * 1000
 
-// maxRatePPM keeps the wall clock between standing still and running at twice the true rate.
+// maxRatePPM keeps the wall clock at a rate from 0 to twice the true rate.
 const maxRatePPM = 1e6
 
 // Settings holds the values of a fault file. The zero value injects no fault.
@@ -87,7 +87,8 @@ func (s *Settings) setValue(key string, value json.RawMessage) (err error) {
 
 func parseNumber(value json.RawMessage, minimum, maximum float64) (float64, error) {
 	var number *float64
-	if err := json.Unmarshal(value, &number); err != nil || number == nil || *number < minimum || *number > maximum {
+	isNumber := json.Unmarshal(value, &number) == nil && number != nil // JSON null leaves number nil.
+	if !isNumber || *number < minimum || *number > maximum {
 		return 0, fmt.Errorf("value %.40s is not a number from %.0f to %.0f", value, minimum, maximum)
 	}
 	return *number, nil

@@ -37,7 +37,7 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 		"abc!": {State: ClusterQuorumLost, Margin: -2},
 	} {
 		quorum := Quorum{Threshold: 3}
-		quorum.addNodes(newNodes(states, duty.ValidatorActive))
+		quorum.summarizeNodes(newNodes(states, duty.ValidatorActive))
 		if cluster, err := quorum.Clusters[0], quorum.CheckMargins(); cluster.State != expected.State || cluster.Margin != expected.Margin || (err == nil) != (expected.Margin > 0) {
 			t.Errorf("%s: %+v and error %v, expected %s with margin %d", states, cluster, err, expected.State, expected.Margin)
 		}
@@ -47,7 +47,7 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 func TestClusterIsIdleOnlyIfAReadyOperatorSaysSo(t *testing.T) {
 	for states, expected := range map[string]ClusterState{"??--": ClusterIdle, "!!!!": ClusterQuorumLost} {
 		quorum := Quorum{Threshold: 3}
-		if quorum.addNodes(newNodes(states, duty.ValidatorUnknown)); quorum.Clusters[0].State != expected || (quorum.CheckMargins() == nil) != (expected == ClusterIdle) {
+		if quorum.summarizeNodes(newNodes(states, duty.ValidatorUnknown)); quorum.Clusters[0].State != expected || (quorum.CheckMargins() == nil) != (expected == ClusterIdle) {
 			t.Errorf("%s: %+v, expected %s", states, quorum.Clusters[0], expected)
 		}
 	}
@@ -79,7 +79,7 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		for index, events := range test.events {
 			nodes[index].events = events
 		}
-		if quorum.addNodes(nodes); !reflect.DeepEqual(quorum.DutiesWithoutQuorum, test.expected) {
+		if quorum.summarizeNodes(nodes); !reflect.DeepEqual(quorum.DutiesWithoutQuorum, test.expected) {
 			t.Errorf("%s: %+v, expected %+v", name, quorum.DutiesWithoutQuorum, test.expected)
 		}
 	}

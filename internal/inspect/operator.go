@@ -13,8 +13,9 @@ import (
 // Operator describes one node of a quorum report.
 type Operator struct {
 	URL string `json:"url"`
-	// Up is true if the node has sent its status and its validators. Error is why it has not, or why its events are unread.
-	Up              bool     `json:"up"`
+	// Up is true if the node has sent its status and its validators.
+	Up bool `json:"up"`
+	// Error is set if Up is false, or if the node's events could not be read.
 	Error           string   `json:"error,omitempty"`
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
@@ -27,7 +28,7 @@ type Operator struct {
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
 }
 
-// nodeState is what one node has answered.
+// nodeState holds the responses of one node.
 type nodeState struct {
 	Operator
 	client     *client.Client
@@ -52,7 +53,8 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
 		return err
 	}
-	n.status, n.Up, n.Ready, n.NotReadyReasons = status, true, status.Ready, status.NotReadyReasons
+	n.status, n.Up = status, true
+	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
 	return nil
 }
@@ -80,8 +82,8 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 	}
 }
 
-// findRoot returns the root on which the node's attestations of epoch depend, or zero.
-func (n *nodeState) findRoot(epoch duty.Epoch) duty.Root {
+// findAttesterRoot returns the root on which the node's attestations of epoch depend, or zero.
+func (n *nodeState) findAttesterRoot(epoch duty.Epoch) duty.Root {
 	for _, set := range n.status.Epochs {
 		if set.Epoch == epoch && set.Type == duty.Attester {
 			return set.DependentRoot

@@ -76,9 +76,9 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	for index, target := range targets {
 		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client}
 	}
-	readNodes(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
+	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
 	quorum := Quorum{Threshold: options.Threshold}
-	// A node without a clock in use publishes no events, so a subscription would only wait.
+	// A node without a chain or a confirmed clock publishes no events, so its subscription would run into transferTimeout.
 	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.status.Chain == nil || !node.status.Clock.Confirmed })
 	if len(started) > 0 {
 		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
@@ -86,38 +86,40 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
 	if slotCount := min(duty.Slot(options.SlotCount), quorum.Slot); slotCount > 0 {
-		readNodes(ctx, started, func(ctx context.Context, node *nodeState) error {
+		fetchConcurrently(ctx, started, func(ctx context.Context, node *nodeState) error {
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
 			return node.fetchEvents(ctx, options.Cluster, quorum.Slot-slotCount, quorum.Slot-1)
 		})
 	}
-	quorum.addNodes(nodes)
+	quorum.summarizeNodes(nodes)
 	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(started) == len(nodes) {
 		return Quorum{}, NewUnknownClusterError(options.Cluster)
 	}
 	return quorum, nil
 }
 
-func readNodes(ctx context.Context, nodes []*nodeState, read func(context.Context, *nodeState) error) {
+// fetchConcurrently calls fetch for all nodes at once, and stores each error in its node.
+func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(context.Context, *nodeState) error) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	var readers sync.WaitGroup
+	var requests sync.WaitGroup
 	for _, node := range nodes {
-		readers.Go(func() {
-			if err := read(ctx, node); err != nil {
+		requests.Go(func() {
+			if err := fetch(ctx, node); err != nil {
 				node.Error = err.Error()
 			}
 		})
 	}
-	readers.Wait()
+	requests.Wait()
 }
 
-func (q *Quorum) addNodes(nodes []*nodeState) {
+// summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
+func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	members, hasActive := map[string][]*nodeState{}, map[string]bool{}
 	for _, node := range nodes {
-		node.DependentRoot = node.findRoot(q.Epoch)
+		node.DependentRoot = node.findAttesterRoot(q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
 		for _, validator := range node.validators {
 			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
@@ -134,7 +136,7 @@ func (q *Quorum) addNodes(nodes []*nodeState) {
 }
 
 func newCluster(id string, members []*nodeState, hasActiveValidator bool, threshold int) Cluster {
-	cluster, root := Cluster{ID: id, Available: []string{}}, findLeadingRoot(members)
+	cluster, root := Cluster{ID: id, Available: []string{}}, findPluralityRoot(members)
 	for _, node := range members {
 		cluster.Operators = append(cluster.Operators, node.URL)
 		// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
@@ -142,7 +144,8 @@ func newCluster(id string, members []*nodeState, hasActiveValidator bool, thresh
 			cluster.Available = append(cluster.Available, node.URL)
 		}
 	}
-	switch cluster.Margin = len(cluster.Available) - threshold; {
+	cluster.Margin = len(cluster.Available) - threshold
+	switch {
 	case !hasActiveValidator && len(cluster.Available) > 0:
 		cluster.State = ClusterIdle
 	case cluster.Margin > 0:
@@ -155,17 +158,18 @@ func newCluster(id string, members []*nodeState, hasActiveValidator bool, thresh
 	return cluster
 }
 
-// findLeadingRoot returns the root that most ready members hold.
-func findLeadingRoot(members []*nodeState) (leader duty.Root) {
+// findPluralityRoot returns the root that most ready members hold.
+func findPluralityRoot(members []*nodeState) (pluralityRoot duty.Root) {
 	counts := map[duty.Root]int{}
 	for _, node := range members {
 		if root := node.DependentRoot; node.Ready && !root.IsZero() {
-			if counts[root]++; counts[root] > counts[leader] {
-				leader = root
+			counts[root]++
+			if counts[root] > counts[pluralityRoot] {
+				pluralityRoot = root
 			}
 		}
 	}
-	return leader
+	return pluralityRoot
 }
 
 // CheckMargins returns an error if a cluster with duties cannot lose another operator.

@@ -27,7 +27,7 @@ type dutyKey struct {
 	validator duty.ValidatorIndex
 }
 
-// assignment is one version of a duty. Operators form a quorum only on the same one.
+// assignment is a duty with the slot and dependent root of one branch. Only firings of equal assignments form a quorum.
 type assignment struct {
 	dutyKey
 	assignedSlot duty.Slot
@@ -94,12 +94,12 @@ func countFirings(nodes []*nodeState) map[dutyKey]dutyOutcome {
 				if event.Type == duty.Attester || event.Type == duty.Aggregator {
 					key.slot = 0
 				}
-				version := assignment{key, event.Slot, event.DependentRoot}
+				assigned := assignment{key, event.Slot, event.DependentRoot}
 				if event.Status == duty.Fired || event.Status == duty.Expired {
-					firedCounts[version]++
+					firedCounts[assigned]++
 				}
-				if firedCounts[version] >= outcomes[key].firedCount {
-					outcomes[key] = dutyOutcome{event.Slot, firedCounts[version]}
+				if firedCounts[assigned] >= outcomes[key].firedCount {
+					outcomes[key] = dutyOutcome{event.Slot, firedCounts[assigned]}
 				}
 			}
 		}

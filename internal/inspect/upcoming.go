@@ -75,10 +75,7 @@ func FetchUpcoming(ctx context.Context, node *client.Client, cluster string) (Up
 
 // queryDuties fails for a cluster that the node does not list, which would otherwise look like one without proposals.
 func queryDuties(ctx context.Context, node *client.Client, dutyType duty.Type, slot duty.Slot, cluster string) (duty.SetResult, error) {
-	if cluster == "" {
-		return node.QueryDuties(ctx, dutyType, slot)
-	}
-	result, err := node.QueryClusterDuties(ctx, dutyType, slot, cluster)
+	result, err := node.ReadDuties(ctx, dutyType, slot, cluster)
 	if result.Reason == duty.ReasonUnknownValidator {
 		err = NewUnknownClusterError(cluster)
 	}
@@ -95,7 +92,8 @@ func (s *SlotDuties) addResult(dutyType duty.Type, result *duty.SetResult) {
 		s.Unresolved[dutyType] = result.Reason
 		return
 	}
-	if s.Counts[dutyType] = result.Definitions.Len(); dutyType == duty.Proposer {
+	s.Counts[dutyType] = result.Definitions.Len()
+	if dutyType == duty.Proposer {
 		for definition := range result.Definitions.Values() {
 			s.Proposers = append(s.Proposers, definition.ValidatorIndex)
 		}

@@ -53,7 +53,7 @@ func (s *Sources) loadFile(keys map[string]bool, path string) error {
 	}
 	return visitYAMLFile(path, func(key, value *yaml.Node) error {
 		if !keys[key.Value] {
-			return describeUnknownKey(keys, key.Value)
+			return newUnknownKeyError(keys, key.Value)
 		}
 		text, err := flattenValue(value)
 		if err != nil {
@@ -66,7 +66,7 @@ func (s *Sources) loadFile(keys map[string]bool, path string) error {
 	})
 }
 
-func describeUnknownKey(keys map[string]bool, key string) error {
+func newUnknownKeyError(keys map[string]bool, key string) error {
 	if strings.Contains(key, "://") {
 		return errors.New("unknown key: a URL belongs in the value of beacon-nodes")
 	}
@@ -116,4 +116,18 @@ func (v sourcedValue) setFlag(flag *pflag.Flag) error {
 	}
 	flag.Changed = true
 	return flag.Value.Set(v.text)
+}
+
+// CheckFlagValues returns an error for a flag whose value would be the next flag. With an empty shell variable,
+// "--data-dir $DIR --trust-store" would otherwise name the directory "--trust-store".
+func CheckFlagValues(flags *pflag.FlagSet, arguments []string) error {
+	for index := 1; index < len(arguments) && arguments[index-1] != "--"; index++ {
+		name, isFlag := strings.CutPrefix(arguments[index-1], "--")
+		flag := flags.Lookup(name)
+		needsValue := isFlag && flag != nil && flag.NoOptDefVal == ""
+		if needsValue && strings.HasPrefix(arguments[index], "--") {
+			return fmt.Errorf("--%s needs a value, but another flag follows it", name)
+		}
+	}
+	return nil
 }

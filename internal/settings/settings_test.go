@@ -48,7 +48,7 @@ func assertError(t *testing.T, input string, err error, expected string) {
 	}
 }
 
-func TestPrecedence(t *testing.T) {
+func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	config, environment := "data-dir: file\nbeacon-nodes: [f1, f2]\nother-command: x\n", map[string]string{"DUTYD_DATA_DIR": "variable", "DUTYD_BEACON_NODES": "v1, v2"}
 	for _, test := range []struct {
 		config      string
@@ -92,7 +92,7 @@ func TestInvalidSettingIsNamed(t *testing.T) {
 	assertError(t, "environment", err, `DUTYD_MAX_DRIFT (--max-drift): "soon"`)
 }
 
-func TestReadToken(t *testing.T) {
+func TestTokenFileHoldsOneTrimmedToken(t *testing.T) {
 	if token, err := ReadToken(writeFile(t, "\ufeff abc=\r\n")); err != nil || token != "abc=" {
 		t.Errorf("ReadToken = %q, %v; expected abc=", token, err)
 	}
@@ -106,7 +106,7 @@ func listBeaconNodes() []string {
 	return []string{"https://user:secret@a/secret", "http://b:5052/1", "http://b:5052/2/"}
 }
 
-func TestReadHeaders(t *testing.T) {
+func TestHeadersAreKeyedByTheMatchingBeaconNode(t *testing.T) {
 	headers, err := ReadHeaders(writeFile(t, "A:\n  x-key: 012\nhttp://b:5052/2:\n  Authorization: Bearer t\n"), listBeaconNodes())
 	if expected := "map[http://b:5052/2/:map[Authorization:[Bearer t]] https://user:secret@a/secret:map[X-Key:[012]]]"; err != nil || fmt.Sprint(headers) != expected {
 		t.Errorf("ReadHeaders = %v, %v; expected %s", headers, err, expected)

@@ -66,7 +66,8 @@ func NewStringsValue(target *[]string) pflag.Value {
 // NewDurationValue returns a flag value for a positive duration, and sets target to defaultValue.
 func NewDurationValue(target *time.Duration, defaultValue time.Duration) pflag.Value {
 	*target = defaultValue
-	return NewValue(target, strings.Replace(defaultValue.String(), "h0m0s", "h", 1), func(text string) (time.Duration, error) {
+	defaultText := strings.Replace(defaultValue.String(), "h0m0s", "h", 1) // Help shows 168h, not 168h0m0s.
+	return NewValue(target, defaultText, func(text string) (time.Duration, error) {
 		duration, err := time.ParseDuration(text)
 		if err != nil || duration <= 0 {
 			return 0, fmt.Errorf("%.40q is not a positive duration with a unit (ms, s, m or h), such as 500ms or 168h", text)

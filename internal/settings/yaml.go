@@ -25,13 +25,13 @@ func visitYAMLFile(path string, visit func(key, value *yaml.Node) error) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	lines := map[string]int{}
+	linesByKey := map[string]int{}
 	for index := 0; index < len(root.Content); index += 2 {
 		key := root.Content[index]
-		if line, found := lines[key.Value]; found {
+		if line, found := linesByKey[key.Value]; found {
 			return fmt.Errorf("%s:%d: duplicate of the key on line %d", path, key.Line, line)
 		}
-		lines[key.Value] = key.Line
+		linesByKey[key.Value] = key.Line
 		if err := visit(key, resolveAlias(root.Content[index+1])); err != nil {
 			return fmt.Errorf("%s:%d: %w", path, key.Line, err)
 		}
@@ -44,11 +44,13 @@ func decodeMapping(content []byte) (*yaml.Node, error) {
 	root := &yaml.Node{}
 	for decoder := yaml.NewDecoder(bytes.NewReader(content)); ; {
 		var document yaml.Node
-		if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF):
 			return root, nil
-		} else if err != nil && strings.Contains(err.Error(), "anchor") { // The decoder quotes the value, and has no error type.
+		case err != nil && strings.Contains(err.Error(), "anchor"):
+			// The decoder reads "*secret" as an alias and quotes it in the error, which has no type of its own.
 			return nil, errors.New("a value that starts with * needs quotes")
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 		switch node := document.Content[0]; {

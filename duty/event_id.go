@@ -1,0 +1,63 @@
+package duty
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// EventID is a cursor into a node's event log. It stays valid across restarts and a lost disk.
+type EventID struct {
+	Slot Slot
+	// Incarnation identifies the process that created the event. A later process has a higher one.
+	Incarnation uint64
+	// Sequence is 0 for the slot event, and counts that process's duty events of the slot from 1.
+	Sequence uint32
+}
+
+// Compare orders IDs as the event log does.
+func (id EventID) Compare(other EventID) int {
+	return cmp.Or(cmp.Compare(id.Slot, other.Slot), cmp.Compare(id.getSortIncarnation(), other.getSortIncarnation()), cmp.Compare(id.Sequence, other.Sequence))
+}
+
+// getSortIncarnation returns Incarnation, or 0 for a slot event. A process that restarts inside a slot has a higher
+// Incarnation than the duty events of its predecessor, and its slot event must still sort before those.
+func (id EventID) getSortIncarnation() uint64 {
+	if id.Sequence == 0 {
+		return 0
+	}
+	return id.Incarnation
+}
+
+// IsZero reports whether the ID is unset.
+func (id EventID) IsZero() bool { return id == EventID{} }
+
+// AppendText appends the form that the HTTP API uses.
+func (id EventID) AppendText(buffer []byte) ([]byte, error) {
+	buffer = appendDecimal(buffer, "", uint64(id.Slot))
+	buffer = strconv.AppendUint(append(buffer, '-'), id.Incarnation, 16)
+	return appendDecimal(buffer, "-", uint64(id.Sequence)), nil
+}
+
+// MarshalText encodes the form that the HTTP API uses.
+func (id EventID) MarshalText() ([]byte, error) { return id.AppendText(nil) }
+
+func (id EventID) String() string {
+	text, _ := id.AppendText(nil)
+	return string(text)
+}
+
+// UnmarshalText decodes the form that MarshalText encodes.
+func (id *EventID) UnmarshalText(text []byte) error {
+	if parts := strings.SplitN(string(text), "-", 3); len(parts) == 3 {
+		slot, slotErr := strconv.ParseUint(parts[0], 10, 64)
+		incarnation, incarnationErr := strconv.ParseUint(parts[1], 16, 64)
+		sequence, sequenceErr := strconv.ParseUint(parts[2], 10, 32)
+		if cmp.Or(slotErr, incarnationErr, sequenceErr) == nil && incarnation != 0 {
+			*id = EventID{Slot(slot), incarnation, uint32(sequence)}
+			return nil
+		}
+	}
+	return fmt.Errorf("%.80q is not a dutyd event ID", text)
+}
