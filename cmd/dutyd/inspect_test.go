@@ -69,14 +69,30 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	harness.AssertContains(t, observer.runFailingCommand(quorum+" --json"), `"up":false`, "none of the 2 operators")
 }
 
-func TestQuorumDoesNotSendTheConfiguredToken(t *testing.T) {
-	t.Parallel()
-	url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+// serveTokenEcho returns the URL of a server that answers 401 with the request's Authorization header in its message.
+func serveTokenEcho(t *testing.T) string {
+	return harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, `{"message":"received [`+request.Header.Get("Authorization")+`]"}`, http.StatusUnauthorized)
 	}))
+}
+
+func TestQuorumDoesNotSendTheConfiguredToken(t *testing.T) {
+	t.Parallel()
+	url := serveTokenEcho(t)
 	n := newNode(t, url)
 	n.writeFile("token", "abc")
 	n.writeFile("dutyd.yaml", "auth-token-file: token\n")
 	harness.AssertContains(t, n.runFailingCommand("quorum "+url), "received []")
 	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-file token "+url), "received [Bearer abc]")
+}
+
+func TestQuorumExpandsTheHomeDirectoryInTokenPaths(t *testing.T) {
+	t.Parallel()
+	firstURL, secondURL := serveTokenEcho(t), serveTokenEcho(t)
+	n, home := newNode(t, firstURL), t.TempDir()
+	n.environment = append(n.environment, "HOME="+home)
+	harness.WriteFile(t, home, "a", "first")
+	harness.WriteFile(t, home, "b", "second")
+	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-files ~/a,~/b "+firstURL+" "+secondURL), "[Bearer first]", "[Bearer second]")
+	harness.AssertContains(t, n.runFailingCommand("quorum --auth-token-file=~/b "+firstURL), "[Bearer second]")
 }

@@ -16,7 +16,7 @@ func expandPathFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		if valueName, _ := pflag.UnquoteUsage(flag); flag.Changed && slices.Contains([]string{"DIR", "FILE", "PATH"}, valueName) {
-			path, err := expandPath(flag.Value.String())
+			path, err := ExpandPath(flag.Value.String())
 			if err == nil && path != flag.Value.String() {
 				err = flag.Value.Set(path)
 			}
@@ -28,8 +28,8 @@ func expandPathFlags(flags *pflag.FlagSet) error {
 	return errors.Join(errs...)
 }
 
-// expandPath replaces a leading ~, which no shell does in a YAML file, a unit file or --flag=~/path.
-func expandPath(path string) (string, error) {
+// ExpandPath replaces a leading ~, which no shell does in a YAML file, a unit file or --flag=~/path.
+func ExpandPath(path string) (string, error) {
 	first, rest, _ := strings.Cut(path, "/")
 	if !strings.HasPrefix(first, "~") && !strings.HasPrefix(first, "$") {
 		return path, nil

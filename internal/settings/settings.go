@@ -47,7 +47,7 @@ func LoadSources(keys map[string]bool, configPath string, getenv func(string) st
 }
 
 func (s *Sources) loadFile(keys map[string]bool, path string) error {
-	path, err := expandPath(path)
+	path, err := ExpandPath(path)
 	if err != nil {
 		return fmt.Errorf("--config: %w", err)
 	}
