@@ -92,6 +92,16 @@ func TestEventJSONOmitsUnsetFields(t *testing.T) {
 	}
 }
 
+func TestValidatorJSONWithoutAnIndexOrAKeyIsRefused(t *testing.T) {
+	zeroKey := `{"pubkey":"` + duty.PublicKey{}.String() + `"}`
+	for _, element := range []string{`{}`, `null`, `{"cluster":"a"}`, `{"public_key":"0x01"}`, `{"pubkey":null}`, zeroKey} {
+		var validators []duty.Validator
+		if err := json.Unmarshal([]byte(`[{"index":"7"},`+element+`]`), &validators); err == nil {
+			t.Errorf("element %s decodes to validators %v, expected an error", element, validators)
+		}
+	}
+}
+
 func TestResultJSONRoundTrips(t *testing.T) {
 	expectRoundTrip(t, duty.Result{Status: duty.Assigned, DependentRoot: duty.Root{1}, Definition: newAttesterDefinition()})
 	expectRoundTrip(t, duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator})

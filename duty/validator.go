@@ -2,7 +2,8 @@ package duty
 
 import "strconv"
 
-// Validator names one managed validator: by PublicKey if that is set, otherwise by Index.
+// Validator names one managed validator: by PublicKey if that is set, otherwise by Index. The zero value
+// therefore names validator 0.
 type Validator struct {
 	Index     ValidatorIndex
 	PublicKey PublicKey

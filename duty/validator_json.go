@@ -1,13 +1,15 @@
 package duty
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 )
 
 // validatorJSON has either an index or a public key.
 type validatorJSON struct {
 	Index     *ValidatorIndex `json:"index,omitempty"`
-	PublicKey *PublicKey      `json:"pubkey,omitempty"`
+	PublicKey PublicKey       `json:"pubkey,omitzero"`
 	Cluster   string          `json:"cluster,omitempty"`
 }
 
@@ -16,15 +18,21 @@ func (v Validator) MarshalJSON() ([]byte, error) {
 	if v.PublicKey.IsZero() {
 		return json.Marshal(validatorJSON{Index: &v.Index, Cluster: v.Cluster})
 	}
-	return json.Marshal(validatorJSON{PublicKey: &v.PublicKey, Cluster: v.Cluster})
+	return json.Marshal(validatorJSON{PublicKey: v.PublicKey, Cluster: v.Cluster})
 }
 
-// UnmarshalJSON decodes what MarshalJSON encodes.
+// UnmarshalJSON decodes what MarshalJSON encodes. It refuses null, and an object with neither an index nor a non-zero
+// public key, such as one with a misspelled key: the result would name validator 0.
 func (v *Validator) UnmarshalJSON(data []byte) error {
-	fields := validatorJSON{Index: &v.Index, PublicKey: &v.PublicKey}
-	err := json.Unmarshal(data, &fields)
-	v.Cluster = fields.Cluster
-	return err
+	var fields validatorJSON
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return err
+	}
+	if fields.Index == nil && fields.PublicKey.IsZero() {
+		return errors.New(`validator has neither "index" nor a non-zero "pubkey"`)
+	}
+	*v = Validator{Index: *cmp.Or(fields.Index, new(ValidatorIndex)), PublicKey: fields.PublicKey, Cluster: fields.Cluster}
+	return nil
 }
 
 // MarshalJSON encodes the HTTP API's response, in which an empty list is [] and not null.

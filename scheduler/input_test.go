@@ -31,6 +31,23 @@ func TestUnsetKeyInAListOfKeysIsRefused(t *testing.T) {
 	})
 }
 
+func TestValidatorZeroIsAcceptedOnlyAloneOrBesideOtherIndices(t *testing.T) {
+	for _, test := range []struct {
+		validators []duty.Validator
+		isAccepted bool
+	}{
+		{[]duty.Validator{{Index: 0, Cluster: "a"}}, true},
+		{[]duty.Validator{{Index: 0}, {Index: 1}}, true},
+		{[]duty.Validator{{Index: 0}, {Index: 1}, {PublicKey: duty.PublicKey{1}}}, true},
+		{[]duty.Validator{{Cluster: "a"}, {Cluster: "a"}}, false},
+	} {
+		_, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://127.0.0.1:1"}, Validators: test.validators})
+		if (err == nil) != test.isAccepted {
+			t.Errorf("validators %v: error %v, expected accepted = %t", test.validators, err, test.isAccepted)
+		}
+	}
+}
+
 func TestQueryOfAnInvalidTypeIsNotAnswered(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()

@@ -11,7 +11,8 @@ import (
 
 // ValidatorLoader returns the validator list and a digest that identifies its source, such as a file's SHA-256. The
 // store keeps the list with that digest. If the digest equals storedDigest and is not zero, the stored list is used,
-// so the loader need not parse the source and can return no validators.
+// so the loader need not parse the source and can return no validators. An element with neither field set names
+// validator 0 in any list that a loader returns.
 type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
 
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
@@ -66,14 +67,14 @@ func (s *Scheduler) replaceValidators(validators []duty.Validator, digest [32]by
 	}
 }
 
-// checkUnsetKeys refuses a Validator with neither field set in a list that otherwise has only public keys. It names
-// index 0, which in such a list is far more likely a key that failed to load.
+// checkUnsetKeys refuses a Validator with neither field set, which names index 0, where a public key that failed to load
+// is the likelier cause: in a list that has other elements, none of them named by an index. In {Index: 0}, {Index: 1}
+// the first element is the same value, and is accepted.
 func checkUnsetKeys(validators []duty.Validator) error {
-	hasKey := func(validator duty.Validator) bool { return !validator.PublicKey.IsZero() }
-	hasIndex := func(validator duty.Validator) bool { return !hasKey(validator) && validator.Index != 0 }
-	position := slices.IndexFunc(validators, func(validator duty.Validator) bool { return !hasKey(validator) })
-	if position >= 0 && !slices.ContainsFunc(validators, hasIndex) && slices.ContainsFunc(validators, hasKey) {
-		return fmt.Errorf("validators: element %d has no PublicKey, but the others do; in such a list, name validator 0 by its key too", position)
+	isNamedByIndex := func(validator duty.Validator) bool { return validator.PublicKey.IsZero() && validator.Index != 0 }
+	unsetIndex := slices.IndexFunc(validators, func(validator duty.Validator) bool { return validator.PublicKey.IsZero() })
+	if unsetIndex >= 0 && len(validators) > 1 && !slices.ContainsFunc(validators, isNamedByIndex) {
+		return fmt.Errorf("validators: element %d has no PublicKey, and no other element has an Index; in such a list, name validator 0 by its key", unsetIndex)
 	}
 	return nil
 }
