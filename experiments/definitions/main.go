@@ -23,6 +23,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/frame"
@@ -40,13 +41,6 @@ type candidate struct {
 	latencies                   []time.Duration
 }
 
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		log.Fatal(err)
-	}
-	return value
-}
-
 func main() {
 	validatorCount := flag.Int("validators", 40000, "validators, spread over 2,000,000 indices")
 	flag.Parse()
@@ -54,7 +48,7 @@ func main() {
 	rows := set.GetView(registry, 0).BuildRows(registry)
 	var names keytable.Names
 	names.Indices, names.Clusters, names.PublicKeys = registry.GetColumns()
-	table := requireValue(keytable.Write(io.Discard, 1, names))
+	table := fatal.RequireValue(keytable.Write(io.Discard, 1, names))
 	tableSize, storedSet := int(table.GetKeyOffset(*validatorCount)), set.Encode()
 	validatorBlock, _ := frame.EncodeRows(rows, nil).GetBlocks()
 	digest := sha256.Sum256(storedSet)
@@ -83,13 +77,13 @@ func drawSet(validatorCount int) (*dutyset.Registry, *dutyset.Set) {
 		validators = append(validators, duty.Validator{PublicKey: publicKey, Cluster: fmt.Sprint(position / 4)})
 		lookups = append(lookups, dutyset.LookupRow{Index: duty.ValidatorIndex(index), PublicKey: publicKey, ExitEpoch: duty.FarFutureEpoch})
 	}
-	registry := dutysettest.ApplyLookup(requireValue(dutyset.NewRegistry(validators)), lookups)
+	registry := dutysettest.ApplyLookup(fatal.RequireValue(dutyset.NewRegistry(validators)), lookups)
 	builder := dutyset.NewBuilder(&duty.ChainSpec{SlotsPerEpoch: slotsPerEpoch}, registry, dutyset.AttesterEndpoint, 0)
 	for position, row := range lookups {
-		requireValue(0, builder.AddDuty(&duty.Definition{ValidatorIndex: row.Index, PublicKey: row.PublicKey, Slot: duty.Slot(position % slotsPerEpoch),
+		fatal.RequireValue(0, builder.AddDuty(&duty.Definition{ValidatorIndex: row.Index, PublicKey: row.PublicKey, Slot: duty.Slot(position % slotsPerEpoch),
 			CommitteeIndex: rand.Uint64N(64), CommitteesAtSlot: 64, CommitteeLength: 488 + rand.Uint64N(2), ValidatorCommitteeIndex: rand.Uint64N(488)}))
 	}
-	return registry, requireValue(builder.BuildSet(duty.Root{1}))
+	return registry, fatal.RequireValue(builder.BuildSet(duty.Root{1}))
 }
 
 // resolveReference is the read path of a set reference, given the names in memory.
@@ -99,9 +93,9 @@ func resolveReference(validatorBlock, storedSet []byte, digest record.SetDigest,
 	}
 	set, _, setErr := dutyset.DecodeSet(storedSet, registry)
 	column, rowCount, err := frame.DecodeValidators(validatorBlock)
-	validators := make([]duty.ValidatorIndex, requireValue(rowCount, err))
+	validators := make([]duty.ValidatorIndex, fatal.RequireValue(rowCount, err))
 	codec.UnpackColumn(&column, 0, validators)
-	for _, validator := range requireValue(validators, setErr) {
+	for _, validator := range fatal.RequireValue(validators, setErr) {
 		definition, _ := set.FindDuty(0, validator)
 		definitions = append(definitions, definition)
 	}
@@ -110,19 +104,19 @@ func resolveReference(validatorBlock, storedSet []byte, digest record.SetDigest,
 
 // measureCommits writes and syncs each candidate's frame into zero-filled space, in a new order each round.
 func measureCommits(candidates []*candidate) {
-	file := requireValue(os.CreateTemp("", "definitions-"))
+	file := fatal.RequireValue(os.CreateTemp("", "definitions-"))
 	defer os.Remove(file.Name())
 	defer file.Close()
-	requireValue(file.Write(make([]byte, 16<<20)))
-	requireValue(0, file.Sync())
+	fatal.RequireValue(file.Write(make([]byte, 16<<20)))
+	fatal.RequireValue(0, file.Sync())
 	for round := range commitCount {
 		for _, index := range rand.Perm(len(candidates)) {
 			c := candidates[index]
 			content := append(bytes.Repeat([]byte{byte(round)}, metadataSize), c.rows...)
 			time.Sleep(5 * time.Millisecond)
 			start := time.Now()
-			requireValue(file.WriteAt(content, int64(index)<<22))
-			requireValue(0, syscall.Fdatasync(int(file.Fd())))
+			fatal.RequireValue(file.WriteAt(content, int64(index)<<22))
+			fatal.RequireValue(0, syscall.Fdatasync(int(file.Fd())))
 			c.latencies = append(c.latencies, time.Since(start))
 		}
 	}

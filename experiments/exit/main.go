@@ -9,7 +9,6 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"os"
 	"os/exec"
@@ -20,6 +19,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 var (
@@ -42,12 +43,12 @@ func main() {
 func measureExit(design string) time.Duration {
 	server := exec.Command(os.Args[0], "-server", design, "-connections", fmt.Sprint(*connectionCount))
 	server.Env = append(os.Environ(), "GOMAXPROCS=2")
-	output := bufio.NewScanner(requireValue(server.StdoutPipe()))
-	exitOnError(server.Start())
+	output := bufio.NewScanner(fatal.RequireValue(server.StdoutPipe()))
+	fatal.ExitOnError(server.Start())
 	output.Scan()
 	var readers sync.WaitGroup
 	for range *connectionCount {
-		connection := requireValue(net.Dial("tcp", output.Text()))
+		connection := fatal.RequireValue(net.Dial("tcp", output.Text()))
 		readers.Go(func() {
 			defer connection.Close()
 			_, _ = io.ReadFull(connection, make([]byte, 1))
@@ -56,8 +57,8 @@ func measureExit(design string) time.Duration {
 	output.Scan()
 	time.Sleep(200 * time.Millisecond)
 	start := time.Now()
-	exitOnError(server.Process.Signal(syscall.SIGTERM))
-	exitOnError(server.Wait())
+	fatal.ExitOnError(server.Process.Signal(syscall.SIGTERM))
+	fatal.ExitOnError(server.Wait())
 	defer readers.Wait()
 	return time.Since(start)
 }
@@ -65,13 +66,13 @@ func measureExit(design string) time.Duration {
 func runServer(design string) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGTERM)
-	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	listener := fatal.RequireValue(net.Listen("tcp", "127.0.0.1:0"))
 	fmt.Println(listener.Addr())
 	connections := make([]*net.TCPConn, *connectionCount)
 	for index := range connections {
-		connections[index] = requireValue(listener.Accept()).(*net.TCPConn)
+		connections[index] = fatal.RequireValue(listener.Accept()).(*net.TCPConn)
 		if strings.HasPrefix(design, "reset") {
-			exitOnError(connections[index].SetLinger(0))
+			fatal.ExitOnError(connections[index].SetLinger(0))
 		}
 	}
 	fmt.Println("accepted")
@@ -88,15 +89,4 @@ func runServer(design string) {
 		closers.Wait()
 	}
 	runtime.KeepAlive(connections)
-}
-
-func exitOnError(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func requireValue[T any](value T, err error) T {
-	exitOnError(err)
-	return value
 }

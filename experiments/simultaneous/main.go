@@ -7,13 +7,14 @@ package main
 import (
 	"flag"
 	"fmt"
-	"log"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 type options struct {
@@ -47,7 +48,7 @@ func main() {
 	flag.Parse()
 	var err error
 	o.directory, err = os.MkdirTemp("", "simultaneous-")
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	defer os.RemoveAll(o.directory)
 	printLags(measureLags(&o))
 }
@@ -89,10 +90,4 @@ func printLags(lags *lagTable) {
 func printPercentiles(name string, samples []time.Duration) {
 	slices.Sort(samples)
 	fmt.Printf("%s %.2f/%.2f ", name, samples[len(samples)/2].Seconds()*1e3, samples[(len(samples)-1)*99/100].Seconds()*1e3)
-}
-
-func exitOnError(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
 }

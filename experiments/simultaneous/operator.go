@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -36,7 +38,7 @@ func newOperator(o *options, index int, startTime time.Time, lags *lagTable) *op
 	result := &operator{options: o, index: index, startTime: startTime, lags: lags, event: make([]byte, 500+rowCount*jsonRowSize)}
 	var err error
 	result.record, err = unix.Mmap(-1, 0, (rowCount*storedRowSize/pageSize+1)*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	result.createFile()
 	result.connectSockets()
 	return result
@@ -44,16 +46,16 @@ func newOperator(o *options, index int, startTime time.Time, lags *lagTable) *op
 
 func (o *operator) createFile() {
 	path := filepath.Join(o.directory, strconv.Itoa(o.index), "log")
-	exitOnError(os.Mkdir(filepath.Dir(path), 0o700))
-	exitOnError(os.WriteFile(path, make([]byte, len(o.record)*o.firingCount), 0o600))
+	fatal.ExitOnError(os.Mkdir(filepath.Dir(path), 0o700))
+	fatal.ExitOnError(os.WriteFile(path, make([]byte, len(o.record)*o.firingCount), 0o600))
 	flags := os.O_WRONLY
 	if o.isDirect {
 		flags |= unix.O_DIRECT
 	}
 	var err error
 	o.file, err = os.OpenFile(path, flags, 0)
-	exitOnError(err)
-	exitOnError(o.file.Sync())
+	fatal.ExitOnError(err)
+	fatal.ExitOnError(o.file.Sync())
 	for index := range o.record {
 		o.record[index] = byte(index)
 	}
@@ -62,24 +64,24 @@ func (o *operator) createFile() {
 // connectSockets opens a loopback connection whose ends block in the kernel.
 func (o *operator) connectSockets() {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	defer listener.Close()
 	o.receiver = convertToBlockingFile(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr)))
 	o.sender = convertToBlockingFile(listener.AcceptTCP())
 	if o.congestionControl != "" {
-		exitOnError(unix.SetsockoptString(int(o.sender.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION, o.congestionControl))
+		fatal.ExitOnError(unix.SetsockoptString(int(o.sender.Fd()), unix.IPPROTO_TCP, unix.TCP_CONGESTION, o.congestionControl))
 	}
 }
 
 func convertToBlockingFile(connection *net.TCPConn, err error) *os.File {
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	defer connection.Close()
 	polled, err := connection.File()
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	defer polled.Close()
 	descriptor, err := unix.Dup(int(polled.Fd()))
-	exitOnError(err)
-	exitOnError(unix.SetNonblock(descriptor, false))
+	fatal.ExitOnError(err)
+	fatal.ExitOnError(unix.SetNonblock(descriptor, false))
 	return os.NewFile(uintptr(descriptor), "socket")
 }
 
@@ -93,11 +95,11 @@ func (o *operator) recordLag(stage, firing int) {
 
 func (o *operator) lockThread() {
 	runtime.LockOSThread()
-	exitOnError(unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0))
+	fatal.ExitOnError(unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0))
 	if o.isPinned {
 		var set unix.CPUSet
 		set.Set(o.index % runtime.NumCPU())
-		exitOnError(unix.SchedSetaffinity(0, &set))
+		fatal.ExitOnError(unix.SchedSetaffinity(0, &set))
 	}
 }
 
@@ -107,11 +109,11 @@ func (o *operator) sendEvents() {
 		o.waitUntil(o.getDueTime(firing))
 		o.recordLag(stageWoken, firing)
 		_, err := o.file.WriteAt(o.record, int64(firing*len(o.record)))
-		exitOnError(err)
-		exitOnError(unix.Fdatasync(int(o.file.Fd())))
+		fatal.ExitOnError(err)
+		fatal.ExitOnError(unix.Fdatasync(int(o.file.Fd())))
 		o.recordLag(stageSynced, firing)
 		_, err = o.sender.Write(o.event)
-		exitOnError(err)
+		fatal.ExitOnError(err)
 	}
 }
 
@@ -127,7 +129,7 @@ func (o *operator) receiveEvents() {
 	buffer := make([]byte, len(o.event))
 	for firing := range o.firingCount {
 		_, err := io.ReadFull(o.receiver, buffer)
-		exitOnError(err)
+		fatal.ExitOnError(err)
 		o.recordLag(stageReceived, firing)
 	}
 }

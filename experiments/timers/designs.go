@@ -3,11 +3,12 @@
 package main
 
 import (
-	"log"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // waitFunc blocks until deadline. Each design delivers its wake-up through a channel, as the scheduler needs.
@@ -39,19 +40,19 @@ func newRuntimeWait() waitFunc {
 // newTimerfdWait reads a timerfd in a goroutine that is parked in the runtime's network poller.
 func newTimerfdWait() waitFunc {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	file, wakeups := os.NewFile(uintptr(descriptor), "timerfd"), make(chan struct{}, 1)
 	go func() {
 		var buffer [8]byte
 		for {
 			_, err := file.Read(buffer[:])
-			exitOnError(err)
+			fatal.ExitOnError(err)
 			wakeups <- struct{}{}
 		}
 	}()
 	return func(deadline time.Time) {
 		value := unix.NsecToTimespec(max(1, time.Until(deadline).Nanoseconds()))
-		exitOnError(unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Value: value}, nil))
+		fatal.ExitOnError(unix.TimerfdSettime(descriptor, 0, &unix.ItimerSpec{Value: value}, nil))
 		<-wakeups
 	}
 }
@@ -63,11 +64,5 @@ func addSpin(wait waitFunc, spinDuration time.Duration) waitFunc {
 		for time.Until(deadline) > 0 {
 			continue
 		}
-	}
-}
-
-func exitOnError(err error) {
-	if err != nil {
-		log.Fatal(err)
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 type options struct {
@@ -49,7 +51,7 @@ func main() {
 
 func measureDesign(designIndex int, options options) []result {
 	executable, err := os.Executable()
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	start := time.Now().Add(200*time.Millisecond + time.Duration(options.processCount)*2*time.Millisecond)
 	results := make([]result, options.processCount)
 	var workers sync.WaitGroup
@@ -61,8 +63,8 @@ func measureDesign(designIndex int, options options) []result {
 		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=2"), os.Stderr
 		workers.Go(func() {
 			output, err := command.Output()
-			exitOnError(err)
-			exitOnError(json.Unmarshal(output, &results[index]))
+			fatal.ExitOnError(err)
+			fatal.ExitOnError(json.Unmarshal(output, &results[index]))
 		})
 	}
 	workers.Wait()

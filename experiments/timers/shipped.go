@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock/host"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // newShippedWait uses the production timer.
 func newShippedWait() waitFunc {
 	timer, err := host.New(nil).NewTimer()
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	return func(deadline time.Time) {
 		timer.Reset(time.Until(deadline))
 		<-timer.GetWakeupChannel()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // result is what one worker process measured.
@@ -32,7 +34,7 @@ func runWorker(wait waitFunc, start time.Time, options options) {
 	}
 	measured.CPUTime = getCPUTime() - initialCPUTime
 	time.Sleep(options.spread + 100*time.Millisecond) // Exiting now would delay the other workers' last wake-up.
-	exitOnError(json.NewEncoder(os.Stdout).Encode(measured))
+	fatal.ExitOnError(json.NewEncoder(os.Stdout).Encode(measured))
 }
 
 // runShortTasks keeps one processor busy with 50 µs tasks, like a saturated HTTP server.
@@ -47,6 +49,6 @@ func runShortTasks() {
 
 func getCPUTime() time.Duration {
 	var value unix.Timespec
-	exitOnError(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value))
+	fatal.ExitOnError(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value))
 	return time.Duration(value.Nano())
 }
