@@ -28,7 +28,8 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	if isLate {
 		lead = 0
 	}
-	probe := Probe{IsNeeded: v.headDatedAt == 0, Since: v.invalidatedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
+	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
+	probe := Probe{IsNeeded: v.headDatedAt == 0 || len(v.evidence) == 0, Since: v.invalidatedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if probe.DueAt = min(probe.DueAt, e.leaseEnd); s.needsRenewal(v, e, lead) {
