@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
@@ -19,7 +20,8 @@ type heldInput struct {
 	receivedAt clock.Instant
 	// attempt is the request that the input answers, or nil.
 	attempt *dispatch.Attempt
-	// isReady is set for data that names no root, and that no vote can therefore correct. It adds a condition.
+	// isReady, unless nil, must also hold before apply. Lookups and sync committees set it: they name no root, so no
+	// later vote can correct them.
 	isReady func() bool
 	apply   func()
 }
@@ -27,33 +29,34 @@ type heldInput struct {
 // admitInput applies input now if it can, and otherwise holds it. It returns false if the input is still held.
 func (m *Machine) admitInput(input heldInput) bool {
 	input.receivedAt = m.now.Elapsed
-	m.held = append(m.held, input)
+	m.heldInputs = append(m.heldInputs, input)
 	m.releaseHeldInputs()
-	return !slices.ContainsFunc(m.held, func(h heldInput) bool { return h.receivedAt == m.now.Elapsed })
+	return !slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.receivedAt == m.now.Elapsed })
 }
 
 // releaseHeldInputs applies, in order, the held inputs that are ready, and drops those of another chain or that have
 // timed out. It reports whether it has applied any.
 func (m *Machine) releaseHeldInputs() (hasApplied bool) {
-	m.held = slices.DeleteFunc(m.held, func(h heldInput) bool {
-		if h.isReady != nil && h.attempt.SentAt < m.upstreams[h.upstream].unobservedUntil {
-			return true
-		}
-		if m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()) {
+	var remaining []heldInput
+	for _, h := range m.heldInputs {
+		switch {
+		case h.isReady != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
+		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true
-			return true
+		case m.identity.GetState(h.upstream) != identity.Foreign && m.now.Elapsed < h.receivedAt.Add(exchange.RequestTimeout):
+			remaining = append(remaining, h)
 		}
-		return m.identity.GetState(h.upstream) == identity.Foreign || m.now.Elapsed >= h.receivedAt.Add(exchange.RequestTimeout)
-	})
+	}
+	m.heldInputs = remaining
 	return hasApplied
 }
 
-// admitEvent admits an event of the connection that opened at openedAt. One connection leads to one node, so a known
-// block in any of its events proves the chain of all.
+// admitEvent admits an event of the connection that opened at openedAt. All events of a connection come from one node,
+// so one that names a known block shows that the upstream has served this chain from openedAt on.
 func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 	upstream, receivedAt := event.Upstream, m.now.Elapsed
-	if !m.identity.HasShownChain(upstream, openedAt) && (m.isRootKnown(event.PreviousRoot) || m.isRootKnown(event.CurrentRoot) || m.isRootKnown(event.OldHead)) {
+	if slices.ContainsFunc([]duty.Root{event.PreviousRoot, event.CurrentRoot, event.OldHead}, m.isRootKnown) {
 		m.identity.MarkShown(upstream, openedAt)
 	}
 	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
@@ -61,10 +64,10 @@ func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 	}
 }
 
-// findProofNeed returns the time from which a genesis request would release the upstream's oldest held input, or zero.
-func (m *Machine) findProofNeed(upstream int) clock.Instant {
-	for index := range m.held {
-		if h := &m.held[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
+// getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input, or zero.
+func (m *Machine) getGenesisRecheckTime(upstream int) clock.Instant {
+	for index := range m.heldInputs {
+		if h := &m.heldInputs[index]; h.upstream == upstream && h.since > m.identity.GetShownTime(upstream) {
 			return h.since
 		}
 	}
@@ -75,9 +78,9 @@ func (m *Machine) findProofNeed(upstream int) clock.Instant {
 // changes without an input.
 func (m *Machine) excludeHeldSources(need *dispatch.Need) clock.Instant {
 	next := clock.Never
-	for index := range m.held {
-		h := &m.held[index]
-		if a := h.attempt; a != nil && a.Kind == need.Request.Kind && a.Endpoint == need.Request.Endpoint && a.Epoch == need.Request.Epoch && a.Scope == need.Scope {
+	for index := range m.heldInputs {
+		h := &m.heldInputs[index]
+		if h.attempt != nil && h.attempt.Satisfies(need) {
 			exclusiveUntil := h.receivedAt.Add(chainview.AnswerTimeout)
 			need.Sources = slices.DeleteFunc(need.Sources, func(upstream int) bool { return upstream == h.upstream || m.now.Elapsed < exclusiveUntil })
 			next = next.GetNext(m.now.Elapsed, exclusiveUntil)

@@ -17,12 +17,12 @@ import (
 // startIdentity starts from the saved spec. Without one, the store's chain binds the upstreams like a named network.
 func (m *Machine) startIdentity() {
 	required, bound := m.config.Network, m.config.Start.Chain
-	if m.saved.Spec == nil && bound != (record.ChainID{}) {
+	if m.savedState.Spec == nil && bound != (record.ChainID{}) {
 		required.GenesisValidatorsRoot, required.GenesisUnixSeconds = bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds
 	}
 	m.identity = identity.New(identity.Config{
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
-		Required: required, StoredSpec: m.saved.Spec, IsStoredSpecConfirmed: m.saved.IsSpecConfirmed,
+		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
 	}, m.now.Elapsed)
 }
 
@@ -36,7 +36,7 @@ func (m *Machine) updateChain() {
 	}
 	if spec := m.identity.GetSpec(); spec != m.spec {
 		m.spec = spec
-		m.clock.SetChain(spec, m.saved.HeadSlot, m.config.Start.LastEarliest)
+		m.clock.SetChain(spec, m.savedState.HeadSlot, m.config.Start.LastEarliest)
 		m.rereadClock()
 	}
 	if m.spec == nil {
@@ -53,11 +53,11 @@ func (m *Machine) updateChain() {
 
 // replaceChain starts again on the chain of a majority, as after a lost disk.
 func (m *Machine) replaceChain(spec *duty.ChainSpec) {
-	m.saved, m.config.Start.LastEarliest = stored.State{Spec: spec}, time.Time{}
-	m.effects.State = new(m.saved)
+	m.savedState, m.config.Start.LastEarliest = stored.State{Spec: spec}, time.Time{}
+	m.effects.State = new(m.savedState)
 	m.startIdentity()
-	m.schedule = schedule.New(chainState{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
-	m.views, m.votes, m.held, m.justification = nil, nil, nil, justification{}
+	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
+	m.views, m.votes, m.heldInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {
 		m.closeStream(index)
 	}
@@ -79,10 +79,11 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 	if slot, ok := m.firer.GetSlot(); ok {
 		firstEpoch = min(firstEpoch, m.spec.EpochOf(slot))
 	}
-	if m.schedule.SetEpoch(m.spec, m.getEpoch(), firstEpoch); !isFirstCall {
+	m.schedule.SetEpoch(m.spec, m.getEpoch(), firstEpoch)
+	if !isFirstCall {
 		return
 	}
-	for _, set := range m.saved.Sets {
+	for _, set := range m.savedState.Sets {
 		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
 		dependency := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch)
 		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !dependency.IsRootless {
@@ -101,11 +102,11 @@ func (m *Machine) saveState() {
 	}
 	var buffer [16]stored.Set
 	sets := m.schedule.AppendStoredSets(buffer[:0])
-	next := stored.State{HeadSlot: max(m.saved.HeadSlot, chainState{m}.GetHeadSlot())}
+	next := stored.State{HeadSlot: max(m.savedState.HeadSlot, scheduleChain{m}.GetHeadSlot())}
 	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
-	if next.Spec != m.saved.Spec || next.IsSpecConfirmed != m.saved.IsSpecConfirmed || next.HeadSlot != m.saved.HeadSlot || !slices.Equal(sets, m.saved.Sets) {
+	if next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed || next.HeadSlot != m.savedState.HeadSlot || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets = append([]stored.Set(nil), sets...)
-		m.saved, m.effects.State = next, new(next)
+		m.savedState, m.effects.State = next, new(next)
 	}
 }
 

@@ -24,7 +24,7 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	endpoint := dutytable.GetEndpoint(dutyType)
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 	return firing.Duties{
-		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.isComplete(entry.Set), IsVerified: entry.Reason == "",
+		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set), IsVerified: entry.Reason == "",
 		IsDisputed: entry.Choice != nil && entry.Choice.State == quorum.Disputed,
 	}
 }
@@ -57,8 +57,8 @@ func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root du
 	}
 }
 
-// isComplete reports whether set, which can be nil, determines the duties of every managed validator.
-func (m *Machine) isComplete(set *dutyset.Set) bool {
+// coversAllValidators reports whether set, which can be nil, determines the duties of every managed validator.
+func (m *Machine) coversAllValidators(set *dutyset.Set) bool {
 	registry := m.schedule.GetRegistry()
 	return m.schedule.IsLookupCurrent() && (len(registry.GetIndices()) == 0 || (set != nil && set.CoversRegistry(registry)))
 }

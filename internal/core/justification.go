@@ -31,7 +31,7 @@ func (m *Machine) updateJustification() {
 // canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has just
 // left a fork or caught up still has a lease on its old root, but answers for its new head.
 func (m *Machine) canShowJustification(upstream int) bool {
-	report := m.getAttesterReport(upstream)
+	report := m.getAttesterRoot(upstream)
 	return report.IsOfHead && report.Root == m.justification.root && report.HeadSlot >= m.spec.FirstSlot(m.justification.epoch)
 }
 

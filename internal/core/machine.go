@@ -77,24 +77,24 @@ type Machine struct {
 	votes []rootVote
 
 	upstreams     []upstreamState
-	held          []heldInput
+	heldInputs    []heldInput
 	needs         needList
 	justification justification
-	// saved is the last State effect, or else what the store held at the start.
-	saved     stored.State
-	snapshot  *Snapshot
-	isStopped bool
+	// savedState is the last State effect, or else what the store held at the start.
+	savedState stored.State
+	snapshot   *Snapshot
+	isStopped  bool
 }
 
 // New returns a machine whose first step starts its requests.
 func New(config Config) *Machine {
 	m := &Machine{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), snapshot: NewSnapshot(config.Registry)}
 	// The machine must not keep the first registry and the stored sets alive.
-	m.saved, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
-	m.saved.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, LastEarliest: config.Start.LastEarliest}
+	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
+	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, LastEarliest: config.Start.LastEarliest}
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
-	m.schedule = schedule.New(chainState{m}, config.Registry, m.random.Float64())
+	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
 	m.clock = clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), Record: config.ClockRecord})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
@@ -103,7 +103,8 @@ func New(config Config) *Machine {
 
 // Step applies input at the time of sample and does whatever is due. The effects are valid until the next step.
 func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
-	if m.effects = (Effects{WakeAfter: time.Second}); m.isStopped {
+	m.effects = Effects{WakeAfter: time.Second}
+	if m.isStopped {
 		return &m.effects
 	}
 	m.readClock(sample, m.now.Elapsed+1)
@@ -111,10 +112,11 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	if m.identity == nil {
 		m.startIdentity()
 	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold) {
-		m.notePause()
+		m.handlePause()
 	}
 	m.updateChain()
-	if m.applyInput(input); !m.isStopped {
+	m.applyInput(input)
+	if !m.isStopped {
 		m.reconcileState()
 	}
 	m.updateSnapshot()
@@ -135,12 +137,13 @@ func (m *Machine) rereadClock() {
 	m.firer.SetReading(m.now)
 }
 
-func (m *Machine) notePause() {
+func (m *Machine) handlePause() {
 	m.resumeAt = m.now.Elapsed.Add(chainview.BurstDuration)
 	for index := range m.upstreams {
-		m.upstreams[index].unobservedUntil = m.now.Elapsed
+		m.upstreams[index].chainUnverifiedUntil = m.now.Elapsed
 	}
-	if m.firer.NotePause(); m.views != nil {
+	m.firer.NotePause()
+	if m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())
 		m.views.NotePause()
 	}
@@ -186,7 +189,7 @@ func (m *Machine) reconcileState() {
 		m.updateChain()
 		m.tallyVotes()
 	}
-	m.schedule.Update(m.now.Elapsed)
+	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
 	m.firer.Advance()
 	m.maintainStreams()

@@ -57,7 +57,7 @@ func (m *Machine) addIdentityNeeds(upstream int) {
 	needsGenesis, needsSpec := m.identity.GetNeeds(upstream)
 	if needsGenesis {
 		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true))
-	} else if since := m.findProofNeed(upstream); since != 0 {
+	} else if since := m.getGenesisRecheckTime(upstream); since != 0 {
 		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, since, 0, true))
 	}
 	if needsSpec {
@@ -68,8 +68,8 @@ func (m *Machine) addIdentityNeeds(upstream int) {
 func (m *Machine) addProbeNeeds(upstream int) {
 	probe, isPolled := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
 	if m.views != nil {
-		isRedundant := m.isRedundant(upstream)
-		probe, isPolled = m.views.GetProbe(upstream, isRedundant), m.needsFlagProbe(upstream) || (!isRedundant && m.views.NeedsStallProbe(upstream))
+		isRedundantFallback := m.isRedundantFallback(upstream)
+		probe, isPolled = m.views.GetProbe(upstream, isRedundantFallback), m.needsFlagProbe(upstream) || (!isRedundantFallback && m.views.NeedsStallProbe(upstream))
 		if isPolled || m.clock.NeedsProbe(upstream) {
 			probe.IsNeeded, probe.IsHeaderNeeded, probe.DueAt = true, true, 0
 		}
@@ -77,21 +77,21 @@ func (m *Machine) addProbeNeeds(upstream int) {
 	if !probe.IsNeeded {
 		return
 	}
-	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.Since, probe.DueAt, probe.IsHeaderNeeded)
+	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.InvalidatedAt, probe.DueAt, probe.IsHeaderNeeded)
 	header.IsPolled = isPolled
 	m.addNeed(header)
 	for _, boundary := range probe.Boundaries {
 		// An upstream refuses the request until the boundary's epoch starts on its clock.
-		startAt := m.now.Elapsed.Add(m.spec.SlotStart(m.spec.FirstSlot(boundary)).Sub(m.now.Estimate))
+		startAt := m.now.GetInstant(m.now.Estimate, m.spec.EpochStart(boundary))
 		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, startAt)
 		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
-		m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderAt, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
+		m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
 	}
 }
 
-// isRedundant reports whether upstream is the second of two, and the first confirms every root in use. A fallback is
+// isRedundantFallback reports whether upstream is the second of two, and the first confirms every root in use. A fallback is
 // often shared by many processes, and its vote cannot change the outcome then.
-func (m *Machine) isRedundant(upstream int) bool {
+func (m *Machine) isRedundantFallback(upstream int) bool {
 	for index := range m.votes {
 		if !m.votes[index].choice.Supporters.Contains(0) {
 			return false
@@ -103,7 +103,7 @@ func (m *Machine) isRedundant(upstream int) bool {
 // needsFlagProbe reports whether the vote needs to know if the upstream's optimistic flag lasts.
 func (m *Machine) needsFlagProbe(upstream int) bool {
 	for index := range m.votes {
-		if v := &m.votes[index]; quorum.IsSuspect(&v.election.Reports[upstream], v.choice.Root) {
+		if v := &m.votes[index]; quorum.HasLeftRootOptimistically(&v.election.Reports[upstream], v.choice.Root) {
 			return true
 		}
 	}
@@ -124,19 +124,19 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 		}
 	}
 	for upstream := range m.upstreams {
-		if m.isSource(upstream, v) {
+		if m.canFetchFrom(upstream, v) {
 			need.Sources = append(need.Sources, upstream)
 		}
 	}
 	m.addNeed(need)
 }
 
-// isSource reports whether the upstream can be asked for data that must be of the branch of v, which can be nil.
-func (m *Machine) isSource(upstream int, v *rootVote) bool {
+// canFetchFrom reports whether the upstream can be asked for data that must be of the branch of v, which can be nil.
+func (m *Machine) canFetchFrom(upstream int, v *rootVote) bool {
 	if v == nil {
 		return m.identity.GetState(upstream) != identity.Foreign
 	}
-	if report := &v.election.Reports[upstream]; v.choice.Supporters == 0 || report.Standing != chainview.Leased {
+	if report := &v.election.Reports[upstream]; v.choice.Supporters == 0 || report.LeaseState != chainview.Leased {
 		isCandidate := report.Root == v.choice.Root || (v.choice.Supporters == 0 && (report.Root.IsZero() || v.choice.Root.IsZero()))
 		return isCandidate && m.identity.GetState(upstream) == identity.Matching && !m.identity.IsOnOtherFork(upstream, m.getEpoch())
 	}

@@ -12,7 +12,7 @@ import (
 // QueryDuty answers for one validator. elapsed is the current time on the Elapsed clock. It does not allocate.
 func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
 	index, isConfirmed := s.Registry.FindIndex(validator)
-	if !isConfirmed && !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent() || !s.Registry.MayBeUnconfirmed(validator)) {
+	if !isConfirmed && s.isUnmanaged(validator) {
 		return duty.Result{Status: duty.NotAssigned, Reason: duty.ReasonUnknownValidator}
 	}
 	entry := s.findEntry(elapsed, dutyType, slot)
@@ -71,6 +71,11 @@ func (s *Snapshot) findView(set *dutyset.Set, slot duty.Slot, cluster record.Clu
 
 func (s *Snapshot) isLookupCurrent() bool {
 	return schedule.IsLookupCurrent(s.Registry, s.isLookupRecent)
+}
+
+// isUnmanaged reports whether a validator that is not confirmed is certainly not listed, by its index or by its key.
+func (s *Snapshot) isUnmanaged(validator duty.Validator) bool {
+	return !s.Registry.IsUnconfirmed(validator) && (s.isLookupCurrent() || !s.Registry.MayBeUnconfirmed(validator))
 }
 
 // isKnownAbsent reports whether a recent lookup has not found a validator that is not confirmed.

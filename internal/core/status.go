@@ -46,7 +46,7 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	u := &m.upstreams[index]
 	status := duty.UpstreamStatus{Name: m.config.UpstreamNames[index], State: m.getUpstreamState(index), StreamOpen: u.stream.state == streamOpen}
 	if m.views != nil {
-		status.HeadSlot, status.DependentRoot = m.views.GetHead(index).Slot, m.getAttesterReport(index).Root
+		status.HeadSlot, status.DependentRoot = m.views.GetHead(index).Slot, m.getAttesterRoot(index).Root
 	}
 	// A request that has failed is repeated for as long as it is needed, so an old failure is over.
 	isRecent := m.now.Elapsed < u.lastFailure.at.Add(exchange.RequestTimeout/4)
@@ -64,8 +64,8 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 }
 
 func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
-	u, report := &m.upstreams[index], m.getAttesterReport(index)
-	isLeased := report.Standing == chainview.Leased
+	u, report := &m.upstreams[index], m.getAttesterRoot(index)
+	isLeased := report.LeaseState == chainview.Leased
 	switch {
 	case m.identity.GetState(index) == identity.Foreign || (len(m.votes) > 0 && m.identity.IsOnOtherFork(index, m.getEpoch())):
 		return duty.UpstreamOtherChain
@@ -73,7 +73,7 @@ func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
 		return duty.UpstreamUnreachable
 	case report.Root.IsZero():
 		return duty.UpstreamConnecting
-	case report.Standing == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
+	case report.LeaseState == chainview.Absent || (!isLeased && m.now.Elapsed >= max(report.LeaseEnd, report.InvalidatedAt).Add(chainview.AnswerTimeout)):
 		return duty.UpstreamSlow
 	case report.Optimism == chainview.Optimistic:
 		return duty.UpstreamSyncing
@@ -110,8 +110,8 @@ func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning
 func (m *Machine) describeSplit() string {
 	for index := range m.votes {
 		v := &m.votes[index]
-		isDissenting := func(r chainview.Report) bool {
-			return r.Standing == chainview.Leased && r.IsFinal && r.Root != v.choice.Root && !v.choice.Root.IsZero()
+		isDissenting := func(r chainview.UpstreamRoot) bool {
+			return r.LeaseState == chainview.Leased && r.IsFinal && r.Root != v.choice.Root && !v.choice.Root.IsZero()
 		}
 		if !slices.ContainsFunc(v.election.Reports, isDissenting) {
 			continue
@@ -145,7 +145,7 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 			answer := m.snapshot.findEntry(m.now.Elapsed, dutyType, m.spec.FirstSlot(entry.Epoch))
 			status := duty.EpochStatus{Epoch: entry.Epoch, Type: dutyType, Reason: answer.reason}
 			if answer.set != nil {
-				if status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount(); !m.isComplete(answer.set) {
+				if status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount(); !m.coversAllValidators(answer.set) {
 					status.Reason = duty.ReasonFetching
 				}
 			}

@@ -14,6 +14,9 @@ import (
 // silentSlotCount is how long a stream stays open without an event after a probe has shown a block that it has omitted.
 const silentSlotCount = 3
 
+// maxHeadLeadSlots caps a head's slot. The start of a later one can overflow a time.Duration.
+const maxHeadLeadSlots = 1 << 20
+
 type streamState uint8
 
 const (
@@ -47,7 +50,7 @@ func (m *Machine) maintainStreams() {
 			m.closeStream(index)
 		case m.now.Elapsed < m.getStreamChangeTime(s):
 		case s.state == streamClosed:
-			s.state, s.startedAt, s.expectedSlot, s.silentSince = streamConnecting, m.now.Elapsed, 0, 0
+			s.becomeConnecting(m.now.Elapsed)
 			m.effects.OpenStreams = append(m.effects.OpenStreams, s.topics.GetSubscription(index))
 		default:
 			s.topics.ObserveSilence()
@@ -82,6 +85,17 @@ func (m *Machine) closeStream(index int) {
 	}
 }
 
+func (s *stream) becomeConnecting(now clock.Instant) {
+	s.state, s.startedAt = streamConnecting, now
+	s.expectedSlot, s.silentSince = 0, 0
+}
+
+// observeBlock records that the stream has announced a block of slot, and so works.
+func (s *stream) observeBlock(slot duty.Slot) {
+	s.backoff, s.err = dispatch.Backoff{}, nil
+	s.expectedSlot, s.silentSince = slot+1, 0
+}
+
 // compareHeader notes a block that a probe, sent at sentAt, shows and the stream has not announced.
 func (s *stream) compareHeader(slot duty.Slot, sentAt, now clock.Instant) {
 	if s.expectedSlot != 0 && slot >= s.expectedSlot {
@@ -114,7 +128,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
 	default:
-		s.backoff, s.expectedSlot, s.silentSince, s.err = dispatch.Backoff{}, event.Slot+1, 0, nil
+		s.observeBlock(event.Slot)
 		m.admitEvent(event, s.openedAt)
 	}
 }
@@ -127,15 +141,15 @@ func (m *Machine) requestProbe(upstream int) {
 
 // applyHeadEvent applies a head or chain_reorg event of this chain that arrived at receivedAt.
 func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant) {
-	if m.isHeadEarly(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}) {
+	if m.reportHeadToClock(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}) {
 		m.views.EndLeases(event.Upstream, receivedAt)
 		return
 	}
 	slotEnd := m.spec.SlotStart(event.Slot + 1)
-	earliestEnd := max(min(m.now.Elapsed.Add(slotEnd.Sub(m.now.Latest)), receivedAt), 1)
+	earliestEnd := max(min(m.now.GetInstant(m.now.Latest, slotEnd), receivedAt), 1)
 	switch {
 	case event.Kind == exchange.Head:
-		m.views.ApplyHeadEvent(event, earliestEnd, m.now.Elapsed.Add(slotEnd.Sub(m.now.Earliest)))
+		m.views.ApplyHeadEvent(event, earliestEnd, m.now.GetInstant(m.now.Earliest, slotEnd))
 	case receivedAt < m.resumeAt:
 		m.views.ApplyReorgEvent(event, earliestEnd)
 	default:
@@ -143,10 +157,10 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 	}
 }
 
-// isHeadEarly gives the clock a head as evidence, and reports whether its slot has not started.
-func (m *Machine) isHeadEarly(report clock.HeadReport) bool {
-	report.Slot = min(report.Slot, m.getSlot()+1<<20) // The start of a later slot can overflow a time.Duration.
-	isEarly := m.clock.AddHead(report)
+// reportHeadToClock gives the clock a head as evidence, and reports whether its slot has not started.
+func (m *Machine) reportHeadToClock(report clock.HeadReport) (isEarly bool) {
+	report.Slot = min(report.Slot, m.getSlot()+maxHeadLeadSlots)
+	isEarly = m.clock.AddHead(report)
 	m.rereadClock()
 	return isEarly
 }

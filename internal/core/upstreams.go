@@ -13,11 +13,12 @@ type ReplaceUpstreams struct{ Names []string }
 // clock, the roots in use, the duty sets and the firing state stay. The result is that of a start from an intact
 // store: every view is pending until its first probe, and a due duty waits for that no longer than for any vote.
 func (m *Machine) replaceUpstreams(names []string) {
-	m.config.UpstreamNames, m.upstreams, m.held = names, make([]upstreamState, len(names)), nil
+	m.config.UpstreamNames, m.upstreams, m.heldInputs = names, make([]upstreamState, len(names)), nil
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)
 	m.clock.ResetUpstreams(len(names))
-	if m.rereadClock(); m.views != nil {
+	m.rereadClock()
+	if m.views != nil {
 		m.views.ResetViews(len(names), m.random)
 	}
 	for index, old := range m.votes {

@@ -17,7 +17,7 @@ type rootVote struct {
 }
 
 func newVote(boundary duty.Epoch, upstreamCount int) rootVote {
-	return rootVote{boundary: boundary, election: quorum.Election{Reports: make([]chainview.Report, upstreamCount)}}
+	return rootVote{boundary: boundary, election: quorum.Election{Reports: make([]chainview.UpstreamRoot, upstreamCount)}}
 }
 
 func (m *Machine) findVote(boundary duty.Epoch) *rootVote {
@@ -35,34 +35,36 @@ func (m *Machine) tallyVotes() {
 		v := &m.votes[index]
 		e := &v.election
 		for upstream := range e.Reports {
-			if e.Reports[upstream] = m.views.GetReport(upstream, v.boundary); m.identity.IsOnOtherFork(upstream, m.getEpoch()) {
-				e.Reports[upstream] = chainview.Report{}
+			e.Reports[upstream] = m.views.GetUpstreamRoot(upstream, v.boundary)
+			if m.identity.IsOnOtherFork(upstream, m.getEpoch()) {
+				e.Reports[upstream] = chainview.UpstreamRoot{}
 			}
 		}
-		e.Previous, e.Now, e.Slot, e.EarlierReports, e.Earlier = v.choice, m.now.Elapsed, m.getSlot(), nil, quorum.Choice{}
+		*e = quorum.Election{Reports: e.Reports, Previous: v.choice, Now: m.now.Elapsed, Slot: m.getSlot()}
 		if index > 0 {
 			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice
 		}
-		if v.choice = e.Choose(); v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
+		v.choice = e.ChooseRoot()
+		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
 		}
 	}
 }
 
-// getAttesterReport returns the upstream's report on the root of the current epoch's attestations. It is Absent until
+// getAttesterRoot returns the upstream's report on the root of the current epoch's attestations. It is Absent until
 // there is a vote.
-func (m *Machine) getAttesterReport(upstream int) chainview.Report {
+func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 	if len(m.votes) == 0 {
-		return chainview.Report{}
+		return chainview.UpstreamRoot{}
 	}
-	return m.views.GetReport(upstream, m.getAttesterBoundary())
+	return m.views.GetUpstreamRoot(upstream, m.getAttesterBoundary())
 }
 
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
-	report := m.getAttesterReport(upstream)
-	isLagging := report.Standing == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
-	return report.Standing != chainview.Absent && report.Optimism != chainview.Optimistic && !isLagging
+	report := m.getAttesterRoot(upstream)
+	isLagging := report.LeaseState == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
+	return report.LeaseState != chainview.Absent && report.Optimism != chainview.Optimistic && !isLagging
 }
 
 // getSupporters returns the upstreams that confirm the root of the current epoch's attestations.
@@ -93,21 +95,21 @@ func (m *Machine) isRootKnown(root duty.Root) bool {
 	return m.views != nil && m.views.IsRootKnown(root)
 }
 
-// chainState implements schedule.Chain.
-type chainState struct{ *Machine }
+// scheduleChain implements schedule.Chain.
+type scheduleChain struct{ *Machine }
 
-func (m chainState) GetChoice(boundary duty.Epoch) *quorum.Choice {
+func (m scheduleChain) GetChoice(boundary duty.Epoch) *quorum.Choice {
 	if v := m.findVote(boundary); v != nil {
 		return &v.choice
 	}
 	return nil
 }
 
-func (m chainState) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
+func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
 	return m.views.FindAncestor(boundary, descendant)
 }
 
-func (m chainState) GetHeadSlot() duty.Slot {
+func (m scheduleChain) GetHeadSlot() duty.Slot {
 	if supporters := m.getSupporters(); supporters != 0 {
 		return m.getNewestHead(supporters).Slot
 	}

@@ -43,7 +43,7 @@ func listPromiseMutants() []mutant {
 		"scheduler/upstreams_requests.go", "context.WithCancel(d.ctx)\n\td.cancelStream", "context.WithTimeout(context.Background(), time.Hour)\n\td.cancelStream",
 	}
 	keepOrphanedSet := []replacement{
-		{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k == t.inUse) &&"},
+		{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k == duties.activeSet) &&"},
 		{"internal/core/schedule/schedule.go", "choice != nil && !choice.CanFire(", "false && !choice.CanFire("}, // The invariant would end the process.
 	}
 	ignoreEarliestBound := replacement{"internal/core/firing/slots.go", "SlotStart(slot).Sub(f.now.Earliest)", "SlotStart(slot).Sub(f.now.Estimate)"}
@@ -138,7 +138,7 @@ func listPromiseMutants() []mutant {
 			name: "response for an orphaned root is installed", simulationTest: seeds,
 			replacements: []replacement{
 				{"internal/core/schedule/schedule.go", "own.CanFire(k.DependentRoot) &&", "(own.CanFire(k.DependentRoot) || k.isNew) &&"},
-				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: t.usableSince != 0, "},
+				{"internal/core/schedule/schedule.go", "added := &keyedSet{", "added := &keyedSet{isNew: duties.usableSince != 0, "},
 				{"internal/core/schedule/schedule.go", "type keyedSet struct {", "type keyedSet struct {\nisNew bool"},
 			},
 			test: "TestReorgNeverYieldsAStaleAnswer",
@@ -181,7 +181,7 @@ func listPromiseMutants() []mutant {
 		},
 		{
 			name: "orphaned set is not refetched", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/schedule/fetches.go", "case t.epoch < s.epoch ||", "case t.epoch < s.epoch || t.usableSince != 0 ||"}},
+			replacements: []replacement{{"internal/core/schedule/fetches.go", "case duties.epoch < s.epoch ||", "case duties.epoch < s.epoch || duties.usableSince != 0 ||"}},
 			scenario:     "reorg", rule: "P5 no_quorum",
 		},
 		{

@@ -12,17 +12,17 @@ func listVoteMutants() []mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
 	}
 	return []mutant{
-		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.isSource(upstream, v) {", "if m.isSource(upstream, v) && upstream == 0 {"),
+		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if e.leaseEnd > s.now {\n\t\t\ts.endLeases(", "if false {\n\t\t\ts.endLeases("),
-		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "datedAt, followsReorg := earliestEnd,", "datedAt, followsReorg := s.now,"),
+		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
 		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "(root == v.regressedHead ||", "(false ||"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
-		newMutant("lagging view votes", seeds, ballots, "return lagging", "return current"),
+		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
 		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots, "2*count > len(reports)", "false"),
-		newMutant("optimistic view votes", cases, ballots, "return optimistic", "return current"),
+		newMutant("optimistic view votes", cases, ballots, "return rankOptimistic", "return rankCurrent"),
 		newMutant("provisional root replaces a final one", "TestPlans/only_upstream_restarts_behind", quorum, "e.Previous.IsFinal && !next.IsFinal && !isReorged:", "false:"),
 		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),

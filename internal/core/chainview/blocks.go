@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
 // maxBlockCount bounds Blocks. It holds 16 slots of four upstreams on different branches.
@@ -64,7 +65,7 @@ func (b *Blocks) resolveHead(slot duty.Slot, block, parent duty.Root) (head Head
 		head = b.heads[index]
 	} else if index = b.findIndex(parent); index >= 0 {
 		epoch, known := b.spec.EpochOf(slot), &b.heads[index]
-		head.PreviousRoot, head.CurrentRoot = known.getRoot(b.spec, max(epoch, 1)-1), known.getRoot(b.spec, epoch)
+		head.PreviousRoot, head.CurrentRoot = known.getRoot(b.spec, dutytable.GetPreviousEpoch(epoch)), known.getRoot(b.spec, epoch)
 	} else {
 		return head, false
 	}

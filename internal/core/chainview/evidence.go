@@ -9,12 +9,12 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
-// origin is the kind of message that names a root.
-type origin uint8
+// evidenceSource is the kind of message that names a root.
+type evidenceSource uint8
 
 const (
 	// fromDuties confirms a root or ends its lease. It does not show the head that the root belongs to.
-	fromDuties origin = iota
+	fromDuties evidenceSource = iota
 	// fromOldEvent does the same, because a probe has shown a newer head.
 	fromOldEvent
 	fromProbe
@@ -26,27 +26,27 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(head)
-	datedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
+	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
-		datedAt = max(datedAt, v.reorg.at)
+		observedAt = max(observedAt, v.reorg.at)
 	}
-	if max(latestEnd, datedAt) < v.overtakenAt && head.Block != v.head.Block && head.Slot <= v.head.Slot {
-		s.applyHeadRoots(v, &head, datedAt, fromOldEvent)
+	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && head.Slot <= v.head.Slot {
+		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
 	}
 	// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
 	isChild := !followsReorg && head.Slot > v.head.Slot && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
 		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
 	})
-	s.moveHead(v, head, true, max(datedAt, v.headDatedAt), isChild)
-	v.overtakenAt, v.regressedHead = 0, duty.Root{}
+	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), isChild)
+	v.probeMovedHeadAt, v.regressedHead = 0, duty.Root{}
 	v.setOptimistic(event.IsOptimistic, 0)
-	s.applyHeadRoots(v, &head, datedAt, fromEvent)
+	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
 // ApplyReorgEvent withdraws the roots that a chain_reorg can reach. Its head event precedes it, follows it, or never comes.
-// Its slot says nothing about its age, so datedAt is now, unless it was buffered during a pause.
-func (s *Views) ApplyReorgEvent(event *exchange.Event, datedAt clock.Instant) {
+// Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
+func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
 	head, _ := s.resolveHead(event.Slot, event.Block, duty.Root{})
 	formerSlot := v.head.Slot
@@ -64,7 +64,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, datedAt clock.Instant) {
 		}
 		e.isReorged = e.isReorged || formerSlot >= firstSlot
 		// A probe can have shown the new head and its root before this event arrives.
-		if isCurrent := v.head.Block == head.Block && !v.isNamed && e.datedAt >= v.headDatedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
+		if isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
 			s.leaveRoot(v, e, fromEvent)
 			s.endLease(v, e, s.now)
 			e.isWithdrawn, e.adoptedSlot = true, s.slot
@@ -72,29 +72,30 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, datedAt clock.Instant) {
 	}
 	for index := range s.views {
 		if other := &s.views[index]; other.missedBlock.block == head.Block {
-			other.missedBlock = datedBlock{}
+			other.missedBlock = observedBlock{}
 		}
 	}
-	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced datedBlock) bool {
+	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
-	}), datedBlock{event.OldHead, s.now})
-	v.reorg, v.overtakenAt = datedBlock{head.Block, datedAt}, 0
-	s.moveHead(v, head, true, max(datedAt, v.headDatedAt), false)
+	}), observedBlock{event.OldHead, s.now})
+	v.reorg, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0
+	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
 	v.setOptimistic(event.IsOptimistic, 0)
-	s.applyHeadRoots(v, &head, datedAt, fromEvent)
+	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
 // ApplyHeader applies the first response of a probe that was sent at sentAt.
 func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
 	v := &s.views[upstream]
-	if v.isFailing = false; sentAt < v.headDatedAt {
+	v.isFailing = false
+	if sentAt < v.headObservedAt {
 		return
 	}
 	head, isKnown := s.resolveHead(header.Slot, header.Block, header.Parent)
 	if s.isHeadWithdrawn(v, &head, sentAt) {
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
-	isKnown = isKnown || (v.isNamed && head == v.head) // A chain_reorg has named the block, though not its roots.
+	isKnown = isKnown || (v.isHeadAnnounced && head == v.head) // A chain_reorg has named the block, though not its roots.
 	if header.Block.IsZero() && header.Slot == v.head.Slot {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
 	}
@@ -106,7 +107,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
-		v.overtakenAt = sentAt
+		v.probeMovedHeadAt = sentAt
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	v.setOptimistic(header.IsOptimistic, s.now)
@@ -121,9 +122,10 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 
 // isHeadWithdrawn reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
 func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool {
-	isReplaced := func(r datedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
+	isReplaced := func(r observedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
 	hasWithdrawnRoot := func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until }
-	return !head.Block.IsZero() && head.Block != v.head.Block && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
+	hasMoved := !head.Block.IsZero() && head.Block != v.head.Block
+	return hasMoved && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
 }
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
@@ -145,25 +147,25 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
 func (s *Views) getHeadRoot(v *view, boundary duty.Epoch) duty.Root {
-	if !v.isNamed {
+	if !v.isHeadAnnounced {
 		return duty.Root{}
 	}
 	return v.head.getRoot(s.spec, boundary)
 }
 
 // moveHead sets the view's head. If that is a child of its last one, other views that stay there have missed a block.
-func (s *Views) moveHead(v *view, head Head, isNamed bool, datedAt clock.Instant, isChild bool) {
+func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt clock.Instant, isChild bool) {
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
 			other := &s.views[index]
 			hasSameHead := other.head.Slot == v.head.Slot && (other.head.Block == v.head.Block || other.head.Block.IsZero() || v.head.Block.IsZero())
-			if isChild && hasSameHead && other.headDatedAt != 0 && other.missedBlock.at == 0 {
-				other.missedBlock = datedBlock{head.Block, s.now}
+			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && hasSameHead && isKeepingUp {
+				other.missedBlock = observedBlock{head.Block, s.now}
 			}
 		}
-		v.formerSlot, v.missedBlock = v.head.Slot, datedBlock{}
+		v.formerSlot, v.missedBlock = v.head.Slot, observedBlock{}
 	}
-	v.head, v.isNamed, v.headDatedAt = head, isNamed, datedAt
+	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
 }
 
 // setOptimistic applies the flag of a probe that arrived at probedAt, or of an event if that is zero.
@@ -178,22 +180,22 @@ func (v *view) setOptimistic(isOptimistic bool, probedAt clock.Instant) {
 	}
 }
 
-func (s *Views) applyHeadRoots(v *view, head *Head, datedAt clock.Instant, from origin) {
+func (s *Views) applyHeadRoots(v *view, head *Head, observedAt clock.Instant, from evidenceSource) {
 	for index := range v.evidence {
-		s.applyHeadRoot(v, &v.evidence[index], head, datedAt, from)
+		s.applyHeadRoot(v, &v.evidence[index], head, observedAt, from)
 	}
 }
 
-func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, datedAt clock.Instant, from origin) {
-	if root := head.getRoot(s.spec, e.boundary); !root.IsZero() && (v.isNamed || from != fromProbe) {
-		s.applyRoot(v, e, root, head.Slot >= s.spec.FirstSlot(e.boundary), datedAt, from)
+func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, observedAt clock.Instant, from evidenceSource) {
+	if root := head.getRoot(s.spec, e.boundary); !root.IsZero() && (v.isHeadAnnounced || from != fromProbe) {
+		s.applyRoot(v, e, root, head.Slot >= s.spec.FirstSlot(e.boundary), observedAt, from)
 	}
 }
 
-// applyRoot applies evidence that the upstream held root at datedAt. It is the only place that grants a lease.
-func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, datedAt clock.Instant, from origin) {
-	isWithdrawn := func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root && datedAt < w.until }
-	switch isOutdated := from != fromEvent && datedAt < e.datedAt; { // A stream delivers its events in order.
+// applyRoot applies evidence that the upstream held root at observedAt. It is the only place that grants a lease.
+func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource) {
+	isWithdrawn := func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root && observedAt < w.until }
+	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
 	case from != fromEvent && (root == v.regressedHead || slices.ContainsFunc(v.withdrawn, isWithdrawn)):
 		return
 	case root != e.root && (isOutdated || from < fromProbe):
@@ -207,9 +209,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 	case root != e.root:
 		if !e.root.IsZero() {
 			s.leaveRoot(v, e, from)
-			s.invalidateOtherRoots(v, e, datedAt, from)
+			s.invalidateOtherRoots(v, e, observedAt, from)
 		}
-		e.root, e.isFinal, e.adoptedSlot, e.adoptedAt, e.leaseEnd = root, false, s.slot, datedAt, 0
+		e.adoptRoot(root, s.slot, observedAt)
 	}
 	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
 	e.isFinal = e.isFinal || isFinal
@@ -217,27 +219,30 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, da
 		e.headSlot = v.head.Slot
 	}
 	e.isReorged, e.isWithdrawn = e.isReorged && !e.isFinal, false
-	e.datedAt, e.leaseEnd = max(e.datedAt, datedAt), max(e.leaseEnd, datedAt.Add(s.GetLeaseDuration()))
+	e.observedAt, e.leaseEnd = max(e.observedAt, observedAt), max(e.leaseEnd, observedAt.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never
-		s.limitPendingVotes(e.boundary, datedAt)
+		s.limitPendingVotes(e.boundary, observedAt)
 	}
 }
 
 // invalidateOtherRoots ends the leases of the view's other roots, which can be of the branch that e is leaving. Two duty
 // responses can straddle a reorg, so a root that was held together with the old one needs a probe sent from now on.
-func (s *Views) invalidateOtherRoots(v *view, e *evidence, datedAt clock.Instant, from origin) {
+func (s *Views) invalidateOtherRoots(v *view, e *evidence, observedAt clock.Instant, from evidenceSource) {
+	isUnpaired := from != fromEvent && !v.isHeadAnnounced
 	for index := range v.evidence {
-		if other := &v.evidence[index]; other != e && other.datedAt < datedAt {
-			s.endLease(v, other, datedAt)
-		} else if other != e && from != fromEvent && !v.isNamed && other.adoptedAt < datedAt && other.leaseEnd != 0 {
+		switch other := &v.evidence[index]; {
+		case other == e:
+		case other.observedAt < observedAt:
+			s.endLease(v, other, observedAt)
+		case isUnpaired && other.adoptedAt < observedAt && other.leaseEnd != 0:
 			s.endLease(v, other, s.now)
 		}
 	}
 }
 
 // leaveRoot ends the other views' leases on the view's root, since they may be about to follow.
-func (s *Views) leaveRoot(v *view, e *evidence, from origin) {
+func (s *Views) leaveRoot(v *view, e *evidence, from evidenceSource) {
 	if from == fromEvent {
 		v.withdrawn = append(v.withdrawn, withdrawnRoot{e.boundary, e.root, s.now.Add(s.GetLeaseDuration())})
 	}
@@ -254,7 +259,8 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 	for index := range s.views {
 		v := &s.views[index]
 		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
-			if e.awaitedUntil = s.now.Add(AnswerTimeout); v.isFailing {
+			e.awaitedUntil = s.now.Add(AnswerTimeout)
+			if v.isFailing {
 				v.invalidatedAt = s.now // The vote waits for its next attempt.
 			}
 		}
@@ -263,13 +269,13 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 
 // endLease ends a lease, so that only evidence from since or later renews it.
 func (s *Views) endLease(v *view, e *evidence, since clock.Instant) {
-	e.leaseEnd, e.datedAt, v.invalidatedAt = 0, since, max(v.invalidatedAt, since)
+	e.leaseEnd, e.observedAt, v.invalidatedAt = 0, since, max(v.invalidatedAt, since)
 }
 
 // endLeases ends the view's leases that rest on evidence from before since.
 func (s *Views) endLeases(v *view, since clock.Instant) {
 	for index := range v.evidence {
-		if e := &v.evidence[index]; e.datedAt < since {
+		if e := &v.evidence[index]; e.observedAt < since {
 			s.endLease(v, e, since)
 		}
 	}
@@ -298,6 +304,6 @@ func (s *Views) RemoveView(upstream int) {
 	v := &s.views[upstream]
 	*v = view{evidence: v.evidence, probeLead: v.probeLead, isFailing: true}
 	for index, e := range v.evidence {
-		v.evidence[index] = evidence{boundary: e.boundary, datedAt: s.now}
+		v.evidence[index] = evidence{boundary: e.boundary, observedAt: s.now}
 	}
 }

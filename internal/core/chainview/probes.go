@@ -11,8 +11,8 @@ import (
 type Probe struct {
 	// IsNeeded is true if a lease has ended or is about to, or if the stream may have lost events.
 	IsNeeded bool
-	// Since changes when the header requests in flight have become too old to serve, and HeaderAt does for the others.
-	Since, HeaderAt clock.Instant
+	// InvalidatedAt changes when the header requests in flight have become too old to serve, and HeaderReceivedAt does for the others.
+	InvalidatedAt, HeaderReceivedAt clock.Instant
 	// DueAt is when the first lease ends.
 	DueAt clock.Instant
 	// Boundaries holds those whose roots the last header did not determine. A one-index request completes each.
@@ -29,11 +29,13 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		lead = 0
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
-	probe := Probe{IsNeeded: v.headDatedAt == 0 || len(v.evidence) == 0, Since: v.invalidatedAt, HeaderAt: v.headerReceivedAt, DueAt: clock.Never}
+	probe := Probe{IsNeeded: v.headObservedAt == 0 || len(v.evidence) == 0, InvalidatedAt: v.invalidatedAt, HeaderReceivedAt: v.headerReceivedAt, DueAt: clock.Never}
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		if probe.DueAt = min(probe.DueAt, e.leaseEnd); s.needsRenewal(v, e, lead) {
-			if probe.IsNeeded = true; s.isRootAwaited(v, e) {
+		probe.DueAt = min(probe.DueAt, e.leaseEnd)
+		if s.needsRenewal(v, e, lead) {
+			probe.IsNeeded = true
+			if s.isRootAwaited(v, e) {
 				probe.Boundaries = append(probe.Boundaries, e.boundary)
 			}
 		}
@@ -44,7 +46,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	return e.leaseEnd <= s.now.Add(lead) || e.datedAt < max(v.invalidatedAt, v.probeRequestedAt)
+	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt)
 }
 
 // isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.
@@ -61,15 +63,15 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 // NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
 func (s *Views) NeedsStallProbe(upstream int) bool {
 	v := &s.views[upstream]
-	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headDatedAt < v.missedBlock.at.Add(propagationTime)
+	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headObservedAt < v.missedBlock.at.Add(propagationTime)
 }
 
 // RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
 
-// FailProbe ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
+// MarkProbeFailed ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
 // from an outage of all would otherwise decide alone.
-func (s *Views) FailProbe(upstream int) {
+func (s *Views) MarkProbeFailed(upstream int) {
 	v := &s.views[upstream]
 	v.isFailing = true
 	for index := range v.evidence {

@@ -15,6 +15,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
 const (
@@ -37,18 +38,18 @@ type Views struct {
 
 type view struct {
 	head Head
-	// isNamed is false if only a header has shown head. Nothing then shows that the block is of this chain.
-	isNamed bool
-	// headDatedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
-	headDatedAt, headerReceivedAt clock.Instant
-	// overtakenAt is when a probe was sent that has moved the head since the last event, or zero.
-	overtakenAt clock.Instant
+	// isHeadAnnounced is false if only a header has shown head. Nothing then shows that the block is of this chain.
+	isHeadAnnounced bool
+	// headObservedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
+	headObservedAt, headerReceivedAt clock.Instant
+	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
+	probeMovedHeadAt clock.Instant
 	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
 	formerSlot duty.Slot
 	// reorg is the last chain_reorg. It dates the head event of the same block.
-	reorg datedBlock
+	reorg observedBlock
 	// missedBlock is a child of head that another view has moved to, or zero.
-	missedBlock datedBlock
+	missedBlock observedBlock
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
 
@@ -59,7 +60,7 @@ type view struct {
 	evidence  []evidence
 	withdrawn []withdrawnRoot
 	// replacedHeads holds the old heads of the chain_reorg events of the last lease duration.
-	replacedHeads []datedBlock
+	replacedHeads []observedBlock
 
 	// probeLead is how long before its end a lease is renewed.
 	probeLead time.Duration
@@ -71,7 +72,7 @@ type view struct {
 	isFailing bool
 }
 
-type datedBlock struct {
+type observedBlock struct {
 	block duty.Root
 	at    clock.Instant
 }
@@ -112,12 +113,13 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 		inherited := evidence{awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime)}
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
-			if inherited.awaitedUntil = last.awaitedUntil; last.leaseEnd == 0 {
-				inherited.datedAt = last.datedAt
+			inherited.awaitedUntil = last.awaitedUntil
+			if last.leaseEnd == 0 {
+				inherited.observedAt = last.observedAt
 			}
 		}
 		v.evidence = slices.DeleteFunc(v.evidence, func(e evidence) bool { return e.boundary+1 < epoch })
-		for inherited.boundary = max(epoch, 1) - 1; inherited.boundary <= epoch; inherited.boundary++ {
+		for inherited.boundary = dutytable.GetPreviousEpoch(epoch); inherited.boundary <= epoch; inherited.boundary++ {
 			if v.findEvidence(inherited.boundary) == nil {
 				v.evidence = append(v.evidence, inherited)
 			}
@@ -127,7 +129,7 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 		v := &s.views[index]
 		for evidenceIndex := range v.evidence {
 			if e := &v.evidence[evidenceIndex]; e.root.IsZero() {
-				s.applyHeadRoot(v, e, &v.head, v.headDatedAt, fromProbe)
+				s.applyHeadRoot(v, e, &v.head, v.headObservedAt, fromProbe)
 			}
 		}
 	}
@@ -142,17 +144,17 @@ func (v *view) findEvidence(boundary duty.Epoch) *evidence {
 	return nil
 }
 
-// GetReport returns the upstream's report on boundary. It is Absent if the views do not hold that boundary.
-func (s *Views) GetReport(upstream int, boundary duty.Epoch) Report {
+// GetUpstreamRoot returns the upstream's report on boundary. It is Absent if the views do not hold that boundary.
+func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
 	if e == nil {
-		return Report{}
+		return UpstreamRoot{}
 	}
-	return Report{
-		Standing: e.getStanding(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
+	return UpstreamRoot{
+		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
-		IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.datedAt >= v.headDatedAt,
+		IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
 }
@@ -165,7 +167,7 @@ func (s *Views) IsRootKnown(root duty.Root) bool {
 }
 
 // HasHead reports whether the upstream has reported a head.
-func (s *Views) HasHead(upstream int) bool { return s.views[upstream].headDatedAt != 0 }
+func (s *Views) HasHead(upstream int) bool { return s.views[upstream].headObservedAt != 0 }
 
 // GetHead returns an upstream's head, which is zero until one is known.
 func (s *Views) GetHead(upstream int) Head { return s.views[upstream].head }
@@ -188,9 +190,9 @@ func (s *Views) NextDeadline() clock.Instant {
 func (s *Views) CheckInvariants() error {
 	for index := range s.views {
 		for _, e := range s.views[index].evidence {
-			if e.leaseEnd != 0 && (e.root.IsZero() || e.datedAt > s.now || e.leaseEnd > e.datedAt.Add(s.GetLeaseDuration())) {
+			if e.leaseEnd != 0 && (e.root.IsZero() || e.observedAt > s.now || e.leaseEnd > e.observedAt.Add(s.GetLeaseDuration())) {
 				return fmt.Errorf("chainview: upstream %d holds root %s of boundary %d until %d, by evidence dated %d, at %d",
-					index, e.root, e.boundary, e.leaseEnd, e.datedAt, s.now)
+					index, e.root, e.boundary, e.leaseEnd, e.observedAt, s.now)
 			}
 		}
 	}

@@ -34,9 +34,9 @@ type controller struct {
 	successCount  int
 	medianLatency time.Duration
 
-	tokens     float64
-	hedgeCount int
-	limit      int
+	tokens           float64
+	hedgeCount       int
+	concurrencyLimit int
 	// isUnresponsive is true from a request without a response until the next response.
 	isUnresponsive bool
 	// retryAfter holds the ends of Retry-After delays. Each applies to one route, so that it cannot hold up other duty types.
@@ -44,7 +44,7 @@ type controller struct {
 }
 
 func newController() controller {
-	return controller{tokens: initialTokens, limit: maxConcurrency, medianLatency: 2 * minHedgeDelay}
+	return controller{tokens: initialTokens, concurrencyLimit: maxConcurrency, medianLatency: 2 * minHedgeDelay}
 }
 
 func (c *controller) addSuccess(latency time.Duration) {
@@ -54,10 +54,10 @@ func (c *controller) addSuccess(latency time.Duration) {
 	count := min(c.successCount, latencySampleCount)
 	slices.Sort(sorted[:count])
 	c.medianLatency = sorted[count/2]
-	c.tokens, c.limit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.limit+1, maxConcurrency)
+	c.tokens, c.concurrencyLimit = min(c.tokens+tokensPerSuccess, maxTokens), min(c.concurrencyLimit+1, maxConcurrency)
 }
 
-func (c *controller) addRejection() { c.limit = max(c.limit/2, 1) }
+func (c *controller) addRejection() { c.concurrencyLimit = max(c.concurrencyLimit/2, 1) }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
 // with a constant latency gets no hedge.

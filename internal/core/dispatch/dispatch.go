@@ -53,6 +53,10 @@ type needKey struct {
 	scope    Scope
 }
 
+func (n *Need) getKey() needKey {
+	return needKey{n.Request.Kind, n.Request.Endpoint, n.Request.Epoch, n.Scope}
+}
+
 // job holds the attempts at one need.
 type job struct {
 	key needKey
@@ -66,16 +70,18 @@ type job struct {
 // Attempt is a request in flight.
 type Attempt struct {
 	exchange.Request
-	Scope  Scope
 	Root   duty.Root
 	SentAt clock.Instant
 
 	job *job
-	// lostAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
-	lostAt clock.Instant
+	// timeoutAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
+	timeoutAt clock.Instant
 	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
 	hasStarted bool
 }
+
+// Satisfies reports whether the attempt was sent for need.
+func (a *Attempt) Satisfies(need *Need) bool { return a.job.key == need.getKey() }
 
 // Dispatcher holds the attempts in flight and a controller per upstream.
 type Dispatcher struct {
@@ -103,7 +109,7 @@ func New(upstreamCount int, random *rand.Rand) *Dispatcher {
 func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes) {
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
-		j := d.getJob(&needs[index])
+		j := d.ensureJob(&needs[index])
 		j.listedAt, j.isPolled = now, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
@@ -111,21 +117,21 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	d.deadline = clock.Never
 	for _, isRepeat := range [...]bool{false, true} { // First attempts get the concurrency limit before hedges do.
 		for index := range needs {
-			if j := d.getJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
+			if j := d.ensureJob(&needs[index]); isRepeat || d.countAttempts(j, anyUpstream) == 0 {
 				d.sendAttempt(now, &needs[index], j, changes)
 			}
 		}
 	}
 	for index := range needs {
 		for _, upstream := range needs[index].Sources {
-			dueAt, _ := d.getAttemptTime(now, &needs[index], d.getJob(&needs[index]), upstream)
+			dueAt, _ := d.getAttemptTime(now, &needs[index], d.ensureJob(&needs[index]), upstream)
 			d.deadline = d.deadline.GetNext(now, dueAt)
 		}
 	}
 }
 
-func (d *Dispatcher) getJob(need *Need) *job {
-	key := needKey{need.Request.Kind, need.Request.Endpoint, need.Request.Epoch, need.Scope}
+func (d *Dispatcher) ensureJob(need *Need) *job {
+	key := need.getKey()
 	for _, j := range d.jobs {
 		if j.key == key {
 			return j
@@ -160,36 +166,37 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	c := &d.controllers[upstream]
 	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream))
 	last := d.findLastAttempt(j)
-	if last == nil || last.lostAt <= max(now, dueAt) {
+	if last == nil || last.timeoutAt <= max(now, dueAt) {
 		return dueAt, false
 	}
 	// A PTC request blocks some servers for as long as it runs.
 	isBlocking := j.key.endpoint == dutyset.PTCEndpoint && d.countAttempts(j, upstream) > 0
-	if c.tokens < 1 || isBlocking || last.hasStarted || d.countAttempts(j, anyUpstream) >= maxAttemptsPerNeed {
-		return last.lostAt, false
+	isAffordable := c.tokens >= 1 && d.countAttempts(j, anyUpstream) < maxAttemptsPerNeed
+	if !isAffordable || isBlocking || last.hasStarted {
+		return last.timeoutAt, false
 	}
-	cost := getCost(&need.Request)
+	cost := getSizeLatency(&need.Request)
 	hedgeAt := last.SentAt.Add(min(c.getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost)))
 	dueAt = max(dueAt, hedgeAt, need.DueAt.Add(-hedgeHorizon))
-	return min(dueAt, last.lostAt), dueAt < last.lostAt
+	return min(dueAt, last.timeoutAt), dueAt < last.timeoutAt
 }
 
 // getConcurrencyWaitEnd returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
 func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int) clock.Instant {
-	count, nextLostAt := 0, clock.Never
+	count, nextTimeoutAt := 0, clock.Never
 	for _, a := range d.attempts {
-		if a.Upstream == upstream && a.lostAt > now {
-			count, nextLostAt = count+1, min(nextLostAt, a.lostAt)
+		if a.Upstream == upstream && a.timeoutAt > now {
+			count, nextTimeoutAt = count+1, min(nextTimeoutAt, a.timeoutAt)
 		}
 	}
-	if count < d.controllers[upstream].limit {
+	if count < d.controllers[upstream].concurrencyLimit {
 		return 0
 	}
-	return nextLostAt
+	return nextTimeoutAt
 }
 
-// getCost returns the part of a request's latency that is due to its size.
-func getCost(request *exchange.Request) time.Duration {
+// getSizeLatency returns the part of a request's latency that is due to its size.
+func getSizeLatency(request *exchange.Request) time.Duration {
 	switch {
 	case request.Indices != nil:
 		return time.Duration(len(request.Indices)) * costPerValidator
@@ -226,7 +233,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 		d.cancelAttempts(changes, func(a *Attempt) bool { return a == last })
 	}
 	d.lastID++
-	attempt := &Attempt{Request: need.Request, Scope: need.Scope, Root: need.Root, SentAt: now, job: j, lostAt: now.Add(c.getTimeout(getCost(&need.Request)))}
+	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
 	attempt.ID, attempt.Upstream = d.lastID, best
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)

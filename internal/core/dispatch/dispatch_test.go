@@ -65,7 +65,7 @@ func (f *fixture) completeRequest(index, statusCode int) {
 		f.needs = slices.DeleteFunc(f.needs, func(n dispatch.Need) bool { return n.Request.Epoch == request.Epoch })
 	}
 	f.inFlight = slices.Delete(f.inFlight, index, index+1)
-	f.dispatcher.Complete(f.now, f.dispatcher.FindAttempt(request.ID), &response)
+	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(request.ID), &response)
 	f.dispatchNeeds()
 }
 

@@ -18,17 +18,17 @@ func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
 // MarkStarted records that the rows of a response, or of its next batch, are arriving.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	if a := d.FindAttempt(requestID); a != nil {
-		a.hasStarted, a.lostAt = true, now.Add(d.controllers[a.Upstream].getTimeout(getCost(&a.Request)))
+		a.hasStarted, a.timeoutAt = true, now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
 	}
 }
 
-// Complete ends an attempt with its response, and says how to follow up a failure. If the need is listed again, even
+// CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the need is listed again, even
 // after a success, its next attempt at that upstream backs off.
-func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
+func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
 	d.removeAttempt(attempt)
 	c := &d.controllers[attempt.Upstream]
 	if c.isUnresponsive && response.Err == nil {
-		// The upstream has returned, so what failed while it was away says nothing about the next attempt.
+		// The upstream responds again, so the failures while isUnresponsive do not predict the next attempt.
 		for _, j := range d.jobs {
 			j.backoffs[attempt.Upstream] = Backoff{}
 		}
@@ -36,7 +36,7 @@ func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exc
 	c.isUnresponsive = response.Err != nil && response.StatusCode == 0
 	switch {
 	case response.Err == nil:
-		c.addSuccess(max(now.Sub(attempt.SentAt)-getCost(&attempt.Request), 0))
+		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
 	}
@@ -56,9 +56,9 @@ func (d *Dispatcher) Complete(now clock.Instant, attempt *Attempt, response *exc
 	return advice
 }
 
-// Postpone ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so the
+// PostponeAttempt ends an attempt that was too early for the upstream's clock. That says nothing about the upstream, so the
 // backoff does not grow. An answer is possible from readyAt.
-func (d *Dispatcher) Postpone(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {
+func (d *Dispatcher) PostponeAttempt(now clock.Instant, attempt *Attempt, readyAt clock.Instant) {
 	d.removeAttempt(attempt)
 	backoff := &attempt.job.backoffs[attempt.Upstream]
 	*backoff = Backoff{}

@@ -144,8 +144,8 @@ func (n *node) combineSpec() {
 	}
 }
 
-// FailRequest records that a request for the upstream's genesis or spec has failed.
-func (t *Tracker) FailRequest(upstream int) { t.nodes[upstream].hasFailed = true }
+// MarkRequestFailed records that a request for the upstream's genesis or spec has failed.
+func (t *Tracker) MarkRequestFailed(upstream int) { t.nodes[upstream].hasFailed = true }
 
 // RequestSpec has the upstream's spec read again, because it has restarted and may have been upgraded.
 func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {

@@ -9,10 +9,10 @@ import (
 type rank uint8
 
 const (
-	absent rank = iota
-	lagging
-	optimistic
-	current
+	rankAbsent rank = iota
+	rankLagging
+	rankOptimistic
+	rankCurrent
 )
 
 // ballot is one view's vote.
@@ -25,30 +25,30 @@ type ballot struct {
 	isCounted bool
 }
 
-// IsSuspect reports whether an upstream has left rootInUse under the optimistic flag. It is pending until probes show
+// HasLeftRootOptimistically reports whether an upstream has left rootInUse under the optimistic flag. It is pending until probes show
 // whether the flag lasts.
-func IsSuspect(r *chainview.Report, rootInUse duty.Root) bool {
-	return r.Standing == chainview.Leased && r.Optimism == chainview.Flagged && r.Root != rootInUse
+func HasLeftRootOptimistically(r *chainview.UpstreamRoot, rootInUse duty.Root) bool {
+	return r.LeaseState == chainview.Leased && r.Optimism == chainview.Flagged && r.Root != rootInUse
 }
 
-func isPending(r *chainview.Report) bool {
-	return r.Standing == chainview.Awaited || r.Standing == chainview.Lapsed
+func isPending(r *chainview.UpstreamRoot) bool {
+	return r.LeaseState == chainview.Awaited || r.LeaseState == chainview.Lapsed
 }
 
 // castBallots appends a ballot for each report.
 func (e *Election) castBallots(ballots []ballot) []ballot {
 	// If every view is suspect, the root in use loses whether or not the flags last, and waiting would fire its duties.
-	topRank, hasUnsuspected := lagging, false
+	topRank, hasUnsuspected := rankLagging, false
 	for index := range e.Reports {
-		hasUnsuspected = hasUnsuspected || (e.Reports[index].Standing != chainview.Absent && !IsSuspect(&e.Reports[index], e.Previous.Root))
+		hasUnsuspected = hasUnsuspected || (e.Reports[index].LeaseState != chainview.Absent && !HasLeftRootOptimistically(&e.Reports[index], e.Previous.Root))
 	}
 	for index := range e.Reports {
 		var b ballot
 		switch r := &e.Reports[index]; {
-		case e.isOnLostBranch(index):
-		case isPending(r) || (hasUnsuspected && IsSuspect(r, e.Previous.Root)):
-			b = ballot{root: e.Previous.Root, rank: current}
-		case r.Standing == chainview.Leased:
+		case e.holdsReplacedAncestor(index):
+		case isPending(r) || (hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root)):
+			b = ballot{root: e.Previous.Root, rank: rankCurrent}
+		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
 		}
 		ballots, topRank = append(ballots, b), max(topRank, b.rank)
@@ -59,31 +59,31 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	return ballots
 }
 
-// isOnLostBranch reports whether the upstream holds another root of the previous boundary than the one in use. Its root
+// holdsReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use. Its root
 // of this boundary then does not descend from that, whether it follows a fork or has restarted behind.
-func (e *Election) isOnLostBranch(upstream int) bool {
+func (e *Election) holdsReplacedAncestor(upstream int) bool {
 	if e.EarlierReports == nil || e.Earlier.Root.IsZero() {
 		return false
 	}
 	earlier := &e.EarlierReports[upstream]
-	return earlier.Standing == chainview.Leased && earlier.Root != e.Earlier.Root
+	return earlier.LeaseState == chainview.Leased && earlier.Root != e.Earlier.Root
 }
 
 func (e *Election) getRank(upstream int) rank {
 	r := &e.Reports[upstream]
 	switch {
 	case e.isBehind(r) && !hasFinalMajority(e.Reports, r) && !e.extendsFinalMajority(upstream):
-		return lagging
+		return rankLagging
 	case r.Optimism == chainview.Optimistic:
-		return optimistic
+		return rankOptimistic
 	default:
-		return current
+		return rankCurrent
 	}
 }
 
 // isBehind reports whether another view is LagLimit slots ahead of r. A pending view can be at the current slot,
 // but one whose lease on the same root has expired, as a fallback's does in empty slots, does not count as ahead.
-func (e *Election) isBehind(r *chainview.Report) bool {
+func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	for index := range e.Reports {
 		other := &e.Reports[index]
 		hasExpired := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+LagLimit
@@ -94,17 +94,17 @@ func (e *Election) isBehind(r *chainview.Report) bool {
 	return false
 }
 
-func isAhead(other, r *chainview.Report) bool {
-	return other.Standing == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot
+func isAhead(other, r *chainview.UpstreamRoot) bool {
+	return other.LeaseState == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot
 }
 
 // hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not
 // count against them, because the canonical chain can be sparse beside a dense fork.
-func hasFinalMajority(reports []chainview.Report, r *chainview.Report) bool {
+func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoot) bool {
 	count := 0
 	for index := range reports {
 		other := &reports[index]
-		if other.Root == r.Root && other.IsFinal && (other.Standing == chainview.Leased || other.Standing == chainview.Awaited) {
+		if other.Root == r.Root && other.IsFinal && (other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited) {
 			count++
 		}
 	}

@@ -5,6 +5,7 @@
 package quorum
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 
@@ -65,37 +66,24 @@ func (s UpstreamSet) Contains(upstream int) bool { return s>>upstream&1 != 0 }
 // Election holds the inputs of the vote on one boundary.
 type Election struct {
 	// Reports has an element for each configured upstream, in order of preference.
-	Reports []chainview.Report
+	Reports []chainview.UpstreamRoot
 	// EarlierReports and Earlier describe the previous boundary. They are empty for the first one.
-	EarlierReports []chainview.Report
+	EarlierReports []chainview.UpstreamRoot
 	Earlier        Choice
 	Previous       Choice
 	Now            clock.Instant
 	Slot           duty.Slot
 }
 
-// Choose returns the next choice.
-func (e *Election) Choose() Choice {
+// ChooseRoot returns the next choice.
+func (e *Election) ChooseRoot() Choice {
 	var buffer [32]ballot
 	ballots := e.castBallots(buffer[:0])
 	next := Choice{Root: e.selectWinner(ballots)}
 	if next.Root == e.Previous.Root {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
-	var supportedSlot duty.Slot
-	isAwaiting, isReorged := false, false
-	for index, b := range ballots {
-		r := &e.Reports[index]
-		if b.isCounted {
-			next.Voters |= 1 << index
-		}
-		if b.isCounted && b.isLeased && b.root == next.Root {
-			next.Supporters |= 1 << index
-			next.IsFinal, next.LeaseEnd, isReorged = next.IsFinal || r.IsFinal, max(next.LeaseEnd, r.LeaseEnd), isReorged || r.IsReorged
-			supportedSlot = max(supportedSlot, r.HeadSlot)
-		}
-		isAwaiting = isAwaiting || (b.rank == current && !b.isLeased && r.Standing != chainview.Lapsed)
-	}
+	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
 	switch {
 	case e.Previous.IsFinal && !next.IsFinal && !isReorged:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
@@ -117,11 +105,27 @@ func (e *Election) Choose() Choice {
 	if isOrphaned := !next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root; isOrphaned {
 		next.State = Orphaned
 	} else if next.State == Awaiting || next.State == Disputed {
-		if next.PendingSince = e.Previous.PendingSince; next.PendingSince == 0 {
-			next.PendingSince = e.Now
-		}
+		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
 	}
 	return next
+}
+
+// countSupporters sets the voters, supporters, lease and finality of next. It returns the supporters' newest head slot,
+// whether a view's answer is expected, and whether a chain_reorg has taken a supporter back before the boundary.
+func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlot duty.Slot, isAwaiting, isReorged bool) {
+	for index, b := range ballots {
+		r := &e.Reports[index]
+		if b.isCounted {
+			next.Voters |= 1 << index
+		}
+		if b.isCounted && b.isLeased && b.root == next.Root {
+			next.Supporters |= 1 << index
+			next.IsFinal, next.LeaseEnd = next.IsFinal || r.IsFinal, max(next.LeaseEnd, r.LeaseEnd)
+			supportedSlot, isReorged = max(supportedSlot, r.HeadSlot), isReorged || r.IsReorged
+		}
+		isAwaiting = isAwaiting || (b.rank == rankCurrent && !b.isLeased && r.LeaseState != chainview.Lapsed)
+	}
+	return supportedSlot, isAwaiting, isReorged
 }
 
 // selectWinner returns the root with the most votes. A tie goes to the earliest upstream that is not stalled.
@@ -146,8 +150,10 @@ func (e *Election) selectWinner(ballots []ballot) duty.Root {
 func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
 	for index, b := range ballots {
 		r := &e.Reports[index]
-		isDissenting := (b.rank != absent || (e.Earlier.State == Disputed && e.isOnLostBranch(index))) && !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
-		if isDissenting && (r.IsFinal || r.HeadSlot >= supportedSlot) && supportedSlot <= r.AdoptedSlot {
+		isPresent := b.rank != rankAbsent || (e.Earlier.State == Disputed && e.holdsReplacedAncestor(index))
+		hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
+		isMerelyBehind := !r.IsFinal && r.HeadSlot < supportedSlot
+		if isDissenting := isPresent && hasLeft && !isMerelyBehind; isDissenting && supportedSlot <= r.AdoptedSlot {
 			return true
 		}
 	}
@@ -157,7 +163,7 @@ func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty
 // CheckInvariants returns an error if next, the outcome of this election, has a new root that no leased view holds.
 func (e *Election) CheckInvariants(next *Choice) error {
 	for _, r := range e.Reports {
-		if r.Standing == chainview.Leased && r.Root == next.Root {
+		if r.LeaseState == chainview.Leased && r.Root == next.Root {
 			return nil
 		}
 	}

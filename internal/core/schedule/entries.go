@@ -28,24 +28,24 @@ type Entry struct {
 
 // FindEntry returns the entry of an endpoint and epoch. It is pruned if the schedule lacks that epoch.
 func (s *Schedule) FindEntry(endpoint dutyset.Endpoint, epoch duty.Epoch) Entry {
-	if t := s.findEpochDuties(endpoint, epoch); t != nil {
-		return s.getEntry(t)
+	if duties := s.findEpochDuties(endpoint, epoch); duties != nil {
+		return s.getEntry(duties)
 	}
 	return Entry{Endpoint: endpoint, Epoch: epoch, Reason: duty.ReasonPruned}
 }
 
 // FindSet returns the Set of FindEntry without computing the rest.
 func (s *Schedule) FindSet(endpoint dutyset.Endpoint, epoch duty.Epoch) *dutyset.Set {
-	if t := s.findEpochDuties(endpoint, epoch); t != nil && t.inUse != nil {
-		return t.inUse.Set
+	if duties := s.findEpochDuties(endpoint, epoch); duties != nil && duties.activeSet != nil {
+		return duties.activeSet.Set
 	}
 	return nil
 }
 
 // FindChoice returns the Choice of FindEntry without computing the rest.
 func (s *Schedule) FindChoice(endpoint dutyset.Endpoint, epoch duty.Epoch) *quorum.Choice {
-	if t := s.findEpochDuties(endpoint, epoch); t != nil && !t.IsRootless {
-		return s.chain.GetChoice(t.Boundary)
+	if duties := s.findEpochDuties(endpoint, epoch); duties != nil && !duties.IsRootless {
+		return s.chain.GetChoice(duties.Boundary)
 	}
 	return nil
 }
@@ -53,27 +53,27 @@ func (s *Schedule) FindChoice(endpoint dutyset.Endpoint, epoch duty.Epoch) *quor
 // ListEntries yields the entry of each endpoint and epoch.
 func (s *Schedule) ListEntries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		for _, t := range s.duties {
-			if !yield(s.getEntry(t)) {
+		for _, duties := range s.duties {
+			if !yield(s.getEntry(duties)) {
 				return
 			}
 		}
 	}
 }
 
-func (s *Schedule) getEntry(t *epochDuties) Entry {
-	entry := Entry{Endpoint: t.endpoint, Epoch: t.epoch, UsableSince: t.usableSince}
-	if !t.IsRootless {
-		entry.Choice = s.chain.GetChoice(t.Boundary)
+func (s *Schedule) getEntry(duties *epochDuties) Entry {
+	entry := Entry{Endpoint: duties.endpoint, Epoch: duties.epoch, UsableSince: duties.usableSince}
+	if !duties.IsRootless {
+		entry.Choice = s.chain.GetChoice(duties.Boundary)
 	}
 	switch {
-	case t.inUse != nil:
-		if entry.Set, entry.LeaseEnd = t.inUse.Set, s.getLeaseEnd(t); entry.LeaseEnd == 0 {
+	case duties.activeSet != nil:
+		if entry.Set, entry.LeaseEnd = duties.activeSet.Set, s.getLeaseEnd(duties); entry.LeaseEnd == 0 {
 			entry.Reason = duty.ReasonUnverified
 		}
-	case t.epoch < s.epoch:
+	case duties.epoch < s.epoch:
 		entry.Reason = duty.ReasonPruned
-	case t.usableSince != 0:
+	case duties.usableSince != 0:
 		entry.Reason = duty.ReasonReorg
 	default:
 		entry.Reason = duty.ReasonFetching
@@ -81,19 +81,19 @@ func (s *Schedule) getEntry(t *epochDuties) Entry {
 	return entry
 }
 
-// getLeaseEnd returns until when the set in use of t is verified, or zero. A sync committee needs any current view.
-func (s *Schedule) getLeaseEnd(t *epochDuties) clock.Instant {
-	boundary := t.Boundary
-	if t.IsRootless {
+// getLeaseEnd returns until when the active set is verified, or zero. A sync committee needs any current view.
+func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
+	boundary := duties.Boundary
+	if duties.IsRootless {
 		boundary = dutytable.GetPreviousEpoch(s.epoch)
 	}
 	choice, limit := s.chain.GetChoice(boundary), clock.Never
 	if choice == nil {
 		// The vote has ended. Unless an event links the set to the next root, only its last lease remains.
-		if choice = s.chain.GetChoice(boundary + 1); choice == nil || (choice.Root != t.inUse.descendant && choice.Root != t.lastNextRoot) {
+		if choice = s.chain.GetChoice(boundary + 1); choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
 			return 0
-		} else if choice.Root != t.inUse.descendant {
-			limit = t.lastLeaseEnd
+		} else if choice.Root != duties.activeSet.descendant {
+			limit = duties.lastLeaseEnd
 		}
 	}
 	if choice.State != quorum.Verified {
@@ -104,11 +104,11 @@ func (s *Schedule) getLeaseEnd(t *epochDuties) clock.Instant {
 
 // AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch.
 func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
-	for _, t := range s.duties {
-		for _, k := range t.sets {
-			if t.epoch >= s.epoch && !k.isUnkeyed {
-				isFinal := k == t.inUse && !t.IsRootless && s.chain.GetChoice(t.Boundary).IsFinal
-				sets = append(sets, stored.Set{Endpoint: t.endpoint, Epoch: t.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: k != t.inUse, Duties: k.Set})
+	for _, duties := range s.duties {
+		for _, k := range duties.sets {
+			if duties.epoch >= s.epoch && !k.isUnkeyed {
+				isFinal := k == duties.activeSet && !duties.IsRootless && s.chain.GetChoice(duties.Boundary).IsFinal
+				sets = append(sets, stored.Set{Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: k != duties.activeSet, Duties: k.Set})
 			}
 		}
 	}

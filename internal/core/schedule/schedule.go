@@ -19,6 +19,9 @@ import (
 // orphaned root can become canonical again.
 const maxSetsPerEpoch = 2
 
+// The prefetch follows the epoch's first block, and leaves time for a retry in the epoch's first half.
+const minPrefetchPhase, maxPrefetchPhase = 0.03, 0.45
+
 // Chain is what the upstreams have shown about the canonical chain. Its methods have no side effect.
 type Chain interface {
 	// GetChoice returns the vote on boundary, or nil unless that is the current or the previous epoch's.
@@ -49,13 +52,13 @@ type epochDuties struct {
 
 	// sets is in the order of last use.
 	sets []*keyedSet
-	// inUse is an element of sets, or nil.
-	inUse *keyedSet
+	// activeSet is an element of sets, or nil.
+	activeSet *keyedSet
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
 	// missingSince is when the entry was first seen without a set in use. It is zero while one is.
 	missingSince clock.Instant
-	// lastLeaseEnd is that of inUse in the last vote on its boundary, and lastNextRoot the next boundary's root then.
+	// lastLeaseEnd is that of activeSet in the last vote on its boundary, and lastNextRoot the next boundary's root then.
 	lastLeaseEnd clock.Instant
 	lastNextRoot duty.Root
 }
@@ -72,8 +75,7 @@ type keyedSet struct {
 
 // New returns a schedule without duties. phase is a random number in [0, 1).
 func New(chain Chain, registry *dutyset.Registry, phase float64) *Schedule {
-	// The prefetch follows the epoch's first block, and has time for a retry in the first half.
-	return &Schedule{chain: chain, prefetchPhase: 0.03 + 0.42*phase, validators: validatorState{registry: registry}}
+	return &Schedule{chain: chain, prefetchPhase: minPrefetchPhase + (maxPrefetchPhase-minPrefetchPhase)*phase, validators: validatorState{registry: registry}}
 }
 
 // SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.
@@ -82,8 +84,8 @@ func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) 
 		return
 	}
 	s.spec, s.epoch = spec, epoch
-	s.duties = slices.DeleteFunc(s.duties, func(t *epochDuties) bool {
-		return t.epoch < firstEpoch || t.Dependency != dutytable.GetDependency(spec, t.endpoint, t.epoch)
+	s.duties = slices.DeleteFunc(s.duties, func(duties *epochDuties) bool {
+		return duties.epoch < firstEpoch || duties.Dependency != dutytable.GetDependency(spec, duties.endpoint, duties.epoch)
 	})
 	for _, dutyEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
@@ -95,9 +97,9 @@ func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) 
 }
 
 func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) *epochDuties {
-	for _, t := range s.duties {
-		if t.endpoint == endpoint && t.epoch == epoch {
-			return t
+	for _, duties := range s.duties {
+		if duties.endpoint == endpoint && duties.epoch == epoch {
+			return duties
 		}
 	}
 	return nil
@@ -105,34 +107,34 @@ func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) 
 
 // AddSet adds the response for an endpoint and epoch. isProposerV1 says that it names the root that this endpoint does.
 func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *dutyset.Set, isProposerV1 bool) {
-	t := s.findEpochDuties(endpoint, epoch)
-	if t == nil {
+	duties := s.findEpochDuties(endpoint, epoch)
+	if duties == nil {
 		return
 	}
-	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && t.Boundary < epoch}
-	s.keySet(t, added)
+	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch}
+	s.keySet(duties, added)
 	registry := s.validators.registry
 	s.RecheckValidators(set.ListOmitted(registry))
-	if index := slices.IndexFunc(t.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
+	if index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
-		if held := t.sets[index]; held == t.inUse && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
+		if held := duties.sets[index]; held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
 			return
 		}
-		t.sets = slices.Delete(t.sets, index, index+1)
-	} else if len(t.sets) == maxSetsPerEpoch {
-		t.sets = slices.Delete(t.sets, 0, 1)
+		duties.sets = slices.Delete(duties.sets, index, index+1)
+	} else if len(duties.sets) == maxSetsPerEpoch {
+		duties.sets = slices.Delete(duties.sets, 0, 1)
 	}
-	t.sets = append(t.sets, added)
+	duties.sets = append(duties.sets, added)
 }
 
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the
 // head, or R(e-1) itself.
-func (s *Schedule) keySet(t *epochDuties, k *keyedSet) {
-	own, next := s.chain.GetChoice(t.Boundary), s.chain.GetChoice(t.Boundary+1)
+func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
+	own, next := s.chain.GetChoice(duties.Boundary), s.chain.GetChoice(duties.Boundary+1)
 	if !k.isUnkeyed || own == nil {
 		return
 	}
-	root := s.chain.FindAncestor(t.Boundary, k.DependentRoot)
+	root := s.chain.FindAncestor(duties.Boundary, k.DependentRoot)
 	switch {
 	case k.DependentRoot == own.Root:
 		root = own.Root
@@ -144,33 +146,37 @@ func (s *Schedule) keySet(t *epochDuties, k *keyedSet) {
 	}
 }
 
-// Update applies the roots in use to each entry.
-func (s *Schedule) Update(now clock.Instant) {
-	for _, t := range s.duties {
-		s.reuseSyncSet(t)
-		selected := s.selectSet(t)
-		if selected != nil && t.inUse == nil {
-			t.usableSince, t.missingSince = now, 0
-		} else if selected == nil && t.missingSince == 0 {
-			t.missingSince = now
+// ApplyRootsInUse applies the roots in use to each entry.
+func (s *Schedule) ApplyRootsInUse(now clock.Instant) {
+	for _, duties := range s.duties {
+		s.reuseSyncSet(duties)
+		for _, k := range duties.sets {
+			s.keySet(duties, k)
 		}
-		if t.inUse = selected; selected != nil && selected != t.sets[len(t.sets)-1] {
-			slices.Reverse(t.sets)
+		selected := s.selectSet(duties)
+		if selected != nil && duties.activeSet == nil {
+			duties.usableSince, duties.missingSince = now, 0
+		} else if selected == nil && duties.missingSince == 0 {
+			duties.missingSince = now
 		}
-		if next := s.chain.GetChoice(t.Boundary + 1); selected != nil && next != nil && s.chain.GetChoice(t.Boundary) != nil {
-			t.lastLeaseEnd, t.lastNextRoot = s.getLeaseEnd(t), next.Root
+		duties.activeSet = selected
+		if selected != nil && selected != duties.sets[len(duties.sets)-1] {
+			slices.Reverse(duties.sets)
+		}
+		if next := s.chain.GetChoice(duties.Boundary + 1); selected != nil && next != nil && s.chain.GetChoice(duties.Boundary) != nil {
+			duties.lastLeaseEnd, duties.lastNextRoot = s.getLeaseEnd(duties), next.Root
 		}
 	}
 }
 
-// selectSet returns the set of t whose root is in use, or nil.
-func (s *Schedule) selectSet(t *epochDuties) *keyedSet {
-	own, next := s.chain.GetChoice(t.Boundary), s.chain.GetChoice(t.Boundary+1)
-	if own == nil && !t.IsRootless {
-		return s.confirmPastSet(t, next)
+// selectSet returns the set whose root is in use, or nil.
+func (s *Schedule) selectSet(duties *epochDuties) *keyedSet {
+	own, next := s.chain.GetChoice(duties.Boundary), s.chain.GetChoice(duties.Boundary+1)
+	if own == nil && !duties.IsRootless {
+		return s.confirmPastSet(duties, next)
 	}
-	for _, k := range slices.Backward(t.sets) {
-		if s.keySet(t, k); t.IsRootless || (own.CanFire(k.DependentRoot) && (k.descendant.IsZero() || next.CanFire(k.descendant))) {
+	for _, k := range slices.Backward(duties.sets) {
+		if duties.IsRootless || (own.CanFire(k.DependentRoot) && (k.descendant.IsZero() || next.CanFire(k.descendant))) {
 			return k
 		}
 	}
@@ -179,12 +185,12 @@ func (s *Schedule) selectSet(t *epochDuties) *keyedSet {
 
 // confirmPastSet keeps the set in use of an epoch whose boundary has no vote any more, unless the next boundary's
 // root in use has another ancestor. next can be nil.
-func (s *Schedule) confirmPastSet(t *epochDuties, next *quorum.Choice) *keyedSet {
-	k := t.inUse
+func (s *Schedule) confirmPastSet(duties *epochDuties, next *quorum.Choice) *keyedSet {
+	k := duties.activeSet
 	if k == nil || next == nil || k.descendant == next.Root {
 		return k
 	}
-	if ancestor := s.chain.FindAncestor(t.Boundary, next.Root); ancestor == k.DependentRoot {
+	if ancestor := s.chain.FindAncestor(duties.Boundary, next.Root); ancestor == k.DependentRoot {
 		k.descendant = next.Root
 	} else if !ancestor.IsZero() {
 		return nil
@@ -192,28 +198,28 @@ func (s *Schedule) confirmPastSet(t *epochDuties, next *quorum.Choice) *keyedSet
 	return k
 }
 
-// reuseSyncSet gives t the sync committee that was fetched for the previous epoch of the same period.
+// reuseSyncSet gives duties the sync committee that was fetched for the previous epoch of the same period.
 // A reused set is not passed on, so a wrong response lasts for at most two epochs.
-func (s *Schedule) reuseSyncSet(t *epochDuties) {
-	if previous := s.findReusableDuties(t); previous != nil && previous.inUse != nil && previous.inUse.Epoch == previous.epoch {
-		t.sets = []*keyedSet{{Set: previous.inUse.Set}}
+func (s *Schedule) reuseSyncSet(duties *epochDuties) {
+	if previous := s.findReusableDuties(duties); previous != nil && previous.activeSet != nil && previous.activeSet.Epoch == previous.epoch {
+		duties.sets = []*keyedSet{{Set: previous.activeSet.Set}}
 	}
 }
 
-// findReusableDuties returns the previous epoch's duties if t lacks a sync committee and has the same one, or else nil.
-func (s *Schedule) findReusableDuties(t *epochDuties) *epochDuties {
-	if t.endpoint != dutyset.SyncEndpoint || t.sets != nil || uint64(t.epoch)%s.spec.EpochsPerSyncCommitteePeriod == 0 {
+// findReusableDuties returns the previous epoch's duties if duties lacks a sync committee and has the same one, or else nil.
+func (s *Schedule) findReusableDuties(duties *epochDuties) *epochDuties {
+	if duties.endpoint != dutyset.SyncEndpoint || duties.sets != nil || uint64(duties.epoch)%s.spec.EpochsPerSyncCommitteePeriod == 0 {
 		return nil
 	}
-	return s.findEpochDuties(t.endpoint, t.epoch-1)
+	return s.findEpochDuties(duties.endpoint, duties.epoch-1)
 }
 
 // CheckInvariants returns an error if a set is in use under another root than the root in use.
 func (s *Schedule) CheckInvariants() error {
-	for _, t := range s.duties {
-		if choice := s.chain.GetChoice(t.Boundary); t.inUse != nil && !t.IsRootless && choice != nil && !choice.CanFire(t.inUse.DependentRoot) {
+	for _, duties := range s.duties {
+		if choice := s.chain.GetChoice(duties.Boundary); duties.activeSet != nil && !duties.IsRootless && choice != nil && !choice.CanFire(duties.activeSet.DependentRoot) {
 			return fmt.Errorf("schedule: the %s set of epoch %d has root %s, but the root in use is %s in state %d",
-				t.endpoint, t.epoch, t.inUse.DependentRoot, choice.Root, choice.State)
+				duties.endpoint, duties.epoch, duties.activeSet.DependentRoot, choice.Root, choice.State)
 		}
 	}
 	return nil

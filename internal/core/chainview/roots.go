@@ -5,13 +5,13 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// Standing says how a view takes part in the vote on one boundary.
-type Standing uint8
+// LeaseState says how a view takes part in the vote on one boundary.
+type LeaseState uint8
 
-// The standings. Awaited and Lapsed views are pending: they vote for the root in use.
+// The lease states. Awaited and Lapsed views are pending: they vote for the root in use.
 const (
 	// Absent means that the view has no lease, and that its probe has failed or timed out while another answered.
-	Absent Standing = iota
+	Absent LeaseState = iota
 	// Awaited means that the lease has ended for a reason, such as a start, a pause or a reorg, and an answer is expected.
 	Awaited
 	// Lapsed means that the lease has expired, and that no upstream has answered since.
@@ -33,9 +33,9 @@ const (
 	Optimistic
 )
 
-// Report is one view's part in the vote on one boundary.
-type Report struct {
-	Standing Standing
+// UpstreamRoot is one view's part in the vote on one boundary.
+type UpstreamRoot struct {
+	LeaseState LeaseState
 	// Root is the last root that the view held, or zero.
 	Root duty.Root
 	// IsFinal is true if a head has passed the boundary on the branch of Root.
@@ -72,8 +72,8 @@ type evidence struct {
 	headSlot duty.Slot
 	// adoptedAt is the date of the first evidence for root.
 	adoptedAt clock.Instant
-	// datedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
-	datedAt clock.Instant
+	// observedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
+	observedAt clock.Instant
 	// leaseEnd is zero if the lease was ended, or never began.
 	leaseEnd clock.Instant
 	// awaitedUntil ends the vote without a lease. It is clock.Never until another upstream answers.
@@ -82,7 +82,13 @@ type evidence struct {
 	isRootAwaited bool
 }
 
-func (e *evidence) getStanding(now clock.Instant, isFailing bool) Standing {
+// adoptRoot replaces the root by one that is provisional and has no lease yet.
+func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.Instant) {
+	e.root, e.isFinal, e.leaseEnd = root, false, 0
+	e.adoptedSlot, e.adoptedAt = slot, observedAt
+}
+
+func (e *evidence) getLeaseState(now clock.Instant, isFailing bool) LeaseState {
 	switch {
 	case e.leaseEnd > now:
 		return Leased

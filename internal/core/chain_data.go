@@ -1,0 +1,106 @@
+package core
+
+import (
+	"fmt"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
+func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
+	upstream, sentAt := attempt.Upstream, attempt.SentAt
+	if m.isRootKnown(header.Block) || m.isRootKnown(header.Parent) {
+		m.identity.MarkShown(upstream, sentAt)
+	}
+	m.admitInput(heldInput{upstream: upstream, attempt: attempt, apply: func() {
+		if m.reportHeadToClock(clock.HeadReport{Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date}) {
+			m.views.MarkProbeFailed(upstream)
+			return
+		}
+		m.views.ApplyHeader(upstream, header, sentAt)
+		m.upstreams[upstream].stream.compareHeader(header.Slot, sentAt, m.now.Elapsed)
+	}})
+}
+
+// admitRoot admits the root of boundary that a duty response names.
+func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
+	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
+	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() { m.views.ApplyServedRoot(upstream, boundary, root, sentAt, isProbe) }}
+	if isProbe {
+		input.attempt = attempt
+	}
+	if m.isRootKnown(root) {
+		input.since = sentAt
+		m.identity.MarkShown(upstream, sentAt)
+	}
+	if !m.admitInput(input) && m.views.GetUpstreamRoot(upstream, boundary).LeaseState == chainview.Leased {
+		m.views.EndLeases(upstream, sentAt)
+	}
+}
+
+// admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered.
+func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
+	m.admitInput(heldInput{
+		upstream: attempt.Upstream, since: m.now.Elapsed, attempt: attempt,
+		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
+		apply: func() {
+			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
+		},
+	})
+}
+
+// admitSet adds a set that names its root at once, since it is used only under that root. A sync committee names none,
+// so it waits until its upstream has shown the chain and wins the vote.
+func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Response) {
+	upstream, set := attempt.Upstream, response.Set
+	dependency := dutytable.GetDependency(m.spec, attempt.Endpoint, attempt.Epoch)
+	own, root := m.findVote(dependency.Boundary), set.DependentRoot
+	switch {
+	case dependency.IsRootless:
+		m.admitInput(heldInput{
+			upstream: upstream, since: m.now.Elapsed, attempt: attempt,
+			isReady: func() bool { return m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided },
+			apply:   func() { m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false) },
+		})
+		return
+	case own == nil, m.isPredictedProposerSet(attempt, set):
+		return
+	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
+		// The response names R(e), R(e-1) or the head, so it is evidence only where it contradicts all three.
+		if held := m.views.GetUpstreamRoot(upstream, attempt.Epoch); held.IsFinal && !m.isRootKnown(root) {
+			m.views.EndLeases(upstream, attempt.SentAt)
+		}
+	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
+		set = m.keyForkPTCSet(attempt, set)
+	case dependency.Boundary == attempt.Epoch && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(attempt.Epoch):
+		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
+	default:
+		m.recordRootMismatch(attempt, dependency.Boundary, root)
+		m.admitRoot(attempt, dependency.Boundary, root)
+	}
+	m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, response.ProposerV1)
+}
+
+// keyForkPTCSet keys the PTC set of the Gloas fork epoch e by R(e), where the server has named R(e-1). That requires
+// the upstream to hold both, with the R(e) for which the request was sent.
+func (m *Machine) keyForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) *dutyset.Set {
+	earlier, later := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1), m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch)
+	if later.LeaseState == chainview.Leased && later.Root == attempt.Root && earlier.Root == set.DependentRoot {
+		return set.ReplaceDependentRoot(later.Root)
+	}
+	return set
+}
+
+// recordRootMismatch reports an upstream whose duty endpoints contradict its own head.
+func (m *Machine) recordRootMismatch(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
+	if held := m.views.GetUpstreamRoot(attempt.Upstream, boundary).Root; held == attempt.Root && held != root && !held.IsZero() {
+		err := fmt.Errorf("%s duties of epoch %d name dependent root %s, but the node's head names %s", attempt.Endpoint, attempt.Epoch, root, held)
+		m.upstreams[attempt.Upstream].lastFailure = failure{err, attempt.Kind, attempt.Endpoint, m.now.Elapsed}
+	}
+}
