@@ -24,6 +24,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |
 | | [Maintainer review](maintainer-review.md) | A model that knew only the architecture page adds a feature |
+| | [Style review](style-review.md) | The code beside raft's conventions, and which lists refuse an unset key |
 | | [Request controller](request-controller.md) | Hedges and concurrency from observed latency and rejections; replaces the overload rules below |
 | | [Upstream client](upstream-client.md) | The public client interface, fallbacks behind a rate limit, and the JSON decoders |
 | | [Batches and hedges](batches-and-hedges.md) | The batch size and the hedge schedule |
