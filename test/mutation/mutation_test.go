@@ -15,96 +15,76 @@ import (
 
 var runMutants = flag.Bool("mutants", false, "build and run every mutant, which takes several minutes")
 
-// The executables of one build.
-const (
-	daemonName = "dutyd"
-	testName   = "scheduler.test"
-)
-
 // TestSimulationCatchesMutants needs no quiet machine, because its tests run in virtual time. Each also runs on the
 // unmodified source, where it must pass.
 func TestSimulationCatchesMutants(t *testing.T) {
-	if !*runMutants {
-		t.Skip("run `make test-mutation`")
-	}
-	addSubtest := func(name, test string, replacements []replacement, expected string) {
-		packagePath := "./internal/sim/deterministic"
-		if test == scriptsTest {
-			packagePath = "./internal/core"
-		}
-		t.Run(test+"/"+name, func(t *testing.T) {
-			t.Parallel()
-			path := buildTests(t, replacements, packagePath, filepath.Join(t.TempDir(), "simulation.test"))
-			requireTestResult(t, path, filepath.Join(moduleDirectory, packagePath), test, expected)
-		})
-	}
+	skipWithoutMutantsFlag(t)
 	hasControl := map[string]bool{}
-	for _, defect := range listMutants() {
-		if test := defect.simulationTest; test != "" {
-			if addSubtest(defect.name, test, defect.replacements, "FAIL"); !hasControl[test] {
-				hasControl[test] = true
-				addSubtest("unmodified", test, nil, "PASS")
-			}
-		}
-	}
-}
-
-// TestProcessesCatchMutants also runs each scenario and test on the unmodified source, which must pass.
-// The parallel subtests start after the last build, so the compiler does not disturb their timing.
-func TestProcessesCatchMutants(t *testing.T) {
-	if !*runMutants {
-		t.Skip("run `make test-mutation`")
-	}
-	simulatorPath := filepath.Join(t.TempDir(), "dutysim")
-	runGo(t, "build", "-o", simulatorPath, "./cmd/dutysim")
-	controlDirectory := buildExecutables(t, nil, true, true)
-	isAdded := map[string]bool{}
-	addSubtest := func(name string, run func(*testing.T)) {
-		if !isAdded[name] {
-			isAdded[name] = true
-			t.Run(name, func(t *testing.T) {
+	addSubtests := func(defect mutant, packagePath, test string) {
+		t.Run(test+"/"+defect.name, func(t *testing.T) {
+			t.Parallel()
+			// With one processor, a batch of seeds stops soon after its first failure.
+			requireTestOutput(t, defect.replacements, packagePath, test, "--- FAIL: "+test+" ", "-test.cpu=1")
+		})
+		if !hasControl[test] {
+			hasControl[test] = true
+			t.Run(test+"/unmodified", func(t *testing.T) {
 				t.Parallel()
-				run(t)
+				requireTestOutput(t, nil, packagePath, test, "--- PASS: "+test+" ")
 			})
 		}
 	}
 	for _, defect := range listMutants() {
-		directory := buildExecutables(t, defect.replacements, defect.scenario != "", defect.test != "")
-		if defect.scenario != "" {
-			addSubtest("unmodified/"+defect.scenario, func(t *testing.T) {
-				if result, output := runScenario(t, simulatorPath, controlDirectory, defect.scenario); result.ViolationCount > 0 {
+		if defect.simulationTest == scriptsTest {
+			addSubtests(defect, "./internal/core", scriptsTest)
+		} else if defect.simulationTest != "" {
+			addSubtests(defect, "./internal/sim/deterministic", defect.simulationTest)
+		}
+		if defect.test != "" {
+			addSubtests(defect, "./scheduler", defect.test)
+		}
+	}
+}
+
+// TestProcessesCatchMutants also runs each scenario on the unmodified source, which must pass.
+// The parallel subtests start after the last build, so the compiler does not disturb their timing.
+func TestProcessesCatchMutants(t *testing.T) {
+	skipWithoutMutantsFlag(t)
+	simulatorPath := filepath.Join(t.TempDir(), "dutysim")
+	runGo(t, "build", "-o", simulatorPath, "./cmd/dutysim")
+	controlPath, hasControl := buildDaemon(t, nil), map[string]bool{}
+	for _, defect := range listMutants() {
+		if defect.scenario == "" {
+			continue
+		}
+		if !hasControl[defect.scenario] {
+			hasControl[defect.scenario] = true
+			t.Run("unmodified/"+defect.scenario, func(t *testing.T) {
+				t.Parallel()
+				if result, output := runScenario(t, simulatorPath, controlPath, defect.scenario); result.ViolationCount > 0 {
 					t.Errorf("the unmodified daemon has violations:\n%s", output)
 				}
 			})
-			addSubtest(defect.rule+"/"+defect.name, func(t *testing.T) {
-				result, output := runScenario(t, simulatorPath, directory, defect.scenario)
-				requireViolation(t, result, defect.rule, output)
-			})
 		}
-		if defect.test != "" {
-			addSubtest("unmodified/"+defect.test, func(t *testing.T) {
-				requireTestResult(t, filepath.Join(controlDirectory, testName), ".", defect.test, "PASS")
-			})
-			addSubtest(defect.test+"/"+defect.name, func(t *testing.T) { requireTestResult(t, filepath.Join(directory, testName), ".", defect.test, "FAIL") })
-		}
+		daemonPath := buildDaemon(t, defect.replacements)
+		t.Run(defect.rule+"/"+defect.name, func(t *testing.T) {
+			t.Parallel()
+			result, output := runScenario(t, simulatorPath, daemonPath, defect.scenario)
+			requireViolation(t, result, defect.rule, output)
+		})
 	}
 }
 
-func buildExecutables(t *testing.T, replacements []replacement, needsDaemon, needsTests bool) (directory string) {
-	directory = t.TempDir()
-	if needsDaemon {
-		runGo(t, "build", "-overlay", writeOverlay(t, directory, replacements), "-ldflags=-w", "-o", filepath.Join(directory, daemonName), "./cmd/dutyd")
+func skipWithoutMutantsFlag(t *testing.T) {
+	if !*runMutants {
+		t.Skip("run `make test-mutation`")
 	}
-	if needsTests {
-		buildTests(t, replacements, "./scheduler", filepath.Join(directory, testName))
-	}
-	return directory
 }
 
-// buildTests compiles the tests of a package to outputPath, and returns that.
-func buildTests(t *testing.T, replacements []replacement, packagePath, outputPath string) string {
-	runGo(t, "test", "-c", "-vet=off", "-overlay", writeOverlay(t, filepath.Dir(outputPath), replacements), "-ldflags=-w", "-o", outputPath, packagePath)
-	return outputPath
+func buildDaemon(t *testing.T, replacements []replacement) (path string) {
+	path = filepath.Join(t.TempDir(), "dutyd")
+	runGo(t, "build", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o", path, "./cmd/dutyd")
+	return path
 }
 
 func runGo(t *testing.T, arguments ...string) {
@@ -116,10 +96,10 @@ func runGo(t *testing.T, arguments ...string) {
 	}
 }
 
-func runScenario(t *testing.T, simulatorPath, buildDirectory, scenario string) (result report.Report, output []byte) {
+func runScenario(t *testing.T, simulatorPath, daemonPath, scenario string) (result report.Report, output []byte) {
 	outputDirectory := t.TempDir()
 	output, runErr := exec.CommandContext(t.Context(), simulatorPath, "run", filepath.Join("testdata", scenario+".yaml"),
-		"--dutyd", filepath.Join(buildDirectory, daemonName), "--output-dir", outputDirectory).CombinedOutput()
+		"--dutyd", daemonPath, "--output-dir", outputDirectory).CombinedOutput()
 	document, err := os.ReadFile(filepath.Join(outputDirectory, report.JSONFileName))
 	if err != nil {
 		t.Fatalf("dutysim wrote no report: %v\n%s", runErr, output)
@@ -141,11 +121,13 @@ func requireViolation(t *testing.T, result report.Report, rule string, output []
 	t.Errorf("no violation of %s:\n%s", rule, output)
 }
 
-func requireTestResult(t *testing.T, executablePath, workingDirectory, test, expected string) {
-	command := exec.CommandContext(t.Context(), executablePath, "-test.v", "-test.timeout=5m", "-test.run=^"+test+"$")
-	command.Dir = workingDirectory
-	output, err := command.CombinedOutput()
-	if !strings.Contains(string(output), "--- "+expected+": "+test+" ") {
-		t.Errorf("%s did not report %s (exit error: %v):\n%.4000s", test, expected, err, output)
+// requireTestOutput runs one test of a package with the replacements, and requires expected in its output.
+func requireTestOutput(t *testing.T, replacements []replacement, packagePath, test, expected string, flags ...string) {
+	path := filepath.Join(t.TempDir(), "mutant.test")
+	runGo(t, "test", "-c", "-vet=off", "-overlay", writeOverlay(t, filepath.Dir(path), replacements), "-ldflags=-w", "-o", path, packagePath)
+	command := exec.CommandContext(t.Context(), path, append(flags, "-test.v", "-test.timeout=15m", "-test.run=^"+test+"$")...)
+	command.Dir = filepath.Join(moduleDirectory, packagePath)
+	if output, err := command.CombinedOutput(); !strings.Contains(string(output), expected) {
+		t.Errorf("the output of %s lacks %q (exit error: %v):\n%.4000s", test, expected, err, output)
 	}
 }

@@ -1,10 +1,6 @@
 package mutation
 
-import (
-	"os/exec"
-	"strings"
-	"testing"
-)
+import "testing"
 
 // restartMutant changes one rule of the fence or of the epoch lock. Its test, in internal/actor, runs a trace that then
 // attests twice.
@@ -77,18 +73,12 @@ func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
 	}
 }
 
-func TestEveryRestartMutantAttestsTwice(t *testing.T) {
-	if !*runMutants {
-		t.Skip("run `make test-mutation`")
-	}
+func TestSimulationCatchesRestartMutants(t *testing.T) {
+	skipWithoutMutantsFlag(t)
 	for _, defect := range listRestartMutants() {
 		t.Run(defect.name, func(t *testing.T) {
-			overlayPath := writeOverlay(t, t.TempDir(), defect.replacements)
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlayPath, "-run", "^"+defect.test+"$", "./internal/actor")
-			command.Dir = moduleDirectory
-			if output, err := command.CombinedOutput(); !strings.Contains(string(output), "has 2 attestations") {
-				t.Errorf("%s found no second attestation (exit error: %v):\n%.4000s", defect.test, err, output)
-			}
+			t.Parallel()
+			requireTestOutput(t, defect.replacements, "./internal/actor", defect.test, "has 2 attestations")
 		})
 	}
 }
