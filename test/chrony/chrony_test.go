@@ -8,7 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
-	"net"
+	"net/netip"
 	"os/exec"
 	"os/user"
 	"path/filepath"
@@ -29,15 +29,12 @@ var (
 
 // startChronyd starts a server without upstream sources or command sockets, and returns its URL.
 func startChronyd(t *testing.T, directives ...string) string {
-	connection, err := net.ListenPacket("udp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := connection.LocalAddr().(*net.UDPAddr)
-	require.NoError(t, connection.Close())
+	address := netip.MustParseAddrPort(harness.FindFreeUDPAddress(t))
 	currentUser, err := user.Current()
 	require.NoError(t, err)
 	directory := t.TempDir()
 	configPath := harness.WriteFile(t, directory, "chrony.conf", strings.Join(append(directives,
-		fmt.Sprint("port ", address.Port), "bindaddress 127.0.0.1", "allow 127.0.0.1",
+		fmt.Sprint("port ", address.Port()), "bindaddress 127.0.0.1", "allow 127.0.0.1",
 		"cmdport 0", "bindcmdaddress /", "pidfile "+filepath.Join(directory, "chronyd.pid"), ""), "\n"))
 	// With -x, chronyd never adjusts the system clock.
 	process := harness.StartProcess(t, exec.Command(*chronydPath, "-x", "-d", "-4", "-U", "-u", currentUser.Username, "-f", configPath))

@@ -49,7 +49,7 @@ type operator struct {
 }
 
 func startOperator(t *testing.T, binary string, upstream *beacontest.Node, validators string) *operator {
-	o := &operator{t: t, binary: binary, directory: t.TempDir(), address: "127.0.0.1:0", upstream: upstream, upstreamURL: harness.ServeHandler(t, upstream)}
+	o := &operator{t: t, binary: binary, directory: t.TempDir(), address: harness.FindFreeAddress(t), upstream: upstream, upstreamURL: harness.ServeHandler(t, upstream)}
 	harness.WriteFile(t, o.directory, "dutyd.yaml", readRepositoryFile(t, "deploy/dutyd.yaml"))
 	harness.WriteFile(t, o.directory, "validators", validators)
 	require.NoError(t, o.newCommand("init").Run())
@@ -71,7 +71,7 @@ func (o *operator) newCommand(arguments ...string) *exec.Cmd {
 
 func (o *operator) startProcess() {
 	o.process = harness.StartProcess(o.t, o.newCommand("run"))
-	o.address = strings.TrimPrefix(o.process.WaitForURL(), "http://")
+	o.process.WaitForURL()
 }
 
 // reboot loses the runtime directory, as a host's reboot does.

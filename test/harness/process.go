@@ -14,7 +14,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-const maxLoggedBytes = 64 << 10
+const maxLoggedBytes = 8 << 10
 
 // Process is a running command. It is killed when the test ends.
 type Process struct {
@@ -101,7 +101,8 @@ func (p *Process) Stop(signal syscall.Signal) {
 	p.t.Helper()
 	p.SendSignal(signal)
 	defer time.AfterFunc(waitTimeout, p.Kill).Stop()
-	if <-p.exited; p.exitErr != nil {
+	<-p.exited
+	if p.exitErr != nil {
 		p.t.Fatalf("exit after signal %q: %v, expected status 0", signal, p.exitErr)
 	}
 }
