@@ -51,7 +51,7 @@ func (d *driver) reportObservations() {
 		for _, event := range d.observations.takeEvents() {
 			d.telemetry.ObserveEvent(event)
 		}
-		d.telemetry.NameLostProposals(d.QueryDuties)
+		d.telemetry.ReportLostProposals(d.QueryDuties)
 		d.telemetry.ObserveStatus(status)
 		registry := d.actor.GetSnapshot().Registry
 		if !registry.IsLookupPending() {

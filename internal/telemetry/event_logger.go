@@ -34,16 +34,18 @@ func newEventLogger(logger *slog.Logger) eventLogger {
 }
 
 func (l *eventLogger) observeSlot(event *duty.Event) {
-	if l.summary != nil && event.Epoch > l.summary.firstEpoch && l.summaryLimiter.Allow() {
-		l.logSummary()
-		l.summary = nil
+	if l.summary != nil && event.Epoch > l.summary.firstEpoch {
+		if l.summaryLimiter.Allow() {
+			l.logSummary()
+			l.summary = nil
+		}
 	}
-	l.extendSummary(event.Epoch).slotCount++
+	l.ensureSummary(event.Epoch).slotCount++
 }
 
 func (l *eventLogger) observeDuty(event *record.Record) {
 	header := &event.Header
-	l.extendSummary(header.Epoch).addDuties(header, countDuties(event))
+	l.ensureSummary(header.Epoch).addDuties(header, countDuties(event))
 	// During an outage every slot has a missed proposer event without validators. The summary counts those.
 	if header.Type == duty.Proposer && event.Rows != nil {
 		for _, validator := range event.Rows.Validators {
@@ -52,7 +54,7 @@ func (l *eventLogger) observeDuty(event *record.Record) {
 	}
 }
 
-func (l *eventLogger) extendSummary(epoch duty.Epoch) *epochSummary {
+func (l *eventLogger) ensureSummary(epoch duty.Epoch) *epochSummary {
 	if l.summary == nil {
 		l.summary = &epochSummary{firstEpoch: epoch, firedByType: map[string]int{}, missedByReason: map[string]int{}}
 	}

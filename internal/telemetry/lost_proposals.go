@@ -12,24 +12,24 @@ import (
 // and most of them belong to other stakers.
 type lostProposals struct {
 	unresolvedSlots map[duty.Slot]struct{}
-	// nextUnnamedSlot follows the last slot whose proposer an event has named. That slot also has an unresolved event
+	// nextUnreportedSlot follows the last slot whose proposer an event has named. That slot also has an unresolved event
 	// if another validator's lookup was pending.
-	nextUnnamedSlot duty.Slot
+	nextUnreportedSlot duty.Slot
 }
 
 func (l *lostProposals) observeDuty(event *record.Record) {
 	switch header := &event.Header; {
 	case header.Type != duty.Proposer:
 	case event.Rows != nil:
-		l.nextUnnamedSlot = header.Slot + 1
-	case header.Reason == duty.ReasonUnresolved && header.Slot >= l.nextUnnamedSlot:
+		l.nextUnreportedSlot = header.Slot + 1
+	case header.Reason == duty.ReasonUnresolved && header.Slot >= l.nextUnreportedSlot:
 		l.unresolvedSlots[header.Slot] = struct{}{}
 	}
 }
 
-// NameLostProposals logs and counts each managed proposer of a slot that was missed as unresolved and that
+// ReportLostProposals logs and counts each managed proposer of a slot that was missed as unresolved and that
 // queryDuties now answers. Call it periodically, from the goroutine of ObserveEvent.
-func (t *Telemetry) NameLostProposals(queryDuties func(duty.Type, duty.Slot) duty.SetResult) {
+func (t *Telemetry) ReportLostProposals(queryDuties func(duty.Type, duty.Slot) duty.SetResult) {
 	for _, slot := range slices.Sorted(maps.Keys(t.lostProposals.unresolvedSlots)) {
 		result := queryDuties(duty.Proposer, slot)
 		if result.Status != duty.Unresolved || result.Reason == duty.ReasonPruned {

@@ -35,17 +35,17 @@ func newStatusCollector(getStatus func() duty.NodeStatus) *statusCollector {
 
 func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_ready", "1 if the node can fire all of its duties.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Ready) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Ready) })
 	c.addGaugeVector("dutyd_warning", "1 while the status has a warning of this kind.", func(s *duty.NodeStatus, emit emitFunc) {
 		for _, kind := range warningKinds {
-			emit(convertBool(len(listWarningMessages(s, kind)) > 0), string(kind))
+			emit(convertBoolToGauge(len(listWarningMessages(s, kind)) > 0), string(kind))
 		}
 	}, "kind")
 	c.addGauge("dutyd_slot", "Slot in progress.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Slot) })
 	c.addGauge("dutyd_epoch_progress_ratio", "Fraction of the current epoch's slots that have ended.", getEpochProgress)
 	c.addGauge("dutyd_fault_injection", "1 while a fault file is in use.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.FaultInjection) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.FaultInjection) })
 	c.addGauge("dutyd_subscribers", "Open subscriptions.",
 		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
 	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber.", getMaxSubscriberLag)
@@ -54,11 +54,11 @@ func (c *statusCollector) addNodeGauges() {
 	c.addGauge("dutyd_store_free_bytes", "Free space of the data directory's file system.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Store.FreeBytes) })
 	c.addGauge("dutyd_store_marker_on_disk", "1 if the runtime directory is not on tmpfs.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Store.IsMarkerOnDisk) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Store.IsMarkerOnDisk) })
 	c.addGauge("dutyd_store_failing", "1 while writes fail or a sync is stalled.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Store.Error != "") })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Store.Error != "") })
 	c.addGauge("dutyd_store_fenced", "1 while duties that an earlier process could have fired are barred.",
-		func(s *duty.NodeStatus) float64 { return convertBool(!s.Store.FencedUntil.IsZero()) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(!s.Store.FencedUntil.IsZero()) })
 }
 
 func (c *statusCollector) addDutyGauges() {
@@ -79,7 +79,7 @@ func (c *statusCollector) addDutyGauges() {
 	}, "epoch_number", "root")
 	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
 		for dutyType := range duty.TypeCount {
-			emit(convertBool(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
+			emit(convertBoolToGauge(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
 		}
 	}, "type")
 }
@@ -92,11 +92,11 @@ func (c *statusCollector) addClockGauges() {
 	c.addGauge("dutyd_clock_margin_seconds", "Time that a proposal waits after the start of its slot.",
 		func(s *duty.NodeStatus) float64 { return s.Clock.MarginSeconds })
 	c.addGauge("dutyd_clock_confirmed", "1 while a clock is in use. Nothing fires otherwise.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Confirmed) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Clock.Confirmed) })
 	c.addGauge("dutyd_clock_problem", "1 while the status reports a clock fault.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Problem != "") })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Clock.Problem != "") })
 	c.addGauge("dutyd_clock_synchronized", "1 if a majority of the time sources narrows the clock interval.",
-		func(s *duty.NodeStatus) float64 { return convertBool(s.Clock.Synchronized) })
+		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.Clock.Synchronized) })
 }
 
 func (c *statusCollector) addTimeSourceGauges() {
@@ -104,7 +104,7 @@ func (c *statusCollector) addTimeSourceGauges() {
 	c.addGaugeVector("dutyd_time_source_state", "1 for the time source's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
 		for _, source := range s.Clock.Sources {
 			for _, state := range states {
-				emit(convertBool(source.State == state), source.Name, string(state))
+				emit(convertBoolToGauge(source.State == state), source.Name, string(state))
 			}
 		}
 	}, "source", "state")
@@ -124,13 +124,13 @@ func (c *statusCollector) addUpstreamGauges() {
 	c.addGaugeVector("dutyd_upstream_state", "1 for the upstream's current state, 0 for the others.", func(s *duty.NodeStatus, emit emitFunc) {
 		for _, upstream := range s.Upstreams {
 			for _, state := range states {
-				emit(convertBool(upstream.State == state), upstream.Name, string(state))
+				emit(convertBoolToGauge(upstream.State == state), upstream.Name, string(state))
 			}
 		}
 	}, "upstream", "state")
 	c.addGaugeVector("dutyd_upstream_stream_open", "1 while the upstream's event stream is open.", func(s *duty.NodeStatus, emit emitFunc) {
 		for _, upstream := range s.Upstreams {
-			emit(convertBool(upstream.StreamOpen), upstream.Name)
+			emit(convertBoolToGauge(upstream.StreamOpen), upstream.Name)
 		}
 	}, "upstream")
 	c.addGaugeVector("dutyd_upstream_head_slot", "Slot of the upstream's head block.", func(s *duty.NodeStatus, emit emitFunc) {
@@ -176,9 +176,9 @@ func collectResolvedEpochs(status *duty.NodeStatus, emit emitFunc) {
 		}
 		switch epoch.Epoch {
 		case status.Epoch:
-			emit(convertBool(epoch.Resolved), epoch.Type.String(), "current")
+			emit(convertBoolToGauge(epoch.Resolved), epoch.Type.String(), "current")
 		case status.Epoch + 1:
-			emit(convertBool(epoch.Resolved), epoch.Type.String(), "next")
+			emit(convertBoolToGauge(epoch.Resolved), epoch.Type.String(), "next")
 		}
 	}
 }
@@ -198,7 +198,7 @@ func getMaxSubscriberLag(status *duty.NodeStatus) float64 {
 	return float64(lag)
 }
 
-func convertBool(value bool) float64 {
+func convertBoolToGauge(value bool) float64 {
 	if value {
 		return 1
 	}

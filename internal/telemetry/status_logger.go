@@ -141,9 +141,13 @@ func (l *statusLogger) logChange(name, value string, level slog.Level, message s
 		c.value = value
 		c.changeCount++
 	}
-	isRecovery := level == slog.LevelInfo && c.loggedLevel > level
-	if value == c.loggedValue || !isRecovery && !c.limiter.Allow() {
+	if value == c.loggedValue {
 		return
+	}
+	if isRecovery := level == slog.LevelInfo && c.loggedLevel > level; !isRecovery {
+		if !c.limiter.Allow() {
+			return
+		}
 	}
 	if c.changeCount > 1 {
 		attributes = append(attributes, "suppressed_changes", c.changeCount-1)
@@ -152,8 +156,8 @@ func (l *statusLogger) logChange(name, value string, level slog.Level, message s
 	l.logger.Log(context.Background(), level, message, attributes...)
 }
 
-// logRootChanges logs each resolved duty set whose dependent root changed, and returns the types of those sets.
-func (l *statusLogger) logRootChanges(status *duty.NodeStatus) (changedTypes []duty.Type) {
+// observeRootChanges logs each resolved duty set whose dependent root changed, and returns the types of those sets.
+func (l *statusLogger) observeRootChanges(status *duty.NodeStatus) (changedTypes []duty.Type) {
 	maps.DeleteFunc(l.roots, func(key setKey, _ duty.Root) bool { return key.epoch < status.Epoch })
 	for _, set := range status.Epochs {
 		// A node without validators resolves its sets without a root.

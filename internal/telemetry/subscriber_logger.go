@@ -20,7 +20,7 @@ func newSubscriberLogger(logger *slog.Logger) *subscriberLogger {
 
 // ObserveUnknownCluster logs a subscription to a cluster that is not in the validator list. It is safe for concurrent use.
 func (t *Telemetry) ObserveUnknownCluster(subscriber, clusterID string) {
-	l := t.subscriberLog
+	l := t.subscriberLogger
 	if !l.limiter.Allow() {
 		l.suppressedCount.Add(1)
 		return

@@ -19,21 +19,21 @@ import (
 // Telemetry holds one scheduler's metrics and log state.
 // ObserveEvent and ObserveStatus must be called from one goroutine. ObserveRequest and ObserveStreamEvent are safe for concurrent use.
 type Telemetry struct {
-	logger        *slog.Logger
-	metrics       *metrics
-	eventLog      eventLogger
-	lostProposals lostProposals
-	statusLog     statusLogger
-	subscriberLog *subscriberLogger
-	upstreamLog   *upstreamLogger
+	logger           *slog.Logger
+	metrics          *metrics
+	eventLogger      eventLogger
+	lostProposals    lostProposals
+	statusLogger     statusLogger
+	subscriberLogger *subscriberLogger
+	upstreamLogger   *upstreamLogger
 }
 
 // New returns metrics that are not registered. Each scrape calls getStatus once.
 func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
 	return &Telemetry{
 		logger: logger, metrics: newMetrics(getStatus), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
-		eventLog: newEventLogger(logger), statusLog: newStatusLogger(logger), subscriberLog: newSubscriberLogger(logger),
-		upstreamLog: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
+		eventLogger: newEventLogger(logger), statusLogger: newStatusLogger(logger), subscriberLogger: newSubscriberLogger(logger),
+		upstreamLogger: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}
 }
 
@@ -52,19 +52,19 @@ func (t *Telemetry) Register(registerer prometheus.Registerer) (unregister func(
 func (t *Telemetry) ObserveEvent(event record.Record) {
 	if event.Header.Kind == duty.SlotEvent {
 		t.metrics.slots.WithLabelValues().Inc()
-		t.eventLog.observeSlot(&event.Header)
+		t.eventLogger.observeSlot(&event.Header)
 		return
 	}
 	t.metrics.observeDuty(&event)
-	t.eventLog.observeDuty(&event)
+	t.eventLogger.observeDuty(&event)
 	t.lostProposals.observeDuty(&event)
 }
 
 // ObserveStatus logs how status differs from the previous one. Changes of a flapping condition are logged by a
 // later call, so call it periodically as well as on changes.
 func (t *Telemetry) ObserveStatus(status duty.NodeStatus) {
-	t.statusLog.logTransitions(&status)
-	for _, dutyType := range t.statusLog.logRootChanges(&status) {
+	t.statusLogger.logTransitions(&status)
+	for _, dutyType := range t.statusLogger.observeRootChanges(&status) {
 		t.metrics.rootChanges.WithLabelValues(dutyType.String()).Inc()
 	}
 }
@@ -76,7 +76,7 @@ func (t *Telemetry) ObserveUnknownValidators(count int) {
 	if count > 0 {
 		value = strconv.Itoa(count)
 	}
-	t.statusLog.logProblem("count", value, slog.LevelWarn,
+	t.statusLogger.logProblem("count", value, slog.LevelWarn,
 		"the chain does not know listed validators: their deposits are queued, or their names are wrong, such as key shares", "the chain knows all listed validators")
 }
 
@@ -88,7 +88,7 @@ func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request
 		t.metrics.requestDuration.WithLabelValues(upstreamName, kind).Observe(duration.Seconds())
 	}
 	if result != "cancelled" {
-		t.upstreamLog.observeRequest(upstreamName, &request, &response)
+		t.upstreamLogger.observeRequest(upstreamName, &request, &response)
 	}
 	if t.logger.Enabled(context.Background(), slog.LevelDebug) {
 		t.logger.Debug("upstream request completed", "upstream", upstreamName, "kind", kind, "epoch", uint64(request.Epoch),
@@ -98,7 +98,7 @@ func (t *Telemetry) ObserveRequest(upstreamName string, request exchange.Request
 
 // ObserveStreamEvent warns if the event stream of the upstream named upstreamName keeps closing without an event.
 func (t *Telemetry) ObserveStreamEvent(upstreamName string, event exchange.Event) {
-	t.upstreamLog.observeStreamEvent(upstreamName, &event)
+	t.upstreamLogger.observeStreamEvent(upstreamName, &event)
 }
 
 // countDuties returns the number of duties in a duty event. An event whose validators are unknown counts as one.

@@ -36,8 +36,8 @@ func (l *upstreamLogger) observeRequest(upstreamName string, request *exchange.R
 	if request.Kind == exchange.FetchDuties {
 		kind = request.Endpoint.String()
 	}
-	isDefect := response.StatusCode == exchange.StatusInternalError || response.StatusCode == exchange.StatusInvalidResponse
-	if l.recordResult(upstreamRoute{upstreamName, kind}, response.Err, isDefect) {
+	isServerError := response.StatusCode == exchange.StatusInternalError || response.StatusCode == exchange.StatusInvalidResponse
+	if l.recordResult(upstreamRoute{upstreamName, kind}, response.Err, isServerError) {
 		l.logger.Warn("upstream request failed", "upstream", upstreamName, "kind", kind, "error", response.Err)
 	}
 }
@@ -51,7 +51,7 @@ func (l *upstreamLogger) observeStreamEvent(upstreamName string, event *exchange
 }
 
 // recordResult reports whether err must be logged.
-func (l *upstreamLogger) recordResult(route upstreamRoute, err error, isDefect bool) bool {
+func (l *upstreamLogger) recordResult(route upstreamRoute, err error, isServerError bool) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	failures := l.routes[route]
@@ -64,7 +64,7 @@ func (l *upstreamLogger) recordResult(route upstreamRoute, err error, isDefect b
 		return false
 	}
 	failures.consecutiveCount++
-	if (failures.consecutiveCount < repeatedFailureCount && !isDefect) || time.Since(failures.loggedAt) < failureLogInterval {
+	if (failures.consecutiveCount < repeatedFailureCount && !isServerError) || time.Since(failures.loggedAt) < failureLogInterval {
 		return false
 	}
 	failures.loggedAt = time.Now()
