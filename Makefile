@@ -1,4 +1,5 @@
-.PHONY: build dist demo lint test test-race test-scenarios test-experiments test-mutation simulate
+.PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-real-time-race test-scenarios
+.PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
 .PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
 
 build:
@@ -17,7 +18,7 @@ dist:
 	cd dist && shasum -a 256 *.tar.gz > SHA256SUMS
 
 demo: build
-	bin/dutysim run demo
+	bin/dutysim run demo $(DUTYSIM_FLAGS)
 
 lint:
 	go mod tidy -diff && go vet ./... && golangci-lint run ./...
@@ -26,24 +27,36 @@ lint:
 	cd adapters/eth2client && go mod tidy -diff && go vet ./... && golangci-lint run ./...
 	go test -tags lint -count 1 ./test/lint
 
-test:
-	go test ./...
+# These packages wait for slots on the host's clock, so they run one at a time and after the others.
+REAL_TIME_PACKAGES := cmd/dutyd cmd/dutysim internal/httpapi/integration test/ntp
+UNIT_PACKAGES = $(filter-out $(addprefix %/,$(REAL_TIME_PACKAGES)),$(shell go list ./...))
+test: test-unit test-real-time
+test-unit:
+	go test -timeout 20m $(UNIT_PACKAGES)
 	cd test/conformance && go test ./...
 	cd adapters/eth2client && go test ./...
+test-real-time:
+	go test -p 1 -parallel 8 $(addprefix ./,$(REAL_TIME_PACKAGES))
 
-# Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race.
-test-race:
-	go test -race -timeout 40m $$(go list ./... | grep -vE '/internal/sim/(deterministic|seeds)')
+# Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race. TestRun of dutysim only
+# starts binaries that it builds without the race detector.
+test-race: test-unit-race test-real-time-race
+test-unit-race:
+	go test -race -timeout 40m $(filter-out %/sim/deterministic %/sim/seeds,$(UNIT_PACKAGES))
+test-real-time-race:
+	go test -race -p 1 -parallel 4 -skip '^TestRun$$' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
-	set -e; for name in fallback restarts chaos; do bin/dutysim run $$name; done
+	set -e; for name in fallback restarts chaos; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
 
 test-experiments:
 	cd experiments && go test ./...
 
-test-mutation:
-	go test -count 1 -v -timeout 20m ./test/mutation -mutants -run TestSimulation
-	go test -count 1 -v -timeout 15m -parallel 2 ./test/mutation -mutants -run TestProcesses
+test-mutation: test-simulation-mutants test-process-mutants
+test-simulation-mutants:
+	go test -count 1 -timeout 30m ./test/mutation -mutants -run TestSimulation
+test-process-mutants:
+	go test -count 1 -timeout 20m -parallel 2 ./test/mutation -mutants -run TestProcesses
 
 SEED_COUNT ?= 10000
 simulate:
@@ -81,8 +94,9 @@ test-signer: $(TSC)
 LODESTAR_DIR ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/dutyd/lodestar-1.5.1
 # Lodestar reads each LODESTAR_ variable as a flag, and refuses unknown ones.
 unexport LODESTAR_DIR
-test-lodestar: build $(TSC)
+install-lodestar:
 	test/lodestar/install.sh "$(LODESTAR_DIR)"
+test-lodestar: build install-lodestar $(TSC)
 	ln -sfn "$(abspath $(LODESTAR_DIR))/node_modules" test/lodestar/node_modules
 	$(TSC) --project test/lodestar
 	go test -tags lodestar -count 1 -timeout 24m -v ./test/lodestar -lodestar "$(abspath $(LODESTAR_DIR))/node_modules/.bin/lodestar"
