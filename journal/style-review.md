@@ -5,7 +5,7 @@ measurements of 0.2.0. The counts are of `ed986b8`, before the review's changes.
 
 ## Method
 
-1. Read the production packages, `bench` and the examples: about 330 files and 1.2 MB, without the simulators and the experiments.
+1. Read the production packages, `bench` and the examples: about 350 files and 1.2 MB, without the simulators and the experiments.
 2. Check each against ten rules: searchable names, verb-noun functions, comments with the scenario and the fields, no metaphors, pure
    predicates, named states, short conditions, errors that are logged or returned but not both, one job per file, each piece of logic once.
 3. Count with `go/ast`. A condition's terms are the operands of nested `&&` and `||`. Booleans are struct fields. Constants are
@@ -45,7 +45,7 @@ and `Firer` has taken the role of the object with too many methods.
 | Names that a search does not find | | `Standing`, `datedAt`, `markBarred`, `rivalColumn`, `isAbandoned`; `checkpoint` for a request's progress, beside Ethereum's and the store's |
 | Comments with only a conclusion | | "One connection leads to one node." "A slew of a doubtful clock is no new step." |
 | Logged and returned | 1 | A failed reload |
-| Repeated logic | 3 | The start of an epoch, composed in 14 lines; exit-on-error helpers in five programs; one HTTP test fixture in two modules |
+| Repeated logic | 3 | The start of an epoch, composed in eight lines; exit-on-error helpers in five programs; one HTTP test fixture in two modules |
 
 The detector listed 157 pairs. Nearly all are import blocks, or structs and tables of the same shape. The search for a diary, or for
 references to planning documents, found none. Test names state a behaviour, except about 30 table tests that are named after their subject.
