@@ -22,6 +22,19 @@ by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's
 | Reading `adjtimex` | Poll every 4 s; at each step | At each step of the actor. A poll leaves up to 4 s in which an unsynchronized host counts as synchronized. Queries never call it. |
 | A `Date` that is 1.2 s off | Rely on routine probes; timed probes | One header shows that error one time in five, and a steady process sends few probes. Up to three timed probes find it at each of 100 phases, and an exact node gets none. |
 
+## Two rules that drawn plans changed
+
+**A provisional clock waits for the first `Date`.** A host rebooted with a clock 48 slots fast, beside four nodes that answered in 5 ms. The
+stored head admitted that clock at the first reading, the cursor moved, and the `Date` headers stopped the clock milliseconds later. After
+the correction the operator fired nothing until true time had reached the cursor. Moving the cursor back was rejected: the epoch, the votes
+and the sets would have to follow. The clock now waits until a `Date` or every node's answer has arrived, for at most the 2 × `max-drift`
+that the fence of a reboot bars anyway. An outage, or half of the nodes on the same wrong clock, still costs up to two epochs.
+
+**Only most `Date` headers reject a step.** The clock with more fitting headers used to win. One node of three was 1.7 s slow, and the host's
+clock was corrected by 1.2 s: the right nodes' headers fitted both clocks, the wrong node's only the old one, and duties fired 1.2 s late
+from then on. Now a tie goes to the wall clock unless most headers contradict it, the same test that a provisional clock has. A node that
+sends no `Date` no longer counts as one that agrees.
+
 ## Removed
 
 - **The detection of `testing/synctest`.** The counter is `time.Now` plus a cached lead of the raw clock over the monotonic one, so it follows
@@ -44,5 +57,7 @@ CPU per epoch over two epochs was 0.34, 0.34 and 0.34 s with the slack, and 0.39
 
 ## Size
 
-The pure package went from 1,483 to about 1,050 lines, comments included. The aim was 700. The rate bounds of NTP sources (about 60 lines)
+The pure package went from 1,483 to about 1,060 lines, comments included. The aim was 700. A second pass made the zero interval the empty
+one, which removed the constructors, and dropped the ranking of clocks; the two rules above took most of that back. Dropping the timed probes
+was considered: routine requests keep their phase within the second, so they can miss an error of 1.2 s for good. The rate bounds of NTP sources (about 60 lines)
 stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.

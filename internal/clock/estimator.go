@@ -10,6 +10,9 @@ import (
 const (
 	// maxReadInterval bounds how long a step or a change of the kernel's state goes unnoticed.
 	maxReadInterval = time.Second
+	// readPhase is the point in each second of the wall clock at which the kernel source is read: just before the kernel
+	// raises maxerror, which would add 0.5 ms to the root distance of an update in that second.
+	readPhase = 990 * time.Millisecond
 	// selectionDuration is how long slower upstreams can change the first selection after a step.
 	selectionDuration = 3 * time.Second
 	// minWindow is the shortest firing window that is enough for a commit.
@@ -72,15 +75,16 @@ type Estimator struct {
 	sources      sourceSet
 
 	reading Reading
-	// bounds is the interval of reading, and boundsState the state that it was computed in.
-	bounds      timedBounds
-	boundsState state
+	// readingState is the state that reading was computed in. clockBounds is its Accepted, and bounds its interval.
+	readingState        state
+	clockBounds, bounds interval
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
 func NewEstimator(config Config) *Estimator {
 	e := &Estimator{config: config, state: provisional, wall: config.Record, sources: newSourceSet(config.SourceNames)}
-	e.heads = newHeadSet(config.UpstreamCount, config.MaxDrift)
+	e.heads.upstreamDrift = max(config.MaxDrift, minUpstreamDrift)
+	e.ResetUpstreams(config.UpstreamCount)
 	if config.Record.IsAccepted {
 		e.state = accepted
 	}
@@ -93,7 +97,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 	if e.reading.Elapsed == 0 {
 		e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
 	}
-	hasStepped := sample.HasSteppedSince(e.reading.Sample)
+	hasStepped, sinceLastRead := sample.HasSteppedSince(e.reading.Sample), max(sample.Counter.Sub(e.reading.Counter), 0)
 	if hasStepped {
 		e.sources.observeStep(wallOffset-e.wallOffset, sample.Counter)
 	}
@@ -106,7 +110,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 		e.state, e.wall = accepted, e.kept
 	}
 	e.updateState()
-	e.updateReading()
+	e.updateReading(sinceLastRead)
 	return e.reading
 }
 
@@ -119,7 +123,7 @@ func (e *Estimator) applyLargeStep() {
 	if e.state == accepted {
 		e.kept = e.wall
 	}
-	e.wall = newRecord(e.wallOffset, e.reading.Counter)
+	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter}
 	e.heads.requestProbes(e.reading.Elapsed)
 	if e.state != provisional {
 		e.state, e.selectionEnd = spanning, Never
@@ -162,11 +166,12 @@ func (e *Estimator) selectClock() {
 	if !e.hasTwoClocks() || (e.reading.Elapsed >= e.selectionEnd && !e.heads.areMostEarly(keptBounds)) {
 		return
 	}
-	wallRank, keptRank := e.heads.rankClock(e.getWallBounds(), false), e.heads.rankClock(keptBounds, true)
-	switch {
-	case keptRank.exceeds(wallRank):
+	// Both clocks have the same head if the step is shorter than two slots. One upstream whose clock is as wrong as the
+	// kept one must not reject a correction then, so the wall clock loses a tie only to most Date headers.
+	switch wall, kept := e.heads.findSupport(e.getWallBounds(), false), e.heads.findSupport(keptBounds, true); {
+	case kept > wall, kept == wall && kept > 0 && e.heads.areMostDatesOff(e.getWallBounds(), e.reading.Counter):
 		e.state = keptSelected
-	case wallRank.isSupported():
+	case wall > 0:
 		e.state = wallSelected
 	default:
 		return
@@ -191,17 +196,27 @@ func (e *Estimator) getClockInUse() (interval, ID, Record) {
 	return e.getWallBounds(), e.wall.ID, e.wall
 }
 
-func (e *Estimator) updateReading() {
+func (e *Estimator) updateReading(sinceLastRead time.Duration) {
 	r := &e.reading
 	clockBounds, id, record := e.getClockInUse()
-	bounds, estimate := e.narrowBounds(clockBounds, id == r.Accepted.ID && e.state == e.boundsState && e.state != spanning)
-	e.bounds, e.boundsState = timedBounds{bounds, r.Counter}, e.state
+	bounds, estimate := e.narrowBounds(clockBounds, sinceLastRead, id == r.Accepted.ID && e.state == e.readingState && e.state != spanning)
+	e.clockBounds, e.bounds, e.readingState = clockBounds, bounds, e.state
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(bounds.lower), e.getTime(bounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
 	r.Ambiguous = e.state == spanning
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
 	r.Confirmed = e.heads.spec != nil && bounds.getWidth() < e.heads.spec.SlotDuration && !e.heads.areMostEarly(clockBounds) &&
-		(e.state != provisional || e.heads.isPlausible(clockBounds, r.Counter))
+		(e.state != provisional || (e.heads.isPlausible(clockBounds, r.Counter) && r.Elapsed >= e.getDateDeadline()))
+}
+
+// getDateDeadline returns until when a provisional clock waits for the first Date, or zero. The store alone admits a
+// clock that is two epochs fast, and its first use moves the slot cursor for good. The wait costs no duty: after a
+// reboot, a fence bars those of the first 2 × MaxDrift.
+func (e *Estimator) getDateDeadline() Instant {
+	if e.heads.steppedAt == 0 || e.heads.countDates() > 0 || e.heads.countAnswering() == len(e.heads.upstreams) {
+		return 0
+	}
+	return e.heads.steppedAt.Add(2 * e.config.MaxDrift)
 }
 
 func (e *Estimator) getTime(offset time.Duration) time.Time {
@@ -210,7 +225,7 @@ func (e *Estimator) getTime(offset time.Duration) time.Time {
 
 // narrowBounds applies the time sources to the bounds of the clock in use. isSameClock is true if the last reading
 // used that clock too.
-func (e *Estimator) narrowBounds(bounds interval, isSameClock bool) (_ interval, estimate time.Duration) {
+func (e *Estimator) narrowBounds(bounds interval, sinceLastRead time.Duration, isSameClock bool) (_ interval, estimate time.Duration) {
 	now, maxDrift, slack := e.reading.Counter, e.config.MaxDrift, e.getWindowSlack()
 	estimate = bounds.getMidpoint()
 	if agreed := e.getAgreedBounds(bounds); !agreed.isEmpty() {
@@ -226,7 +241,7 @@ func (e *Estimator) narrowBounds(bounds interval, isSameClock bool) (_ interval,
 	// The last interval contained true time, so Latest need not jump when the wall clock steps forward by up to
 	// 2 × MaxDrift or the sources fail.
 	if slack < 3*maxDrift && isSameClock {
-		bounds.upper = bounds.clamp(e.bounds.extrapolate(now, 0, catchUpRate).upper)
+		bounds.upper = bounds.clamp(e.bounds.upper + scaleDuration(sinceLastRead, catchUpRate))
 	}
 	if slack < 2*maxDrift {
 		estimate = max(estimate, bounds.upper-maxDrift)
@@ -240,7 +255,7 @@ func (e *Estimator) narrowBounds(bounds interval, isSameClock bool) (_ interval,
 func (e *Estimator) getAgreedBounds(clockBounds interval) interval {
 	agreed := e.sources.intersectMajority(e.reading.Counter, func(*source) bool { return true })
 	if e.state == spanning || !agreed.overlaps(clockBounds) {
-		return newEmptyInterval()
+		return interval{}
 	}
 	return agreed
 }
@@ -264,14 +279,18 @@ func (e *Estimator) getWindowSlack() time.Duration {
 // SetChain sets the spec, which includes the host's duty offsets, and what the chain's store holds: the newest head,
 // and Accepted.Earliest at the last commit. Both are zero if unknown.
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
-	e.heads.setChain(spec, storedHead, lastCommitEarliest)
+	s := &e.heads
+	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
+		s.newestSlot = 0
+		e.ResetUpstreams(len(s.upstreams))
+	}
+	s.spec, s.newestSlot, s.lastCommitEarliest = spec, max(s.newestSlot, storedHead), lastCommitEarliest
 }
 
 // AddHead records a head of an upstream of this chain, and reports whether it first arrived too long before its slot.
 // Such a head must not be stored.
 func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
-	clockBounds, _, _ := e.getClockInUse()
-	isEarly = e.heads.addReport(report, &e.reading, clockBounds)
+	isEarly = e.heads.addReport(report, &e.reading, e.clockBounds)
 	e.selectClock()
 	if report.SentAt == 0 && (isEarly || e.state == spanning) {
 		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
@@ -281,7 +300,7 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 
 // ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
-	e.heads.upstreams = newHeadSet(upstreamCount, e.config.MaxDrift).upstreams
+	e.heads.upstreams = make([]upstreamHead, upstreamCount)
 }
 
 // RemoveUpstream discards the reports of an upstream that has failed or left the chain.
@@ -299,11 +318,13 @@ func (e *Estimator) AddMeasurement(measurement Measurement) { e.sources.addMeasu
 
 // NextDeadline returns when Read is to be called next.
 func (e *Estimator) NextDeadline() Instant {
-	deadline := e.reading.Elapsed.Add(maxReadInterval)
+	now := e.reading.Elapsed
+	deadline := now.Add(maxReadInterval).GetNext(now, e.getDateDeadline())
+	if e.reading.Kernel != nil {
+		deadline = deadline.GetNext(now, now.Add(time.Second-time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())))
+	}
 	for index := range e.heads.upstreams {
-		if !e.NeedsProbe(index) {
-			deadline = min(deadline, e.heads.upstreams[index].probeAt)
-		}
+		deadline = deadline.GetNext(now, e.heads.upstreams[index].probeAt)
 	}
 	return deadline
 }

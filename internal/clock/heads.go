@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"cmp"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -43,9 +42,7 @@ type upstreamHead struct {
 	probedAt, probeAt Instant
 }
 
-func (u *upstreamHead) reset() {
-	*u = upstreamHead{date: timedBounds{interval: newEmptyInterval()}, probeAt: u.probeAt}
-}
+func (u *upstreamHead) reset() { *u = upstreamHead{probeAt: u.probeAt} }
 
 func (u *upstreamHead) requestProbe(now Instant) { u.probeAt = min(u.probeAt, now) }
 
@@ -62,30 +59,10 @@ type headSet struct {
 	steppedAt Instant
 }
 
-func newHeadSet(upstreamCount int, maxDrift time.Duration) headSet {
-	s := headSet{upstreamDrift: max(maxDrift, minUpstreamDrift), upstreams: make([]upstreamHead, upstreamCount)}
-	s.reset()
-	return s
-}
-
-func (s *headSet) reset() {
-	s.newestSlot = 0
-	for index := range s.upstreams {
-		s.upstreams[index].reset()
-	}
-}
-
-func (s *headSet) setChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
-	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
-		s.reset()
-	}
-	s.spec, s.newestSlot, s.lastCommitEarliest = spec, max(s.newestSlot, storedHead), lastCommitEarliest
-}
-
 func (s *headSet) requestProbes(steppedAt Instant) {
 	s.steppedAt = steppedAt
 	for index := range s.upstreams {
-		s.upstreams[index].date.interval, s.upstreams[index].probeAt = newEmptyInterval(), steppedAt
+		s.upstreams[index].date, s.upstreams[index].probeAt = timedBounds{}, steppedAt
 	}
 }
 
@@ -176,14 +153,18 @@ func (s *headSet) fitsDate(u *upstreamHead, clockBounds interval, now Counter) b
 	return u.date.widenByAge(now).overlaps(clockBounds.widen(s.upstreamDrift))
 }
 
+func (s *headSet) countDates() int {
+	return s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() })
+}
+
 func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
-	offCount := s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() && !s.fitsDate(u, clockBounds, now) })
-	return isMajority(offCount, s.countAnswering())
+	dateCount := s.countDates()
+	return isMajority(dateCount-s.countUpstreams(func(u *upstreamHead) bool { return s.fitsDate(u, clockBounds, now) }), dateCount)
 }
 
 // getProvisionalEnd returns the end of the epoch after the newest head.
 func (s *headSet) getProvisionalEnd() time.Time {
-	return s.spec.SlotStart(s.spec.FirstSlot(s.spec.EpochOf(s.newestSlot) + 2))
+	return s.spec.EpochStart(s.spec.EpochOf(s.newestSlot) + 2)
 }
 
 // isPlausible reports whether a clock can be used before a head has accepted it. A chain that waits for this node's
@@ -194,31 +175,15 @@ func (s *headSet) isPlausible(clockBounds interval, now Counter) bool {
 	return hasEvidence && plausible.contains(clockBounds.upper) && !s.areMostDatesOff(clockBounds.widen(s.getMaxHeadAge()), now)
 }
 
-// rank is the support for one of the two clocks after a step.
-type rank struct {
-	// nextSlot follows the newest head that supports the clock. It is zero if none does.
-	nextSlot  duty.Slot
-	dateCount int
-}
-
-func (r rank) isSupported() bool { return r.nextSlot > 0 }
-
-func (r rank) exceeds(other rank) bool {
-	return r.isSupported() && cmp.Or(cmp.Compare(r.nextSlot, other.nextSlot), cmp.Compare(r.dateCount, other.dateCount)) > 0
-}
-
-// rankClock counts only the upstreams that have answered a probe since the step. The kept clock needs a Date too: after
-// a virtual machine's pause it is slow, and the head of a frozen upstream is current on it.
-func (s *headSet) rankClock(clockBounds interval, needsDate bool) (result rank) {
+// findSupport returns the slot after the newest head that is current on the clock, or zero. It counts only the upstreams
+// that have answered a probe since the step. The kept clock needs a Date too: after a virtual machine's pause it is
+// slow, and the head of a frozen upstream is current on it.
+func (s *headSet) findSupport(clockBounds interval, needsDate bool) (nextSlot duty.Slot) {
 	for index := range s.upstreams {
 		u := &s.upstreams[index]
-		fitsDate := s.fitsDate(u, clockBounds, u.reportedAt)
-		if fitsDate {
-			result.dateCount++
-		}
-		if u.probedAt >= s.steppedAt && s.isCurrent(u, clockBounds) && (fitsDate || !needsDate) {
-			result.nextSlot = max(result.nextSlot, u.slot+1)
+		if u.probedAt >= s.steppedAt && s.isCurrent(u, clockBounds) && (!needsDate || s.fitsDate(u, clockBounds, u.reportedAt)) {
+			nextSlot = max(nextSlot, u.slot+1)
 		}
 	}
-	return result
+	return nextSlot
 }

@@ -9,18 +9,17 @@ const maxRateError = 200e-6
 const maxUnixTime = 200 * 365 * 24 * time.Hour
 
 // interval is a closed range of offsets. An offset is a time since the Unix epoch minus the counter, so the offset of a
-// correct clock is constant except for rate error. The interval is empty if lower > upper.
+// correct clock is constant except for rate error. The interval is empty if lower > upper or if it is
+// the zero value.
 type interval struct {
 	lower, upper time.Duration
 }
-
-func newEmptyInterval() interval { return interval{lower: 1} }
 
 func newInterval(center, radius time.Duration) interval {
 	return interval{center, center}.widen(radius)
 }
 
-func (i interval) isEmpty() bool { return i.lower > i.upper }
+func (i interval) isEmpty() bool { return i.lower > i.upper || i == interval{} }
 
 func (i interval) getWidth() time.Duration { return i.upper - i.lower }
 

@@ -18,17 +18,13 @@ type Record struct {
 	IsAccepted bool
 }
 
-func newRecord(offset time.Duration, now Counter) Record {
-	return Record{ID: ID(offset | 1), Offset: offset, ValidAt: now}
-}
-
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
 	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {
-	return timedBounds{newInterval(r.Offset, radius), r.ValidAt}.widenByAge(now)
+	return newInterval(r.Offset, radius+scaleDuration(max(now.Sub(r.ValidAt), 0), maxRateError))
 }
 
 // followWall moves the record towards the wall clock's offset, but no faster than rate error explains. A slew or a series

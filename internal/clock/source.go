@@ -1,13 +1,9 @@
 package clock
 
 import (
-	"errors"
 	"slices"
 	"time"
 )
-
-// KernelSourceName names the source that takes its bound from Sample.Kernel.
-const KernelSourceName = "kernel"
 
 // MaxSourceCount bounds the cost of a reading, which is quadratic in the number of sources.
 const MaxSourceCount = 16
@@ -15,10 +11,6 @@ const MaxSourceCount = 16
 const (
 	// maxRateWander bounds the change of an oscillator's rate between measurements (PHI in RFC 5905).
 	maxRateWander = 15e-6
-	// kernelErrorRate is how fast the kernel raises maxerror between a time daemon's updates, once a second.
-	kernelErrorRate = 500e-6
-	// kernelErrorTolerance is how far maxerror can be from that trend without an update: two of those increments.
-	kernelErrorTolerance = time.Millisecond
 	// minLeapStep is a second, less what a time daemon can slew between two readings.
 	minLeapStep = 900 * time.Millisecond
 	// maxHistoryLength is the number of measurements that are kept for each source.
@@ -26,16 +18,6 @@ const (
 	// maxMeasurementAge is the age at which a measurement is no longer used.
 	maxMeasurementAge = time.Hour
 )
-
-// KernelState is what the host's time daemon has told the kernel about the wall clock.
-type KernelState struct {
-	// MaxError is the daemon's root distance at its last update, plus 500 ppm of the time since.
-	MaxError time.Duration
-	// PendingCorrection is the offset that the kernel has yet to slew away.
-	PendingCorrection time.Duration
-	// Err is the reason why the clock does not count as synchronized.
-	Err error
-}
 
 // Measurement is the result of one poll of an NTP source.
 type Measurement struct {
@@ -75,7 +57,7 @@ type source struct {
 
 func (s *source) getBounds(now Counter) interval {
 	if now.Sub(s.combined.measuredAt) > maxMeasurementAge {
-		return newEmptyInterval()
+		return interval{}
 	}
 	return s.combined.extrapolate(now, s.minRate, s.maxRate)
 }
@@ -108,37 +90,6 @@ func (s *source) addBounds(bounds timedBounds) {
 	}
 }
 
-// observeKernel ages the daemon's root distance at maxRateWander instead of kernelErrorRate, which adds 512 ms over
-// chrony's longest poll interval. The kernel does not date an update, so it is recognized by leaving that trend.
-func (s *source) observeKernel(sample Sample, wallOffset time.Duration) {
-	if s.lastError = errKernelNotRead; sample.Kernel != nil {
-		s.lastError = sample.Kernel.Err
-	}
-	if s.lastError != nil {
-		s.combined.interval, s.update = newEmptyInterval(), Sample{}
-		return
-	}
-	age := sample.Monotonic - s.update.Monotonic
-	if s.update.Kernel == nil || (sample.Kernel.MaxError-s.update.Kernel.MaxError-scaleDuration(age, kernelErrorRate)).Abs() > kernelErrorTolerance {
-		s.update, age = sample, 0
-	}
-	margin := s.update.Kernel.MaxError + scaleDuration(age, maxRateWander) + sample.Kernel.PendingCorrection.Abs()
-	s.combined = timedBounds{newInterval(wallOffset, margin), sample.Counter}
-	// After another program's step, NTPsec can report its old root distance again without having corrected the
-	// clock. A bound that lies after the one from before the step would then make proposals early.
-	if !s.beforeStep.isEmpty() && sample.Counter.Sub(s.beforeStep.measuredAt) <= maxMeasurementAge &&
-		s.combined.lower > s.beforeStep.widenByAge(sample.Counter).upper {
-		s.combined.interval, s.lastError = newEmptyInterval(), errKernelStepped
-	} else {
-		s.beforeStep.interval = newEmptyInterval()
-	}
-}
-
-var (
-	errKernelNotRead = errors.New("the clock sample has no kernel state")
-	errKernelStepped = errors.New("the wall clock was stepped forward by more than the time daemon's error bound")
-)
-
 // sourceSet holds the configured time sources.
 type sourceSet struct {
 	members   []source
@@ -147,19 +98,10 @@ type sourceSet struct {
 
 func newSourceSet(names []string) sourceSet {
 	set := sourceSet{steppedAt: -Counter(maxUnixTime)}
-	noBounds := timedBounds{interval: newEmptyInterval()}
 	for _, name := range names {
-		set.members = append(set.members, source{name: name, combined: noBounds, beforeStep: noBounds})
+		set.members = append(set.members, source{name: name})
 	}
 	return set
-}
-
-func (s *sourceSet) observeKernel(sample Sample, wallOffset time.Duration) {
-	for index := range s.members {
-		if s.members[index].name == KernelSourceName {
-			s.members[index].observeKernel(sample, wallOffset)
-		}
-	}
 }
 
 // observeStep ends the histories after a step or a suspend. A backward step of a second can be a leap second, which
@@ -172,7 +114,7 @@ func (s *sourceSet) observeStep(step time.Duration, now Counter) {
 			member.beforeStep = member.combined
 		}
 		if step < -minLeapStep {
-			member.combined.interval = newEmptyInterval()
+			member.combined = timedBounds{}
 		}
 	}
 }
@@ -195,7 +137,7 @@ func (s *sourceSet) intersectMajority(now Counter, canVote func(*source) bool) i
 			votes = append(votes, bounds)
 		}
 	}
-	result, maxVoteCount := newEmptyInterval(), 0
+	result, maxVoteCount := interval{}, 0
 	for _, vote := range votes {
 		for _, offset := range [...]time.Duration{vote.lower, vote.upper} {
 			voteCount := 0
@@ -210,7 +152,7 @@ func (s *sourceSet) intersectMajority(now Counter, canVote func(*source) bool) i
 		}
 	}
 	if !isMajority(maxVoteCount, len(s.members)) {
-		return newEmptyInterval()
+		return interval{}
 	}
 	return result
 }

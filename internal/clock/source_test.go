@@ -136,7 +136,7 @@ func TestKernelMarginIsTheAgedRootDistancePlusThePendingCorrection(t *testing.T)
 		for age := range time.Duration(1024) {
 			f.advance(time.Second)
 			setKernel(clock.KernelState{MaxError: rootDistance + age*500*time.Microsecond, PendingCorrection: -2 * millisecond})
-			f.assertNear("the margin", f.getMargin(), min(rootDistance+age*15*time.Microsecond+2*millisecond, maxDrift), time.Microsecond)
+			f.assertNear("the margin", f.trueTime.Sub(f.reading.Earliest), min(rootDistance+age*15*time.Microsecond+2*millisecond, maxDrift), time.Microsecond)
 		}
 	}
 	if status := f.GetStatus(); !status.Synchronized || status.MarginSeconds != f.getMargin().Seconds() || status.Sources[0].AgeSeconds != 1023 {
@@ -146,6 +146,31 @@ func TestKernelMarginIsTheAgedRootDistancePlusThePendingCorrection(t *testing.T)
 	f.assertNear("the margin of an unsynchronized host", f.getMargin(), maxDrift, 0)
 	if status := f.GetStatus(); status.Synchronized || status.Sources[0].Error != "unsynchronized" || status.Suspect != "" {
 		t.Errorf("status %+v", status)
+	}
+}
+
+func TestPendingCorrectionDelaysAProposalOnlyByTheClocksError(t *testing.T) {
+	const rootDistance = 10 * millisecond
+	for wallError, expectedDelay := range map[time.Duration]time.Duration{50 * millisecond: rootDistance, -50 * millisecond: rootDistance + 50*millisecond} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, clock.KernelSourceName)
+		f.sample.Kernel = &clock.KernelState{MaxError: rootDistance, PendingCorrection: -wallError}
+		f.assertNear("the delay", f.trueTime.Sub(f.read().Earliest), expectedDelay, 0)
+	}
+}
+
+func TestUpdateOfTheTimeDaemonIsReadBeforeTheKernelRaisesItsError(t *testing.T) {
+	const rootDistance = 10 * millisecond
+	for phase := time.Duration(0); phase < 990*millisecond; phase += 70 * millisecond {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0, clock.KernelSourceName)
+		f.sample.Kernel = &clock.KernelState{MaxError: 4 * rootDistance}
+		updatedAt := f.trueTime.Truncate(time.Second).Add(time.Second + phase)
+		f.run(updatedAt.Sub(f.trueTime))
+		for range 3 {
+			f.advance(f.NextDeadline().Sub(f.reading.Elapsed))
+			f.sample.Kernel = &clock.KernelState{MaxError: rootDistance + time.Duration(f.trueTime.Unix()-updatedAt.Unix())*500*time.Microsecond}
+			f.read()
+		}
+		f.assertNear("the margin", f.getMargin(), rootDistance, 50*time.Microsecond)
 	}
 }
 

@@ -42,8 +42,38 @@ func TestStoreBoundsTheClockOfARebootDuringAnOutage(t *testing.T) {
 	for wallError, isConfirmed := range map[time.Duration]bool{0: true, -9 * time.Second: true, -12 * time.Second: false, 9 * time.Minute: true, 10 * time.Minute: false} {
 		f := newFixture(t, mainnetSlot, 1, wallError)
 		f.restart(clock.Record{}, startSlot-1, f.trueTime.Add(-10*time.Second))
+		f.assertState("provisional", false)
+		f.advance(2 * maxDrift)
+		f.read()
 		f.assertState("provisional", isConfirmed)
 	}
+}
+
+func TestStoreAdmitsNoClockOfARebootWhileADateCanStillContradictIt(t *testing.T) {
+	for wallError, isConfirmed := range map[time.Duration]bool{0: true, 5 * time.Minute: false} {
+		f := newFixture(t, mainnetSlot, 3, wallError)
+		f.restart(clock.Record{}, startSlot-1, time.Time{})
+		f.run(300*millisecond, func() { f.assertState("provisional", false) })
+		f.assertNear("NextDeadline", f.NextDeadline().Sub(f.reading.Elapsed), 2*maxDrift-300*millisecond, 0)
+		f.addHead(clock.HeadReport{Upstream: 0, Slot: f.getHead(time.Minute), SentAt: f.reading.Elapsed})
+		f.assertState("provisional", false)
+		f.probe(1, time.Minute, 0)
+		f.assertState("provisional", isConfirmed)
+		f.run(time.Minute, func() { f.assertState("provisional", isConfirmed) })
+	}
+}
+
+func TestProvisionalClockDoesNotWaitForADateThatNoUpstreamSends(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.addHead(clock.HeadReport{Slot: f.getHead(time.Minute), SentAt: f.reading.Elapsed})
+	f.assertState("provisional", true)
+}
+
+func TestNextProcessUsesARecordedProvisionalClockAtOnce(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.sample.Monotonic = time.Nanosecond
+	f.restart(f.reading.Record, startSlot-1, time.Time{})
+	f.assertState("provisional", true)
 }
 
 func TestCorrectionOfAClockThatWasHoursFastAtARebootStartsFiring(t *testing.T) {

@@ -12,15 +12,14 @@ import (
 // log their changes.
 func (e *Estimator) GetStatus() duty.ClockStatus {
 	r := &e.reading
-	clockBounds, _, _ := e.getClockInUse()
-	agreed := e.getAgreedBounds(clockBounds)
+	agreed := e.getAgreedBounds(e.clockBounds)
 	status := duty.ClockStatus{
 		Wall: r.Wall, Estimate: r.Estimate, Earliest: r.Earliest, Latest: r.Latest,
 		OffsetSeconds:      r.Estimate.Sub(r.Wall).Seconds(),
 		UncertaintySeconds: max(r.Estimate.Sub(r.Earliest), r.Latest.Sub(r.Estimate)).Seconds(),
 		MarginSeconds:      r.Estimate.Sub(r.Earliest).Seconds(),
 		State:              string(e.state), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
-		Suspect: e.describeSuspicion(clockBounds),
+		Suspect: e.describeSuspicion(e.clockBounds),
 	}
 	if status.Synchronized {
 		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest), min(r.Latest.Sub(r.Estimate), e.getTime(agreed.upper).Sub(r.Estimate))).Seconds()

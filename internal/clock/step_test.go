@@ -118,6 +118,24 @@ func TestNewerHeadOfASlowerUpstreamChangesTheSelectionWhichThenOutlivesIt(t *tes
 	f.assertState("kept_selected", true)
 }
 
+func TestOnlyMostDateHeadersRejectAStepAfterWhichBothClocksHaveTheHead(t *testing.T) {
+	const step = 1500 * millisecond
+	for wrongDateCount, expectedState := range []string{"accepted", "accepted", "kept_selected", "kept_selected"} {
+		f := newAcceptedFixture(t, mainnetSlot, 3, step)
+		f.stepWall(-step)
+		for upstream := range 3 {
+			// This Date fits both clocks, so it is no vote against the wall clock.
+			dateError := step / 2
+			if upstream < wrongDateCount {
+				dateError = step + time.Second
+			}
+			f.probe(upstream, 0, dateError)
+		}
+		f.run(3 * time.Second)
+		f.assertState(expectedState, true)
+	}
+}
+
 func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
 	const pause = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)

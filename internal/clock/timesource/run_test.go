@@ -41,7 +41,7 @@ func recordPollIntervals(t *testing.T, injector *fault.Injector, duration time.D
 	return intervals[1:]
 }
 
-func TestPollIntervals(t *testing.T) {
+func TestPollIntervalFollowsTheBurstAndTheBackoffOfEachError(t *testing.T) {
 	timeout := os.ErrDeadlineExceeded
 	for name, test := range map[string]struct {
 		pollErrors      []error
