@@ -18,6 +18,8 @@ linters:
           files:
             - "!$test"
             - "!${config-path}/{bench,cmd/dutysim,experiments,internal/sim,test}/**"
+          list-mode: lax
+          allow: [bifrost.internal/dutyd/internal/sim/bounds$] # for beacontest
           deny:
             - {pkg: bifrost.internal/dutyd/internal/sim, desc: the simulator is for tests}
             - {pkg: bifrost.internal/dutyd/beacontest, desc: the simulated node is for tests}
@@ -27,10 +29,11 @@ linters:
             - {pkg: bifrost.internal/dutyd/internal/store/vfs/memfs, desc: memfs is for tests}
             - {pkg: testing, desc: testing is for tests}
         checker-imports-no-scheduler-logic:
-          files: ["${config-path}/internal/sim/{checker,history,plan,report}/**", "${config-path}/scenarios/**", "${config-path}/beacontest/*.go", "!**/beacontest/*_test.go"]
+          files: ["${config-path}/internal/sim/{bounds,checker,history,plan,report}/**", "${config-path}/scenarios/**", "${config-path}/beacontest/*.go", "!**/beacontest/*_test.go"]
           list-mode: lax
           allow:
             - bifrost.internal/dutyd/duty$
+            - bifrost.internal/dutyd/internal/sim/bounds$
             - bifrost.internal/dutyd/internal/sim/checker$
             - bifrost.internal/dutyd/internal/sim/history$
             - bifrost.internal/dutyd/beacontest$

@@ -60,147 +60,128 @@ func (c *Chain) GetCanonicalRoot(dutyType duty.Type, epoch duty.Epoch, at time.D
 // Duties is the assignment of one duty type in one epoch under one dependent root. It is a small value that computes
 // each answer on demand.
 type Duties struct {
-	chain     *Chain
-	domain    uint64
-	epoch     duty.Epoch
-	isEnabled bool
-	shuffling permutation
-}
-
-// Committee locates a validator in an epoch's committees.
-type Committee struct {
-	Slot             duty.Slot
-	Index            uint64
-	Length           uint64
-	CommitteesAtSlot uint64
-	// MemberIndex is the Beacon API's validator_committee_index.
-	MemberIndex uint64
+	chain  *Chain
+	domain uint64
+	epoch  duty.Epoch
+	// The members are the validators in the first positionCount positions of shuffling that are active in activeEpoch.
+	// Positions are dealt round-robin to slots, and a slot's members round-robin to its committees.
+	shuffling     permutation
+	positionCount uint64
+	activeEpoch   duty.Epoch
 }
 
 // GetDuties returns the duties of dutyType in epoch under dependentRoot. The root can be on any branch. For
 // proposers it can also be R(epoch), which the v1 endpoint reports after Fulu too.
 func (c *Chain) GetDuties(dutyType duty.Type, epoch duty.Epoch, dependentRoot duty.Root) Duties {
-	blockHash := binary.BigEndian.Uint64(dependentRoot[rootHashOffset:])
+	config, blockHash := &c.config, binary.BigEndian.Uint64(dependentRoot[rootHashOffset:])
 	if dutyType == duty.Proposer && c.GetEpoch(GetRootSlot(dependentRoot)) == c.GetDependentEpoch(dutyType, epoch) {
 		blockHash = binary.BigEndian.Uint64(dependentRoot[rootBoundaryHashOffset:])
 	}
-	domain := dutyDomains[dutyType]
-	key := computeHash(domain, uint64(epoch), blockHash)
-	return Duties{chain: c, domain: domain, epoch: epoch, isEnabled: c.IsEnabled(dutyType, epoch), shuffling: newPermutation(key, c.config.ValidatorCount)}
+	d := Duties{chain: c, domain: dutyDomains[dutyType], epoch: epoch, positionCount: config.ValidatorCount, activeEpoch: epoch}
+	key := computeHash(d.domain, uint64(epoch), blockHash)
+	switch period := uint64(epoch) / config.EpochsPerSyncPeriod; {
+	case !c.IsEnabled(dutyType, epoch):
+		d.positionCount = 0
+	case d.domain == domainPayload:
+		d.positionCount = min(d.positionCount, config.PayloadCommitteeSize*config.SlotsPerEpoch)
+	case d.domain == domainSync: // The committee is drawn one period ahead, so it can hold exited validators.
+		key, d.positionCount = computeHash(domainSync, config.Seed, period), min(d.positionCount, config.SyncCommitteeSize)
+		d.activeEpoch = duty.Epoch((max(period, 1) - 1) * config.EpochsPerSyncPeriod)
+	}
+	d.shuffling = newPermutation(key, config.ValidatorCount)
+	return d
 }
 
-func (d Duties) coversSlot(slot duty.Slot) bool {
-	return d.isEnabled && d.chain.GetEpoch(slot) == d.epoch
+// selectSlot returns the duties that apply in slot. A sync committee member signs in slot s if it is in the committee
+// of slot s+1.
+func (d Duties) selectSlot(slot duty.Slot) Duties {
+	if d.chain.GetEpoch(slot) != d.epoch || d.domain == domainProposer && slot == 0 {
+		d.positionCount = 0
+	} else if d.domain == domainSync && d.positionCount > 0 {
+		return d.chain.GetDuties(duty.SyncMessage, d.chain.GetEpoch(slot+1), duty.Root{})
+	}
+	return d
 }
 
-// IsAssigned reports whether the validator at index has the duty in slot. A sync committee member has it in slot s
-// if it is in the committee of slot s+1.
+func (d Duties) findPosition(index duty.ValidatorIndex) (position uint64, isMember bool) {
+	if !d.chain.IsActive(index, d.activeEpoch) {
+		return 0, false
+	}
+	position = d.shuffling.getPosition(uint64(index))
+	return position, position < d.positionCount
+}
+
+// IsAssigned reports whether the validator at index has the duty in slot. Slot 0 holds the genesis block, and has no
+// proposer.
 func (d Duties) IsAssigned(slot duty.Slot, index duty.ValidatorIndex) bool {
-	if !d.coversSlot(slot) {
-		return false
-	}
-	switch d.domain {
-	case domainProposer:
-		proposer, ok := d.GetProposer(slot)
+	if d = d.selectSlot(slot); d.domain == domainProposer {
+		proposer, ok := d.findProposer(slot)
 		return ok && proposer == index
-	case domainSync:
-		_, ok := d.chain.GetSyncCommitteeIndex(d.chain.GetEpoch(slot+1), index)
-		return ok
 	}
-	committee, ok := d.GetCommittee(index)
-	return ok && committee.Slot == slot
+	position, ok := d.findPosition(index)
+	return ok && (d.domain == domainSync || position%d.chain.config.SlotsPerEpoch == uint64(slot)%d.chain.config.SlotsPerEpoch)
 }
 
 // GetValidators yields every validator that has the duty in slot, in no particular order.
 func (d Duties) GetValidators(slot duty.Slot) iter.Seq[duty.ValidatorIndex] {
 	return func(yield func(duty.ValidatorIndex) bool) {
-		if !d.coversSlot(slot) {
-			return
-		}
+		d, stride := d.selectSlot(slot), d.chain.config.SlotsPerEpoch
 		switch d.domain {
 		case domainProposer:
-			if proposer, ok := d.GetProposer(slot); ok {
+			if proposer, ok := d.findProposer(slot); ok {
 				yield(proposer)
 			}
+			return
 		case domainSync:
-			d.chain.getSyncSelection(d.chain.GetEpoch(slot+1)).yieldMembers(0, 1, yield)
-		default:
-			slotsPerEpoch := d.chain.config.SlotsPerEpoch
-			d.getSelection().yieldMembers(uint64(slot)%slotsPerEpoch, slotsPerEpoch, yield)
+			stride = 1
+		}
+		for position := uint64(slot) % stride; position < d.positionCount; position += stride {
+			if index := duty.ValidatorIndex(d.shuffling.getIndex(position)); d.chain.IsActive(index, d.activeEpoch) && !yield(index) {
+				return
+			}
 		}
 	}
 }
 
-// GetDefinition returns the definition of a duty for which IsAssigned is true.
-func (d Duties) GetDefinition(slot duty.Slot, index duty.ValidatorIndex) duty.Definition {
-	switch d.domain {
-	case domainProposer:
-		return duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, Slot: slot}
-	case domainSync:
-		position, _ := d.chain.GetSyncCommitteeIndex(d.chain.GetEpoch(slot+1), index)
-		return newSyncDefinition(index, position)
-	}
-	committee, _ := d.GetCommittee(index)
-	return d.newCommitteeDefinition(index, committee)
-}
-
-func newSyncDefinition(index duty.ValidatorIndex, position uint64) duty.Definition {
-	return duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(position)}}
-}
-
-func (d Duties) newCommitteeDefinition(index duty.ValidatorIndex, committee Committee) duty.Definition {
-	definition := duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, Slot: committee.Slot}
-	if d.domain == domainAttester {
-		definition.CommitteeIndex, definition.CommitteeLength = committee.Index, committee.Length
-		definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = committee.CommitteesAtSlot, committee.MemberIndex
-	}
-	return definition
-}
-
-// GetProposer returns the proposer of slot. It reports false for another duty type, for a slot of another epoch, for
-// slot 0, which holds the genesis block, and if no validator is active.
-func (d Duties) GetProposer(slot duty.Slot) (duty.ValidatorIndex, bool) {
-	index, ok := d.selectProposer(slot)
-	return index, ok && slot > 0
-}
-
-func (d Duties) selectProposer(slot duty.Slot) (duty.ValidatorIndex, bool) {
-	if d.domain != domainProposer || !d.coversSlot(slot) {
-		return 0, false
-	}
-	size := d.shuffling.size
-	start := computeHash(d.shuffling.key, uint64(slot)) % size
-	for attempt := range size {
-		if index := duty.ValidatorIndex(d.shuffling.getIndex((start + attempt) % size)); d.chain.IsActive(index, d.epoch) {
+// findProposer reports false if no validator is active.
+func (d Duties) findProposer(slot duty.Slot) (duty.ValidatorIndex, bool) {
+	start := computeHash(d.shuffling.key, uint64(slot)) % d.shuffling.size
+	for attempt := range d.positionCount {
+		if index := duty.ValidatorIndex(d.shuffling.getIndex((start + attempt) % d.shuffling.size)); d.chain.IsActive(index, d.epoch) {
 			return index, true
 		}
 	}
 	return 0, false
 }
 
-// GetCommittee returns the one attester, aggregator or payload attester duty that the validator at index has in the
-// epoch. It reports false if there is none. For a payload attester only Slot is meaningful.
-func (d Duties) GetCommittee(index duty.ValidatorIndex) (Committee, bool) {
-	position, ok := d.getSelection().findPosition(index)
-	if !ok {
-		return Committee{}, false
+// GetDefinition returns the definition of a duty for which IsAssigned is true.
+func (d Duties) GetDefinition(slot duty.Slot, index duty.ValidatorIndex) duty.Definition {
+	if d.domain == domainProposer {
+		return duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, Slot: slot}
 	}
-	// Positions are dealt round-robin to slots, and a slot's members round-robin to its committees.
-	slotsPerEpoch := d.chain.config.SlotsPerEpoch
-	slotIndex, rank := position%slotsPerEpoch, position/slotsPerEpoch
-	slotMemberCount := (d.shuffling.size - slotIndex + slotsPerEpoch - 1) / slotsPerEpoch
-	committeeCount := min(max(d.shuffling.size/slotsPerEpoch/targetCommitteeSize, 1), maxCommitteesPerSlot)
-	return Committee{
-		Slot:             d.chain.GetFirstSlot(d.epoch) + duty.Slot(slotIndex),
-		Index:            rank % committeeCount,
-		Length:           (slotMemberCount - rank%committeeCount + committeeCount - 1) / committeeCount,
-		CommitteesAtSlot: committeeCount,
-		MemberIndex:      rank / committeeCount,
-	}, true
+	definition, _ := d.selectSlot(slot).GetCommittee(index)
+	return definition
 }
 
-// GetSyncCommitteeIndex returns the position of the validator at index in the sync committee of epoch's period.
-// It reports false for a validator that is not a member.
-func (c *Chain) GetSyncCommitteeIndex(epoch duty.Epoch, index duty.ValidatorIndex) (uint64, bool) {
-	return c.getSyncSelection(epoch).findPosition(index)
+// GetCommittee returns the one duty that the validator at index has in the epoch's attestation, payload or sync
+// committees. It reports false if there is none.
+func (d Duties) GetCommittee(index duty.ValidatorIndex) (duty.Definition, bool) {
+	position, ok := d.findPosition(index)
+	if !ok || d.domain == domainProposer {
+		return duty.Definition{}, false
+	}
+	definition := duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index}
+	if d.domain == domainSync {
+		definition.SyncCommitteeIndices = []duty.SyncCommitteeIndex{duty.SyncCommitteeIndex(position)}
+		return definition, true
+	}
+	slotsPerEpoch := d.chain.config.SlotsPerEpoch
+	slotIndex, rank := position%slotsPerEpoch, position/slotsPerEpoch
+	if definition.Slot = d.chain.GetFirstSlot(d.epoch) + duty.Slot(slotIndex); d.domain == domainAttester {
+		slotMemberCount := (d.positionCount - slotIndex + slotsPerEpoch - 1) / slotsPerEpoch
+		committeeCount := min(max(d.positionCount/slotsPerEpoch/targetCommitteeSize, 1), maxCommitteesPerSlot)
+		definition.CommitteesAtSlot, definition.CommitteeIndex, definition.ValidatorCommitteeIndex = committeeCount, rank%committeeCount, rank/committeeCount
+		definition.CommitteeLength = (slotMemberCount - rank%committeeCount + committeeCount - 1) / committeeCount
+	}
+	return definition, true
 }

@@ -137,9 +137,14 @@ func TestCommitteesPartitionTheValidators(t *testing.T) {
 	const validatorCount = 40_001
 	c := newChain(t, beacontest.NewChainConfig(1, genesisTime, validatorCount))
 	duties, reorgedDuties := c.GetDuties(duty.Attester, 9, duty.Root{1}), c.GetDuties(duty.Attester, 9, duty.Root{2})
-	seen, memberCounts, movedCount := map[beacontest.Committee]bool{}, map[beacontest.Committee]uint64{}, 0
+	type seat struct {
+		Slot                       duty.Slot
+		Index, Length, MemberIndex uint64
+	}
+	seen, memberCounts, movedCount := map[seat]bool{}, map[seat]uint64{}, 0
 	for index := range duty.ValidatorIndex(validatorCount) {
-		committee, ok := duties.GetCommittee(index)
+		definition, ok := duties.GetCommittee(index)
+		committee := seat{definition.Slot, definition.CommitteeIndex, definition.CommitteeLength, definition.ValidatorCommitteeIndex}
 		if !ok || seen[committee] || c.GetEpoch(committee.Slot) != 9 || committee.MemberIndex >= committee.Length {
 			t.Fatalf("validator %d: invalid or duplicate committee %+v", index, committee)
 		}

@@ -25,11 +25,6 @@ func (c *Chain) GetLifecycle(index duty.ValidatorIndex) Lifecycle {
 	return Lifecycle{ExitEpoch: duty.FarFutureEpoch}
 }
 
-// IsKnown reports whether the validator at index is in the registry in epoch.
-func (c *Chain) IsKnown(index duty.ValidatorIndex, epoch duty.Epoch) bool {
-	return c.GetLifecycle(index).DepositEpoch <= epoch
-}
-
 // IsActive reports whether the validator at index is active in epoch.
 func (c *Chain) IsActive(index duty.ValidatorIndex, epoch duty.Epoch) bool {
 	lifecycle := c.GetLifecycle(index)

@@ -25,9 +25,6 @@ type Clock interface {
 
 // Client implements upstream.Client for one node. It calls the node directly, without HTTP and without a goroutine.
 type Client struct {
-	// MaxLatency, if not zero, caps the random latency of later calls. Do not change it during a concurrent call.
-	MaxLatency time.Duration
-
 	node  *Node
 	clock Clock
 }
@@ -79,7 +76,7 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, rowCount in
 	if err := ctx.Err(); err != nil {
 		return nodeState{}, err
 	}
-	a := c.node.admitRequest(endpoint, uint64(rowCount), c.clock.Now(), c.MaxLatency)
+	a := c.node.admitRequest(endpoint, uint64(rowCount), c.clock.Now())
 	if err := c.clock.SleepUntil(ctx, a.evaluationTime); err != nil {
 		c.node.cancelRequest(&a, c.clock.Now())
 		return nodeState{}, err
@@ -123,7 +120,7 @@ func (v *view) getFailure(endpoint Endpoint, config *NodeConfig) error {
 
 func newStatusError(statusCode int, format string, arguments ...any) *upstream.StatusError {
 	err := &upstream.StatusError{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
-	if isOverloadStatus(statusCode) {
+	if statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable {
 		err.RetryAfter = time.Second
 	}
 	return err
@@ -217,26 +214,4 @@ func (c *Client) fetchDuties(ctx context.Context, request dutyRequest, addRow up
 		}
 		return root, s.listDuties(&request, addRow)
 	})
-}
-
-// FollowEvents implements upstream.Client.
-func (c *Client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
-	stream := c.node.NewStream(topics)
-	for at := c.clock.Now(); ctx.Err() == nil; {
-		wasOpen := stream.isOpen
-		events, err := stream.Advance(at)
-		if stream.isOpen && !wasOpen {
-			onOpen()
-		}
-		for _, event := range events {
-			onEvent(event)
-		}
-		if err == nil {
-			at, err = c.waitForChange(ctx, stream.timeline, stream.GetNextTime())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
 }

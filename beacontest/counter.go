@@ -1,7 +1,7 @@
 package beacontest
 
 import (
-	"slices"
+	"maps"
 	"time"
 )
 
@@ -23,29 +23,20 @@ type RequestCount struct {
 	CancelledCount uint64 `json:"cancelled_count"`
 }
 
-type requestCounter struct{ seconds []countedSecond }
-
-// countedSecond is a RequestCount that needs no allocation.
-type countedSecond struct {
-	at                                      time.Duration
-	requestCounts                           [len(endpoints)]uint32
-	rowCount, rejectedCount, cancelledCount uint64
-}
-
-func (c *requestCounter) getSecond(at time.Duration) *countedSecond {
-	if at = at.Truncate(time.Second); len(c.seconds) == 0 || c.seconds[len(c.seconds)-1].at < at {
-		c.seconds = append(c.seconds[max(0, len(c.seconds)+1-maxCountedSeconds):], countedSecond{at: at})
+// getSecond returns the counters of the second that contains at. The caller holds the mutex.
+func (n *Node) getSecond(at time.Duration) *RequestCount {
+	if at = at.Truncate(time.Second); len(n.counts) == 0 || n.counts[len(n.counts)-1].At < at {
+		second := RequestCount{At: at, UnixSecond: n.genesisTime.Add(at).Unix(), Requests: map[Endpoint]uint64{}}
+		n.counts = append(n.counts[max(0, len(n.counts)+1-maxCountedSeconds):], second)
 	}
-	return &c.seconds[len(c.seconds)-1]
+	return &n.counts[len(n.counts)-1]
 }
 
-func (c *requestCounter) countRequest(endpoint Endpoint, rowCount uint64, isRejected bool, at time.Duration) {
-	second := c.getSecond(at)
-	second.requestCounts[slices.Index(endpoints[:], endpoint)]++
-	if isRejected {
-		second.rejectedCount++
+func (c *RequestCount) addRequest(endpoint Endpoint, rowCount uint64, rejection error) {
+	if c.Requests[endpoint]++; rejection != nil {
+		c.RejectedCount++
 	} else {
-		second.rowCount += rowCount
+		c.RowCount += rowCount
 	}
 }
 
@@ -53,17 +44,9 @@ func (c *requestCounter) countRequest(endpoint Endpoint, rowCount uint64, isReje
 func (n *Node) GetRequestCounts() []RequestCount {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	counts := make([]RequestCount, len(n.counter.seconds))
-	for index, second := range n.counter.seconds {
-		counts[index] = RequestCount{
-			At: second.at, UnixSecond: n.genesisTime.Add(second.at).Unix(), Requests: map[Endpoint]uint64{},
-			RowCount: second.rowCount, RejectedCount: second.rejectedCount, CancelledCount: second.cancelledCount,
-		}
-		for endpointIndex, count := range second.requestCounts {
-			if count > 0 {
-				counts[index].Requests[endpoints[endpointIndex]] = uint64(count)
-			}
-		}
+	counts := append([]RequestCount{}, n.counts...)
+	if last := len(counts) - 1; last >= 0 {
+		counts[last].Requests = maps.Clone(counts[last].Requests) // Only the last second still changes.
 	}
 	return counts
 }

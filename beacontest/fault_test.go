@@ -1,6 +1,7 @@
 package beacontest_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -199,20 +200,20 @@ func TestStreamAnnouncesSlotsUnderFaults(t *testing.T) {
 		beacontest.FaultLagging:          "[[100] [101] [102] [103] [104] [109]]",
 		beacontest.FaultStreamUnanswered: "[]",
 	} {
-		node, _, _ := newFaultyClient(t, newConfig(), beacontest.Fault{Kind: kind})
-		stream := node.NewStream([]upstream.Topic{upstream.HeadV2Topic})
 		var batches [][]duty.Slot
-		for at := 100 * slotDuration; at <= 110*slotDuration; at = stream.GetNextTime() {
-			events, err := stream.Advance(at)
-			require.NoError(t, err)
-			var slots []duty.Slot
-			for _, event := range events {
-				slots = append(slots, event.Slot)
-			}
-			if len(slots) > 0 {
-				batches = append(batches, slots)
-			}
-		}
+		synctest.Test(t, func(t *testing.T) {
+			config := newConfig()
+			config.Faults = []beacontest.Fault{{Kind: kind, Start: 100 * slotDuration, End: 110 * slotDuration}}
+			node, batchTime := newNode(t, config), time.Duration(0)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*slotDuration+time.Millisecond)
+			defer cancel()
+			_ = node.NewClient().FollowEvents(ctx, []upstream.Topic{upstream.HeadV2Topic}, func() {}, func(event upstream.Event) {
+				if node.Now() != batchTime {
+					batches, batchTime = append(batches, nil), node.Now()
+				}
+				batches[len(batches)-1] = append(batches[len(batches)-1], event.Slot)
+			})
+		})
 		if actual := fmt.Sprint(batches); actual != expected {
 			t.Errorf("%s: batches %s, expected %s", kind, actual, expected)
 		}

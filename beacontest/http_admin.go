@@ -52,17 +52,14 @@ func (n *Node) addAdminRoutes(mux *http.ServeMux) {
 
 func addAdminRoute(mux *http.ServeMux, pattern string, handle func(*json.Decoder) (any, error)) {
 	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		if peer, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
-			writeError(w, newStatusError(http.StatusForbidden, "peer address %q is not a loopback address", r.RemoteAddr))
-			return
-		}
 		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBodyBytes))
 		decoder.DisallowUnknownFields()
-		response, err := handle(decoder)
-		if err != nil {
+		if peer, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
+			writeError(w, newStatusError(http.StatusForbidden, "peer address %q is not a loopback address", r.RemoteAddr))
+		} else if response, err := handle(decoder); err != nil {
 			writeError(w, newStatusError(http.StatusBadRequest, "%v", err))
-			return
+		} else {
+			writeJSON(w, http.StatusOK, response)
 		}
-		writeJSON(w, http.StatusOK, response)
 	})
 }

@@ -3,7 +3,6 @@ package beacontest
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,33 +29,21 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 func (n *Node) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancel(request.Context())
 	serverRequest := request.Clone(ctx)
-	serverRequest.RemoteAddr = "127.0.0.1:0"
-	serverRequest.Body = cmp.Or[io.ReadCloser](request.Body, http.NoBody)
-
+	serverRequest.RemoteAddr, serverRequest.Body = "127.0.0.1:0", cmp.Or[io.ReadCloser](request.Body, http.NoBody)
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-	response := &pipeResponseWriter{pipe: writer, header: http.Header{}, ready: make(chan struct{})}
+	w := &pipeResponseWriter{pipe: writer, header: http.Header{}, ready: make(chan struct{})}
 	go func() {
 		defer cancel()
 		defer serverRequest.Body.Close()
-		defer response.finishResponse()
-		n.ServeHTTP(response, serverRequest)
+		defer w.finishResponse()
+		n.ServeHTTP(w, serverRequest)
 	}()
-	<-response.ready
-	if response.statusCode == statusAborted {
+	if <-w.ready; w.response.StatusCode == statusAborted {
 		return nil, cmp.Or(request.Context().Err(), io.ErrUnexpectedEOF)
 	}
-	return &http.Response{
-		Status:        fmt.Sprintf("%d %s", response.statusCode, http.StatusText(response.statusCode)),
-		StatusCode:    response.statusCode,
-		Proto:         "HTTP/1.1",
-		ProtoMajor:    1,
-		ProtoMinor:    1,
-		Header:        response.sentHeader,
-		Body:          responseBody{reader, cancel},
-		ContentLength: -1,
-		Request:       request,
-	}, nil
+	w.response.Request, w.response.Body = request, responseBody{reader, cancel}
+	return w.response, nil
 }
 
 // statusAborted is the status code of a response whose handler aborted before it sent its headers.
@@ -65,23 +52,23 @@ const statusAborted = -1
 type pipeResponseWriter struct {
 	pipe   *io.PipeWriter
 	header http.Header
-	// ready is closed once statusCode and sentHeader are set.
-	ready      chan struct{}
-	statusCode int
-	sentHeader http.Header
+	// ready is closed once response is set.
+	ready    chan struct{}
+	response *http.Response
 }
 
 func (w *pipeResponseWriter) Header() http.Header { return w.header }
 
 func (w *pipeResponseWriter) WriteHeader(statusCode int) {
-	if w.statusCode == 0 {
-		w.statusCode, w.sentHeader = statusCode, w.header.Clone()
+	if w.response == nil {
+		status := fmt.Sprint(statusCode, " ", http.StatusText(statusCode))
+		w.response = &http.Response{Status: status, StatusCode: statusCode, Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: w.header.Clone(), ContentLength: -1}
 		close(w.ready)
 	}
 }
 
 func (w *pipeResponseWriter) Write(data []byte) (int, error) {
-	w.WriteHeader(http.StatusOK)
+	w.Flush()
 	return w.pipe.Write(data)
 }
 
@@ -89,17 +76,16 @@ func (w *pipeResponseWriter) Flush() { w.WriteHeader(http.StatusOK) }
 
 // finishResponse ends the body. It must be deferred, because it recovers from http.ErrAbortHandler as net/http does.
 func (w *pipeResponseWriter) finishResponse() {
-	value := recover()
-	if value == nil {
-		w.WriteHeader(http.StatusOK)
+	switch value := recover(); value {
+	case nil:
+		w.Flush()
 		w.pipe.Close()
-		return
-	}
-	if err, ok := value.(error); !ok || !errors.Is(err, http.ErrAbortHandler) {
+	case http.ErrAbortHandler:
+		w.WriteHeader(statusAborted)
+		w.pipe.CloseWithError(io.ErrUnexpectedEOF)
+	default:
 		panic(value)
 	}
-	w.WriteHeader(statusAborted)
-	w.pipe.CloseWithError(io.ErrUnexpectedEOF)
 }
 
 // responseBody cancels the handler when the client closes it.

@@ -26,7 +26,7 @@ type Node struct {
 	queue       requestQueue
 	// nextAdmission is the time from which FaultRateLimited accepts a request again.
 	nextAdmission time.Duration
-	counter       requestCounter
+	counts        []RequestCount
 }
 
 // Config defines a node together with its chain.
@@ -46,7 +46,7 @@ func New(config Config) (*Node, error) {
 
 // NewNode validates config and returns a node of chain.
 func NewNode(chain *Chain, config NodeConfig) (*Node, error) {
-	if err := config.Validate(); err != nil {
+	if err := config.validate(); err != nil {
 		return nil, err
 	}
 	n := &Node{config: config, genesisTime: chain.config.GenesisTime, random: rand.New(rand.NewPCG(config.Seed, chain.config.Seed))}
@@ -79,7 +79,7 @@ func (n *Node) InjectReorg(reorg Reorg) error {
 // AddFault schedules a fault. A zero Start means now.
 func (n *Node) AddFault(fault Fault) error {
 	fault.Start = cmp.Or(fault.Start, max(n.Now(), 0))
-	if err := fault.Validate(); err != nil {
+	if err := fault.validate(); err != nil {
 		return err
 	}
 	n.mutex.Lock()
@@ -138,13 +138,12 @@ type admission struct {
 }
 
 // admitRequest draws the backend and the latency of a request that is sent at time at, and queues it.
-// A nonzero maxLatency caps the drawn latency.
-func (n *Node) admitRequest(endpoint Endpoint, rowCount uint64, at, maxLatency time.Duration) admission {
+func (n *Node) admitRequest(endpoint Endpoint, rowCount uint64, at time.Duration) admission {
 	a := admission{backend: 1 + int(n.drawFraction()*backendCount), ticket: noTicket}
 	v, _ := n.getView(endpoint, a.backend, at)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	latency := min(n.drawLatency(), cmp.Or(n.config.MaxLatency, Never), cmp.Or(maxLatency, Never))
+	latency := min(n.drawLatency(), cmp.Or(n.config.MaxLatency, Never))
 	if fault := v.findFault(FaultSlow); fault != nil {
 		latency += fault.Delay
 	}
@@ -153,7 +152,7 @@ func (n *Node) admitRequest(endpoint Endpoint, rowCount uint64, at, maxLatency t
 		a.ticket, a.rejection = n.queue.addRequest(endpoint, rowCount, at)
 	}
 	a.evaluationTime = max(at, a.ticket.end) + latency - a.responseDelay
-	n.counter.countRequest(endpoint, rowCount, a.rejection != nil, at)
+	n.getSecond(at).addRequest(endpoint, rowCount, a.rejection)
 	return a
 }
 
@@ -162,7 +161,7 @@ func (n *Node) admitSubscription(v *view, at time.Duration) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	rejection := n.applyRateLimit(v, at)
-	n.counter.countRequest(EndpointEvents, 0, rejection != nil, at)
+	n.getSecond(at).addRequest(EndpointEvents, 0, rejection)
 	return rejection
 }
 
@@ -171,7 +170,7 @@ func (n *Node) cancelRequest(a *admission, at time.Duration) {
 	defer n.mutex.Unlock()
 	if at < a.ticket.end {
 		n.queue.cancelRequest(a.ticket, at)
-		n.counter.getSecond(at).cancelledCount++
+		n.getSecond(at).CancelledCount++
 	}
 }
 

@@ -1,11 +1,13 @@
 package beacontest
 
 import (
+	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"time"
+
+	"bifrost.internal/dutyd/internal/sim/bounds"
 )
 
 // NodeConfig defines a node. The zero value is healthy, has an exact clock and answers at once.
@@ -18,16 +20,16 @@ type NodeConfig struct {
 	// At time t the node's clock has the error ClockOffset + ClockRatePPM × (t - ClockOrigin). It determines the Date
 	// header, the sync distance and the highest epoch that the node serves. Blocks and faults follow true time.
 	ClockOffset  time.Duration `json:"clock_offset_ns" yaml:"clock_offset,omitempty"`
-	ClockRatePPM float64       `json:"clock_rate_ppm" yaml:"clock_rate_ppm,omitempty"`
+	ClockRatePPM float64       `json:"clock_rate_ppm" yaml:"clock_rate_ppm,omitempty" range:"-999999 to 999999"`
 	ClockOrigin  time.Duration `json:"clock_origin_ns" yaml:"clock_origin,omitempty"`
 	// ImportDelay is the time from a block's arrival, or a reorg, until it is the node's head.
-	ImportDelay time.Duration `json:"import_delay_ns" yaml:"import_delay,omitempty"`
+	ImportDelay time.Duration `json:"import_delay_ns" yaml:"import_delay,omitempty" range:"0s to inf"`
 
 	// LatencyP50 and LatencyP99 define a log-normal response time. A zero LatencyP99 makes it constant.
 	// A nonzero MaxLatency caps it.
-	LatencyP50 time.Duration `json:"latency_p50_ns" yaml:"latency_p50,omitempty"`
+	LatencyP50 time.Duration `json:"latency_p50_ns" yaml:"latency_p50,omitempty" range:"0s to inf"`
 	LatencyP99 time.Duration `json:"latency_p99_ns" yaml:"latency_p99,omitempty"`
-	MaxLatency time.Duration `json:"max_latency_ns" yaml:"max_latency,omitempty"`
+	MaxLatency time.Duration `json:"max_latency_ns" yaml:"max_latency,omitempty" range:"0s to inf"`
 	Capacity   Capacity      `json:"capacity" yaml:"capacity,omitempty"`
 
 	// ZeroSyncDistance reports a sync distance of 0 while the node is not syncing, as Teku and Lodestar do.
@@ -48,19 +50,19 @@ type NodeConfig struct {
 // Capacity models one worker with a FIFO queue. A request occupies the worker for
 // 1/RequestsPerSecond + rows/RowsPerSecond seconds, plus its endpoint's Cost. A zero rate adds no time.
 type Capacity struct {
-	RequestsPerSecond float64           `json:"requests_per_second" yaml:"requests_per_second,omitempty"`
-	RowsPerSecond     float64           `json:"rows_per_second" yaml:"rows_per_second,omitempty"`
+	RequestsPerSecond float64           `json:"requests_per_second" yaml:"requests_per_second,omitempty" range:"0 to inf"`
+	RowsPerSecond     float64           `json:"rows_per_second" yaml:"rows_per_second,omitempty" range:"0 to inf"`
 	Costs             map[Endpoint]Cost `json:"costs,omitempty" yaml:"costs,omitempty"`
 	// QueueLength bounds the requests that wait for the worker. Zero means DefaultQueueLength.
-	QueueLength int `json:"queue_length" yaml:"queue_length,omitempty"`
+	QueueLength int `json:"queue_length" yaml:"queue_length,omitempty" range:"0 to inf"`
 	// StatusCode is the response to a request that finds the queue full: 429 (also if zero) or 503.
-	StatusCode int `json:"status_code" yaml:"status_code,omitempty"`
+	StatusCode int `json:"status_code" yaml:"status_code,omitempty" choices:"429 503"`
 }
 
 // Cost is the worker's time for a request to one endpoint.
 type Cost struct {
-	PerRequest time.Duration `json:"per_request_ns" yaml:"per_request,omitempty"`
-	PerRow     time.Duration `json:"per_row_ns" yaml:"per_row,omitempty"`
+	PerRequest time.Duration `json:"per_request_ns" yaml:"per_request,omitempty" range:"0s to inf"`
+	PerRow     time.Duration `json:"per_row_ns" yaml:"per_row,omitempty" range:"0s to inf"`
 }
 
 // DefaultQueueLength is the default of Capacity.QueueLength.
@@ -90,38 +92,18 @@ var endpoints = [...]Endpoint{
 	EndpointValidators, EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC, EndpointEvents,
 }
 
-func validateEndpoints(names ...Endpoint) error {
-	for _, name := range names {
-		if !slices.Contains(endpoints[:], name) {
-			return fmt.Errorf("unknown endpoint %.40q, expected one of %v", name, endpoints)
-		}
+func (c *NodeConfig) validate() error {
+	errs := []error{
+		bounds.CheckFields(*c),
+		bounds.CheckCondition(c.LatencyP99 == 0 || c.LatencyP50 > 0 && c.LatencyP50 <= c.LatencyP99, "latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99),
 	}
-	return nil
-}
-
-// Validate returns the error that NewNode would return for the configuration.
-func (c *NodeConfig) Validate() error {
-	switch capacity := c.Capacity; {
-	case min(c.LatencyP50, c.MaxLatency, c.ImportDelay) < 0:
-		return fmt.Errorf("latency_p50 %s, max_latency %s or import_delay %s is negative", c.LatencyP50, c.MaxLatency, c.ImportDelay)
-	case c.LatencyP99 != 0 && (c.LatencyP50 == 0 || c.LatencyP99 < c.LatencyP50):
-		return fmt.Errorf("latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99)
-	case !(c.ClockRatePPM > -1e6 && c.ClockRatePPM < 1e6):
-		return fmt.Errorf("clock_rate_ppm %g is outside (-1e6, 1e6)", c.ClockRatePPM)
-	case !(capacity.RequestsPerSecond >= 0 && capacity.RowsPerSecond >= 0 && capacity.QueueLength >= 0),
-		slices.ContainsFunc(slices.Collect(maps.Values(capacity.Costs)), func(cost Cost) bool { return min(cost.PerRequest, cost.PerRow) < 0 }):
-		return fmt.Errorf("capacity %+v has a negative value", capacity)
-	case capacity.StatusCode != 0 && !isOverloadStatus(capacity.StatusCode):
-		return fmt.Errorf("capacity status_code %d is neither 429 nor 503", capacity.StatusCode)
+	for _, endpoint := range append(slices.Sorted(maps.Keys(c.Capacity.Costs)), c.MissingEndpoints...) {
+		errs = append(errs, bounds.CheckChoice("endpoint", endpoint, endpoints[:]...))
 	}
 	for index := range c.Faults {
-		if err := c.Faults[index].Validate(); err != nil {
+		if err := c.Faults[index].validate(); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
 	}
-	return validateEndpoints(append(slices.Sorted(maps.Keys(c.Capacity.Costs)), c.MissingEndpoints...)...)
-}
-
-func isOverloadStatus(statusCode int) bool {
-	return statusCode == http.StatusTooManyRequests || statusCode == http.StatusServiceUnavailable
+	return errors.Join(errs...)
 }

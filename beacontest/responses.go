@@ -139,9 +139,8 @@ type dutyRequest struct {
 	isV2     bool
 }
 
-func (r *dutyRequest) getDutyType() duty.Type {
-	return [...]duty.Type{duty.Attester, duty.Proposer, duty.SyncMessage, duty.PayloadAttester}[slices.Index(
-		[]Endpoint{EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC}, r.endpoint)]
+var endpointDutyTypes = map[Endpoint]duty.Type{
+	EndpointAttester: duty.Attester, EndpointProposer: duty.Proposer, EndpointSync: duty.SyncMessage, EndpointPTC: duty.PayloadAttester,
 }
 
 func (r *dutyRequest) countRows(node *Node) int {
@@ -153,7 +152,7 @@ func (r *dutyRequest) countRows(node *Node) int {
 
 // getDependentRoot returns the root that the response names, or the error with which a node rejects the request.
 func (s nodeState) getDependentRoot(request *dutyRequest) (duty.Root, error) {
-	dutyType, currentEpoch := request.getDutyType(), s.chain.GetEpoch(s.getCurrentSlot())
+	dutyType, currentEpoch := endpointDutyTypes[request.endpoint], s.chain.GetEpoch(s.getCurrentSlot())
 	if err := s.validateDutyRequest(request, currentEpoch); err != nil || dutyType == duty.SyncMessage {
 		return duty.Root{}, err
 	}
@@ -180,7 +179,7 @@ func (s nodeState) validateDutyRequest(request *dutyRequest, currentEpoch duty.E
 		return newStatusError(http.StatusServiceUnavailable, "node is syncing: head slot %d, current slot %d", s.head.Slot, s.getCurrentSlot())
 	case request.epoch > maxEpoch:
 		return newStatusError(http.StatusBadRequest, "epoch %d is above the highest available epoch %d", request.epoch, maxEpoch)
-	case !s.chain.IsEnabled(request.getDutyType(), forkTestEpoch):
+	case !s.chain.IsEnabled(endpointDutyTypes[request.endpoint], forkTestEpoch):
 		return newStatusError(http.StatusBadRequest, "epoch %d is before the fork that adds %s duties", forkTestEpoch, request.endpoint)
 	case request.endpoint != EndpointProposer && len(request.indices) == 0:
 		return newStatusError(http.StatusBadRequest, "array of validator indices is empty")
@@ -198,7 +197,7 @@ func (s nodeState) validateDutyRequest(request *dutyRequest, currentEpoch duty.E
 
 // listDuties calls addRow for each row of the response to a valid request, until it returns an error.
 func (s nodeState) listDuties(request *dutyRequest, addRow upstream.AddDutyFunc) (err error) {
-	dutyType, isInconsistent := request.getDutyType(), s.hasFault(FaultInconsistentBody)
+	dutyType, isInconsistent := endpointDutyTypes[request.endpoint], s.hasFault(FaultInconsistentBody)
 	duties := s.chain.GetDuties(dutyType, request.epoch, s.chain.GetDependentRoot(dutyType, request.epoch, s.head))
 	var row duty.Definition
 	sendRow := func(definition duty.Definition) {
@@ -214,21 +213,18 @@ func (s nodeState) listDuties(request *dutyRequest, addRow upstream.AddDutyFunc)
 	}
 	firstSlot := s.chain.GetFirstSlot(request.epoch)
 	for slot := firstSlot; dutyType == duty.Proposer && slot < s.chain.GetFirstSlot(request.epoch+1); slot++ {
-		if index, ok := duties.selectProposer(slot); ok { // Lodestar lists a proposer for slot 0 too.
+		if index, ok := duties.findProposer(slot); ok { // Lodestar lists a proposer for slot 0 too.
 			sendRow(duties.GetDefinition(slot, index))
 		}
 	}
 	for _, index := range request.indices {
-		if dutyType == duty.SyncMessage {
-			if position, ok := s.chain.GetSyncCommitteeIndex(request.epoch, index); ok {
-				sendRow(newSyncDefinition(index, position))
-			}
-		} else if committee, ok := duties.GetCommittee(index); ok {
-			sendRow(duties.newCommitteeDefinition(index, committee))
+		if definition, ok := duties.GetCommittee(index); ok {
+			sendRow(definition)
 		}
 	}
 	if isInconsistent && dutyType == duty.SyncMessage {
-		sendRow(newSyncDefinition(duty.ValidatorIndex(s.chain.config.ValidatorCount), 0))
+		index := duty.ValidatorIndex(s.chain.config.ValidatorCount)
+		sendRow(duty.Definition{PublicKey: GetPublicKey(index), ValidatorIndex: index, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0}})
 	}
 	return err
 }

@@ -1,6 +1,8 @@
 package beacontest
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -12,80 +14,69 @@ import (
 // bufferedEventCount is the size of the proxy's buffer in FaultStreamBuffered.
 const bufferedEventCount = 8
 
-// Stream is one subscription to a node's events, for a caller that supplies the time. It derives its events from the
-// node's timeline, so streams share no queue and a slow reader delays only itself. Client.FollowEvents wraps it.
-type Stream struct {
-	node     *Node
+// stream is one subscription to a node's events. It derives them from the node's timeline, so streams share no queue
+// and a slow reader delays only itself.
+type stream struct {
+	*Client
 	topics   []upstream.Topic
 	timeline *timeline
-	// view is nil before the first Advance.
-	view   *view
-	isOpen bool
-	// events[:sentCount] is the result of the last Advance, and a proxy holds the rest.
-	events    []upstream.Event
-	sentCount int
+	view     *view
+	// events holds those that are not sent yet.
+	events []upstream.Event
 	// futureHeadStart is the Start of the last FaultFutureHead that has changed an event.
 	futureHeadStart time.Duration
 }
 
-// NewStream returns a subscription to topics, which connects in its first Advance.
-func (n *Node) NewStream(topics []upstream.Topic) *Stream {
-	return &Stream{node: n, topics: topics, futureHeadStart: -1}
-}
-
-// IsOpen reports whether the node has accepted the subscription, even if it has closed it since.
-func (s *Stream) IsOpen() bool { return s.isOpen }
-
-// GetNextTime returns the time of the next call of Advance.
-func (s *Stream) GetNextTime() time.Duration { return s.view.until }
-
-// Advance returns the events of time at, which are valid until the next call. An error means that the node has
-// refused or closed the subscription, and ends its use.
-func (s *Stream) Advance(at time.Duration) ([]upstream.Event, error) {
-	previous := s.view
-	s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at)
-	if !s.isOpen {
-		if err := s.connect(previous == nil, at); err != nil || !s.isOpen {
-			return nil, err
+// FollowEvents implements upstream.Client.
+func (c *Client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+	s := &stream{Client: c, topics: topics, futureHeadStart: -1}
+	if err := s.connect(ctx); err != nil {
+		return err
+	}
+	onOpen()
+	for previous := s.view; !s.view.closesStream(previous); {
+		if s.view.head.Root != previous.head.Root && !s.view.hasFault(FaultStreamStalled) && !s.view.hasFault(FaultHang) {
+			s.announceHead(previous.head)
 		}
-		previous = s.view
-	}
-	hasRestarted := slices.ContainsFunc(s.view.faults, func(fault *scheduledFault) bool {
-		return fault.Kind == FaultRestarted && !slices.ContainsFunc(previous.faults, func(earlier *scheduledFault) bool {
-			return earlier.Kind == FaultRestarted && earlier.Start == fault.Start
-		})
-	})
-	if hasRestarted || s.view.hasFault(FaultCutOff) || s.view.hasFault(FaultStreamDropped) || s.view.hasEffect(changesIdentity) != previous.hasEffect(changesIdentity) {
-		return nil, ErrConnectionClosed
-	}
-	s.events = slices.Delete(s.events, 0, s.sentCount)
-	if s.view.head.Root != previous.head.Root && !s.view.hasFault(FaultStreamStalled) && !s.view.hasFault(FaultHang) {
-		s.announceHead(previous.head)
-	}
-	switch {
-	case !s.view.hasFault(FaultStreamBuffered):
-		s.sentCount = len(s.events)
-	case len(s.events) >= bufferedEventCount:
-		s.sentCount = len(s.events) - 1
-	default:
-		s.sentCount = 0
-	}
-	return s.events[:s.sentCount], nil
-}
-
-// connect sets isOpen unless the subscription waits or fails.
-func (s *Stream) connect(isFirstAttempt bool, at time.Duration) error {
-	if isFirstAttempt {
-		if err := s.node.admitSubscription(s.view, at); err != nil {
+		sentCount := len(s.events)
+		if s.view.hasFault(FaultStreamBuffered) {
+			if sentCount--; len(s.events) < bufferedEventCount {
+				sentCount = 0
+			}
+		}
+		for _, event := range s.events[:sentCount] {
+			onEvent(event)
+		}
+		s.events, previous = slices.Delete(s.events, 0, sentCount), s.view
+		if err := s.waitForNextView(ctx); err != nil {
 			return err
 		}
 	}
-	if err := s.view.getFailure(EndpointEvents, &s.node.config); err != nil {
-		return err
+	return ErrConnectionClosed
+}
+
+func (s *stream) waitForNextView(ctx context.Context) error {
+	at, err := s.waitForChange(ctx, s.timeline, s.view.until)
+	s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at)
+	return cmp.Or(err, ctx.Err())
+}
+
+// connect returns nil once the node has accepted the subscription.
+func (s *stream) connect(ctx context.Context) (err error) {
+	at := s.clock.Now()
+	if s.view, s.timeline = s.node.getView(EndpointEvents, streamBackend, at); ctx.Err() != nil {
+		return ctx.Err()
 	}
-	if s.view.isHung() || s.view.hasFault(FaultStreamUnanswered) && slices.Contains(s.topics, upstream.HeadV2Topic) {
-		return nil
+	for err = s.node.admitSubscription(s.view, at); err == nil; err = s.waitForNextView(ctx) {
+		isUnanswered := s.view.isHung() || s.view.hasFault(FaultStreamUnanswered) && slices.Contains(s.topics, upstream.HeadV2Topic)
+		if err := s.view.getFailure(EndpointEvents, &s.node.config); err != nil || !isUnanswered {
+			return cmp.Or(err, s.validateTopics())
+		}
 	}
+	return err
+}
+
+func (s *stream) validateTopics() error {
 	if len(s.topics) == 0 {
 		return newStatusError(http.StatusBadRequest, "query parameter topics is missing")
 	}
@@ -94,11 +85,20 @@ func (s *Stream) connect(isFirstAttempt bool, at time.Duration) error {
 			return newStatusError(http.StatusBadRequest, "unknown topic %.40q", topic)
 		}
 	}
-	s.isOpen = true
 	return nil
 }
 
-func (s *Stream) announceHead(oldHead Block) {
+// closesStream reports whether a stream that was open in the previous view closes in v.
+func (v *view) closesStream(previous *view) bool {
+	hasRestarted := slices.ContainsFunc(v.faults, func(fault *scheduledFault) bool {
+		return fault.Kind == FaultRestarted && !slices.ContainsFunc(previous.faults, func(earlier *scheduledFault) bool {
+			return earlier.Kind == FaultRestarted && earlier.Start == fault.Start
+		})
+	})
+	return hasRestarted || v.hasFault(FaultCutOff) || v.hasFault(FaultStreamDropped) || v.hasEffect(changesIdentity) != previous.hasEffect(changesIdentity)
+}
+
+func (s *stream) announceHead(oldHead Block) {
 	chain, head, isOptimistic := s.view.chain, s.view.head, s.view.hasEffect(setsOptimistic)
 	reorg := upstream.Event{
 		Slot: head.Slot, Block: head.Root, IsOptimistic: isOptimistic,
@@ -125,7 +125,7 @@ func (s *Stream) announceHead(oldHead Block) {
 }
 
 // addEvent appends event under topic, unless the topic is not subscribed or the event is lost.
-func (s *Stream) addEvent(topic upstream.Topic, event upstream.Event) {
+func (s *stream) addEvent(topic upstream.Topic, event upstream.Event) {
 	if fault := s.view.findFault(FaultStreamLossy); slices.Contains(s.topics, topic) && (fault == nil || s.node.drawFraction() >= fault.Probability) {
 		event.Topic = topic
 		s.events = append(s.events, event)

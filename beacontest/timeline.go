@@ -28,7 +28,7 @@ func newTimeline(config *NodeConfig, chain *Chain, faults []Fault) *timeline {
 	t := &timeline{config: config, chain: chain, replaced: make(chan struct{})}
 	for _, fault := range faults {
 		fault.applyDefaults(&chain.config)
-		scheduled := scheduledFault{Fault: fault, effects: faultTable[fault.Kind].effects}
+		scheduled := scheduledFault{Fault: fault, effects: faultEffects[fault.Kind]}
 		if scheduled.effects&followsFork != 0 {
 			scheduled.chain = chain.createMinorityFork(&fault)
 		} else if fault.Kind == FaultOtherChain {

@@ -27,7 +27,7 @@ func TestQueryResults(t *testing.T) {
 		committee, _ := f.getChain().GetDuties(duty.Attester, 11, root).GetCommittee(index)
 		result := s.QueryDutyByPublicKey(duty.Aggregator, boundarySlot, beacontest.GetPublicKey(index))
 		if d := result.Definition; result.Status != duty.Assigned || result.DependentRoot != root || d.ValidatorIndex != index || d.Slot != boundarySlot ||
-			d.CommitteeLength != committee.Length || d.ValidatorCommitteeIndex != committee.MemberIndex {
+			d.CommitteeLength != committee.CommitteeLength || d.ValidatorCommitteeIndex != committee.ValidatorCommitteeIndex {
 			t.Errorf("assigned validator: %+v, expected committee %+v", result, committee)
 		}
 		if result := s.QueryDuty(duty.Attester, boundarySlot+1, index); result.Status != duty.NotAssigned || result.DependentRoot != root {

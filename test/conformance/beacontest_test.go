@@ -88,7 +88,7 @@ func TestEth2ClientDecodesDuties(t *testing.T) {
 	}
 	members, err := client.SyncCommitteeDuties(t.Context(), &api.SyncCommitteeDutiesOpts{Epoch: 3, Indices: indices})
 	require.NoError(t, err)
-	if expected, _ := node.GetChain().GetSyncCommitteeIndex(3, 7); uint64(members.Data[0].ValidatorSyncCommitteeIndices[0]) != expected {
+	if expected, _ := node.GetChain().GetDuties(duty.SyncMessage, 3, duty.Root{}).GetCommittee(7); uint64(members.Data[0].ValidatorSyncCommitteeIndices[0]) != uint64(expected.SyncCommitteeIndices[0]) {
 		t.Errorf("sync duties %v, expected committee index %d", members.Data, expected)
 	}
 }

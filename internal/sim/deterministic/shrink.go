@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
@@ -57,7 +58,9 @@ func listSimplerScenarios(scenario *plan.Scenario) (candidates []*plan.Scenario)
 	addCandidate(len(scenario.TimeServers) > 0, func(s *plan.Scenario) { s.TimeServers = nil })
 	addCandidate(len(scenario.Subscribers.Groups) > 0, func(s *plan.Scenario) { s.Subscribers.Groups = nil })
 	addCandidate(len(chain.Lifecycles) > 0, func(s *plan.Scenario) { s.Chain.Lifecycles = nil })
-	addCandidate(chain.FuluEpoch > 0 || chain.GloasEpoch != nil, func(s *plan.Scenario) { s.Chain.AltairEpoch, s.Chain.FuluEpoch, s.Chain.GloasEpoch = 0, 0, nil })
+	addCandidate(chain.FuluEpoch > 0 || chain.GloasEpoch != duty.FarFutureEpoch, func(s *plan.Scenario) {
+		s.Chain.AltairEpoch, s.Chain.FuluEpoch, s.Chain.GloasEpoch = 0, 0, duty.FarFutureEpoch
+	})
 	addCandidate(chain.EmptySlotProbability+chain.LateBlockProbability > 0, func(s *plan.Scenario) { s.Chain.EmptySlotProbability, s.Chain.LateBlockProbability = 0, 0 })
 	addCandidate(daemon.TrustStore || daemon.CommitLead > 0, func(s *plan.Scenario) { s.Daemon.TrustStore, s.Daemon.CommitLead = false, 0 })
 	for index, node := range scenario.Upstreams.Nodes {

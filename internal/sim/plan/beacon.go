@@ -8,20 +8,12 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
-	"bifrost.internal/dutyd/duty"
 )
 
 // NewChainConfig returns the plan's chain, with its faults, for a run with the given genesis time.
 func (p *Plan) NewChainConfig(genesisTime time.Time) beacontest.ChainConfig {
-	source := p.Scenario.Chain
-	config := beacontest.NewChainConfig(p.Scenario.Seed, genesisTime, uint64(p.Scenario.Topology.ValidatorCount))
-	config.SlotDuration, config.SlotsPerEpoch, config.EpochsPerSyncPeriod = source.SlotDuration, source.SlotsPerEpoch, source.EpochsPerSyncPeriod
-	config.SyncCommitteeSize, config.PayloadCommitteeSize = source.SyncCommitteeSize, source.PayloadCommitteeSize
-	config.EmptySlotProbability, config.LateBlockProbability = source.EmptySlotProbability, source.LateBlockProbability
-	config.AltairEpoch, config.FuluEpoch, config.Lifecycles = duty.Epoch(source.AltairEpoch), duty.Epoch(source.FuluEpoch), source.Lifecycles
-	if source.GloasEpoch != nil {
-		config.GloasEpoch = duty.Epoch(*source.GloasEpoch)
-	}
+	config := p.Scenario.Chain
+	config.Seed, config.GenesisTime, config.ValidatorCount = p.Scenario.Seed, genesisTime, uint64(p.Scenario.Topology.ValidatorCount)
 	for _, fault := range p.ListFaults(TargetChain, 0) {
 		period := beacontest.Period{StartSlot: p.Scenario.GetSlotAt(fault.Start), EndSlot: p.Scenario.GetSlotAt(fault.End-1) + 1, BlockInterval: fault.BlockInterval}
 		switch fault.Kind {

@@ -16,38 +16,38 @@ import (
 type FaultKind string
 
 // The fault kinds. The first seven stop the process at Fault.Start, change its disk then, and restart it at Fault.End.
-const (
-	FaultKill      FaultKind = "kill"      // SIGKILL
-	FaultTerminate FaultKind = "terminate" // SIGTERM, with the exit time measured
-	FaultWipe      FaultKind = "wipe"      // SIGKILL; the data directory is deleted
-	FaultRestore   FaultKind = "restore"   // SIGKILL; the data directory is replaced by a copy BackupAge old
-	FaultReboot    FaultKind = "reboot"    // power loss: the runtime directory, and so the marker, is deleted
-	FaultCorrupt   FaultKind = "corrupt"   // SIGKILL; one bit of each stored file is inverted
-	FaultStandby   FaultKind = "standby"   // SIGKILL; until the end, a process on a new host with an empty disk replaces it
+var (
+	FaultKill      = TargetOperator.defineFault("kill", Traits{StopsProcess: true})                                                 // SIGKILL
+	FaultTerminate = TargetOperator.defineFault("terminate", Traits{StopsProcess: true})                                            // SIGTERM, with the exit time measured
+	FaultWipe      = TargetOperator.defineFault("wipe", Traits{StopsProcess: true, LosesData: true})                                // SIGKILL; the data directory is deleted
+	FaultRestore   = TargetOperator.defineFault("restore", Traits{StopsProcess: true, LosesData: true, requiredKeys: "backup_age"}) // SIGKILL; the data directory is replaced by a copy BackupAge old
+	FaultReboot    = TargetOperator.defineFault("reboot", Traits{StopsProcess: true, LosesMarker: true})                            // power loss: the runtime directory, and so the marker, is deleted
+	FaultCorrupt   = TargetOperator.defineFault("corrupt", Traits{StopsProcess: true, LosesData: true})                             // SIGKILL; one bit of each stored file is inverted
+	FaultStandby   = TargetOperator.defineFault("standby", Traits{StopsProcess: true})                                              // SIGKILL; until the end, a process on a new host with an empty disk replaces it
 
-	FaultPause            FaultKind = "pause"             // SIGSTOP, then SIGCONT
-	FaultSuspend          FaultKind = "suspend"           // a pause that also stops the monotonic clock
-	FaultSlowDisk         FaultKind = "slow_disk"         // each sync takes Latency longer
-	FaultStalledDisk      FaultKind = "stalled_disk"      // syncs block
-	FaultFullDisk         FaultKind = "full_disk"         // writes fail with ENOSPC
-	FaultFailingSync      FaultKind = "failing_sync"      // most syncs fail with EIO
-	FaultReadError        FaultKind = "read_error"        // reads of the data directory fail with EIO
-	FaultLoseMarker       FaultKind = "lose_marker"       // the runtime directory is deleted under the running process
-	FaultRemoveValidators FaultKind = "remove_validators" // a reload removes Validators, and one at the end adds them
-	FaultClockStep        FaultKind = "clock_step"        // the wall clock steps by Step, and back at the end
-	FaultClockSlew        FaultKind = "clock_slew"        // a time daemon slews the clock by Step in all, which then stays
-	FaultPartition        FaultKind = "partition"         // external only: no traffic to or from other machines
+	FaultPause            = TargetOperator.defineFault("pause", Traits{PausesProcess: true})                      // SIGSTOP, then SIGCONT
+	FaultSuspend          = TargetOperator.defineFault("suspend", Traits{PausesProcess: true})                    // a pause that also stops the monotonic clock
+	FaultSlowDisk         = TargetOperator.defineFault("slow_disk", Traits{requiredKeys: "latency"})              // each sync takes Latency longer
+	FaultStalledDisk      = TargetOperator.defineFault("stalled_disk", Traits{BlocksSync: true})                  // syncs block
+	FaultFullDisk         = TargetOperator.defineFault("full_disk", Traits{BlocksSync: true})                     // writes fail with ENOSPC
+	FaultFailingSync      = TargetOperator.defineFault("failing_sync", Traits{BlocksSync: true})                  // most syncs fail with EIO
+	FaultReadError        = TargetOperator.defineFault("read_error", Traits{BlocksSync: true})                    // reads of the data directory fail with EIO
+	FaultLoseMarker       = TargetOperator.defineFault("lose_marker", Traits{IsInstant: true, LosesMarker: true}) // the runtime directory is deleted under the running process
+	FaultRemoveValidators = TargetOperator.defineFault("remove_validators", Traits{requiredKeys: "validators"})   // a reload removes Validators, and one at the end adds them
+	FaultClockStep        = TargetOperator.defineFault("clock_step", Traits{requiredKeys: "step"})                // the wall clock steps by Step, and back at the end
+	FaultClockSlew        = TargetOperator.defineFault("clock_slew", Traits{requiredKeys: "step"})                // a time daemon slews the clock by Step in all, which then stays
+	FaultPartition        = TargetOperator.defineFault("partition", Traits{})                                     // external only: no traffic to or from other machines
 
-	FaultUpstream     FaultKind = "upstream"      // the upstream behaves as Mode says
-	FaultUpstreamDown FaultKind = "upstream_down" // the upstream process is killed, and restarted at the end
+	FaultUpstream     = TargetUpstream.defineFault("upstream", Traits{requiredKeys: "mode", optionalKeys: "endpoint backend status_code depth probability delay step rate"}) // the upstream behaves as Mode says
+	FaultUpstreamDown = TargetUpstream.defineFault("upstream_down", Traits{})                                                                                                // the upstream process is killed, and restarted at the end
 
-	FaultTimeServerError FaultKind = "time_server_error" // Step is added to the server's error
-	FaultTimeServerDown  FaultKind = "time_server_down"  // the server drops every request
+	FaultTimeServerError = TargetTimeServer.defineFault("time_server_error", Traits{requiredKeys: "step"}) // Step is added to the server's error
+	FaultTimeServerDown  = TargetTimeServer.defineFault("time_server_down", Traits{})                      // the server drops every request
 
-	FaultReorg        FaultKind = "reorg"         // the chain replaces the blocks of the last Depth slots
-	FaultRevert       FaultKind = "revert"        // the chain returns to the branch that the previous reorg orphaned
-	FaultSparseBlocks FaultKind = "sparse_blocks" // only every BlockInterval-th slot has a canonical block; 0 means none
-	FaultUnjustified  FaultKind = "unjustified"   // the epochs are never justified
+	FaultReorg        = TargetChain.defineFault("reorg", Traits{IsInstant: true, requiredKeys: "depth", optionalKeys: "lower_head"}) // the chain replaces the blocks of the last Depth slots
+	FaultRevert       = TargetChain.defineFault("revert", Traits{IsInstant: true})                                                   // the chain returns to the branch that the previous reorg orphaned
+	FaultSparseBlocks = TargetChain.defineFault("sparse_blocks", Traits{optionalKeys: "block_interval"})                             // only every BlockInterval-th slot has a canonical block; 0 means none
+	FaultUnjustified  = TargetChain.defineFault("unjustified", Traits{})                                                             // the epochs are never justified
 )
 
 // TargetClass is the kind of component that a fault's Targets index.
@@ -78,38 +78,12 @@ type Traits struct {
 	requiredKeys, optionalKeys string
 }
 
-var faultTable = map[FaultKind]Traits{
-	FaultKill:      {Target: TargetOperator, StopsProcess: true},
-	FaultTerminate: {Target: TargetOperator, StopsProcess: true},
-	FaultWipe:      {Target: TargetOperator, StopsProcess: true, LosesData: true},
-	FaultRestore:   {Target: TargetOperator, StopsProcess: true, LosesData: true, requiredKeys: "backup_age"},
-	FaultReboot:    {Target: TargetOperator, StopsProcess: true, LosesMarker: true},
-	FaultCorrupt:   {Target: TargetOperator, StopsProcess: true, LosesData: true},
-	FaultStandby:   {Target: TargetOperator, StopsProcess: true},
+var faultTable = map[FaultKind]Traits{}
 
-	FaultPause:            {Target: TargetOperator, PausesProcess: true},
-	FaultSuspend:          {Target: TargetOperator, PausesProcess: true},
-	FaultSlowDisk:         {Target: TargetOperator, requiredKeys: "latency"},
-	FaultStalledDisk:      {Target: TargetOperator, BlocksSync: true},
-	FaultFullDisk:         {Target: TargetOperator, BlocksSync: true},
-	FaultFailingSync:      {Target: TargetOperator, BlocksSync: true},
-	FaultReadError:        {Target: TargetOperator, BlocksSync: true},
-	FaultLoseMarker:       {Target: TargetOperator, IsInstant: true, LosesMarker: true},
-	FaultRemoveValidators: {Target: TargetOperator, requiredKeys: "validators"},
-	FaultClockStep:        {Target: TargetOperator, requiredKeys: "step"},
-	FaultClockSlew:        {Target: TargetOperator, requiredKeys: "step"},
-	FaultPartition:        {Target: TargetOperator},
-
-	FaultUpstream:     {Target: TargetUpstream, requiredKeys: "mode", optionalKeys: "endpoint backend status_code depth probability delay step rate"},
-	FaultUpstreamDown: {Target: TargetUpstream},
-
-	FaultTimeServerError: {Target: TargetTimeServer, requiredKeys: "step"},
-	FaultTimeServerDown:  {Target: TargetTimeServer},
-
-	FaultReorg:        {Target: TargetChain, IsInstant: true, requiredKeys: "depth", optionalKeys: "lower_head"},
-	FaultRevert:       {Target: TargetChain, IsInstant: true},
-	FaultSparseBlocks: {Target: TargetChain, optionalKeys: "block_interval"},
-	FaultUnjustified:  {Target: TargetChain},
+func (c TargetClass) defineFault(kind FaultKind, traits Traits) FaultKind {
+	traits.Target = c
+	faultTable[kind] = traits
+	return kind
 }
 
 // ListFaultKinds returns every fault kind in alphabetical order.
@@ -138,12 +112,12 @@ const (
 type Parameters struct {
 	Mode          beacontest.FaultKind  `yaml:"mode,omitempty"`
 	Endpoint      beacontest.Endpoint   `yaml:"endpoint,omitempty"`
-	Step          time.Duration         `yaml:"step,omitempty"`
-	Latency       time.Duration         `yaml:"latency,omitempty"`
+	Step          time.Duration         `yaml:"step,omitempty" range:"-8760h to 8760h"`
+	Latency       time.Duration         `yaml:"latency,omitempty" range:"0s to 1h"`
 	BackupAge     time.Duration         `yaml:"backup_age,omitempty"`
 	Depth         uint64                `yaml:"depth,omitempty"`
 	LowerHead     bool                  `yaml:"lower_head,omitempty"`
-	Probability   float64               `yaml:"probability,omitempty"`
+	Probability   float64               `yaml:"probability,omitempty" range:"0 to 1"`
 	Backend       int                   `yaml:"backend,omitempty"`
 	StatusCode    int                   `yaml:"status_code,omitempty"`
 	Delay         time.Duration         `yaml:"delay,omitempty"`

@@ -34,7 +34,7 @@ func GenerateScenario(seed, slotCount uint64) (*Scenario, error) {
 	generator := newEpisodeGenerator(p, random)
 	generator.addPermanentFault()
 	generator.addEpisodes()
-	p.sortFaults()
+	sortFaults(p.Faults)
 	return p.GetFixedScenario(), nil
 }
 
@@ -43,16 +43,16 @@ func (s *Scenario) drawChain(random *rand.Rand) {
 	chain.SlotsPerEpoch = drawElement[uint64](random, 8, 16, 32, 32)
 	chain.EpochsPerSyncPeriod, chain.SyncCommitteeSize, chain.PayloadCommitteeSize = 4, drawElement[uint64](random, 1, 3), 1
 	chain.EmptySlotProbability, chain.LateBlockProbability = drawElement(random, 0, 0.03, 0.03, 0.5), drawElement(random, 0, 0.05, 0.05, 0.5)
-	firstEpoch := drawElement[uint64](random, 0, 3, 3, 500_000)
-	s.FirstSlot, s.Warmup = firstEpoch*chain.SlotsPerEpoch+2+random.Uint64N(chain.SlotsPerEpoch), drawElement(random, time.Second, 2*chain.SlotDuration)
+	epoch := drawElement[duty.Epoch](random, 0, 3, 3, 500_000)
+	s.FirstSlot, s.Warmup = uint64(epoch)*chain.SlotsPerEpoch+2+random.Uint64N(chain.SlotsPerEpoch), drawElement(random, time.Second, 2*chain.SlotDuration)
 
-	drawEpochCount := func() uint64 { return random.Uint64N(s.SlotCount/chain.SlotsPerEpoch + 1) }
-	chain.AltairEpoch = drawElement(random, 0, 0, 0, firstEpoch+drawEpochCount()/4)
-	chain.FuluEpoch = max(chain.AltairEpoch, drawElement(random, 0, 0, firstEpoch+drawEpochCount()))
-	chain.GloasEpoch = drawElement(random, nil, new(chain.FuluEpoch), new(max(chain.FuluEpoch, firstEpoch+drawEpochCount())))
-	depositEpoch := duty.Epoch(firstEpoch + drawEpochCount()/2)
+	drawEpochCount := func() duty.Epoch { return duty.Epoch(random.Uint64N(s.SlotCount/chain.SlotsPerEpoch + 1)) }
+	chain.AltairEpoch = drawElement(random, 0, 0, 0, epoch+drawEpochCount()/4)
+	chain.FuluEpoch = max(chain.AltairEpoch, drawElement(random, 0, 0, epoch+drawEpochCount()))
+	chain.GloasEpoch = drawElement(random, duty.FarFutureEpoch, chain.FuluEpoch, max(chain.FuluEpoch, epoch+drawEpochCount()))
+	depositEpoch := epoch + drawEpochCount()/2
 	chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{
-		0:                           {ExitEpoch: duty.Epoch(firstEpoch + drawEpochCount())},
+		0:                           {ExitEpoch: epoch + drawEpochCount()},
 		generatedValidatorCount - 1: {DepositEpoch: depositEpoch, ActivationEpoch: depositEpoch + activationLeadEpochs, ExitEpoch: duty.FarFutureEpoch},
 	}
 }

@@ -3,7 +3,7 @@ package plan
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
+	"sort"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -82,31 +82,21 @@ func (p *Plan) GetFixedScenario() *Scenario {
 	fixed := *p.Scenario
 	fixed.Faults, fixed.RandomFaults = nil, nil
 	for _, fault := range p.Faults {
-		fixed.Faults = append(fixed.Faults, fixed.newFaultConfig(fault))
+		config := FaultConfig{
+			Kind: fault.Kind, Slot: uint64(fixed.GetSlotAt(fault.Start)), Offset: fault.Start % fixed.Chain.SlotDuration,
+			Targets: fault.Targets, External: fault.External, Parameters: fault.Parameters,
+		}
+		if fault.End != fixed.GetEndTime()+permanentFaultMargin {
+			config.Duration = fault.End - fault.Start
+		}
+		fixed.Faults = append(fixed.Faults, config)
 	}
 	return &fixed
 }
 
-func (s *Scenario) newFaultConfig(fault Fault) FaultConfig {
-	config := FaultConfig{
-		Kind: fault.Kind, Slot: uint64(s.GetSlotAt(fault.Start)), Offset: fault.Start % s.Chain.SlotDuration,
-		Targets: fault.Targets, External: fault.External, Parameters: fault.Parameters,
-	}
-	if fault.End != s.GetEndTime()+permanentFaultMargin {
-		config.Duration = fault.End - fault.Start
-	}
-	return config
-}
-
 // GetClusterIndex returns the cluster of a validator, whose index must be below the validator count.
 func (p *Plan) GetClusterIndex(validator duty.ValidatorIndex) int {
-	index, _ := slices.BinarySearchFunc(p.Clusters, validator, func(cluster Cluster, target duty.ValidatorIndex) int {
-		if cluster.FirstValidator <= target {
-			return -1
-		}
-		return 1
-	})
-	return index - 1
+	return sort.Search(len(p.Clusters), func(index int) bool { return p.Clusters[index].FirstValidator > validator }) - 1
 }
 
 // ListFaults returns the faults of one component, ordered by Start. For TargetChain, index is ignored.

@@ -20,43 +20,26 @@ type Scenario struct {
 	// Seed selects the chain, the random faults, the clocks and the latencies.
 	Seed uint64 `yaml:"seed"`
 	// FirstSlot is the first checked slot, and SlotCount the number of checked slots.
-	FirstSlot uint64 `yaml:"first_slot"`
-	SlotCount uint64 `yaml:"slot_count"`
+	FirstSlot uint64 `yaml:"first_slot" range:"2 to 50000000"`
+	SlotCount uint64 `yaml:"slot_count" range:"1 to 100000"`
 	// Warmup is the time between the launch of the operators and the start of FirstSlot.
 	Warmup time.Duration `yaml:"warmup"`
 	// RequestBound is the time within which an upstream without a fault serves a request, retries and queueing
 	// included. If it is zero, Plan.RequestBound follows from the upstreams' latency.
-	RequestBound time.Duration `yaml:"request_bound,omitempty"`
+	RequestBound time.Duration `yaml:"request_bound,omitempty" range:"0s to 1h"`
 	// AvoidableLossBudget is the avoidable loss that does not fail the run.
-	AvoidableLossBudget int `yaml:"avoidable_loss_budget,omitempty"`
+	AvoidableLossBudget int `yaml:"avoidable_loss_budget,omitempty" range:"0 to inf"`
 
-	Chain        ChainConfig         `yaml:"chain"`
-	Topology     TopologyConfig      `yaml:"topology"`
-	Clocks       ClockConfig         `yaml:"clocks"`
-	Daemon       DaemonConfig        `yaml:"daemon"`
-	Upstreams    UpstreamConfig      `yaml:"upstreams"`
-	TimeServers  []TimeServer        `yaml:"time_servers,omitempty"`
-	Subscribers  SubscriberConfig    `yaml:"subscribers"`
-	Queries      QueryConfig         `yaml:"queries"`
-	Faults       []FaultConfig       `yaml:"faults,omitempty"`
-	RandomFaults []RandomFaultConfig `yaml:"random_faults,omitempty"`
-}
-
-// ChainConfig describes the simulated chain.
-type ChainConfig struct {
-	SlotDuration         time.Duration `yaml:"slot_duration"`
-	SlotsPerEpoch        uint64        `yaml:"slots_per_epoch"`
-	SyncCommitteeSize    uint64        `yaml:"sync_committee_size"`
-	EmptySlotProbability float64       `yaml:"empty_slot_probability"`
-	LateBlockProbability float64       `yaml:"late_block_probability"`
-	EpochsPerSyncPeriod  uint64        `yaml:"epochs_per_sync_period"`
-	PayloadCommitteeSize uint64        `yaml:"payload_committee_size"`
-	AltairEpoch          uint64        `yaml:"altair_epoch,omitempty"`
-	FuluEpoch            uint64        `yaml:"fulu_epoch,omitempty"`
-	// GloasEpoch is nil if the Gloas fork is not scheduled.
-	GloasEpoch *uint64 `yaml:"gloas_epoch,omitempty"`
-	// Lifecycles lists the validators that are not active in every epoch.
-	Lifecycles map[duty.ValidatorIndex]beacontest.Lifecycle `yaml:"lifecycles,omitempty"`
+	Chain        beacontest.ChainConfig `yaml:"chain"`
+	Topology     TopologyConfig         `yaml:"topology"`
+	Clocks       ClockConfig            `yaml:"clocks"`
+	Daemon       DaemonConfig           `yaml:"daemon"`
+	Upstreams    UpstreamConfig         `yaml:"upstreams"`
+	TimeServers  []TimeServer           `yaml:"time_servers,omitempty"`
+	Subscribers  SubscriberConfig       `yaml:"subscribers"`
+	Queries      QueryConfig            `yaml:"queries"`
+	Faults       []FaultConfig          `yaml:"faults,omitempty"`
+	RandomFaults []RandomFaultConfig    `yaml:"random_faults,omitempty"`
 }
 
 // Layout selects how cluster seats map to processes.
@@ -70,66 +53,66 @@ const (
 
 // TopologyConfig describes validators, clusters and operators.
 type TopologyConfig struct {
-	Layout         Layout `yaml:"layout"`
-	ValidatorCount int    `yaml:"validator_count"`
+	Layout         Layout `yaml:"layout" choices:"shared per_seat"`
+	ValidatorCount int    `yaml:"validator_count" range:"1 to 4000000"`
 	ClusterCount   int    `yaml:"cluster_count"`
 	// OperatorCount applies to LayoutShared only.
 	OperatorCount int `yaml:"operator_count"`
 	// MembershipSkew and ClusterSizeSkew are Zipf exponents; 0 is uniform.
-	MembershipSkew  float64 `yaml:"membership_skew"`
-	ClusterSizeSkew float64 `yaml:"cluster_size_skew"`
+	MembershipSkew  float64 `yaml:"membership_skew" range:"0 to 3"`
+	ClusterSizeSkew float64 `yaml:"cluster_size_skew" range:"0 to 3"`
 	// SiteCount is 1, or SeatCount for one seat of every cluster in each site.
-	SiteCount int `yaml:"site_count"`
+	SiteCount int `yaml:"site_count" choices:"1 4"`
 	// MachineCount is the number of operator machines. Machine m is in site m % SiteCount.
 	MachineCount int `yaml:"machine_count"`
 }
 
 // ClockConfig bounds the clock errors of operators and upstreams.
 type ClockConfig struct {
-	MaxError   time.Duration `yaml:"max_error"`
-	MaxRatePPM float64       `yaml:"max_rate_ppm"`
+	MaxError   time.Duration `yaml:"max_error" range:"0s to 1m"`
+	MaxRatePPM float64       `yaml:"max_rate_ppm" range:"0 to 10000"`
 	// OperatorErrors sets the errors of the first operators. If empty, they are -MaxError and +MaxError.
 	OperatorErrors         []time.Duration `yaml:"operator_errors,omitempty,flow"`
-	EarlyWakeup            time.Duration   `yaml:"early_wakeup"`
-	EarlyWakeupProbability float64         `yaml:"early_wakeup_probability"`
+	EarlyWakeup            time.Duration   `yaml:"early_wakeup" range:"0s to 1s"`
+	EarlyWakeupProbability float64         `yaml:"early_wakeup_probability" range:"0 to 1"`
 }
 
 // DaemonConfig holds the dutyd flags that a scenario controls.
 type DaemonConfig struct {
-	MaxDrift   time.Duration `yaml:"max_drift"`
-	Retention  time.Duration `yaml:"retention"`
+	MaxDrift   time.Duration `yaml:"max_drift" range:"1ms to 1m"`
+	Retention  time.Duration `yaml:"retention" range:"1s to 8760h"`
 	TrustStore bool          `yaml:"trust_store,omitempty"`
-	CommitLead time.Duration `yaml:"commit_lead,omitempty"`
+	CommitLead time.Duration `yaml:"commit_lead,omitempty" range:"0s to 1m"`
 	// CommitLeads replaces CommitLead by one of its elements, which the seed selects.
 	CommitLeads []time.Duration `yaml:"commit_leads,omitempty,flow"`
 	// KnowsNetwork sets --network to the chain's genesis validators root.
 	KnowsNetwork bool `yaml:"knows_network,omitempty"`
 	// MaxProcs is each daemon's GOMAXPROCS.
-	MaxProcs int `yaml:"max_procs"`
+	MaxProcs int `yaml:"max_procs" range:"1 to 1024"`
 }
 
 // UpstreamConfig describes the simulated beacon nodes.
 type UpstreamConfig struct {
-	Count int `yaml:"count"`
+	Count int `yaml:"count" range:"1 to 1000"`
 	// Operator i uses PerOperator upstreams, from upstream i on, or with SameOrder from the first on.
 	SameOrder   bool `yaml:"same_order,omitempty"`
 	PerOperator int  `yaml:"per_operator"`
 	// Lists, if set, replaces that rule: operator i uses the upstreams in Lists[i mod len(Lists)].
 	Lists      [][]int       `yaml:"lists,omitempty,flow"`
-	LatencyP50 time.Duration `yaml:"latency_p50"`
+	LatencyP50 time.Duration `yaml:"latency_p50" range:"0s to 1m"`
 	LatencyP99 time.Duration `yaml:"latency_p99"`
 	// Capacity is each upstream's limit in requests per second; 0 is unlimited.
-	Capacity float64 `yaml:"capacity"`
+	Capacity float64 `yaml:"capacity" range:"0 to 1000000"`
 	// Nodes configures the first upstreams individually. Their clocks are as given, and the values above are defaults.
 	Nodes []beacontest.NodeConfig `yaml:"nodes,omitempty"`
 }
 
 // TimeServer is a simulated NTP server. Every operator uses every time server.
 type TimeServer struct {
-	Error           time.Duration `yaml:"error"`
-	RequestDelay    time.Duration `yaml:"request_delay"`
-	ResponseDelay   time.Duration `yaml:"response_delay"`
-	LossProbability float64       `yaml:"loss_probability"`
+	Error           time.Duration `yaml:"error" range:"-8760h to 8760h"`
+	RequestDelay    time.Duration `yaml:"request_delay" range:"0s to 1m"`
+	ResponseDelay   time.Duration `yaml:"response_delay" range:"0s to 1m"`
+	LossProbability float64       `yaml:"loss_probability" range:"0 to 1"`
 }
 
 // SubscriberConfig describes event subscribers. Every operator also has one primary subscriber.
@@ -141,22 +124,22 @@ type SubscriberConfig struct {
 
 // SubscriberGroup adds Count subscribers with one behavior.
 type SubscriberGroup struct {
-	Behavior Behavior      `yaml:"behavior"`
-	Count    int           `yaml:"count"`
-	Period   time.Duration `yaml:"period,omitempty"`
-	Delay    time.Duration `yaml:"delay,omitempty"`
+	Behavior Behavior      `yaml:"behavior" choices:"normal slow stalling reconnecting per_cluster"`
+	Count    int           `yaml:"count" range:"1 to 100000"`
+	Period   time.Duration `yaml:"period,omitempty" range:"0s to 8760h"`
+	Delay    time.Duration `yaml:"delay,omitempty" range:"0s to 8760h"`
 }
 
 // QueryConfig describes the open-loop duty queries.
 type QueryConfig struct {
 	// Rate is the number of queries per second over all operators.
-	Rate float64 `yaml:"rate"`
+	Rate float64 `yaml:"rate" range:"0 to 1000000"`
 	// KeySkew is the Zipf exponent of validator popularity.
-	KeySkew float64 `yaml:"key_skew"`
+	KeySkew float64 `yaml:"key_skew" range:"0 to 3"`
 	// ClusterFraction is the share of queries for a cluster's set instead of one validator.
-	ClusterFraction float64 `yaml:"cluster_fraction"`
+	ClusterFraction float64 `yaml:"cluster_fraction" range:"0 to 1"`
 	// SlotFraction is the share of queries for a slot's whole set. Only the process runner sends them.
-	SlotFraction float64 `yaml:"slot_fraction,omitempty"`
+	SlotFraction float64 `yaml:"slot_fraction,omitempty" range:"0 to 1"`
 }
 
 // FaultConfig is a fault at a fixed time. Without a Duration it never ends.
@@ -164,8 +147,8 @@ type FaultConfig struct {
 	Kind     FaultKind     `yaml:"kind"`
 	Slot     uint64        `yaml:"slot"`
 	Offset   time.Duration `yaml:"offset,omitempty"`
-	Trigger  Trigger       `yaml:"trigger,omitempty"`
-	Duration time.Duration `yaml:"duration,omitempty"`
+	Trigger  Trigger       `yaml:"trigger,omitempty" choices:"firing epoch_boundary refetch"`
+	Duration time.Duration `yaml:"duration,omitempty" range:"0s to 8760h"`
 	// Targets are operator, upstream or time server indices, according to Kind.
 	// Machines and Sites select all of their operators.
 	Targets  []int `yaml:"targets,omitempty"`
@@ -180,7 +163,7 @@ type FaultConfig struct {
 // Sequences are independent of each other, except that no target has two random faults at once.
 type RandomFaultConfig struct {
 	Kinds        []FaultKind   `yaml:"kinds"`
-	Trigger      Trigger       `yaml:"trigger,omitempty"`
+	Trigger      Trigger       `yaml:"trigger,omitempty" choices:"firing epoch_boundary refetch"`
 	MeanInterval time.Duration `yaml:"mean_interval"`
 	// Durations are log-uniform between MinDuration and MaxDuration.
 	MinDuration time.Duration `yaml:"min_duration,omitempty"`
@@ -188,14 +171,10 @@ type RandomFaultConfig struct {
 }
 
 func newDefaultScenario() *Scenario {
+	chain := beacontest.NewChainConfig(0, time.Time{}, 0)
+	chain.SlotDuration = 2 * time.Second
 	return &Scenario{
-		Seed:      1,
-		FirstSlot: 120,
-		SlotCount: 16,
-		Warmup:    10 * time.Second,
-		Chain: ChainConfig{
-			SlotDuration: 2 * time.Second, SlotsPerEpoch: 32, SyncCommitteeSize: 512, EpochsPerSyncPeriod: 256, PayloadCommitteeSize: 512,
-		},
+		Seed: 1, FirstSlot: 120, SlotCount: 16, Warmup: 10 * time.Second, Chain: chain,
 		Topology: TopologyConfig{
 			Layout: LayoutShared, ValidatorCount: 400, ClusterCount: 100, OperatorCount: SeatCount,
 			MembershipSkew: 1, ClusterSizeSkew: 0.7, SiteCount: 1, MachineCount: 1,

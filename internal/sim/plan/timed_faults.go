@@ -21,12 +21,8 @@ const (
 func (p *Plan) expandFaults(random *rand.Rand) error {
 	for _, isReorgPass := range []bool{true, false} {
 		for index, config := range p.Scenario.Faults {
-			if (config.Kind == FaultReorg) != isReorgPass {
-				continue
-			}
-			if !p.addTimedFault(random, config) {
-				return fmt.Errorf("faults[%d]: trigger %q does not occur between slot %d and the end of the run",
-					index, config.Trigger, config.Slot)
+			if (config.Kind == FaultReorg) == isReorgPass && !p.addTimedFault(random, config) {
+				return fmt.Errorf("faults[%d]: trigger %q does not occur between slot %d and the end of the run", index, config.Trigger, config.Slot)
 			}
 		}
 		for _, config := range p.Scenario.RandomFaults {
@@ -34,14 +30,14 @@ func (p *Plan) expandFaults(random *rand.Rand) error {
 				p.addRandomFaults(random, config)
 			}
 		}
-		p.sortFaults()
+		sortFaults(p.Faults)
 	}
 	_, err := p.NewNodes(time.Unix(0, 0))
 	return err
 }
 
-func (p *Plan) sortFaults() {
-	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+func sortFaults(faults []Fault) {
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
 }
 
 func (p *Plan) addTimedFault(random *rand.Rand, config FaultConfig) bool {
@@ -64,7 +60,7 @@ func (p *Plan) addFault(fault Fault) {
 	if fault.Kind == FaultClockStep || fault.Kind == FaultClockSlew {
 		for _, target := range fault.Targets {
 			p.Operators[target].clockFaults = append(p.Operators[target].clockFaults, fault)
-			slices.SortStableFunc(p.Operators[target].clockFaults, func(a, b Fault) int { return cmp.Compare(a.Start, b.Start) })
+			sortFaults(p.Operators[target].clockFaults)
 		}
 	}
 }
@@ -87,30 +83,29 @@ func (p *Plan) findTriggerTime(random *rand.Rand, trigger Trigger, fault Fault) 
 	case TriggerFiring, TriggerEpochBoundary:
 		return p.findDueTime(trigger, fault.Targets[0], fault.Start) + drawDuration(random, 0, maxTriggerJitter)
 	case TriggerRefetch:
-		return p.findReorgTime(fault.Start) + drawDuration(random, 0, p.Scenario.Upstreams.LatencyP50+maxTriggerJitter)
+		reorgTime := p.Scenario.GetEndTime()
+		if index := slices.IndexFunc(p.Faults, func(reorg Fault) bool { return reorg.Kind == FaultReorg && reorg.Start >= fault.Start }); index >= 0 {
+			reorgTime = p.Faults[index].Start
+		}
+		return reorgTime + drawDuration(random, 0, p.Scenario.Upstreams.LatencyP50+maxTriggerJitter)
 	default:
 		return fault.Start
 	}
 }
 
-func (p *Plan) findReorgTime(notBefore time.Duration) time.Duration {
-	for _, reorg := range p.ListFaults(TargetChain, 0) {
-		if reorg.Kind == FaultReorg && reorg.Start >= notBefore {
-			return reorg.Start
-		}
-	}
-	return p.Scenario.GetEndTime()
-}
-
 func (p *Plan) findDueTime(trigger Trigger, operator int, notBefore time.Duration) time.Duration {
 	scenario := p.Scenario
 	for slot := scenario.GetSlotAt(notBefore); slot <= scenario.GetLastSlot(); slot++ {
-		offsets := scenario.Chain.listFiringOffsets(slot)
+		interval := scenario.Chain.SlotDuration / 3
+		if duty.Epoch(uint64(slot)/scenario.Chain.SlotsPerEpoch) >= scenario.Chain.GloasEpoch {
+			interval = scenario.Chain.SlotDuration / 4
+		}
+		// These are the offsets of proposals, attestations and aggregations.
+		offsets := []time.Duration{0, interval.Round(time.Millisecond), (2 * interval).Round(time.Millisecond)}
 		if trigger == TriggerEpochBoundary {
-			if uint64(slot)%scenario.Chain.SlotsPerEpoch != 0 {
+			if offsets = offsets[:1]; uint64(slot)%scenario.Chain.SlotsPerEpoch != 0 {
 				continue
 			}
-			offsets = offsets[:1]
 		}
 		slotStart := scenario.GetSlotStart(slot)
 		for _, offset := range offsets {
@@ -123,13 +118,4 @@ func (p *Plan) findDueTime(trigger Trigger, operator int, notBefore time.Duratio
 		}
 	}
 	return scenario.GetEndTime()
-}
-
-// listFiringOffsets returns the offsets of proposals, attestations and aggregations in slot.
-func (c ChainConfig) listFiringOffsets(slot duty.Slot) []time.Duration {
-	interval := c.SlotDuration / 3
-	if c.GloasEpoch != nil && uint64(slot)/c.SlotsPerEpoch >= *c.GloasEpoch {
-		interval = c.SlotDuration / 4
-	}
-	return []time.Duration{0, interval.Round(time.Millisecond), (2 * interval).Round(time.Millisecond)}
 }

@@ -4,163 +4,149 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
+	"strings"
 	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/bounds"
 )
 
 const (
-	maxValidatorCount = 4_000_000
-	maxProcessCount   = 100_000
-	maxSlotCount      = 100_000
-	maxFirstSlot      = 50_000_000
-	maxDuration       = 365 * 24 * time.Hour
+	maxProcessCount     = 100_000
+	maxRandomFaultCount = 10_000
+	maxDuration         = 365 * 24 * time.Hour
+	// maxSlewDivisor is the inverse of chrony's highest slew rate, 83,333 ppm.
+	maxSlewDivisor = 12
 )
 
-func checkRange[T cmp.Ordered](key string, value, lower, upper T) error {
-	if value >= lower && value <= upper {
-		return nil
-	}
-	return fmt.Errorf("%s is %v, expected %v to %v", key, value, lower, upper)
-}
-
-func checkChoice[T ~string](key string, value T, choices ...T) error {
-	if slices.Contains(choices, value) {
-		return nil
-	}
-	return fmt.Errorf("%s is %q, expected one of %q", key, value, choices)
-}
-
-func checkCondition(condition bool, format string, arguments ...any) error {
-	if condition {
-		return nil
-	}
-	return fmt.Errorf(format, arguments...)
-}
-
-// validate reports every invalid value. Faults are checked only against otherwise valid sections.
+// validate reports every invalid value of the first stage that has one. Each stage relies on the previous ones.
 func (s *Scenario) validate() error {
-	err := errors.Join(s.validateTiming(), s.Topology.validate(), s.validateClocks(), s.Daemon.validate(),
-		s.Upstreams.validate(), s.Subscribers.validate(), s.Queries.validate())
-	if err != nil {
+	if err := bounds.CheckFields(*s); err != nil {
 		return err
 	}
-	return s.validateFaults()
-}
-
-func (s *Scenario) validateTiming() error {
-	return errors.Join(
-		checkRange("chain.slot_duration", s.Chain.SlotDuration, time.Second, time.Minute),
-		checkCondition(s.Chain.SlotDuration%time.Second == 0,
-			"chain.slot_duration is %v, expected whole seconds", s.Chain.SlotDuration),
-		checkRange("chain.slots_per_epoch", s.Chain.SlotsPerEpoch, 4, 64),
-		checkRange("chain.sync_committee_size", s.Chain.SyncCommitteeSize, 1, 512),
-		checkRange("chain.empty_slot_probability", s.Chain.EmptySlotProbability, 0, 0.9),
-		checkRange("chain.late_block_probability", s.Chain.LateBlockProbability, 0, 1),
-		checkRange("first_slot", s.FirstSlot, 2, maxFirstSlot),
-		checkRange("request_bound", s.RequestBound, 0, time.Hour),
-		checkRange("avoidable_loss_budget", s.AvoidableLossBudget, 0, math.MaxInt),
-		checkRange("slot_count", s.SlotCount, 1, maxSlotCount),
-		checkRange("warmup", s.Warmup, time.Second, max(time.Second, s.GetStartTime())),
-		checkCondition(s.Warmup%time.Second == 0, "warmup is %v, expected whole seconds", s.Warmup),
-	)
-}
-
-func (t TopologyConfig) validate() error {
-	return errors.Join(
-		checkChoice("topology.layout", t.Layout, LayoutShared, LayoutPerSeat),
-		checkRange("topology.validator_count", t.ValidatorCount, 1, maxValidatorCount),
-		checkRange("topology.cluster_count", t.ClusterCount, 1, t.ValidatorCount),
-		checkRange("topology.operator_count", t.getProcessCount(), SeatCount, min(maxProcessCount, t.ClusterCount*SeatCount)),
-		checkRange("topology.membership_skew", t.MembershipSkew, 0, 3),
-		checkRange("topology.cluster_size_skew", t.ClusterSizeSkew, 0, 3),
-		checkCondition(t.SiteCount == 1 || t.SiteCount == SeatCount,
-			"topology.site_count is %d, expected 1 or %d", t.SiteCount, SeatCount),
-		checkRange("topology.machine_count", t.MachineCount, 1, t.getProcessCount()),
-		checkCondition(t.MachineCount%max(1, t.SiteCount) == 0,
-			"topology.machine_count is %d, expected a multiple of site_count %d", t.MachineCount, t.SiteCount),
-	)
-}
-
-func (s *Scenario) validateClocks() error {
-	clocks := s.Clocks
-	errs := []error{
-		checkRange("clocks.max_error", clocks.MaxError, 0, time.Minute),
-		checkRange("clocks.max_rate_ppm", clocks.MaxRatePPM, 0, 10_000),
-		checkRange("clocks.early_wakeup", clocks.EarlyWakeup, 0, time.Second),
-		checkRange("clocks.early_wakeup_probability", clocks.EarlyWakeupProbability, 0, 1),
-		checkRange("the length of clocks.operator_errors", len(clocks.OperatorErrors), 0, s.Topology.getProcessCount()),
-		checkRange("the length of upstreams.nodes", len(s.Upstreams.Nodes), 0, s.Upstreams.Count),
-		checkRange("the length of time_servers", len(s.TimeServers), 0, 16),
+	if err := s.validateSections(); err != nil {
+		return err
 	}
-	for index, clockError := range clocks.OperatorErrors {
-		errs = append(errs, checkRange(fmt.Sprintf("clocks.operator_errors[%d]", index), clockError, -clocks.MaxError, clocks.MaxError))
-	}
-	for index, server := range s.TimeServers {
-		key := fmt.Sprintf("time_servers[%d]", index)
-		errs = append(errs,
-			checkRange(key+".error", server.Error, -maxDuration, maxDuration),
-			checkRange(key+".request_delay", server.RequestDelay, 0, time.Minute),
-			checkRange(key+".response_delay", server.ResponseDelay, 0, time.Minute),
-			checkRange(key+".loss_probability", server.LossProbability, 0, 1))
-	}
-	return errors.Join(errs...)
-}
-
-func (c DaemonConfig) validate() error {
-	return errors.Join(
-		checkRange("daemon.max_drift", c.MaxDrift, time.Millisecond, time.Minute),
-		checkRange("daemon.retention", c.Retention, time.Second, maxDuration),
-		checkRange("daemon.commit_lead", c.CommitLead, 0, time.Minute),
-		checkRange("daemon.max_procs", c.MaxProcs, 1, 1024),
-	)
-}
-
-func (c UpstreamConfig) validate() error {
-	return errors.Join(
-		checkRange("upstreams.count", c.Count, 1, 1000),
-		checkRange("upstreams.per_operator", c.PerOperator, 1, c.Count),
-		checkCondition(!slices.ContainsFunc(c.Lists, func(list []int) bool {
-			return len(list) == 0 || slices.Min(list) < 0 || slices.Max(list) >= c.Count || len(slices.Compact(slices.Sorted(slices.Values(list)))) < len(list)
-		}), "upstreams.lists is %v, expected nonempty lists of distinct indices below upstreams.count %d", c.Lists, c.Count),
-		checkRange("upstreams.latency_p50", c.LatencyP50, 0, time.Minute),
-		checkRange("upstreams.latency_p99", c.LatencyP99, c.LatencyP50, time.Minute),
-		checkCondition(c.LatencyP50 > 0 || c.LatencyP99 == 0,
-			"upstreams.latency_p50 is 0s, expected a positive value with latency_p99 %v", c.LatencyP99),
-		checkRange("upstreams.capacity", c.Capacity, 0, 1_000_000),
-	)
-}
-
-func (c SubscriberConfig) validate() error {
 	var errs []error
-	for index, group := range c.Groups {
-		key := fmt.Sprintf("subscribers.groups[%d]", index)
-		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting || group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
-		errs = append(errs,
-			checkChoice(key+".behavior", group.Behavior,
-				BehaviorNormal, BehaviorSlow, BehaviorStalling, BehaviorReconnecting, BehaviorPerCluster),
-			checkRange(key+".count", group.Count, 1, 100_000),
-			checkRange(key+".period", group.Period, 0, maxDuration),
-			checkRange(key+".delay", group.Delay, 0, maxDuration),
-			checkPresence(key+".period", group.Period != 0, isPeriodic, group.Behavior),
-			checkPresence(key+".delay", group.Delay != 0, isPeriodic || group.Behavior == BehaviorSlow, group.Behavior))
+	for index, config := range s.Faults {
+		errs = append(errs, s.validateTimedFault(fmt.Sprintf("faults[%d].", index), config))
+	}
+	for index, config := range s.RandomFaults {
+		errs = append(errs, s.validateRandomFaults(fmt.Sprintf("random_faults[%d].", index), config))
 	}
 	return errors.Join(errs...)
 }
 
-func (c QueryConfig) validate() error {
-	return errors.Join(
-		checkRange("queries.rate", c.Rate, 0, 1_000_000),
-		checkRange("queries.key_skew", c.KeySkew, 0, 3),
-		checkRange("queries.cluster_fraction", c.ClusterFraction, 0, 1),
-		checkRange("queries.slot_fraction", c.SlotFraction, 0, 1),
-	)
+// validateSections checks the limits that no tag states: those between fields, and those that beacontest lacks.
+func (s *Scenario) validateSections() error {
+	chain, topology, upstreams := s.Chain, s.Topology, s.Upstreams
+	errs := []error{
+		bounds.CheckCondition(chain.SlotDuration%time.Second == 0 && chain.SlotDuration <= time.Minute, "chain.slot_duration is %v, expected whole seconds up to 1m", chain.SlotDuration),
+		bounds.CheckRange("chain.slots_per_epoch", chain.SlotsPerEpoch, 4, 64),
+		bounds.CheckRange("chain.sync_committee_size", chain.SyncCommitteeSize, 1, 512),
+		bounds.CheckRange("chain.empty_slot_probability", chain.EmptySlotProbability, 0, 0.9),
+		bounds.CheckRange("warmup", s.Warmup, time.Second, max(time.Second, s.GetStartTime())),
+		bounds.CheckCondition(s.Warmup%time.Second == 0, "warmup is %v, expected whole seconds", s.Warmup),
+		bounds.CheckRange("topology.cluster_count", topology.ClusterCount, 1, topology.ValidatorCount),
+		bounds.CheckRange("topology.operator_count", topology.getProcessCount(), SeatCount, min(maxProcessCount, topology.ClusterCount*SeatCount)),
+		bounds.CheckRange("topology.machine_count", topology.MachineCount, 1, topology.getProcessCount()),
+		bounds.CheckCondition(topology.MachineCount%topology.SiteCount == 0, "topology.machine_count is %d, expected a multiple of site_count %d", topology.MachineCount, topology.SiteCount),
+		bounds.CheckRange("the length of clocks.operator_errors", len(s.Clocks.OperatorErrors), 0, topology.getProcessCount()),
+		bounds.CheckRange("the length of time_servers", len(s.TimeServers), 0, 16),
+		bounds.CheckRange("the length of upstreams.nodes", len(upstreams.Nodes), 0, upstreams.Count),
+		bounds.CheckRange("upstreams.per_operator", upstreams.PerOperator, 1, upstreams.Count),
+		bounds.CheckRange("upstreams.latency_p99", upstreams.LatencyP99, upstreams.LatencyP50, time.Minute),
+		bounds.CheckCondition(upstreams.LatencyP50 > 0 || upstreams.LatencyP99 == 0, "upstreams.latency_p50 is 0s, expected a positive value with latency_p99 %v", upstreams.LatencyP99),
+	}
+	for _, list := range upstreams.Lists {
+		errs = append(errs, checkIndices("upstreams.lists", list, upstreams.Count),
+			bounds.CheckCondition(len(slices.Compact(slices.Sorted(slices.Values(list)))) == max(len(list), 1), "upstreams.lists contains %v, expected one or more distinct indices", list))
+	}
+	for index, clockError := range s.Clocks.OperatorErrors {
+		errs = append(errs, bounds.CheckRange(fmt.Sprintf("clocks.operator_errors[%d]", index), clockError, -s.Clocks.MaxError, s.Clocks.MaxError))
+	}
+	for index, group := range s.Subscribers.Groups {
+		key := fmt.Sprintf("subscribers.groups[%d].", index)
+		isPeriodic := group.Behavior == BehaviorStalling || group.Behavior == BehaviorReconnecting || group.Behavior == BehaviorPerCluster && group.Period+group.Delay != 0
+		errs = append(errs, checkPresence(key+"period", group.Period != 0, isPeriodic, group.Behavior),
+			checkPresence(key+"delay", group.Delay != 0, isPeriodic || group.Behavior == BehaviorSlow, group.Behavior))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Scenario) validateTimedFault(key string, config FaultConfig) error {
+	kind, traits := config.Kind, config.Kind.GetTraits()
+	if err := cmp.Or(bounds.CheckChoice(key+"kind", kind, ListFaultKinds()...), bounds.CheckRange(key+"slot", config.Slot, 0, uint64(s.GetLastSlot()))); err != nil {
+		return err
+	}
+	errs := []error{
+		bounds.CheckRange(key+"offset", config.Offset, 0, s.Chain.SlotDuration-1),
+		bounds.CheckRange(key+"backup_age", config.BackupAge, 0, max(0, s.GetSlotStart(duty.Slot(config.Slot))+config.Offset-s.GetLaunchTime())),
+		bounds.CheckCondition(!traits.IsInstant || config.Duration == 0, "%sduration does not apply to %q", key, kind),
+		bounds.CheckCondition(kind != FaultPartition || config.External, "%sexternal is required for %q", key, kind),
+		bounds.CheckCondition(traits.Target == TargetOperator || !config.External && config.Trigger == "" && len(config.Machines)+len(config.Sites) == 0,
+			"%sexternal, trigger, machines and sites do not apply to %q", key, kind),
+		checkPresence(key+"targets", len(config.Targets)+len(config.Machines)+len(config.Sites) > 0, traits.Target != TargetChain, kind),
+		checkIndices(key+"targets", config.Targets, s.getTargetCount(traits.Target)),
+		checkIndices(key+"machines", config.Machines, s.Topology.MachineCount),
+		checkIndices(key+"sites", config.Sites, s.Topology.SiteCount),
+		checkIndices(key+"validators", config.Validators, s.Topology.ValidatorCount),
+	}
+	values := maps.Collect(config.listValues)
+	for _, name := range slices.AppendSeq(strings.Fields(traits.requiredKeys), maps.Keys(values)) {
+		if !slices.Contains(strings.Fields(traits.optionalKeys), name) {
+			errs = append(errs, checkPresence(key+name, values[name] != nil, slices.Contains(strings.Fields(traits.requiredKeys), name), kind))
+		}
+	}
+	switch kind {
+	case FaultReorg:
+		errs = append(errs, bounds.CheckRange(key+"depth", config.Depth, 0, max(config.Slot, 1)-1))
+	case FaultClockSlew:
+		errs = append(errs, bounds.CheckRange(key+"duration", config.Duration, maxSlewDivisor*config.Step.Abs(), maxDuration))
+	case FaultUpstream:
+		errs = append(errs, bounds.CheckChoice(key+"mode", (&Fault{Parameters: config.Parameters}).newNodeFault().Kind, beacontest.ListFaultKinds()...))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Scenario) validateRandomFaults(key string, config RandomFaultConfig) error {
+	minInterval := max(100*time.Millisecond, (s.GetEndTime()-s.GetStartTime())/maxRandomFaultCount)
+	errs := []error{bounds.CheckCondition(len(config.Kinds) > 0, "%skinds is empty", key), bounds.CheckRange(key+"mean_interval", config.MeanInterval, minInterval, maxDuration)}
+	if slices.Contains(config.Kinds, FaultReorg) {
+		errs = append(errs, bounds.CheckCondition(len(config.Kinds) == 1, "%skinds is %q, expected reorg alone", key, config.Kinds))
+	} else {
+		errs = append(errs, bounds.CheckRange(key+"min_duration", config.MinDuration, time.Millisecond, maxDuration),
+			bounds.CheckRange(key+"max_duration", config.MaxDuration, config.MinDuration, maxDuration))
+	}
+	for _, kind := range config.Kinds {
+		errs = append(errs, bounds.CheckChoice(key+"kinds", kind, ListFaultKinds()...),
+			bounds.CheckCondition(kind.isDrawable(), "%skinds contains %q, which needs a fixed time", key, kind),
+			bounds.CheckCondition(kind.GetTargetClass() != TargetTimeServer || len(s.TimeServers) > 0, "%skinds contains %q, but time_servers is empty", key, kind),
+			bounds.CheckCondition(kind.GetTargetClass() == TargetOperator || config.Trigger == "", "%strigger does not apply to %q", key, kind))
+	}
+	return errors.Join(errs...)
 }
 
 // checkPresence verifies that key is set exactly when variant uses it.
 func checkPresence[T ~string](key string, isSet, isRequired bool, variant T) error {
 	if isRequired {
-		return checkCondition(isSet, "%s is required for %q", key, variant)
+		return bounds.CheckCondition(isSet, "%s is required for %q", key, variant)
 	}
-	return checkCondition(!isSet, "%s does not apply to %q", key, variant)
+	return bounds.CheckCondition(!isSet, "%s does not apply to %q", key, variant)
+}
+
+func checkIndices[T int | duty.ValidatorIndex](key string, indices []T, count int) error {
+	for _, index := range indices {
+		if index < 0 || index >= T(count) {
+			return fmt.Errorf("%s contains %d, expected a non-negative index below %d", key, index, count)
+		}
+	}
+	return nil
+}
+
+func (s *Scenario) getTargetCount(class TargetClass) int {
+	return map[TargetClass]int{TargetOperator: s.Topology.getProcessCount(), TargetUpstream: s.Upstreams.Count, TargetTimeServer: len(s.TimeServers), TargetChain: 1}[class]
 }
