@@ -40,10 +40,12 @@ type scriptedMachine struct {
 	builtFrom     script
 	builtRegistry *dutyset.Registry
 	version       uint64
+	// knownSets holds the sets of the previous step, or those of the store.
+	knownSets []stored.Set
 }
 
 func newScriptedMachine(h *host, config core.Config) machine {
-	m := &scriptedMachine{host: h, spec: h.spec, registry: config.Registry}
+	m := &scriptedMachine{host: h, spec: h.spec, registry: config.Registry, knownSets: config.Start.Sets}
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = maxDrift, time.Hour, rand.New(rand.NewPCG(h.random.Uint64(), 0))
 	m.firer = firing.New(config.Firing, m)
 	return m
@@ -77,6 +79,7 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		effects.Snapshot.Spec, effects.Snapshot.Version = &m.spec, m.version
 	}
 	m.firer.Advance()
+	m.knownSets = m.sets
 	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
 	return effects
 }
@@ -133,6 +136,8 @@ func (m *scriptedMachine) CheckInvariants() error { return m.firer.CheckInvarian
 func (m *scriptedMachine) GetSpec() *duty.ChainSpec { return &m.spec }
 
 func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
+
+func (m *scriptedMachine) ListKnownSets() []stored.Set { return m.knownSets }
 
 func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.script.isJustified }
 

@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // firingSchedule implements firing.Schedule.
@@ -15,6 +16,8 @@ type firingSchedule struct{ *Machine }
 func (m firingSchedule) GetSpec() *duty.ChainSpec { return m.spec }
 
 func (m firingSchedule) GetRegistry() *dutyset.Registry { return m.schedule.GetRegistry() }
+
+func (m firingSchedule) ListKnownSets() []stored.Set { return m.savedState.Sets }
 
 func (m firingSchedule) IsPreviousEpochJustified(epoch duty.Epoch) bool {
 	return m.justification.isJustified && m.justification.epoch == epoch

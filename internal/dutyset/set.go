@@ -94,6 +94,22 @@ func (s *Set) FindDuty(slot duty.Slot, index duty.ValidatorIndex) (duty.Definiti
 	return view.At(rowIndex), true
 }
 
+// ListValidators returns, in increasing index, the validators of an attester set whose slot is in [firstSlot, endSlot).
+func (s *Set) ListValidators(firstSlot, endSlot duty.Slot) (indices []duty.ValidatorIndex) {
+	isSelected := make([]bool, len(s.members.indices))
+	for slot := max(firstSlot, s.firstSlot); slot < min(endSlot, s.firstSlot+duty.Slot(len(s.slots))); slot++ {
+		for _, r := range s.getSlot(slot).rows {
+			isSelected[r.position] = true
+		}
+	}
+	for position, index := range s.members.indices {
+		if isSelected[position] {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
 func (s *Set) getSlot(slot duty.Slot) *View { return &s.slots[s.getSlotOffset(slot)] }
 
 func (s *Set) getSlotOffset(slot duty.Slot) duty.Slot {

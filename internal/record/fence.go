@@ -19,6 +19,8 @@ type Fence struct {
 	PublicKeys []duty.PublicKey
 	// IsDueOnly disables the rule of LastEpoch, which then only limits how long the fence is stored.
 	IsDueOnly bool
+	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node.
+	FirstSlot duty.Slot
 	// Exemption is the lock whose attestations the rule of LastEpoch does not bar. It is zero if there is none.
 	Exemption LockID
 	// Clock is the clock that dated the fence. It is zero in a fence of format 1.

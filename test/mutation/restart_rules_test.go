@@ -13,6 +13,7 @@ func listRestartMutants() []restartMutant {
 	const fences, locks, storage = "internal/core/firing/fences.go", "internal/core/firing/locks.go", "internal/core/firing/storage.go"
 	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.SlotStart(f.spec.FirstSlot(epoch)))"
 	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
+	const standbyTest = "TestAttestationOfAStandbyIsNotRepeatedAfterAReorg"
 	ignoreEpochStart := replacement{locks, epochHasBegun, "true"}
 	return []restartMutant{
 		{"lock is written in the previous epoch", "TestLockIsNotWrittenInThePreviousEpoch", []replacement{
@@ -61,6 +62,8 @@ func listRestartMutants() []restartMutant {
 		{"marker of an earlier boot counts", "TestMarkerOfAnEarlierBootDoesNotCount", []replacement{
 			{"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])", "!slices.Equal(d.ReadSlice(sha256.Size), nil)"},
 		}},
+		{"moved attestation of a standby is not fenced", standbyTest, []replacement{{fences, "len(moved.Indices) > 0", "false"}}},
+		{"fence of a moved attestation is not stored", standbyTest, []replacement{{fences, "fence{Fence: moved}", "fence{Fence: moved, durability: saved}"}}},
 		{"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored", []replacement{{locks, " && f.list.isCurrent()", ""}}},
 	}
 }

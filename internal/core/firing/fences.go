@@ -24,6 +24,8 @@ type fence struct {
 	durability durability
 	// cause completes the status's "history_unknown: ".
 	cause string
+	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
+	checkedSets []*dutyset.Set
 }
 
 // isDated is true for a fence of format 1, which has times but no clock.
@@ -33,7 +35,7 @@ func (f *fence) isDated() bool { return !f.DueBefore.IsZero() }
 func (f *Firer) loadFences() {
 	start := &f.config.Start
 	for _, stored := range start.Fences {
-		f.fences = append(f.fences, fence{stored, saved, "an earlier process lost its history"})
+		f.fences = append(f.fences, fence{Fence: stored, durability: saved, cause: "an earlier process lost its history"})
 	}
 	switch {
 	case start.Marker.IsEmptied:
@@ -41,22 +43,53 @@ func (f *Firer) loadFences() {
 		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
-	case f.mayFollowStandby():
-		f.requestFence(record.Fence{IsDueOnly: true}, f.startedAt, "a standby may have run while this node was stopped")
+	case !start.Marker.IsOfThisBoot:
+		f.requestStandbyFence(start.LastEarliest)
+	default:
+		// The time between an init and the first start counts too.
+		if age := start.Marker.GetAge(time.Duration(f.startedAt), f.startWall); age > maxMarkerAgeSlots*f.spec.SlotDuration {
+			f.requestStandbyFence(f.now.GetLatestAt(f.startedAt).Add(-age - 2*f.config.MaxDrift))
+		}
 	}
 }
 
-// mayFollowStandby reports whether the node was stopped for over a slot, or for an unknown time. The time between an
-// init and the first start counts too.
-func (f *Firer) mayFollowStandby() bool {
-	marker := f.config.Start.Marker
-	return !marker.IsOfThisBoot || marker.GetAge(time.Duration(f.startedAt), f.startWall) > maxMarkerAgeSlots*f.spec.SlotDuration
+// requestStandbyFence bars what a standby can have fired between stoppedAt and this start.
+func (f *Firer) requestStandbyFence(stoppedAt time.Time) {
+	f.requestFence(record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt)}, f.startedAt, "a standby may have run while this node was stopped")
+}
+
+// fenceMovedAttestations bars the validators that a set which is not in use assigns to a slot of a downtime. Example: a
+// standby attests in slot 3 under root A, this node returns in slot 5, and root B moves the attestation to slot 7.
+// The new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
+func (f *Firer) fenceMovedAttestations() {
+	for index := range f.fences {
+		if !f.fences[index].IsDueOnly {
+			continue
+		}
+		for _, set := range f.schedule.ListKnownSets() {
+			standby := &f.fences[index]
+			isCandidate := set.Endpoint == dutyset.AttesterEndpoint && set.Epoch >= f.getEpoch()
+			if !isCandidate || set.Duties == f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(set.Epoch)) || slices.Contains(standby.checkedSets, set.Duties) {
+				continue
+			}
+			standby.checkedSets = append(standby.checkedSets, set.Duties)
+			endSlot := f.spec.SlotAt(standby.DueBefore.Add(-f.spec.Offset(duty.Attester, set.Epoch))) + 1
+			moved := record.Fence{DueBefore: standby.DueBefore, LastEpoch: set.Epoch, Indices: set.Duties.ListValidators(standby.FirstSlot, endSlot)}
+			isEqual := func(other fence) bool {
+				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
+			}
+			if len(moved.Indices) > 0 && !slices.ContainsFunc(f.fences, isEqual) {
+				f.fences = append(f.fences, fence{Fence: moved})
+				f.barVersion++
+			}
+		}
+	}
 }
 
 // requestFence adds a fence that covers whatever another process could have fired until requestedAt.
 func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
 	requested.Clock = record.FenceClock{BootID: f.config.Start.BootID, Counter: time.Duration(requestedAt)}
-	f.fences = append(f.fences, fence{requested, unsaved, cause})
+	f.fences = append(f.fences, fence{Fence: requested, cause: cause})
 }
 
 // dateFences dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
@@ -70,6 +103,7 @@ func (f *Firer) dateFences() {
 		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
 			latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
 			fence.DueBefore, fence.LastEpoch, fence.durability = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), unsaved
+			fence.checkedSets = nil
 			f.barVersion++
 		}
 		fence.Clock.ClockID = clockID

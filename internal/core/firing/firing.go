@@ -29,6 +29,8 @@ type Schedule interface {
 	GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
+	// ListKnownSets returns the sets of the current and the next epoch as of the previous step, also those not in use.
+	ListKnownSets() []stored.Set
 	// IsPreviousEpochJustified reports whether an upstream has shown the epoch before epoch as justified.
 	IsPreviousEpochJustified(epoch duty.Epoch) bool
 }
@@ -212,6 +214,7 @@ func (f *Firer) Advance() {
 		f.dateFences()
 	}
 	if f.cursor.state != cursorUnset {
+		f.fenceMovedAttestations()
 		f.advanceCursor()
 		f.submitBackgroundWork()
 	}

@@ -148,7 +148,8 @@ func readLockID(d *codec.Decoder) record.LockID {
 func encodeFence(fence *record.Fence) []byte {
 	body := codec.AppendTimes(nil, fence.DueBefore)
 	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), codec.PackFlags(fence.IsDueOnly), fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
-	return appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
+	body = appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
+	return codec.AppendUvarints(body, uint64(fence.FirstSlot))
 }
 
 func readFence(d *codec.Decoder) (fence record.Fence) {
@@ -157,6 +158,9 @@ func readFence(d *codec.Decoder) (fence record.Fence) {
 	d.ReadFlags(&fence.IsDueOnly)
 	fence.Clock = record.FenceClock{BootID: d.ReadUvarint(), ClockID: int64(d.ReadUvarint()), Counter: time.Duration(d.ReadUvarint())}
 	fence.Exemption, fence.Indices, fence.PublicKeys = readLockID(d), codec.ReadDeltas[duty.ValidatorIndex](d), readPublicKeys(d)
+	if !d.IsAtEnd() {
+		fence.FirstSlot = duty.Slot(d.ReadUvarint())
+	}
 	return fence
 }
 

@@ -1,0 +1,73 @@
+package actor
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// runDowntime stops the process in slot 1, and lets time pass until slot 4.
+func (h *host) runDowntime() {
+	h.runUntil(slotDuration + tick)
+	h.killProcess()
+	h.advanceTo(4 * slotDuration)
+}
+
+func TestAttestationOfAStandbyIsNotRepeatedAfterAReorg(t *testing.T) {
+	const standbySlot, movedSlot, otherSlot = 2, 7, 6
+	for name, returnFromStandby := range map[string]func(*host){
+		"stored set, reorg in the downtime": func(h *host) {
+			h.script.attesterSlot = standbySlot
+			h.runDowntime()
+		},
+		"set fetched after the start": func(h *host) {
+			h.script.attesterSlot = otherSlot
+			h.runDowntime()
+			h.script.attesterSlot = standbySlot
+			h.runUntil(5 * slotDuration)
+		},
+		"restart before the reorg": func(h *host) {
+			h.script.attesterSlot = standbySlot
+			h.runDowntime()
+			h.runUntil(5 * slotDuration)
+			h.killProcess()
+		},
+		"restart after the set has left the store": func(h *host) {
+			h.script.attesterSlot = standbySlot
+			h.runDowntime()
+			h.script.attesterSlot = otherSlot
+			h.runUntil(5 * slotDuration)
+			h.killProcess()
+		},
+		"reboot with a trusted store": func(h *host) {
+			h.script.attesterSlot, h.options.TrustStore = standbySlot, true
+			h.runDowntime()
+			h.rebootHost()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			returnFromStandby(h)
+			h.addAttestation(testValidator, duty.EventID{Slot: h.getSlot(standbySlot)})
+			h.script.attesterSlot = movedSlot
+			h.runUntil(slotsPerEpoch * slotDuration)
+			h.assertAttestationCount(testValidator, 1)
+			h.assertEvents(duty.Attester, "7 missed history_unknown [1 2]")
+		})
+	}
+}
+
+func TestAttestationThatMovesFromOutsideTheDowntimeFires(t *testing.T) {
+	for _, orphanedSlot := range []int{0, 5} {
+		h := newHost(t)
+		h.script.attesterSlot = 6
+		h.runUntil(2*slotDuration + tick)
+		h.killProcess()
+		h.advanceTo(4*slotDuration + 2*tick)
+		h.script.attesterSlot = orphanedSlot
+		h.runUntil(5 * slotDuration)
+		h.script.attesterSlot = 7
+		h.runUntil(slotsPerEpoch * slotDuration)
+		h.assertEvents(duty.Attester, "7 fired [1 2]")
+	}
+}
