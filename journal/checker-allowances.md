@@ -37,7 +37,6 @@ The narrower rule on `unresolved` found a fault at once. After 8 empty slots, th
 |-|-|-|
 | `before_prefetch`: S starts in the middle of the epoch, and for the first payload committees at the attestation offset | Fetching at the boundary, which concentrates a fleet's requests | It restates dutyd's fetch times. A mutant that always fetches at half the epoch survives, with 318 such misses instead of 166. 1,000 seeds have 3,794, beside 3.9 million required firings. |
 | A stop before a removal is stored fences every validator | Recording the removed validators outside the disk that has stalled, as release 0.1.0 did | It restates the emptied marker. Its ablation changed no result in 200 seeds. |
-| An attestation may fire on a standby, and again in another slot on the returned primary | The fence's epoch part, lifted by a lock, after every downtime of over two slots. It would cost an epoch's attestations after such a downtime without a lock. | **This is an exemption from P2 for a slashable duty.** It needs a reorg too, and 200 seeds never used it. |
 | A firing may be 1.1 s late although nothing is pending | A limit that applies only while a vote is pending | A mutant that waits 1 s beside a failed fallback survives. Only the excess lag shows it, and no seed limits that. |
 | With several upstreams, nothing is required for S after a reorg, and the old root may be served while one of them holds it | S is an upper bound; dutyd follows within a round trip | A mutant that keeps a held root for up to two slots survives the seeds. The core's scripts catch it. |
 

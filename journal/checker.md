@@ -42,7 +42,8 @@ An exemption beyond the three conditions needs two runs that no operator can tel
 | An added validator has no lock | Nobody served it while it was not listed | A peer attested for it under another root |
 | A stop before a removal is stored | The removed validator stays away | A peer served it, and it is listed again |
 | A standby of up to two slots | The primary was restarted | A standby fired what was due. **The primary fires it again.** |
-| An attestation that moves after a standby | The standby never attested | It did, in an earlier slot |
+| An attestation that moves after a standby, whose root the primary never had settled | No standby ran | It attested in an earlier slot, under that root. **The primary attests again.** |
+| `moved_from_downtime` | No standby ran | It attested under the other root |
 | A restore under `--trust-store` without a marker | The disk is intact after a reboot | It is an old copy |
 | `moved_after_lock` behind a balancer | One backend gives the root and the checkpoint | The root comes from a backend on a fork. A checkpoint names no dependent root. |
 | A misnamed root opposes until an event names the head | Responses name the previous epoch's root | The node is on a fork with that root |

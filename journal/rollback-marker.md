@@ -95,3 +95,20 @@ running after `Run`, so each cause was removed. The test signals 0, 20 and 150 m
 
 A list that keeps some validators still writes 48 bytes per added key. With 2,000,000 keys and no commit, `Run` returned within 33 ms, and
 the kernel took another 50 to 187 ms to end the process.
+
+## An attestation that a reorg moves out of a downtime
+
+A primary that returned with its marker fenced only the duties that were due. If a standby had attested in slot 3, and a reorg then moved
+that attestation to slot 7, the primary attested again. The checker exempted it.
+
+| Option | Result |
+|-|-|
+| The fence's epoch part after every downtime of over two slots | Closes the hole, but costs required attestations after each slow restart without a lock |
+| Compare each batch with the other sets in memory | The schedule keeps two sets per epoch, so a third root or a restart after it forgets the first |
+| Store the downtime's validators at every such start | An index list per start, although almost none meets a reorg |
+| **Store them once a known set of the epoch is not in use** | Chosen. It is an ordinary fence that names validators, so the commit of the first record under the new root carries it. |
+
+The downtime's fence got a first slot. Without it, a reorg from before the stop would cost most of the epoch. With the exemption removed,
+two written plans have 14 repeated attestations on the old code and none on the new. The rule cost attestations in about 4% of 600 seeds,
+mostly one or two; the checker counts them as `moved_from_downtime`. One of the 600 still repeats: the standby fired under a root that came
+and went while the primary was down (`standby_attests_under_a_root_that_the_primary_never_sees`). Only a shared record could prevent that.

@@ -6,6 +6,8 @@ func listAllowanceMutants() []mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
 	}
 	return []mutant{
+		newMutant("attestation of a standby is repeated after a reorg", "TestPlans/reorg_before_the_return_from_a_standby",
+			"internal/core/firing/fences.go", "len(moved.Indices) > 0", "false"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
 			"internal/core/identity/selection.go", "leader, leaderCount := findPlurality(", "slices.Reverse(votes)\nleader, leaderCount := findPlurality("),
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",

@@ -16,18 +16,20 @@ type fence struct {
 	// barsEpoch says that the fence also bars the attestations of its last epoch, unless they were locked by keptUntil.
 	barsEpoch bool
 	keptUntil time.Duration
+	// downSince is, without barsEpoch, the last time at which the disk can have recorded that its process ran.
+	downSince time.Duration
 }
 
 func (m *model) buildFences(t *timeline) {
 	for _, run := range t.runs {
 		stop := max(t.responsive.findLastEnd(run.start-1), m.scenario.GetLaunchTime())
 		if run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
-			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}})
+			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, downSince: m.findLastRefresh(t, stop)})
 		}
 	}
 	for _, fault := range t.faults {
 		if next := t.findRun(fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
-			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}})
+			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}, downSince: m.findLastRefresh(t, fault.Start)})
 		}
 	}
 	for _, event := range t.historyLosses {
@@ -40,16 +42,57 @@ func (m *model) buildFences(t *timeline) {
 		isTrusted := m.scenario.Daemon.TrustStore && event.keptUntil == infinity
 		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay)
 		for _, run := range t.runs[first : max(t.findRun(stored.start), first)+1] {
-			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start)})
+			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start), -infinity})
 		}
 	}
 	// No lock binds the node that served a validator while it was not listed here.
 	for _, period := range t.unlisted {
-		m.addFence(t, fence{interval{period.end, period.end}, true, -infinity})
+		m.addFence(t, fence{interval{period.end, period.end}, true, -infinity, -infinity})
 	}
 	for _, period := range t.otherChain {
-		m.addFence(t, fence{period, true, -infinity})
+		m.addFence(t, fence{period, true, -infinity, -infinity})
 	}
+}
+
+// findLastRefresh returns a lower bound of the marker's last refresh before stop, on the slowest clock. A process
+// refreshes it every slot, once it has had the time for a commit.
+func (m *model) findLastRefresh(t *timeline, stop time.Duration) time.Duration {
+	for _, period := range slices.Backward(t.storing.intersect(intervalSet{{-infinity, stop}})) {
+		if period.getLength() >= m.longSettleTime {
+			return period.end - m.scenario.Chain.SlotDuration - 2*m.scenario.Daemon.MaxDrift
+		}
+	}
+	return -infinity
+}
+
+// isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
+// the validator attests during a downtime. The operator cannot tell whether a standby fired that attestation.
+func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
+	key, end := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end
+	boundary := m.truth.getBoundary(key)
+	var downSlots []duty.Slot
+	for other := m.truth.GetFirstSlot(key.epoch); other < slot; other++ {
+		if slices.ContainsFunc(t.fences, func(f fence) bool {
+			isDown := m.getSlotInterval(other).end > f.downSince && m.truth.GetDueTime(duty.Attester, other) <= f.end+3*m.scenario.Daemon.MaxDrift
+			return !f.barsEpoch && f.start < end && isDown
+		}) {
+			downSlots = append(downSlots, other)
+		}
+	}
+	isAssignedInDowntime := func(served duty.Root) bool {
+		return served != root && slices.ContainsFunc(downSlots, func(other duty.Slot) bool {
+			return m.truth.GetDuties(duty.Attester, key.epoch, served).IsAssigned(other, validator)
+		})
+	}
+	return slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool {
+		for index := u.findIndex(m.getEpochStart(boundary) - m.scenario.Daemon.MaxDrift); index <= u.findIndex(end); index++ {
+			state := &u.states[index]
+			if t.running.overlaps(interval{state.start, state.Until}) && slices.ContainsFunc(u.listRoots(state, boundary).served, isAssignedInDowntime) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.

@@ -72,7 +72,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
 			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
 				continue
-			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) && !c.isHiddenByTrust(earlier) {
+			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event, validator) && !c.isHiddenByTrust(earlier) {
 				isReported = true
 				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -116,12 +116,31 @@ func (c *checker) isServedByStandby(event *observation) bool {
 }
 
 // isHiddenByStandby reports whether a standby can have fired one of two events without its primary's knowledge. The
-// primary cannot tell a standby of up to two slots from a restart, nor know which attestations a longer one has fired.
-func (c *checker) isHiddenByStandby(a, b *observation) bool {
-	period := c.getSlotInterval(min(a.Slot, b.Slot))
-	return slices.ContainsFunc(c.operators[a.operator].faults, func(fault appliedFault) bool {
-		return fault.Kind == plan.FaultStandby && period.overlaps(interval{fault.Start, fault.endedBy}) && c.getSlotInterval(max(a.Slot, b.Slot)).end > fault.End &&
-			(a.Slot != b.Slot || fault.End-fault.Start <= 2*c.scenario.Chain.SlotDuration)
+// primary cannot tell a standby of up to two slots from a restart. After a longer one it knows the slot of an attestation
+// only if it has the set of the standby's root.
+func (c *checker) isHiddenByStandby(first, second *observation, validator duty.ValidatorIndex) bool {
+	if second.Slot < first.Slot {
+		first, second = second, first
+	}
+	return slices.ContainsFunc(c.operators[first.operator].faults, func(fault appliedFault) bool {
+		if fault.Kind != plan.FaultStandby || !c.getSlotInterval(first.Slot).overlaps(interval{fault.Start, fault.endedBy}) || c.getSlotInterval(second.Slot).end <= fault.End {
+			return false
+		}
+		isShort := fault.End-max(fault.Start, c.scenario.GetLaunchTime()) <= 2*c.scenario.Chain.SlotDuration
+		return isShort || first.Slot != second.Slot && !c.mustKnowStandbySet(c.getTimeline(first.operator, validator), fault, first, second.Slot)
+	})
+}
+
+// mustKnowStandbySet reports whether the primary has stored the set of the standby's event, in the last maxFiringDelay
+// before the standby took over, or after its own return and before laterSlot.
+func (c *checker) mustKnowStandbySet(t *timeline, standby appliedFault, event *observation, laterSlot duty.Slot) bool {
+	key := c.getSettlementKey(event.Type, event.Slot)
+	known := c.getSettlement(t, key).settled.intersect(t.storing).intersect(intervalSet{
+		{standby.Start - maxFiringDelay, standby.Start}, {standby.endedBy, max(standby.endedBy, c.getSlotInterval(laterSlot).start)},
+	})
+	return slices.ContainsFunc(c.truth.listBoundaryRoots(key.boundary), func(root rootPeriod) bool {
+		_, isStored := known.intersect(intervalSet{root.interval}).findFirstFit(-infinity, maxFiringDelay)
+		return root.root == event.DependentRoot && isStored
 	})
 }
 

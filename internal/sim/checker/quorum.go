@@ -228,6 +228,9 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	}) {
 		return classMovedAfterLock
 	}
+	if q.attestations != nil && q.isMovedFromDowntime(counts.timeline, q.slot, q.root.root, validator) {
+		return classMovedFromDowntime
+	}
 	return ""
 }
 

@@ -30,10 +30,11 @@ const (
 	classNoLookahead    missClass = "unsettled_no_lookahead"
 	classInterrupted    missClass = "interrupted"
 
-	classMovedAttestation missClass = "moved_attestation"
-	classMovedAfterLock   missClass = "moved_after_lock"
-	classRecorded         missClass = "already_recorded"
-	classUndelivered      missClass = "fired_not_delivered"
+	classMovedAttestation  missClass = "moved_attestation"
+	classMovedAfterLock    missClass = "moved_after_lock"
+	classMovedFromDowntime missClass = "moved_from_downtime"
+	classRecorded          missClass = "already_recorded"
+	classUndelivered       missClass = "fired_not_delivered"
 )
 
 // requirement says whether the validators of one timeline must fire the duties of one type, slot and root, unless their
