@@ -22,7 +22,7 @@ by up to 8.3%, which moved the sources' interval by 385 ms and a rejected step's
 | Reading `adjtimex` | Poll every 4 s; at each step | At each step of the actor. A poll leaves up to 4 s in which an unsynchronized host counts as synchronized. Queries never call it. |
 | A `Date` that is 1.2 s off | Rely on routine probes; timed probes | One header shows that error one time in five, and a steady process sends few probes. Up to three timed probes find it at each of 100 phases, and an exact node gets none. |
 
-## Two rules that drawn plans changed
+## Rules that drawn plans changed
 
 **A provisional clock waits for the first `Date`.** A host rebooted with a clock 48 slots fast, beside four nodes that answered in 5 ms. The
 stored head admitted that clock at the first reading, the cursor moved, and the `Date` headers stopped the clock milliseconds later. After
@@ -34,6 +34,14 @@ that the fence of a reboot bars anyway. An outage, or half of the nodes on the s
 clock was corrected by 1.2 s: the right nodes' headers fitted both clocks, the wrong node's only the old one, and duties fired 1.2 s late
 from then on. Now a tie goes to the wall clock unless most headers contradict it, the same test that a provisional clock has. A node that
 sends no `Date` no longer counts as one that agrees.
+
+**`Date` headers can end the kept clock.** A host and its nodes were 5 s fast, a further step was rejected, and then all clocks were corrected.
+Only early heads could change a final selection, and a fast clock has none, so every duty fired 4.9 s early until the next reboot. Now each
+head event causes a probe while the kept clock is in use, and headers that fit only the wall clock select it. The newest head must be current
+on it, or a frozen node that shares a backward step would undo the selection.
+
+What remains: while most nodes have the host's former error, they reject its correction. Right nodes beside a wrong step give the same
+heads and headers, and following that step would fire outside the slot.
 
 ## Removed
 
@@ -50,14 +58,12 @@ CPU per epoch over two epochs was 0.34, 0.34 and 0.34 s with the slack, and 0.39
 ## What it gives up
 
 - A clock that is seconds fast at a reboot, or that steps between `init` and the first start, is only reported.
-- If every node's clock is 1.2 s slow and the host's was too, their `Date` headers reject the host's correction (1 of 207 drawn plans with clock
-  faults; proposals fired 1.3 s into the slot). Right nodes beside a wrong step of 1.2 s give the same evidence, so no rule was added.
 - Without `Date` headers the kept clock is never selected. Accepting it on a head alone was considered when a test transport sent none:
   after a virtual machine's pause the kept clock is slow and a frozen node's head is current on it, so a right wall clock would fire late.
 
 ## Size
 
 The pure package went from 1,483 to about 1,060 lines, comments included. The aim was 700. A second pass made the zero interval the empty
-one, which removed the constructors, and dropped the ranking of clocks; the two rules above took most of that back. Dropping the timed probes
+one, which removed the constructors, and dropped the ranking of clocks; the rules above took most of that back. Dropping the timed probes
 was considered: routine requests keep their phase within the second, so they can miss an error of 1.2 s for good. The rate bounds of NTP sources (about 60 lines)
 stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.

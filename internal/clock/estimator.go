@@ -159,17 +159,23 @@ func (e *Estimator) updateState() {
 	}
 }
 
-// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old, unless the
-// heads stop the kept clock.
+// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old, until there is
+// evidence against the kept clock: early heads, or Date headers that fit only a wall clock on which the newest head is
+// current. The kept clock may have been seconds fast together with upstreams that have been corrected since.
 func (e *Estimator) selectClock() {
-	keptBounds := e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
-	if !e.hasTwoClocks() || (e.reading.Elapsed >= e.selectionEnd && !e.heads.areMostEarly(keptBounds)) {
+	if !e.hasTwoClocks() {
 		return
 	}
+	now, wallBounds, keptBounds := e.reading.Counter, e.getWallBounds(), e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
+	wall, kept := e.heads.findSupport(wallBounds, false), e.heads.findSupport(keptBounds, true)
+	isWallOff := e.heads.areMostDatesOff(wallBounds, now)
+	isWallPreferred := wall > e.heads.newestSlot && !isWallOff && e.heads.areMostDatesOff(keptBounds, now)
+	switch {
+	case e.reading.Elapsed >= e.selectionEnd && !isWallPreferred && !e.heads.areMostEarly(keptBounds):
+		return
 	// Both clocks have the same head if the step is shorter than two slots. One upstream whose clock is as wrong as the
 	// kept one must not reject a correction then, so the wall clock loses a tie only to most Date headers.
-	switch wall, kept := e.heads.findSupport(e.getWallBounds(), false), e.heads.findSupport(keptBounds, true); {
-	case kept > wall, kept == wall && kept > 0 && e.heads.areMostDatesOff(e.getWallBounds(), e.reading.Counter):
+	case kept > wall, kept == wall && kept > 0 && isWallOff:
 		e.state = keptSelected
 	case wall > 0:
 		e.state = wallSelected
@@ -292,7 +298,8 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 	isEarly = e.heads.addReport(report, &e.reading, e.clockBounds)
 	e.selectClock()
-	if report.SentAt == 0 && (isEarly || e.state == spanning) {
+	// An event has no Date, and the kept clock needs one to be selected or refuted.
+	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected) {
 		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
 	}
 	return isEarly

@@ -136,6 +136,30 @@ func TestOnlyMostDateHeadersRejectAStepAfterWhichBothClocksHaveTheHead(t *testin
 	}
 }
 
+func TestRejectedCorrectionIsAcceptedOnceTheUpstreamsClockIsCorrectedToo(t *testing.T) {
+	const step = 5 * time.Second
+	f := newAcceptedFixture(t, mainnetSlot, 1, step)
+	f.stepWall(-step)
+	f.probe(0, 0, step)
+	f.run(time.Minute)
+	f.assertState("kept_selected", true)
+	if f.addHead(clock.HeadReport{Slot: f.getHead(0)}); !f.NeedsProbe(0) {
+		t.Fatal("a head event causes no probe while the kept clock is in use")
+	}
+	f.probe(0, 0, 0)
+	f.assertState("accepted", true)
+	f.assertContainsTrueTime()
+}
+
+func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.run(time.Minute)
+	f.probe(0, 0, -time.Hour)
+	f.assertState("kept_selected", true)
+}
+
 func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
 	const pause = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
