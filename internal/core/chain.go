@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
@@ -28,7 +29,7 @@ func (m *Machine) startIdentity() {
 
 // updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
-	if replacement := m.identity.SelectChain(m.now.Elapsed, m.now.Confirmed); replacement != nil {
+	if replacement := m.identity.SelectChain(m.now.Elapsed, m.hasRecentHead); replacement != nil {
 		m.replaceChain(replacement)
 	}
 	if len(m.votes) > 0 {
@@ -49,6 +50,15 @@ func (m *Machine) updateChain() {
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getSlot()))
 	}
+}
+
+// hasRecentHead reports whether the canonical head is in one of the last slots by the clock and the spec in use.
+func (m *Machine) hasRecentHead() bool {
+	if len(m.votes) == 0 {
+		return false
+	}
+	headSlot := scheduleChain{m}.GetHeadSlot()
+	return headSlot <= m.getSlot() && m.getSlot() < headSlot+quorum.LagLimit
 }
 
 // replaceChain starts again on the chain of a majority, as after a lost disk.
