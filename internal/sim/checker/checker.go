@@ -25,7 +25,10 @@ type checker struct {
 	sources []*sourceState
 	// tolerance is the largest error of a recorded time.
 	tolerance time.Duration
-	settings
+
+	batchBytes    int
+	observeFiring func(Firing)
+	nodes         []*beacontest.Node
 
 	streams    []streamState
 	operators  []operatorHistory
@@ -33,11 +36,11 @@ type checker struct {
 	// losses holds the avoidable losses, which are violations only above the plan's budget.
 	losses report.Findings
 
-	lateness histogram
-	queries  queryStatistics
-	lags     [duty.TypeCount]lagStatistics
-	trends   trendBins
-	requests map[time.Duration]int64
+	appliedFaults map[int]bool
+
+	lateness, queryLatency, openLoopLatency, exitTimes histogram
+	excessLags, undisturbedLags, quorumLags, spreads   histogramsByType
+	requests                                           map[time.Duration]int64
 }
 
 // sourceState is one source of records and the stalls of the runner that wrote it.
@@ -56,10 +59,9 @@ type operatorHistory struct {
 	// cancellations are the periods in which a cancelled process must not fire.
 	cancellations intervalSet
 	// earlySlots are the periods of the slots that a wrong clock made the process pass before their start.
-	earlySlots intervalSet
-	usage      resourceUsage
-	firingRow  *report.FiringRow
-	// firingTimes and misses are kept only if the plan has a fault.
+	earlySlots  intervalSet
+	samples     []history.Resources
+	firingRow   *report.FiringRow
 	firingTimes []time.Duration
 	misses      []miss
 }
@@ -76,37 +78,28 @@ type Firing struct {
 }
 
 // Option changes what Check reports.
-type Option func(*settings)
-
-type settings struct {
-	batchBytes    int
-	observeFiring func(Firing)
-	nodes         []*beacontest.Node
-}
+type Option func(*checker)
 
 // WithNodes takes the ground truth from one node for each upstream, for a test that changes them while it runs.
-func WithNodes(nodes ...*beacontest.Node) Option { return func(s *settings) { s.nodes = nodes } }
+func WithNodes(nodes ...*beacontest.Node) Option { return func(c *checker) { c.nodes = nodes } }
 
 // WithFiringObserver makes Check call observe for each operator of each canonical duty.
 func WithFiringObserver(observe func(Firing)) Option {
-	return func(s *settings) { s.observeFiring = observe }
+	return func(c *checker) { c.observeFiring = observe }
 }
 
 // Check judges the history of a run of p. A violation is part of the report, not an error.
 func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.Report, error) {
-	chosen := settings{batchBytes: defaultBatchBytes}
-	for _, option := range options {
-		option(&chosen)
-	}
-	c, err := newChecker(p, observed, chosen)
+	c, err := newChecker(p, observed, options)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.scanSources(); err != nil {
 		return nil, err
 	}
+	c.buildTimelines(c.operators)
+	c.assignFiringRows()
 	c.checkProcesses()
-	c.listFleetResolves()
 	if err := c.readSources(c.checkClientRecord); err != nil {
 		return nil, err
 	}
@@ -115,8 +108,7 @@ func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.
 		return nil, err
 	}
 	c.summarizeLosses()
-	c.summarizeLags()
-	c.summarizeQueries()
+	c.summarizeSamples()
 	c.summarizeResources()
 	c.summarizeRequests()
 	c.summarizeFaults()
@@ -130,11 +122,11 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	var p *plan.Plan
 	scenario, err := plan.Parse([]byte(manifest.Scenario), fmt.Sprint("seed=", manifest.Seed))
-	if err != nil {
-		return nil, fmt.Errorf("scenario of the history: %w", err)
+	if err == nil {
+		p, err = plan.Expand(scenario)
 	}
-	p, err := plan.Expand(scenario)
 	if err != nil {
 		return nil, fmt.Errorf("scenario of the history: %w", err)
 	}
@@ -154,15 +146,17 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	return r, nil
 }
 
-func newChecker(p *plan.Plan, observed *history.History, chosen settings) (*checker, error) {
-	runModel, err := newModel(p, observed, chosen.nodes)
-	if err != nil {
-		return nil, err
-	}
-	c := &checker{
-		model: runModel, report: newReport(p), settings: chosen,
+func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *checker, err error) {
+	c = &checker{
+		report: newReport(p), batchBytes: defaultBatchBytes,
 		streams: make([]streamState, len(p.Subscribers)), operators: make([]operatorHistory, len(p.Operators)),
-		epochBytes: map[duty.Epoch]int{}, requests: map[time.Duration]int64{},
+		epochBytes: map[duty.Epoch]int{}, appliedFaults: map[int]bool{}, requests: map[time.Duration]int64{},
+	}
+	for _, option := range options {
+		option(c)
+	}
+	if c.model, err = newModel(p, observed, c.nodes); err != nil {
+		return nil, err
 	}
 	for _, source := range observed.Sources {
 		c.sources = append(c.sources, &sourceState{Source: source})
@@ -179,7 +173,6 @@ func newChecker(p *plan.Plan, observed *history.History, chosen settings) (*chec
 			}
 		}
 	}
-	c.assignFiringRows()
 	return c, nil
 }
 
@@ -195,6 +188,16 @@ func newReport(p *plan.Plan) *report.Report {
 		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
 	}
+}
+
+func (c *checker) summarizeSamples() {
+	r := c.report
+	r.ExcessLagMS, r.UndisturbedExcessLagMS = c.excessLags.getDistributions(), c.undisturbedLags.getDistributions()
+	r.QuorumLagMS, r.OperatorSpreadMS = c.quorumLags.getDistributions(), c.spreads.getDistributions()
+	r.QueryLatencyMS, r.OpenLoopQueryLatencyMS, r.ExitTimeMS = c.queryLatency.getDistribution(), c.openLoopLatency.getDistribution(), c.exitTimes.getDistribution()
+	r.Harness.FileCount, r.Harness.LatenessMS = len(c.sources), c.lateness.getDistribution()
+	unresolved := &r.UnresolvedWhileSettled
+	unresolved.SecondsPerOperator = computeRatio(float64(unresolved.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()), float64(unresolved.QueryCount))
 }
 
 // readSources calls visit with every readable record.

@@ -33,30 +33,27 @@ func TestReportFigures(t *testing.T) {
 	}
 	r.records = append(r.records, &history.UpstreamRequests{At: r.getTime(130, 0), RequestCount: 96},
 		&history.ClockOffset{Offset: -7 * time.Millisecond, Uncertainty: 2 * time.Millisecond})
-	r.addCurrentQuery(124, -37500).Status = duty.Unresolved
 	result := r.checkRecords()
 	requireRules(t, result)
 	for name, pair := range map[string][2]float64{
-		"duty types":             {float64(len(result.ExcessLagMS)), 6},
-		"duty count":             {float64(result.DutyCount), 8*(1+20+20+512+512) + 4*20},
-		"attester excess p50":    {result.ExcessLagMS[duty.Attester].P50, 2},
-		"attester excess p99":    {result.ExcessLagMS[duty.Attester].P99, 32},
-		"aggregator excess max":  {result.ExcessLagMS[duty.Aggregator].Max, 2},
-		"proposer quorum lag":    {result.QuorumLagMS[duty.Proposer].Max, 502},
-		"payload quorum lag":     {result.QuorumLagMS[duty.PayloadAttester].Max, 2},
-		"aggregator spread max":  {result.OperatorSpreadMS[duty.Aggregator].Max, 1030},
-		"query latency":          {result.QueryLatencyMS.Max, 1},
-		"exit time":              {result.ExitTimeMS.Max, 5},
-		"CPU per epoch":          {result.Resources.OperatorCPUSecondsPerEpoch.Max, 0.384},
-		"CPU per validator":      {result.Resources.ValidatorCPUMicrosecondsPerEpoch, 600},
-		"RSS per validator":      {result.Resources.ValidatorPeakRSSKiB, 32},
-		"RSS, first quarter":     {result.Resources.Trends[0].QuarterMeans[0], 10},
-		"RSS, last quarter":      {result.Resources.Trends[0].QuarterMeans[3], 20},
-		"mean request rate":      {result.UpstreamRequests.MeanPerSecond, 11},
-		"busiest second":         {float64(result.UpstreamRequests.BusiestSecond), 106},
-		"request ratio, epoch 3": {result.UpstreamRequests.Epochs[0].BusiestToMeanRatio, 1},
-		"resolve after launch":   {result.FleetResolves[0].LastUnresolvedMS, 2500},
-		"clock uncertainty":      {result.Harness.ClockUncertaintyMS, 2},
+		"duty types":            {float64(len(result.ExcessLagMS)), 6},
+		"duty count":            {float64(result.DutyCount), 8*(1+20+20+512+512) + 4*20},
+		"attester excess p50":   {result.ExcessLagMS[duty.Attester].P50, 2},
+		"attester excess p99":   {result.ExcessLagMS[duty.Attester].P99, 32},
+		"aggregator excess max": {result.ExcessLagMS[duty.Aggregator].Max, 2},
+		"proposer quorum lag":   {result.QuorumLagMS[duty.Proposer].Max, 502},
+		"payload quorum lag":    {result.QuorumLagMS[duty.PayloadAttester].Max, 2},
+		"aggregator spread max": {result.OperatorSpreadMS[duty.Aggregator].Max, 1030},
+		"query latency":         {result.QueryLatencyMS.Max, 1},
+		"exit time":             {result.ExitTimeMS.Max, 5},
+		"CPU per epoch":         {result.Resources.OperatorCPUSecondsPerEpoch.Max, 0.384},
+		"CPU per validator":     {result.Resources.ValidatorCPUMicrosecondsPerEpoch, 600},
+		"RSS per validator":     {result.Resources.ValidatorPeakRSSKiB, 32},
+		"RSS, first quarter":    {result.Resources.Trends[0].QuarterMeans[0], 10},
+		"RSS, last quarter":     {result.Resources.Trends[0].QuarterMeans[3], 20},
+		"mean request rate":     {result.UpstreamRequests.MeanPerSecond, 11},
+		"busiest second":        {float64(result.UpstreamRequests.BusiestSecond), 106},
+		"clock uncertainty":     {result.Harness.ClockUncertaintyMS, 2},
 	} {
 		if pair[0] != pair[1] {
 			t.Errorf("%s is %g, expected %g", name, pair[0], pair[1])
@@ -78,7 +75,7 @@ func TestHistogramQuantilesOfSignedSamples(t *testing.T) {
 func TestBatchSizeDoesNotChangeTheReport(t *testing.T) {
 	r := generateRun(t, "faults=["+deepReorg+"]")
 	r.removeFirings(duty.Attester, 129, 1, 2)
-	expected, actual := r.checkInMemory(), r.checkInMemory(func(s *settings) { s.batchBytes = 1 })
+	expected, actual := r.checkInMemory(), r.checkInMemory(func(c *checker) { c.batchBytes = 1 })
 	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("one epoch per batch gives%s\nexpected%s", actual.FormatSummary(), expected.FormatSummary())
 	}

@@ -68,7 +68,6 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	observations := map[setKey][]*observation{}
 	add := func(loaded observation) {
 		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); key.epoch >= firstEpoch && key.epoch <= lastEpoch {
-			loaded.Validators = slices.Clone(loaded.Validators)
 			observations[key] = append(observations[key], new(loaded))
 		}
 	}

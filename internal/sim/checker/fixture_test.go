@@ -131,11 +131,11 @@ func (r *syntheticRun) getRoot(dutyType duty.Type, slot duty.Slot, at time.Durat
 func (r *syntheticRun) newEvent(operator int, offset time.Duration, outcome history.Outcome) *history.Event {
 	nodeTime := r.getTime(outcome.Slot, 0) + max(offset, r.config.Daemon.MaxDrift) + r.drawJitter()
 	event := &history.Event{
-		Subscriber: operator, Kind: duty.SlotEvent, Outcome: outcome, ID: duty.EventID{Slot: outcome.Slot, Incarnation: uint64(operator+1) * 0x9e3779b97f4a7c15},
+		Subscriber: operator, Kind: duty.SlotEvent, Outcome: outcome,
 		ReceivedAt: nodeTime - r.plan.GetClockError(operator, nodeTime) + receiptDelay + r.drawJitter(),
 	}
 	if outcome.Status == duty.Fired {
-		event.Kind, event.NodeFiredAt, event.ID.Sequence = duty.DutyEvent, nodeTime+syncDelay, uint32(outcome.Type)+1
+		event.Kind, event.NodeFiredAt = duty.DutyEvent, nodeTime+syncDelay
 	}
 	return event
 }

@@ -9,24 +9,21 @@ import (
 	"bifrost.internal/dutyd/internal/sim/report"
 )
 
-const (
-	// droppedBitCount leaves 10 of a float64's 52 mantissa bits, for a relative error below 0.1%.
-	droppedBitCount = 42
-	curveStepCount  = 1000
-)
+// droppedBitCount leaves 10 of a float64's 52 mantissa bits, for a relative error below 0.1%.
+const droppedBitCount = 42
 
 // histogram counts signed samples in logarithmic buckets. The zero value is empty.
 type histogram struct {
-	buckets          map[uint64]int
+	buckets          map[float64]int
 	count            int
 	minimum, maximum float64
 }
 
 func (h *histogram) addValue(value float64) {
 	if h.count == 0 {
-		h.buckets, h.minimum, h.maximum = map[uint64]int{}, value, value
+		h.buckets, h.minimum, h.maximum = map[float64]int{}, value, value
 	}
-	h.buckets[(math.Float64bits(value)+1<<(droppedBitCount-1))>>droppedBitCount]++
+	h.buckets[math.Float64frombits((math.Float64bits(value)+1<<(droppedBitCount-1))>>droppedBitCount<<droppedBitCount)]++
 	h.count++
 	h.minimum, h.maximum = min(h.minimum, value), max(h.maximum, value)
 }
@@ -40,20 +37,22 @@ func (h *histogram) getDistribution() report.Distribution {
 	if h.count == 0 {
 		return report.Distribution{}
 	}
-	counts := map[float64]int{}
-	for bucket, count := range h.buckets {
-		counts[roundValue(min(max(math.Float64frombits(bucket<<droppedBitCount), h.minimum), h.maximum))] += count
-	}
-	var curve []report.Point
-	rank := 0
-	for _, value := range slices.Sorted(maps.Keys(counts)) {
-		for rank += counts[value]; len(curve)*h.count <= rank*curveStepCount; {
-			curve = append(curve, report.Point{X: value, Y: 100 * float64(len(curve)) / curveStepCount})
+	values := slices.Sorted(maps.Keys(h.buckets))
+	// getQuantile must be called with ascending fractions, in thousandths.
+	rank := h.buckets[values[0]]
+	getQuantile := func(fraction int) float64 {
+		for ; 1000*rank < fraction*h.count; values = values[1:] {
+			rank += h.buckets[values[1]]
 		}
+		return roundValue(min(max(values[0], h.minimum), h.maximum))
+	}
+	curve := make([]report.Point, 100)
+	for percent := range curve {
+		curve[percent] = report.Point{X: getQuantile(10 * percent), Y: float64(percent)}
 	}
 	return report.Distribution{
-		Count: h.count, Min: roundValue(h.minimum), Max: roundValue(h.maximum), Curve: curve,
-		P50: curve[curveStepCount/2].X, P99: curve[curveStepCount*99/100].X, P999: curve[curveStepCount*999/1000].X,
+		Count: h.count, Min: roundValue(h.minimum), P50: curve[50].X, P99: curve[99].X, P999: getQuantile(999), Max: roundValue(h.maximum),
+		Curve: append(curve, report.Point{X: h.maximum, Y: 100}),
 	}
 }
 

@@ -30,7 +30,6 @@ func (o *operatorHistory) listRuns() (runs []interval) {
 
 // checkProcesses judges every exit against P4 and finds the periods in which a cancelled process must not fire.
 func (c *checker) checkProcesses() {
-	var exitTimes histogram
 	for index := range c.operators {
 		operator := &c.operators[index]
 		isSignalled := false
@@ -38,7 +37,7 @@ func (c *checker) checkProcesses() {
 			switch record.Action {
 			case history.ProcessTerminated:
 				if !isSignalled {
-					c.checkCancellation(record, operator.processes[position+1:], &exitTimes)
+					c.checkCancellation(record, operator.processes[position+1:])
 				}
 			case history.ProcessExited:
 				t := c.timelines[index]
@@ -49,7 +48,6 @@ func (c *checker) checkProcesses() {
 			isSignalled = record.Action != history.ProcessStarted
 		}
 	}
-	c.report.ExitTimeMS = exitTimes.getDistribution()
 }
 
 // isRefusedStart reports whether a process that exits at instant has a reason to refuse its data directory: a disk that
@@ -63,7 +61,7 @@ func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	return t.otherChain.overlaps(run) || hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
-func (c *checker) checkCancellation(signal processRecord, later []processRecord, exitTimes *histogram) {
+func (c *checker) checkCancellation(signal processRecord, later []processRecord) {
 	operator, slot := signal.Operator, c.scenario.GetSlotAt(signal.At)
 	if c.timelines[operator].paused.overlaps(interval{signal.At, signal.At + maxExitTime}) {
 		return
@@ -75,7 +73,7 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord,
 	}
 	exit := later[position]
 	period := interval{signal.At, exit.At}
-	exitTimes.addDuration(period.getLength())
+	c.exitTimes.addDuration(period.getLength())
 	stall := signal.source.stalls.measureOverlap(period)
 	if period.getLength()-stall > maxExitTime {
 		c.addViolation(ruleExitSlow, operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)

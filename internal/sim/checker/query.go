@@ -14,10 +14,6 @@ import (
 // maxQueryLatency is P3's limit.
 const maxQueryLatency = 50 * time.Millisecond
 
-type queryStatistics struct {
-	latency, openLoopLatency histogram
-}
-
 // checkQuery judges one query against P3.
 func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 	t, period := c.getTimeline(query.Operator, query.Validator), interval{query.SentAt, query.ReceivedAt}
@@ -29,7 +25,6 @@ func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 		return
 	}
 	c.report.QueryAnswers[formatStatus(query.Status, query.Reason)]++
-	c.addResolveSample(query)
 	use := rootUse{t, c.truth.getSetKey(query.Type, query.Slot), query.Slot, query.DependentRoot, period, source}
 	c.checkResolution(use, query)
 	if query.Status != duty.Assigned && query.Status != duty.NotAssigned && query.Status != duty.Unresolved {
@@ -42,8 +37,8 @@ func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 // checkAvailability judges a query that the operator was able to answer.
 func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 	period := interval{query.SentAt, query.ReceivedAt}
-	c.queries.latency.addDuration(period.getLength())
-	c.queries.openLoopLatency.addDuration(query.ReceivedAt - query.ScheduledAt)
+	c.queryLatency.addDuration(period.getLength())
+	c.openLoopLatency.addDuration(query.ReceivedAt - query.ScheduledAt)
 	if query.Error != "" {
 		c.addQueryViolation(ruleQueryFailed, query, "%.200s", query.Error)
 	} else if stall := source.stalls.measureOverlap(period); period.getLength()-stall > maxQueryLatency {
@@ -144,11 +139,4 @@ func (c *checker) addQueryViolation(violated rule, query *history.Query, format 
 	slot := c.scenario.GetSlotAt(query.SentAt)
 	prefix := []any{query.Type, query.Slot, query.Validator, c.formatOffset(slot, query.SentAt), formatStatus(query.Status, query.Reason)}
 	c.addViolation(violated, query.Operator, slot, "query %s/%d/%d at %s returned %q: "+format, append(prefix, arguments...)...)
-}
-
-func (c *checker) summarizeQueries() {
-	summary := &c.report.UnresolvedWhileSettled
-	summary.SecondsPerOperator = computeRatio(float64(summary.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()), float64(summary.QueryCount))
-	c.report.QueryLatencyMS = c.queries.latency.getDistribution()
-	c.report.OpenLoopQueryLatencyMS = c.queries.openLoopLatency.getDistribution()
 }

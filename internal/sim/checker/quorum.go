@@ -14,9 +14,6 @@ import (
 
 const quorumSize = 3
 
-// seatTimes holds a time for each seat of a cluster.
-type seatTimes [plan.SeatCount]time.Duration
-
 // seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
 type seatEvents [plan.SeatCount]*observation
 
@@ -103,7 +100,7 @@ func (q *quorumCheck) collectEvents() {
 		}
 		isReceipt := q.isReceipt(event)
 		if isReceipt {
-			q.addFiringTime(event.operator, event)
+			q.addFiringTime(event)
 		}
 		for _, validator := range event.Validators {
 			seat, events := q.findSeat(event.operator, validator), q.events[validator]
@@ -289,7 +286,7 @@ func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.Seat
 func (q *quorumCheck) reportTallies() {
 	slices.SortStableFunc(q.tallyOrder, func(a, b *tally) int { return cmp.Compare(a.operator, b.operator) })
 	for _, counts := range q.tallyOrder {
-		if operator := &q.operators[counts.operator]; counts.missCount > 0 && len(q.plan.Faults) > 0 {
+		if operator := &q.operators[counts.operator]; counts.missCount > 0 {
 			operator.misses = append(operator.misses, miss{counts.dueTime, counts.missCount})
 		}
 		addLoss := func(violated rule, count int, outcome string) {

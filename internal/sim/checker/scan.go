@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,28 +19,29 @@ const baseTolerance = 100 * time.Microsecond
 
 // scanSources is the first pass. It validates every record and collects what the rules of the later passes depend on.
 func (c *checker) scanSources() error {
-	isApplied := make([]bool, len(c.plan.Faults))
+	canStopRunner := slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool { return fault.External && fault.Kind.GetTraits().StopsProcess })
 	for _, source := range c.sources {
 		err := source.ReadRecords(func(record history.Record) error {
 			if err := c.validateRecord(record); err != nil {
 				return err
 			}
-			c.scanRecord(source, record, isApplied)
+			c.scanRecord(source, record)
 			return nil
 		})
 		if errors.Is(err, history.ErrTruncated) {
-			c.checkTruncation(err)
+			if c.report.Harness.TruncatedFileCount++; !canStopRunner {
+				c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetLastSlot(), "%v", err)
+			}
 		} else if err != nil {
 			return err
 		}
 		source.stalls = mergeIntervals(source.stalls)
 	}
-	c.report.Harness.FileCount, c.report.Harness.LatenessMS = len(c.sources), c.lateness.getDistribution()
 	c.report.Harness.ClockUncertaintyMS = report.ConvertToMilliseconds(c.tolerance)
 	c.tolerance += baseTolerance + plan.Clock{RatePPM: c.scenario.Clocks.MaxRatePPM}.GetErrorAfter(c.scenario.Chain.SlotDuration)
 	for index, fault := range c.plan.Faults {
 		isDue := fault.Start > c.scenario.GetLaunchTime() && fault.Start < c.scenario.GetEndTime()
-		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External && !isApplied[index] {
+		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External && !c.appliedFaults[index] {
 			c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetSlotAt(fault.Start), "no shard applied the fault %q", fault)
 		}
 		// A slew that starts late leaves the clock behind its plan.
@@ -50,19 +52,10 @@ func (c *checker) scanSources() error {
 	for _, operator := range c.operators {
 		slices.SortStableFunc(operator.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
 	}
-	c.buildTimelines(c.operators)
 	return nil
 }
 
-// checkTruncation accepts a truncated file only if the scenario has a fault that can stop a runner.
-func (c *checker) checkTruncation(err error) {
-	c.report.Harness.TruncatedFileCount++
-	if !slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool { return fault.External && fault.Kind.GetTraits().StopsProcess }) {
-		c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetLastSlot(), "%v", err)
-	}
-}
-
-func (c *checker) scanRecord(source *sourceState, record history.Record, isApplied []bool) {
+func (c *checker) scanRecord(source *sourceState, record history.Record) {
 	switch record := record.(type) {
 	case *history.Event:
 		if record.Kind == duty.DutyEvent {
@@ -71,21 +64,17 @@ func (c *checker) scanRecord(source *sourceState, record history.Record, isAppli
 	case *history.Stored:
 		c.epochBytes[c.truth.GetEpoch(record.Slot)] += estimateSize(&record.Outcome)
 	case *history.StoreRead:
-		operator := &c.operators[record.Operator]
-		operator.storeReads = append(operator.storeReads, *record)
+		c.operators[record.Operator].storeReads = append(c.operators[record.Operator].storeReads, *record)
 	case *history.Process:
-		operator := &c.operators[record.Operator]
-		operator.processes = append(operator.processes, processRecord{*record, source})
-	case *history.Fault:
-		isApplied[record.Index] = true
-		c.recordTransition(record)
+		c.operators[record.Operator].processes = append(c.operators[record.Operator].processes, processRecord{*record, source})
 	case *history.Notice:
-		operator := &c.operators[record.Operator]
-		operator.notices = append(operator.notices, *record)
+		c.operators[record.Operator].notices = append(c.operators[record.Operator].notices, *record)
+	case *history.Resources:
+		c.operators[record.Operator].samples = append(c.operators[record.Operator].samples, *record)
+	case *history.Fault:
+		c.recordTransition(record)
 	case *history.Subscription:
 		c.streams[record.Subscriber] = streamState{firstSlot: record.FirstSlot, lastSlot: record.LastSlot}
-	case *history.Resources:
-		c.addResourceSample(record)
 	case *history.UpstreamRequests:
 		c.requests[record.At.Round(time.Second)] += record.RequestCount
 		c.report.UpstreamRequests.RejectedCount += record.RejectedCount
@@ -99,7 +88,7 @@ func (c *checker) scanRecord(source *sourceState, record history.Record, isAppli
 }
 
 func (c *checker) recordTransition(record *history.Fault) {
-	if c.plan.Faults[record.Index].Kind.GetTargetClass() != plan.TargetOperator || record.Target >= len(c.operators) {
+	if c.appliedFaults[record.Index] = true; record.Target < 0 || record.Target >= len(c.operators) {
 		return
 	}
 	faults := c.operators[record.Target].faults
@@ -113,32 +102,24 @@ func (c *checker) recordTransition(record *history.Fault) {
 
 // validateRecord rejects a record that refers to a component that the plan does not have.
 func (c *checker) validateRecord(record history.Record) error {
-	operatorCount := len(c.plan.Operators)
+	operator, subscriber, dutyType := 0, 0, duty.Type(0)
 	switch record := record.(type) {
 	case *history.Event:
-		return errors.Join(validateIndex("subscriber", record.Subscriber, len(c.plan.Subscribers)), validateIndex("duty type", record.Type, duty.TypeCount))
-	case *history.Stored:
-		return errors.Join(validateIndex("operator", record.Operator, operatorCount), validateIndex("duty type", record.Type, duty.TypeCount))
-	case *history.Query:
-		return errors.Join(validateIndex("operator", record.Operator, operatorCount), validateIndex("duty type", record.Type, duty.TypeCount))
-	case *history.StoreRead:
-		return validateIndex("operator", record.Operator, operatorCount)
-	case *history.Process:
-		return validateIndex("operator", record.Operator, operatorCount)
-	case *history.Resources:
-		return validateIndex("operator", record.Operator, operatorCount)
-	case *history.Fault:
-		return errors.Join(validateIndex("fault", record.Index, len(c.plan.Faults)),
-			validateIndex("target", record.Target, max(operatorCount, len(c.plan.Upstreams), len(c.scenario.TimeServers))))
-	case *history.Notice:
-		return validateIndex("operator", record.Operator, operatorCount)
+		subscriber, dutyType = record.Subscriber, record.Type
 	case *history.Subscription:
-		return validateIndex("subscriber", record.Subscriber, len(c.plan.Subscribers))
+		subscriber = record.Subscriber
+	case *history.Stored:
+		operator, dutyType = record.Operator, record.Type
+	case *history.Query:
+		operator, dutyType = record.Operator, record.Type
+	case *history.StoreRead, *history.Process, *history.Resources, *history.Notice:
+		operator = int(reflect.ValueOf(record).Elem().FieldByName("Operator").Int())
 	}
-	return nil
+	return cmp.Or(validateIndex("operator", operator, len(c.operators)), validateIndex("subscriber", subscriber, len(c.streams)),
+		validateIndex("duty type", int(dutyType), int(duty.TypeCount)))
 }
 
-func validateIndex[T int | duty.Type](name string, index, count T) error {
+func validateIndex(name string, index, count int) error {
 	if index < 0 || index >= count {
 		return fmt.Errorf("record has %s index %d, expected an index below %d", name, index, count)
 	}

@@ -43,7 +43,7 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	if event.Kind != duty.SlotEvent {
 		c.report.DutyEvents[formatStatus(event.Status, event.Reason)]++
 		if event.Slot >= stream.nextSlot {
-			c.addViolation(ruleDutyBeforeSlot, subscriber.Operator, event.Slot, "%s received %s event %s before the slot event", subscriber.Name, event.Type, event.ID)
+			c.addViolation(ruleDutyBeforeSlot, subscriber.Operator, event.Slot, "%s received a %s event before the slot event", subscriber.Name, event.Type)
 		}
 		return
 	}

@@ -1,190 +1,176 @@
 package history
 
 import (
-	"encoding/binary"
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-const (
-	maxFieldCount     = 18
-	maxDictionarySize = 4096
-)
+// recordKinds has one record of each type. A type's index is its kind in a file. A change of this list, or of a
+// record's fields, needs a new formatSignature.
+var recordKinds = [...]Record{
+	&Event{}, &StoreRead{}, &Stored{}, &Query{}, &Process{}, &Fault{}, &Resources{}, &UpstreamRequests{}, &Lateness{}, &ClockOffset{}, &Notice{}, &Subscription{},
+}
 
-// column holds one field of one record kind. Storing a field's values together lets them compress well.
+// block is a batch of records with one column for each field of each kind, which compresses better than rows do.
+type block struct {
+	Kinds   []byte
+	Columns [len(recordKinds)][]column
+	// Texts holds the distinct strings and roots. A column holds their indices.
+	Texts       []string
+	textIndices map[string]int64
+}
+
+// column is a sequence of integers, each stored as its difference from the previous one.
 type column struct {
-	// data is the encoded values of the current block; when decoding, the values that are not read yet.
-	data []byte
-	// previous and the dictionary carry over from block to block.
-	previous          int64
-	dictionary        []string
-	dictionaryIndices map[string]int64
-}
-
-// codec encodes or decodes records. Each transcodeFields function does both, so that a record's layout is written once.
-// When encoding, no transcodeFields function modifies its argument.
-type codec struct {
-	isDecoding bool
-	// isMalformed is set when decoding reads invalid data.
+	Deltas   []int64
+	previous int64
+	// isMalformed is set by a read of a value that the block does not have.
 	isMalformed bool
-	kinds       column
-	fields      [int(kindCount) * maxFieldCount]column
-	fieldIndex  int
-	// incarnations holds the last event ID's incarnation by subscriber.
-	incarnations map[int]uint64
 }
 
-type integer interface {
-	~int | ~int64 | ~uint8 | ~uint32 | ~uint64
+func (c *column) appendValue(value int64) {
+	c.Deltas, c.previous = append(c.Deltas, value-c.previous), value
 }
 
-func newCodec(isDecoding bool) *codec {
-	return &codec{isDecoding: isDecoding, incarnations: map[int]uint64{}}
-}
-
-func (c *codec) transcodeRecord(record Record) {
-	c.fieldIndex = int(record.getKind()) * maxFieldCount
-	record.transcodeFields(c)
-}
-
-func (c *codec) advanceColumn() *column {
-	c.fieldIndex++
-	return &c.fields[c.fieldIndex-1]
-}
-
-// transcodeVarint appends and returns value when encoding, and returns the column's next value when decoding.
-func (c *codec) transcodeVarint(target *column, value int64) int64 {
-	if !c.isDecoding {
-		target.data = binary.AppendVarint(target.data, value)
-		return value
-	}
-	value, size := binary.Varint(target.data)
-	if size <= 0 {
+func (c *column) readValue() int64 {
+	if len(c.Deltas) == 0 {
 		c.isMalformed = true
 		return 0
 	}
-	target.data = target.data[size:]
-	return value
+	c.Deltas, c.previous = c.Deltas[1:], c.previous+c.Deltas[0]
+	return c.previous
 }
 
-// transcodeLength transcodes the number of elements that follow in the column, each of at least one byte.
-func (c *codec) transcodeLength(target *column, length int) int {
-	decoded := c.transcodeVarint(target, int64(length))
-	if c.isDecoding && (decoded < 0 || decoded > int64(len(target.data))) {
-		c.isMalformed = true
-		return 0
+// readIndex reads a value in the range [0, limit), or returns zero.
+func (c *column) readIndex(limit int) int {
+	if value := c.readValue(); value >= 0 && value < int64(limit) {
+		return int(value)
 	}
-	return int(decoded)
+	c.isMalformed = true
+	return 0
 }
 
-func (c *codec) transcodeBytes(target *column, value []byte) []byte {
-	length := c.transcodeLength(target, len(value))
-	if c.isDecoding {
-		value, target.data = target.data[:length], target.data[length:]
-	} else {
-		target.data = append(target.data, value...)
-	}
-	return value
-}
-
-// transcodeBlock moves the data of all columns into block when encoding, and out of block when decoding.
-func (c *codec) transcodeBlock(block *column) {
-	move := func(source *column) {
-		if source.data = c.transcodeBytes(block, source.data); !c.isDecoding {
-			source.data = source.data[:0]
+// appendFields appends the fields of a struct, and those of its embedded structs, to fields.
+func appendFields(fields []reflect.Value, parent reflect.Value) []reflect.Value {
+	for index := range parent.NumField() {
+		if field := parent.Field(index); field.Kind() == reflect.Struct {
+			fields = appendFields(fields, field)
+		} else {
+			fields = append(fields, field)
 		}
 	}
-	move(&c.kinds)
-	for index := range c.fields {
-		move(&c.fields[index])
-	}
+	return fields
 }
 
-// transcodeText stores a repeated string as its index in the column's dictionary, and a new one as -1 and its bytes.
-func (c *codec) transcodeText(value string) string {
-	target := c.advanceColumn()
-	index, isKnown := target.dictionaryIndices[value]
-	if !isKnown {
-		index = -1
+func (b *block) appendRecord(record Record) {
+	kind := slices.IndexFunc(recordKinds[:], func(other Record) bool { return reflect.TypeOf(other) == reflect.TypeOf(record) })
+	fields := appendFields(make([]reflect.Value, 0, 16), reflect.ValueOf(record).Elem())
+	if b.Kinds = append(b.Kinds, byte(kind)); b.Columns[kind] == nil {
+		b.Columns[kind] = make([]column, len(fields))
 	}
-	if index = c.transcodeVarint(target, index); index >= int64(len(target.dictionary)) {
-		c.isMalformed = true
-		return ""
-	} else if index >= 0 {
-		return target.dictionary[index]
-	}
-	text := string(c.transcodeBytes(target, []byte(value)))
-	if len(target.dictionary) < maxDictionarySize {
-		if !c.isDecoding {
-			if target.dictionaryIndices == nil {
-				target.dictionaryIndices = map[string]int64{}
+	for index, field := range fields {
+		switch target := &b.Columns[kind][index]; field.Kind() {
+		case reflect.String:
+			target.appendValue(b.addText(field.String()))
+		case reflect.Array:
+			target.appendValue(b.addText(string(field.Bytes())))
+		case reflect.Slice:
+			target.appendValue(int64(field.Len()))
+			for element := range field.Len() {
+				target.appendValue(int64(field.Index(element).Uint()))
 			}
-			target.dictionaryIndices[text] = int64(len(target.dictionary))
+		default:
+			target.appendValue(convertToInteger(field))
 		}
-		target.dictionary = append(target.dictionary, text)
-	}
-	return text
-}
-
-func assignDecoded[T any](c *codec, field *T, value T) {
-	if c.isDecoding {
-		*field = value
 	}
 }
 
-// transcodeInteger stores field minus base.
-func transcodeInteger[T integer](c *codec, field *T, base T) {
-	assignDecoded(c, field, base+T(c.transcodeVarint(c.advanceColumn(), int64(*field-base))))
-}
-
-// transcodeDelta stores field minus its value in the previous record of the same kind.
-func transcodeDelta[T integer](c *codec, field *T) {
-	target := c.advanceColumn()
-	target.previous += c.transcodeVarint(target, int64(*field)-target.previous)
-	assignDecoded(c, field, T(target.previous))
-}
-
-func transcodeString[T ~string](c *codec, field *T) {
-	assignDecoded(c, field, T(c.transcodeText(string(*field))))
-}
-
-func (c *codec) transcodeTime(field *time.Duration) {
-	microseconds := field.Microseconds()
-	transcodeDelta(c, &microseconds)
-	assignDecoded(c, field, time.Duration(microseconds)*time.Microsecond)
-}
-
-func (c *codec) transcodeDuration(field *time.Duration, base time.Duration) {
-	microseconds := field.Microseconds()
-	transcodeInteger(c, &microseconds, base.Microseconds())
-	assignDecoded(c, field, time.Duration(microseconds)*time.Microsecond)
-}
-
-func (c *codec) transcodeFlag(field *bool) {
-	var value int64
-	if *field {
-		value = 1
+func (b *block) addText(text string) int64 {
+	if _, isKnown := b.textIndices[text]; !isKnown {
+		b.textIndices[text], b.Texts = int64(len(b.Texts)), append(b.Texts, text)
 	}
-	assignDecoded(c, field, c.transcodeVarint(c.advanceColumn(), value) != 0)
+	return b.textIndices[text]
 }
 
-func (c *codec) transcodeRoot(field *duty.Root) {
-	var root duty.Root
-	copy(root[:], c.transcodeText(string(field[:])))
-	assignDecoded(c, field, root)
+func convertToInteger(field reflect.Value) int64 {
+	switch {
+	case field.Type() == reflect.TypeFor[time.Duration]():
+		return time.Duration(field.Int()).Microseconds()
+	case field.CanInt():
+		return field.Int()
+	case field.CanUint():
+		return int64(field.Uint())
+	case field.Bool():
+		return 1
+	}
+	return 0
 }
 
-func (c *codec) transcodeValidators(field *[]duty.ValidatorIndex) {
-	target := c.advanceColumn()
-	count := c.transcodeLength(target, len(*field))
-	if c.isDecoding {
-		*field = slices.Grow((*field)[:0], count)[:count]
+// readField sets field to the next value of source.
+func (b *block) readField(source *column, field reflect.Value) {
+	switch {
+	case field.Type() == reflect.TypeFor[time.Duration]():
+		field.SetInt(source.readValue() * int64(time.Microsecond))
+	case field.CanInt():
+		field.SetInt(source.readValue())
+	case field.CanUint():
+		field.SetUint(uint64(source.readValue()))
+	case field.Kind() == reflect.Bool:
+		field.SetBool(source.readValue() != 0)
+	case field.Kind() == reflect.String:
+		field.SetString(b.Texts[source.readIndex(len(b.Texts))])
+	case field.Kind() == reflect.Array:
+		copy(field.Bytes(), b.Texts[source.readIndex(len(b.Texts))])
+	default:
+		validators := make([]duty.ValidatorIndex, source.readIndex(len(source.Deltas)))
+		for index := range validators {
+			validators[index] = duty.ValidatorIndex(source.readValue())
+		}
+		field.Set(reflect.ValueOf(validators))
 	}
-	var previous duty.ValidatorIndex
-	for index, validator := range *field {
-		previous += duty.ValidatorIndex(c.transcodeVarint(target, int64(validator-previous)))
-		assignDecoded(c, &(*field)[index], previous)
+}
+
+func newBlock() *block { return &block{Texts: []string{""}, textIndices: map[string]int64{"": 0}} }
+
+func (b *block) encodePayload() []byte {
+	var payload bytes.Buffer
+	_ = gob.NewEncoder(&payload).Encode(b) // Neither the buffer nor the block's types can fail.
+	return payload.Bytes()
+}
+
+var errMalformed = errors.New("malformed block with a valid checksum")
+
+// decodePayload calls visit with each record of a block. It reuses one record of each kind.
+func decodePayload(payload []byte, visit func(Record) error) error {
+	var b block
+	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&b); err != nil {
+		return fmt.Errorf("%w: %w", errMalformed, err)
 	}
+	var records [len(recordKinds)]Record
+	var fields [len(recordKinds)][]reflect.Value
+	for kind, prototype := range recordKinds {
+		record := reflect.New(reflect.TypeOf(prototype).Elem())
+		records[kind], fields[kind] = record.Interface(), appendFields(nil, record.Elem())
+	}
+	for _, kind := range b.Kinds {
+		if int(kind) >= len(records) || len(b.Columns[kind]) != len(fields[kind]) || len(b.Texts) == 0 {
+			return errMalformed
+		}
+		for index, field := range fields[kind] {
+			if b.readField(&b.Columns[kind][index], field); b.Columns[kind][index].isMalformed {
+				return errMalformed
+			}
+		}
+		if err := visit(records[kind]); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -25,8 +25,8 @@ func newSampleRecords(index int) []Record {
 		DependentRoot: duty.Root{31: byte(index % 2)}, Validators: []duty.ValidatorIndex{9, 1 << 63, 3}[:index%4], Digest: 1<<32 - 1, NodeFiredAt: at,
 	}
 	return []Record{
-		&Event{index, at, duty.EventID{Slot: 7, Incarnation: 1<<64 - 1, Sequence: 2}, duty.DutyEvent, true, index%2 == 0, outcome},
-		&StoreRead{index, at, 5},
+		&Event{index, at, duty.DutyEvent, outcome},
+		&StoreRead{index, at, 5}, &Subscription{index, 3, 1<<64 - 1},
 		&Stored{index, at, outcome},
 		&Query{index, duty.Attester, 8, 77, true, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index), duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42},
 		&Process{index, at, ProcessExited, -1},
@@ -107,7 +107,7 @@ func TestTruncatedFileYieldsPrefix(t *testing.T) {
 }
 
 func TestConcurrentAppendKeepsSubscriberOrder(t *testing.T) {
-	const subscriberCount, slotCount = 8, 2 * maxDictionarySize
+	const subscriberCount, slotCount = 8, 8192
 	file := writeFile(t, func(writer *Writer) {
 		var group sync.WaitGroup
 		for subscriber := range subscriberCount {
@@ -148,16 +148,14 @@ func TestDigestCoversEveryField(t *testing.T) {
 }
 
 func FuzzDecodeBlock(f *testing.F) {
-	writer := &Writer{codec: newCodec(false)}
+	sample := newBlock()
 	for _, record := range newSampleRecords(3) {
-		writer.Append(record)
+		sample.appendRecord(record)
 	}
-	var block column
-	writer.codec.transcodeBlock(&block)
-	f.Add(block.data)
+	f.Add(sample.encodePayload())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		records, recordCount := newRecords(), 0
-		_ = decodeBlock(newCodec(true), payload, &records, func(Record) error {
+		recordCount := 0
+		_ = decodePayload(payload, func(Record) error {
 			recordCount++
 			return nil
 		})

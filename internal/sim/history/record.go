@@ -23,10 +23,7 @@ type Manifest struct {
 }
 
 // Record is a pointer to one of the record types in this file.
-type Record interface {
-	getKind() recordKind
-	transcodeFields(c *codec)
-}
+type Record any
 
 // Outcome is the part of an event that both subscribers and the store report.
 type Outcome struct {
@@ -56,11 +53,9 @@ func newOutcome(event *duty.Event, genesisTime time.Time) Outcome {
 
 // Event is a slot or duty event that a subscriber received.
 type Event struct {
-	Subscriber     int
-	ReceivedAt     time.Duration
-	ID             duty.EventID
-	Kind           duty.EventKind
-	Late, Verified bool
+	Subscriber int
+	ReceivedAt time.Duration
+	Kind       duty.EventKind
 	Outcome
 }
 
@@ -69,10 +64,7 @@ const ReadErrorKind duty.EventKind = "read_error"
 
 // NewEvent returns the record of a received event.
 func NewEvent(subscriber int, receivedAt time.Duration, event *duty.Event, genesisTime time.Time) *Event {
-	return &Event{
-		Subscriber: subscriber, ReceivedAt: receivedAt, ID: event.ID, Kind: event.Kind, Late: event.Late,
-		Verified: event.Verified, Outcome: newOutcome(event, genesisTime),
-	}
+	return &Event{Subscriber: subscriber, ReceivedAt: receivedAt, Kind: event.Kind, Outcome: newOutcome(event, genesisTime)}
 }
 
 // Subscription states that a subscriber requested another range than the plan's checked slots.

@@ -2,7 +2,7 @@ package history
 
 import (
 	"cmp"
-	"encoding/binary"
+	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -13,15 +13,19 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A file is one zstd stream of blocks. A block is its payload's length and CRC-32, then the payload. The first payload
-// is formatSignature and the manifest's JSON; each later one is a batch of records. An empty payload ends the file.
 const (
-	formatSignature = "dutysim history 2\n"
+	formatSignature = "dutysim history 3\n"
 	fileExtension   = ".history"
-	blockHeaderSize = 8
-	maxPayloadSize  = 1 << 30
 	windowSize      = 8 << 20
 )
+
+// frame is an element of a file, which is a gob stream inside a zstd stream. The first payload is formatSignature and
+// the manifest's JSON, and each later one a block.
+type frame struct {
+	Payload  []byte
+	Checksum uint32
+	IsEnd    bool
+}
 
 // FlushInterval is the longest time for which a record stays in a Writer's memory.
 const FlushInterval = time.Second
@@ -29,11 +33,12 @@ const FlushInterval = time.Second
 // Writer appends records to a history file. It is safe for concurrent use.
 type Writer struct {
 	mutex sync.Mutex
-	codec *codec
+	block *block
 
-	// The flushing goroutine owns file, compressor and err until it closes stopped.
+	// The flushing goroutine owns the other fields until it closes stopped.
 	file             *os.File
 	compressor       *zstd.Encoder
+	encoder          *gob.Encoder
 	err              error
 	closing, stopped chan struct{}
 }
@@ -54,8 +59,8 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
 	compressor.Reset(file)
-	w := &Writer{codec: newCodec(false), file: file, compressor: compressor, closing: make(chan struct{}), stopped: make(chan struct{})}
-	w.writeBlock(append([]byte(formatSignature), manifestJSON...))
+	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{}), stopped: make(chan struct{})}
+	w.writeFrame(append([]byte(formatSignature), manifestJSON...))
 	go w.flushPeriodically()
 	return w, nil
 }
@@ -64,8 +69,7 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 func (w *Writer) Append(record Record) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.codec.kinds.data = append(w.codec.kinds.data, byte(record.getKind()))
-	w.codec.transcodeRecord(record)
+	w.block.appendRecord(record)
 }
 
 // Close writes the remaining records, marks the file complete and returns the first write error. Call it once.
@@ -73,7 +77,7 @@ func (w *Writer) Close() error {
 	close(w.closing)
 	<-w.stopped
 	w.flushRecords()
-	w.writeBlock(nil)
+	w.writeFrame(nil)
 	if err := cmp.Or(w.err, w.compressor.Close(), w.file.Sync(), w.file.Close()); err != nil {
 		return fmt.Errorf("write history file: %w", err)
 	}
@@ -94,16 +98,14 @@ func (w *Writer) flushPeriodically() {
 }
 
 func (w *Writer) flushRecords() {
-	var block column
 	w.mutex.Lock()
-	w.codec.transcodeBlock(&block)
+	full := w.block
+	w.block = newBlock()
 	w.mutex.Unlock()
-	w.writeBlock(block.data)
+	w.writeFrame(full.encodePayload())
 }
 
-func (w *Writer) writeBlock(payload []byte) {
-	header := binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))
-	header = binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(payload))
-	_, err := w.compressor.Write(append(header, payload...))
-	w.err = cmp.Or(w.err, err, w.compressor.Flush())
+// writeFrame ends the file if payload is nil.
+func (w *Writer) writeFrame(payload []byte) {
+	w.err = cmp.Or(w.err, w.encoder.Encode(frame{payload, crc32.ChecksumIEEE(payload), payload == nil}), w.compressor.Flush())
 }

@@ -1,7 +1,10 @@
 package report
 
 import (
+	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -29,30 +32,12 @@ func formatNumber(value float64) string {
 
 func formatCount(count int) string { return formatNumber(float64(count)) }
 
-// verdict is the result for one promise.
-type verdict struct {
-	Promise         Promise
-	Title, Evidence string
-	ViolationCount  int
-}
-
-func (r *Report) listVerdicts() []verdict {
-	verdicts := []verdict{
-		{Promise: P1, Title: "Every slot once, in order", Evidence: formatCount(sumCounts(r.SlotEvents)) + " slot events"},
-		{Promise: P2, Title: "Durable, once, in time", Evidence: formatCount(r.FiringCount) + " firings"},
-		{Promise: P3, Title: "Fresh answers in 50 ms", Evidence: formatMaximum(r.QueryLatencyMS, "queries")},
-		{Promise: P4, Title: "Exit in 100 ms", Evidence: formatMaximum(r.ExitTimeMS, "exits")},
-		{Promise: P5, Title: "Quorum inside the slot", Evidence: formatCount(r.DutyCount-r.DutiesWithoutQuorumIncludingExempt) + " quorums"},
-		{Promise: RunValidity, Title: "No crash, complete history", Evidence: "runner late by at most " + formatNumber(r.Harness.LatenessMS.Max) + " ms"},
+func formatCounts(counts map[string]int) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, name+" "+formatCount(counts[name]))
 	}
-	for index := range verdicts {
-		verdicts[index].ViolationCount = sumCounts(r.ViolationCounts[verdicts[index].Promise])
-	}
-	return verdicts
-}
-
-func formatMaximum(distribution Distribution, noun string) string {
-	return formatCount(distribution.Count) + " " + noun + ", max " + formatNumber(distribution.Max) + " ms"
+	return cmp.Or(strings.Join(parts, ", "), "none")
 }
 
 func sumCounts(counts map[string]int) (sum int) {

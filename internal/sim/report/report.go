@@ -2,10 +2,6 @@
 package report
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
-	"path/filepath"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -53,7 +49,6 @@ type Report struct {
 	ExcessLagMS            ByType `json:"excess_lag_ms"`
 	UndisturbedExcessLagMS ByType `json:"undisturbed_excess_lag_ms"`
 	QuorumLagMS            ByType `json:"quorum_lag_ms"`
-	AbsoluteQuorumLagMS    ByType `json:"absolute_quorum_lag_ms"`
 	OperatorSpreadMS       ByType `json:"operator_spread_ms"`
 
 	QueryAnswers           map[string]int `json:"query_answers"`
@@ -63,7 +58,6 @@ type Report struct {
 
 	Resources        Resources        `json:"resources"`
 	UpstreamRequests UpstreamRequests `json:"upstream_requests"`
-	FleetResolves    []FleetResolve   `json:"fleet_resolves"`
 	Harness          Harness          `json:"harness"`
 
 	// Slots and FiringRows are plotted in report.html only.
@@ -134,17 +128,6 @@ type Resources struct {
 	ValidatorCPUMicrosecondsPerEpoch float64      `json:"validator_cpu_us_per_epoch"`
 	ValidatorPeakRSSKiB              float64      `json:"validator_peak_rss_kib"`
 	Trends                           []Trend      `json:"trends"`
-	// Operators samples the operators from the largest to the smallest.
-	Operators []OperatorResources `json:"operators"`
-}
-
-// OperatorResources describes what one operator consumed.
-type OperatorResources struct {
-	Name               string  `json:"name"`
-	ValidatorCount     int     `json:"validator_count"`
-	CPUSecondsPerEpoch float64 `json:"cpu_seconds_per_epoch"`
-	PeakRSSMiB         float64 `json:"peak_rss_mib"`
-	PeakDiskMiB        float64 `json:"peak_disk_mib"`
 }
 
 // Trend is the mean of one resource over the operators, as a function of time.
@@ -156,40 +139,14 @@ type Trend struct {
 	Series        []Point `json:"-"`
 }
 
-// UpstreamRequests describes the load on all upstreams together.
+// UpstreamRequests describes the load on all upstreams together, during the checked slots.
 type UpstreamRequests struct {
-	RequestRate
-	RejectedCount int64           `json:"rejected_count"`
-	Epochs        []EpochRequests `json:"epochs"`
-	Series        []Point         `json:"-"`
-}
-
-// RequestRate describes the requests of a period.
-type RequestRate struct {
 	MeanPerSecond      float64 `json:"mean_per_second"`
 	BusiestSecond      int64   `json:"busiest_second"`
 	BusiestToMeanRatio float64 `json:"busiest_to_mean_ratio"`
-}
-
-// EpochRequests describes the requests in the checked slots of one epoch.
-type EpochRequests struct {
-	Epoch     uint64 `json:"epoch"`
-	SlotCount int    `json:"slot_count"`
-	HasReorg  bool   `json:"has_reorg"`
-	RequestRate
-}
-
-// FleetResolve describes how the operators fetched their duties after the launch or a reorg.
-type FleetResolve struct {
-	Cause  string  `json:"cause"`
-	StartS float64 `json:"start_s"`
-	// LastUnresolvedMS is the time until the last unresolved answer among QueryCount queries, if there was one.
-	LastUnresolvedMS float64 `json:"last_unresolved_ms,omitempty"`
-	QueryCount       int     `json:"query_count"`
-	// RequestCount is the number of upstream requests in the seconds up to that answer.
-	RequestCount int64 `json:"request_count"`
-	// CapacityFloorMS is the time that the upstreams need for one request per operator and changed duty set.
-	CapacityFloorMS float64 `json:"capacity_floor_ms"`
+	// RejectedCount and Series include the warmup.
+	RejectedCount int64   `json:"rejected_count"`
+	Series        []Point `json:"-"`
 }
 
 // Fault is one fault, as applied.
@@ -234,29 +191,4 @@ type FiringRow struct {
 // ConvertToMilliseconds converts a duration to the unit of the report's _ms fields.
 func ConvertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Microseconds()) / 1e3
-}
-
-// The names of the files that WriteFiles creates.
-const (
-	JSONFileName = "report.json"
-	HTMLFileName = "report.html"
-)
-
-// WriteFiles writes both report files into outputDirectory, which it creates if necessary.
-func (r *Report) WriteFiles(outputDirectory string) error {
-	document, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", JSONFileName, err)
-	}
-	page, err := r.renderHTML()
-	if err != nil {
-		return fmt.Errorf("render %s: %w", HTMLFileName, err)
-	}
-	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(outputDirectory, JSONFileName), append(document, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(outputDirectory, HTMLFileName), page, 0o644)
 }

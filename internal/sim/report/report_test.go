@@ -53,9 +53,8 @@ func TestPageIsSelfContainedAndEscaped(t *testing.T) {
 }
 
 func TestFiringIsPlottedAtItsTime(t *testing.T) {
-	c := newSampleReport().plotFirings()
-	if shape, expected := c.Rectangles[len(c.Rectangles)-1], (c.x.start+c.x.end)/2; shape.Class != "attester" || shape.X != expected {
-		t.Errorf("last rectangle is %+v, expected an attester firing at x = %g", shape, expected)
+	if expected := `<rect class="attester" x="50%"`; !strings.Contains(readWrittenFile(t, newSampleReport(), HTMLFileName), expected) {
+		t.Errorf("the page lacks %q", expected)
 	}
 }
 
