@@ -33,9 +33,8 @@ type checker struct {
 	streams    []streamState
 	operators  []operatorHistory
 	epochBytes map[duty.Epoch]int
-	// losses holds the avoidable losses, which are violations only above the plan's budget.
-	losses report.Findings
-
+	// digests is a cache for one type and slot. The store and the subscribers of four operators repeat each definition.
+	digests       map[duty.ValidatorIndex]rootDigest
 	appliedFaults map[int]bool
 
 	lateness, queryLatency, openLoopLatency, exitTimes histogram
@@ -107,7 +106,7 @@ func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.
 	if err := c.checkEpochs(); err != nil {
 		return nil, err
 	}
-	c.summarizeLosses()
+	applyLossBudget(c.report)
 	c.summarizeSamples()
 	c.summarizeResources()
 	c.summarizeRequests()
@@ -136,7 +135,7 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	}
 	reject := func(isVacuous bool, message string) {
 		if isVacuous {
-			addViolation(&r.Findings, newViolation(ruleVacuous, "", scenario.GetLastSlot(), message))
+			addFinding(&r.Findings, ruleVacuous, "", scenario.GetLastSlot(), message)
 		}
 	}
 	reject(r.DutyCount == r.DutiesWithoutQuorumIncludingExempt, fmt.Sprintf("none of %d duties reached a quorum", r.DutyCount))
@@ -150,7 +149,7 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 	c = &checker{
 		report: newReport(p), batchBytes: defaultBatchBytes,
 		streams: make([]streamState, len(p.Subscribers)), operators: make([]operatorHistory, len(p.Operators)),
-		epochBytes: map[duty.Epoch]int{}, appliedFaults: map[int]bool{}, requests: map[time.Duration]int64{},
+		epochBytes: map[duty.Epoch]int{}, digests: map[duty.ValidatorIndex]rootDigest{}, appliedFaults: map[int]bool{}, requests: map[time.Duration]int64{},
 	}
 	for _, option := range options {
 		option(c)
@@ -184,7 +183,7 @@ func newReport(p *plan.Plan) *report.Report {
 		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration), AvoidableLossBudget: config.AvoidableLossBudget,
 		OperatorCount: len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
 		Findings: report.Findings{ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}}, Faults: []report.Fault{},
-		AvoidableLoss: map[string]int{}, AvoidableLosses: []report.Violation{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
+		AvoidableLoss: map[string]int{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
 		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
 	}

@@ -21,7 +21,7 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-func TestReportFigures(t *testing.T) {
+func TestReportHasTheFiguresOfTheRun(t *testing.T) {
 	r := generateRun(t, "chain={gloas_epoch: 4, slot_duration: 12s}")
 	// The clock errors order the operators 1, 3, 2, 0, so operator 2 completes each quorum.
 	r.shiftFiring(2, duty.Attester, 30*time.Millisecond)

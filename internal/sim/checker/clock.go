@@ -163,23 +163,16 @@ func (m *model) buildClockTimeline(t *timeline) {
 		c.wrong = mergeIntervals(c.wrong, []interval{{step, m.findSettledAt(t, evidence, step)}})
 	}
 	for _, boot := range boots {
-		start := t.runs[min(t.findRun(boot-1)+1, len(t.runs)):]
+		start := t.runs[min(findSpan(t.runs, boot-1)+1, len(t.runs)):]
 		if len(start) > 0 {
 			c.unaccepted = mergeIntervals(c.unaccepted, []interval{{start[0].start, m.findSettledAt(t, evidence, start[0].start)}})
 		}
 	}
 }
 
-// selectSegments returns the segments that overlap period.
+// selectSegments includes a segment that ends at the start of period.
 func (c *clockTimeline) selectSegments(period interval) []clockSegment {
-	segments := c.segments
-	for len(segments) > 1 && segments[0].end < period.start {
-		segments = segments[1:]
-	}
-	for len(segments) > 1 && segments[len(segments)-1].start > period.end {
-		segments = segments[:len(segments)-1]
-	}
-	return segments
+	return selectSpans(c.segments, interval{period.start - 1, period.end})
 }
 
 // convertWallTime returns bounds on the true time at which the clock showed wallTime, which was read for a duty of slot.

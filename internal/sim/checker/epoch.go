@@ -28,7 +28,8 @@ type observation struct {
 func groupObservations[K comparable](observations []*observation, getKey func(*observation) K) map[K][]*observation {
 	groups := map[K][]*observation{}
 	for _, event := range observations {
-		groups[getKey(event)] = append(groups[getKey(event)], event)
+		key := getKey(event)
+		groups[key] = append(groups[key], event)
 	}
 	return groups
 }
@@ -44,22 +45,18 @@ func (c *checker) checkEpochs() error {
 	for epoch := c.getEpochAt(c.scenario.GetStartTime()); epoch <= c.truth.GetEpoch(c.scenario.GetLastSlot()); epoch++ {
 		c.epochBytes[epoch]++
 	}
-	for epochs := slices.Sorted(maps.Keys(c.epochBytes)); len(epochs) > 0; {
-		count, size := 1, c.epochBytes[epochs[0]]
-		for ; count < len(epochs) && size+c.epochBytes[epochs[count]] <= c.batchBytes; count++ {
-			size += c.epochBytes[epochs[count]]
-		}
-		observations, err := c.loadObservations(epochs[0], epochs[count-1])
+	epochsPerBatch := max(c.batchBytes/slices.Max(slices.Collect(maps.Values(c.epochBytes))), 1)
+	for epochs := range slices.Chunk(slices.Sorted(maps.Keys(c.epochBytes)), epochsPerBatch) {
+		observations, err := c.loadObservations(epochs[0], epochs[len(epochs)-1])
 		if err != nil {
 			return err
 		}
-		for _, epoch := range epochs[:count] {
+		for _, epoch := range epochs {
 			for dutyType := range duty.TypeCount {
 				key := setKey{dutyType, epoch}
 				c.checkDutySet(key, observations[key])
 			}
 		}
-		epochs = epochs[count:]
 	}
 	return nil
 }
@@ -87,12 +84,12 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 	if !c.truth.IsEnabled(key.dutyType, key.epoch) && len(observations) == 0 {
 		return
 	}
-	observations = removeRepeatedReads(observations)
+	observations = c.removeRepeatedReads(observations)
 	bySlot := groupObservations(observations, func(event *observation) duty.Slot { return event.Slot })
 	for _, slot := range slices.Sorted(maps.Keys(bySlot)) {
-		digests := digestCache{}
+		clear(c.digests)
 		for _, event := range bySlot[slot] {
-			c.checkFiring(event, digests)
+			c.checkFiring(event)
 		}
 	}
 	byOperator := groupObservations(observations, func(event *observation) int { return event.operator })
@@ -104,17 +101,20 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 
 // removeRepeatedReads keeps one observation of an event that the runner read twice: in two listings of the store, or
 // in the streams of a runner and of its restarted successor.
-func removeRepeatedReads(observations []*observation) []*observation {
+func (c *checker) removeRepeatedReads(observations []*observation) []*observation {
 	type readKey struct {
 		operator, subscriber int
 		slot                 duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
+		if event.subscriber != fromStore && len(c.sources) == 1 || !event.hasRecord() {
+			return false
+		}
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			if !isOtherRead || !event.isDurable() && !event.Voided || !earlier.isDurable() && !earlier.Voided || !slices.Equal(earlier.Validators, event.Validators) {
+			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.

@@ -28,7 +28,7 @@ func (m *model) buildFences(t *timeline) {
 		}
 	}
 	for _, fault := range t.faults {
-		if next := t.findRun(fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
+		if next := findSpan(t.runs, fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
 			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}, downSince: m.findLastRefresh(t, fault.Start)})
 		}
 	}
@@ -41,7 +41,7 @@ func (m *model) buildFences(t *timeline) {
 		}
 		isTrusted := m.scenario.Daemon.TrustStore && event.keptUntil == infinity
 		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay)
-		for _, run := range t.runs[first : max(t.findRun(stored.start), first)+1] {
+		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
 			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start), -infinity})
 		}
 	}
@@ -68,31 +68,20 @@ func (m *model) findLastRefresh(t *timeline, stop time.Duration) time.Duration {
 // isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
 // the validator attests during a downtime. The operator cannot tell whether a standby fired that attestation.
 func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root, validator duty.ValidatorIndex) bool {
-	key, end := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end
+	key, end, maxDrift := m.truth.getSetKey(duty.Attester, slot), m.getSlotInterval(slot).end, m.scenario.Daemon.MaxDrift
 	boundary := m.truth.getBoundary(key)
-	var downSlots []duty.Slot
+	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end}, func(*upstreamState, duty.Root, interval) bool { return true })
 	for other := m.truth.GetFirstSlot(key.epoch); other < slot; other++ {
-		if slices.ContainsFunc(t.fences, func(f fence) bool {
-			isDown := m.getSlotInterval(other).end > f.downSince && m.truth.GetDueTime(duty.Attester, other) <= f.end+3*m.scenario.Daemon.MaxDrift
-			return !f.barsEpoch && f.start < end && isDown
-		}) {
-			downSlots = append(downSlots, other)
-		}
-	}
-	isAssignedInDowntime := func(served duty.Root) bool {
-		return served != root && slices.ContainsFunc(downSlots, func(other duty.Slot) bool {
-			return m.truth.GetDuties(duty.Attester, key.epoch, served).IsAssigned(other, validator)
+		isDown := slices.ContainsFunc(t.fences, func(f fence) bool {
+			return !f.barsEpoch && f.start < end && m.getSlotInterval(other).end > f.downSince && m.truth.GetDueTime(duty.Attester, other) <= f.end+3*maxDrift
 		})
-	}
-	return slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool {
-		for index := u.findIndex(m.getEpochStart(boundary) - m.scenario.Daemon.MaxDrift); index <= u.findIndex(end); index++ {
-			state := &u.states[index]
-			if t.running.overlaps(interval{state.start, state.Until}) && slices.ContainsFunc(u.listRoots(state, boundary).served, isAssignedInDowntime) {
-				return true
-			}
+		if isDown && slices.ContainsFunc(roots, func(served duty.Root) bool {
+			return m.truth.GetDuties(duty.Attester, key.epoch, served).IsAssigned(other, validator)
+		}) {
+			return true
 		}
-		return false
-	})
+	}
+	return false
 }
 
 // addFence extends a fence that a wrong clock dates. It is dated again by the corrected clock, and never earlier.
@@ -126,28 +115,28 @@ func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot)
 	return intervalSet{{start, infinity}}
 }
 
-func (t *timeline) hasEpochFence(period interval) bool {
-	return slices.ContainsFunc(t.fences, func(f fence) bool { return f.barsEpoch && f.overlaps(period) })
-}
-
 // listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's
 // epoch before instant: those that an upstream showed as justified while root was not settled.
-func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, instant time.Duration) (roots []duty.Root) {
+func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, instant time.Duration) []duty.Root {
 	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
 	settled := m.getSettlement(t, m.getSettlementKey(key.dutyType, firstSlot)).settled
-	period := interval{m.getEpochStart(key.epoch), instant}
+	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant}, func(state *upstreamState, served duty.Root, shown interval) bool {
+		// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
+		return slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
+			return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
+		}) &&
+			(!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown))
+	})
+}
+
+// listOtherRoots returns the values of R(boundary) other than root that an upstream served to a running process in
+// period, and that pass filter.
+func (t *timeline) listOtherRoots(boundary duty.Epoch, root duty.Root, period interval, filter func(*upstreamState, duty.Root, interval) bool) (roots []duty.Root) {
 	for _, u := range t.upstreams.members {
-		for index := u.findIndex(period.start); index <= u.findIndex(period.end); index++ {
-			state := &u.states[index]
-			shown := interval{max(state.start, period.start), min(state.Until, period.end)}
-			// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
-			if !t.running.overlaps(shown) || !slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {
-				return head.Slot >= firstSlot && m.truth.GetJustifiedEpoch(head) >= boundary
-			}) {
-				continue
-			}
+		for _, state := range selectSpans(u.states, period) {
+			shown := interval{max(state.start, period.start), min(state.end, period.end)}
 			for _, served := range u.listRoots(state, boundary).served {
-				if served != root && !slices.Contains(roots, served) && (!settled.covers(shown) || m.truth.isCanonicalDuring(key, served, shown)) {
+				if served != root && !slices.Contains(roots, served) && t.running.overlaps(shown) && filter(state, served, shown) {
 					roots = append(roots, served)
 				}
 			}

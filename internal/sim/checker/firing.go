@@ -15,9 +15,14 @@ func (o *observation) isFired() bool { return o.Status == duty.Fired || o.Status
 // isDurable reports whether the node states that it holds a record that was not voided.
 func (o *observation) isDurable() bool { return o.isFired() || o.Status == duty.Unconfirmed }
 
-// digestCache holds the digests of one type and slot that are already computed. The store and the subscribers of four
-// operators repeat each definition.
-type digestCache map[duty.Root]map[duty.ValidatorIndex]history.Digest
+// hasRecord reports whether the node states that it wrote a record, which spends the identities.
+func (o *observation) hasRecord() bool { return o.isDurable() || o.Voided }
+
+// rootDigest is the digest of a validator's definition under root.
+type rootDigest struct {
+	root   duty.Root
+	digest history.Digest
+}
 
 // mayBeOtherChain reports whether the event's process can have followed another chain than the plan's.
 func (c *checker) mayBeOtherChain(event *observation) bool {
@@ -31,13 +36,13 @@ func (c *checker) getFiringTime(event *observation) interval {
 }
 
 // checkFiring judges the content and the time of one duty event.
-func (c *checker) checkFiring(event *observation, digests digestCache) {
-	if !event.isDurable() && !event.Voided || c.mayBeOtherChain(event) {
+func (c *checker) checkFiring(event *observation) {
+	if !event.hasRecord() || c.mayBeOtherChain(event) {
 		return
 	}
 	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
 	if !c.isMisnamed(use) {
-		c.checkDefinitions(event, digests)
+		c.checkDefinitions(event)
 	}
 	// The promises assume a wall clock within max-drift.
 	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
@@ -105,18 +110,14 @@ func (m *model) getRemovedPeriod(t *timeline, fault appliedFault) interval {
 }
 
 // checkDefinitions compares an event with the duties that follow from the dependent root that it names.
-func (c *checker) checkDefinitions(event *observation, cache digestCache) {
-	if cache[event.DependentRoot] == nil {
-		cache[event.DependentRoot] = make(map[duty.ValidatorIndex]history.Digest, len(event.Validators))
-	}
-	operator, digests := event.operator, cache[event.DependentRoot]
-	duties := c.truth.GetDuties(event.Type, c.truth.GetEpoch(event.Slot), event.DependentRoot)
+func (c *checker) checkDefinitions(event *observation) {
+	operator, duties := event.operator, c.truth.GetDuties(event.Type, c.truth.GetEpoch(event.Slot), event.DependentRoot)
 	var expected history.Digest
 	for _, validator := range event.Validators {
-		digest, isAssigned := digests[validator]
-		if !isAssigned {
-			if digest, isAssigned = computeDigest(duties, event.Slot, validator); isAssigned {
-				digests[validator] = digest
+		cached, isAssigned := c.digests[validator]
+		if !isAssigned || cached.root != event.DependentRoot {
+			if cached.digest, isAssigned = computeDigest(duties, event.Slot, validator); isAssigned {
+				c.digests[validator] = rootDigest{event.DependentRoot, cached.digest}
 			}
 		}
 		if !isAssigned || c.findSeat(operator, validator) < 0 || event.subscriber != fromStore && !c.isSubscribed(event.subscriber, validator) {
@@ -124,7 +125,7 @@ func (c *checker) checkDefinitions(event *observation, cache digestCache) {
 				c.describeEvent(event), validator)
 			return
 		}
-		expected += digest
+		expected += cached.digest
 	}
 	needsDefinitions := event.Status == duty.Fired && event.subscriber != fromStore && c.scenario.Subscribers.Definitions
 	if (needsDefinitions || event.Digest != 0) && event.Digest != expected {

@@ -44,7 +44,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
 		for _, event := range bySubscriber[subscriber] {
 			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() {
-				c.checkMissingRecord(event, validator, missed)
+				c.checkMissingRecord(event, validator)
 			}
 		}
 		for _, event := range missed {
@@ -60,11 +60,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 }
 
 func (c *checker) indexIdentities(operator int, events []*observation) identityIndex {
-	identityCount := 0
-	for _, event := range events {
-		identityCount += len(event.Validators)
-	}
-	index := make(identityIndex, identityCount)
+	index := identityIndex{}
 	for _, event := range events {
 		isReported := false
 		for _, validator := range event.Validators {
@@ -145,13 +141,8 @@ func (c *checker) mustKnowStandbySet(t *timeline, standby appliedFault, event *o
 }
 
 // checkMissingRecord judges a delivered firing that no listing of the store contains.
-func (c *checker) checkMissingRecord(event *observation, validator duty.ValidatorIndex, missed []*observation) {
-	operator, slot, evidence := event.operator, c.getSlotInterval(event.Slot), ""
-	for _, other := range missed {
-		if other.subscriber == fromStore && other.Slot == event.Slot {
-			evidence = ", but a " + c.describeEvent(other)
-		}
-	}
+func (c *checker) checkMissingRecord(event *observation, validator duty.ValidatorIndex) {
+	operator, slot := event.operator, c.getSlotInterval(event.Slot)
 	switch {
 	case slices.ContainsFunc(c.operators[operator].faults, func(fault appliedFault) bool {
 		// No listing can precede the loss of a disk that another tool causes.
@@ -160,7 +151,7 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
 		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
 	}):
-		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d%s", c.describeEvent(event), validator, evidence)
+		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
 	default:
 		c.addViolation(ruleIncompleteHistory, operator, event.Slot, "no listing of the store covers the slot")
 	}

@@ -19,7 +19,27 @@ func (i interval) overlaps(other interval) bool { return i.start <= other.end &&
 
 func (i interval) getLength() time.Duration { return i.end - i.start }
 
-// intervalSet is a sorted list of disjoint intervals. Its methods do not modify it, and can return a part of it.
+func (i interval) getInterval() interval { return i }
+
+// span is a value that holds for an interval, which it embeds.
+type span interface{ getInterval() interval }
+
+// findSpan returns the index of the last of the sorted spans that starts at or before instant, or -1.
+func findSpan[T span](spans []T, instant time.Duration) int {
+	return sort.Search(len(spans), func(index int) bool { return spans[index].getInterval().start > instant }) - 1
+}
+
+// selectSpans returns those of the consecutive spans that hold during period. The first also stands for earlier times,
+// and the last for later ones.
+func selectSpans[T span](spans []T, period interval) []T {
+	return spans[max(findSpan(spans, period.start), 0) : max(findSpan(spans, period.end), 0)+1]
+}
+
+func getSpan[T span](spans []T, instant time.Duration) T {
+	return spans[max(findSpan(spans, instant), 0)]
+}
+
+// intervalSet is a sorted list of disjoint intervals. Only extend and addIf modify it. Other methods can return a part of it.
 type intervalSet []interval
 
 // mergeIntervals returns the union of lists.
@@ -41,6 +61,15 @@ func (s *intervalSet) extend(next interval) {
 	}
 }
 
+// addIf adds period, in any order, if condition holds.
+func (s *intervalSet) addIf(condition bool, period interval) {
+	if condition && len(*s) > 0 && period.start < (*s)[len(*s)-1].start {
+		*s = mergeIntervals(*s, []interval{period})
+	} else if condition {
+		s.extend(period)
+	}
+}
+
 // selectAfter returns the members that end after instant.
 func (s intervalSet) selectAfter(instant time.Duration) intervalSet {
 	return s[sort.Search(len(s), func(index int) bool { return s[index].end > instant }):]
@@ -51,7 +80,10 @@ func (s intervalSet) selectOverlapping(period interval) intervalSet {
 	return s[:sort.Search(len(s), func(index int) bool { return s[index].start > period.end })]
 }
 
-func (s intervalSet) overlaps(period interval) bool { return len(s.selectOverlapping(period)) > 0 }
+func (s intervalSet) overlaps(period interval) bool {
+	s = s.selectAfter(period.start - 1)
+	return len(s) > 0 && s[0].start <= period.end
+}
 
 // findStart returns the start of the member that contains instant, or infinity.
 func (s intervalSet) findStart(instant time.Duration) time.Duration {
@@ -107,16 +139,11 @@ func (s intervalSet) measureOverlap(period interval) (total time.Duration) {
 
 func (s intervalSet) getBounds() interval { return interval{s[0].start, s[len(s)-1].end} }
 
-func (s intervalSet) intersect(other intervalSet) (result intervalSet) {
+func (s intervalSet) intersect(other intervalSet) intervalSet {
 	if len(s) == 0 || other.covers(s.getBounds()) {
 		return s
 	}
-	for _, member := range s {
-		for _, part := range other.selectOverlapping(member) {
-			result.extend(interval{max(member.start, part.start), min(member.end, part.end)})
-		}
-	}
-	return result
+	return s.subtract(s.subtract(other))
 }
 
 func (s intervalSet) subtract(other intervalSet) (result intervalSet) {

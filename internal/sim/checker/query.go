@@ -76,9 +76,9 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	}) {
 		return true
 	}
-	head := use.upstreams.members[0].getState(period.start - eventLatency).ImportedHead
+	head := getSpan(use.upstreams.members[0].states, period.start-eventLatency).ImportedHead
 	// A head that is two epochs old neither accepts a new clock nor shows which validators have duties now.
-	if earlier, _ := c.truth.getHead(recent.start); c.truth.GetEpoch(earlier.head.Slot)+2 <= c.getEpochAt(period.end) {
+	if c.truth.GetEpoch(getSpan(c.truth.heads, recent.start).head.Slot)+2 <= c.getEpochAt(period.end) {
 		return true
 	}
 	needsProbe := c.truth.GetSlotStart(head.Slot)+c.lease <= period.end
@@ -87,9 +87,9 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 		return needsProbe && 2*c.plan.RequestBound >= probeTimeout
 	}
 	boundary := min(c.truth.getBoundary(use.key), c.getEpochAt(period.start))
-	return use.upstreams.hasOtherRoot(boundary, selectRootPeriods(c.truth.listBoundaryRoots(boundary), period)[0].root, recent) ||
+	return use.upstreams.hasOtherRoot(boundary, getSpan(c.truth.listBoundaryRoots(boundary), period.start).root, recent) ||
 		!slices.ContainsFunc(use.upstreams.members, func(u *upstreamTimeline) bool {
-			return !u.faulty.overlaps(recent) && c.truth.GetSlotStart(u.getState(period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
+			return !u.faulty.overlaps(recent) && c.truth.GetSlotStart(getSpan(u.states, period.start-eventLatency).ImportedHead.Slot)+c.lease > period.end
 		})
 }
 

@@ -32,13 +32,13 @@ type quorumCheck struct {
 	// attestations is indexed by validator. It is nil for the other duty types.
 	attestations []attestation
 
-	// The other fields hold the slot being checked, and the last three one of its roots.
+	// The other fields hold the slot being checked, and the last two one of its roots.
 	slot         duty.Slot
 	observations []*observation
 	events       map[duty.ValidatorIndex]seatEvents
 	root         rootPeriod
-	tallies      map[*timeline]*tally
-	tallyOrder   []*tally
+	// tallies has one element for each timeline, in the order of first use.
+	tallies []*tally
 }
 
 // tally counts the outcomes of one requirement.
@@ -62,7 +62,7 @@ type seatResult struct {
 }
 
 func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) {
-	q := &quorumCheck{checker: c, key: key, events: map[duty.ValidatorIndex]seatEvents{}, tallies: map[*timeline]*tally{}}
+	q := &quorumCheck{checker: c, key: key, events: map[duty.ValidatorIndex]seatEvents{}}
 	if key.dutyType == duty.Attester {
 		q.attestations = make([]attestation, len(c.clusterIndices))
 	}
@@ -95,7 +95,7 @@ func (q *quorumCheck) isReceipt(event *observation) bool {
 func (q *quorumCheck) collectEvents() {
 	clear(q.events)
 	for _, event := range q.observations {
-		if !event.isDurable() && !event.Voided || event.subscriber != event.operator && event.subscriber != fromStore {
+		if !event.hasRecord() || event.subscriber != event.operator && event.subscriber != fromStore {
 			continue
 		}
 		isReceipt := q.isReceipt(event)
@@ -117,8 +117,7 @@ func (q *quorumCheck) checkSlot() {
 	q.countWrongFirings()
 	idealTime, noQuorumCount := q.truth.GetDueTime(q.key.dutyType, q.slot), q.report.DutiesWithoutQuorum
 	for index, root := range q.truth.listRootPeriods(q.key, interval{idealTime, q.getSlotInterval(q.slot).end - minActionTime}) {
-		clear(q.tallies)
-		q.root, q.tallyOrder = root, q.tallyOrder[:0]
+		q.root, q.tallies = root, q.tallies[:0]
 		for validator := range q.truth.GetDuties(q.key.dutyType, q.key.epoch, root.root).GetValidators(q.slot) {
 			var seats [plan.SeatCount]seatResult
 			for seat := range seats {
@@ -131,7 +130,7 @@ func (q *quorumCheck) checkSlot() {
 		q.reportTallies()
 	}
 	if noQuorumCount = q.report.DutiesWithoutQuorum - noQuorumCount; noQuorumCount > 0 {
-		addViolation(&q.losses, q.formatViolation(ruleNoQuorum, noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize))
+		q.addViolation(ruleNoQuorum, noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize)
 	}
 }
 
@@ -157,11 +156,10 @@ func (q *quorumCheck) countWrongFirings() {
 }
 
 func (q *quorumCheck) getTally(t *timeline) *tally {
-	if q.tallies[t] == nil {
-		q.tallies[t] = &tally{requirement: q.getRequirement(t, q.key.dutyType, q.slot, q.root), timeline: t}
-		q.tallyOrder = append(q.tallyOrder, q.tallies[t])
+	if t.tallyIndex >= len(q.tallies) || q.tallies[t.tallyIndex].timeline != t {
+		t.tallyIndex, q.tallies = len(q.tallies), append(q.tallies, &tally{requirement: q.getRequirement(t, q.key.dutyType, q.slot, q.root), timeline: t})
 	}
-	return q.tallies[t]
+	return q.tallies[t.tallyIndex]
 }
 
 // checkSeat judges one firing. One that is not required is counted only if its root isIdeal: canonical at its ideal time.
@@ -284,8 +282,7 @@ func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.Seat
 }
 
 func (q *quorumCheck) reportTallies() {
-	slices.SortStableFunc(q.tallyOrder, func(a, b *tally) int { return cmp.Compare(a.operator, b.operator) })
-	for _, counts := range q.tallyOrder {
+	for _, counts := range q.tallies {
 		if operator := &q.operators[counts.operator]; counts.missCount > 0 {
 			operator.misses = append(operator.misses, miss{counts.dueTime, counts.missCount})
 		}

@@ -156,24 +156,10 @@ func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root 
 	return classUpstream
 }
 
-// isRestartRelated reports whether a loss at instant can be due to a restart: the process is young, has the set only
-// from its disk, or started behind a fence in the attestation's epoch.
-func (m *model) isRestartRelated(t *timeline, dutyType duty.Type, slot duty.Slot, instant time.Duration) bool {
-	run := t.findRun(instant)
-	if run <= 0 {
-		return false
-	}
-	return t.runs[run].start > instant-m.longSettleTime || m.getSettlement(t, m.getSettlementKey(dutyType, slot)).inherited.contains(instant) ||
-		dutyType == duty.Attester && t.hasEpochFence(interval{m.getEpochStart(m.truth.GetEpoch(slot)) - 2*m.scenario.Daemon.MaxDrift, instant})
-}
-
 // describeSettlement states why the operator had to hold a set at instant.
 func (m *model) describeSettlement(t *timeline, dutyType duty.Type, slot duty.Slot, instant time.Duration) string {
 	key, settlementKey := m.truth.getSetKey(dutyType, slot), m.getSettlementKey(dutyType, slot)
-	s, source := m.getSettlement(t, settlementKey), ""
-	if s.inherited.contains(instant) {
-		source = " and stored by an earlier process"
-	}
-	return fmt.Sprintf("the set of root %.10s is settled since %s%s; the process started at %s; %s", m.truth.getRootPeriod(key, instant).root,
-		m.formatTime(s.getPeriods(key).findStart(instant)), source, m.formatTime(t.getRunStart(instant)), t.upstreams.describeStates(settlementKey.boundary, instant))
+	settled := m.getSettlement(t, settlementKey).getPeriods(key)
+	return fmt.Sprintf("the set of root %.10s is settled since %s; the process started at %s; %s", m.truth.getRootPeriod(key, instant).root,
+		m.formatTime(settled.findStart(instant)), m.formatTime(t.getRunStart(instant)), t.upstreams.describeStates(settlementKey.boundary, instant))
 }

@@ -115,7 +115,7 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 		}
 		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}
 		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
-			min(u.getState(since.start).getLowestSlot(), u.getState(notice.ReceivedAt).getLowestSlot()) >= c.truth.GetFirstSlot(boundary)
+			min(getSpan(u.states, since.start).getLowestSlot(), getSpan(u.states, notice.ReceivedAt).getLowestSlot()) >= c.truth.GetFirstSlot(boundary)
 	})
 	if position >= 0 && notices[position].IsEvent {
 		toldAt = min(toldAt, notices[position].ReceivedAt)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -20,8 +19,6 @@ type settlement struct {
 	settled, final intervalSet
 	// known is when they have been settled under any root, which suffices for a set without one.
 	known intervalSet
-	// inherited is when only an earlier process has had the time to fetch them.
-	inherited intervalSet
 	// lockedAt is when the disk must hold the lock of the next epoch's attestations, or infinity.
 	lockedAt time.Duration
 }
@@ -99,7 +96,6 @@ type sweep struct {
 	shortenedUntil        time.Duration
 	isShortened           bool
 	settled, final, known knowledge
-	isInherited           bool
 	result                settlement
 }
 
@@ -123,12 +119,7 @@ func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
 			}
 		}
 		for _, fact := range facts {
-			if fact.isHeld {
-				fact.periods.extend(interval{s.now, s.next})
-			}
-		}
-		if s.isInherited {
-			s.result.inherited.extend(interval{s.now, s.next})
+			fact.periods.addIf(fact.isHeld, interval{s.now, s.next})
 		}
 	}
 	s.result.settled, s.result.final, s.result.known = s.settled.periods, s.final.periods, s.known.periods
@@ -167,7 +158,7 @@ func (s *sweep) applyLosses(facts []*knowledge) {
 					fact.forget()
 				}
 			}
-			if s.isInherited = s.known.isHeld; s.result.lockedAt > loss.keptUntil {
+			if s.result.lockedAt > loss.keptUntil {
 				s.result.lockedAt = infinity
 			}
 		}
@@ -175,14 +166,14 @@ func (s *sweep) applyLosses(facts []*knowledge) {
 }
 
 func (s *sweep) updateRoot() {
-	root := selectRootPeriods(s.truth.listBoundaryRoots(s.key.boundary), interval{s.now, s.now})[0]
+	root := getSpan(s.truth.listBoundaryRoots(s.key.boundary), s.now)
 	if root != s.root {
 		s.root = root
 		s.settled.forget()
 		s.final.forget()
 	}
-	head, until := s.truth.getHead(s.now)
-	if s.scheduleStep(until); s.isShortened {
+	head := getSpan(s.truth.heads, s.now)
+	if s.scheduleStep(head.end); s.isShortened {
 		s.shortenedUntil = s.now
 	}
 	announcement := interval{head.shortenedAt - s.shortSettleTime, head.shortenedAt + eventLatency}
@@ -212,8 +203,8 @@ func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
 	if s.hasElapsed(s.getStart(u.announcing), s.lease) {
 		delay = eventLatency
 	}
-	state := u.getState(s.now - delay)
-	s.scheduleStep(state.Until + delay)
+	state := getSpan(u.states, s.now-delay)
+	s.scheduleStep(state.end + delay)
 	return state.getLowestSlot()
 }
 
@@ -222,8 +213,8 @@ func (s *sweep) updateVoters() {
 	var highestSlot, rivalSlot, supportedSlot duty.Slot
 	for index, u := range s.upstreams.members {
 		v := &s.voters[index]
-		if v.state == nil || v.state.Until <= s.now {
-			v.state = u.getState(s.now)
+		if v.state == nil || v.state.end <= s.now {
+			v.state = getSpan(u.states, s.now)
 		}
 		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.hasOtherBlocks {
 			highestSlot = max(highestSlot, v.state.ImportedHead.Slot)
@@ -233,7 +224,7 @@ func (s *sweep) updateVoters() {
 				}
 			}
 		}
-		s.scheduleStep(v.state.Until)
+		s.scheduleStep(v.state.end)
 	}
 	hasSupporter := false
 	for index, u := range s.upstreams.members {
@@ -257,7 +248,7 @@ func (s *sweep) updateVoters() {
 		v := &s.voters[index]
 		isOpposing := func(headSlot duty.Slot, root duty.Root) bool {
 			// A provisional root replaces a final one only by a chain_reorg, which an upstream that is merely behind does not send.
-			isBehind := s.final.isHeld && headSlot < s.firstSlot && !v.state.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
+			isBehind := s.final.isHeld && headSlot < s.firstSlot && !v.state.isOnFork()
 			if root == s.root.root || root.IsZero() || isBehind {
 				return false
 			}
@@ -297,8 +288,8 @@ func (s *sweep) countVotes() (balance, tieVote int) {
 		}
 	}
 	if balance == 0 && tieVote > 0 && s.hasElapsed(first.state.headSince, stallDelay) {
-		earlier, until := s.truth.getHead(s.now - stallDelay)
-		if s.scheduleStep(until + stallDelay); earlier.head.Root != first.state.ImportedHead.Root {
+		earlier := getSpan(s.truth.heads, s.now-stallDelay)
+		if s.scheduleStep(earlier.end + stallDelay); earlier.head.Root != first.state.ImportedHead.Root {
 			tieVote = -1
 		}
 	}
@@ -320,7 +311,7 @@ func (s *sweep) updateKnowledge() {
 		isDecisive = isDecisive || s.hasElapsed(max(since, lastSupport), settleTime)
 	}
 	if isDecisive && !s.isShortened {
-		s.settled.isHeld, s.known.isHeld, s.isInherited = true, true, false
+		s.settled.isHeld, s.known.isHeld = true, true
 	} else if balance < 0 || tieVote < 0 {
 		s.settled.forget()
 		s.final.forget()

@@ -60,7 +60,9 @@ type timeline struct {
 	// historyLosses holds the events after which a start cannot know what has fired, and fences their effects.
 	historyLosses []loss
 	fences        []fence
-	settlements   map[settlementKey]*settlement
+	// tallyIndex is the last position of the timeline in quorumCheck.tallies.
+	tallyIndex  int
+	settlements map[settlementKey]*settlement
 }
 
 // buildTimelines sets m.timelines from each operator's processes and faults.
@@ -125,15 +127,11 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 
 func (m *model) addFault(t *timeline, fault appliedFault) {
 	traits, period := fault.Kind.GetTraits(), interval{fault.Start, fault.endedBy}
-	add := func(set *intervalSet, condition bool) {
-		if condition {
-			*set = mergeIntervals(*set, []interval{period})
-		}
-	}
-	add(&t.external, fault.External)
-	add(&t.paused, traits.PausesProcess)
-	add(&t.diskBlocked, traits.BlocksSync)
-	add(&t.partitioned, fault.Kind == plan.FaultPartition)
+	t.external.addIf(fault.External, period)
+	t.paused.addIf(traits.PausesProcess, period)
+	t.diskBlocked.addIf(traits.BlocksSync, period)
+	t.partitioned.addIf(fault.Kind == plan.FaultPartition, period)
+	t.slowDisk.addIf(fault.Kind == plan.FaultSlowDisk, interval{period.start, period.end + fault.Latency})
 	if fault.External && traits.StopsProcess {
 		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})
 		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
@@ -150,9 +148,6 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		}
 	}
 	switch {
-	case fault.Kind == plan.FaultSlowDisk:
-		period.end += fault.Latency
-		add(&t.slowDisk, true)
 	case fault.Kind == plan.FaultRestore:
 		replaceDisk(stoppedAt, fault.Start-fault.BackupAge)
 	case traits.LosesData:
@@ -179,7 +174,7 @@ func (m *model) addInterruptedRemovals(t *timeline) {
 			continue
 		}
 		stored, _ := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk)).findFirstFit(fault.startedBy, m.delays.start+minActionTime)
-		if end := t.runs[t.findRun(fault.Start)].end; end <= stored.start {
+		if end := t.runs[findSpan(t.runs, fault.Start)].end; end <= stored.start {
 			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
 		}
 	}
@@ -210,15 +205,9 @@ func (t *timeline) getSyncLatency(period interval) (latency time.Duration) {
 	return latency
 }
 
-// findRun returns the index of the last process that started at or before instant, or -1.
-func (t *timeline) findRun(instant time.Duration) int {
-	index, _ := slices.BinarySearchFunc(t.runs, instant+1, func(run interval, target time.Duration) int { return cmp.Compare(run.start, target) })
-	return index - 1
-}
-
 // getRunStart returns the start of the last process that started at or before instant, or -infinity.
 func (t *timeline) getRunStart(instant time.Duration) time.Duration {
-	if index := t.findRun(instant); index >= 0 {
+	if index := findSpan(t.runs, instant); index >= 0 {
 		return t.runs[index].start
 	}
 	return -infinity
@@ -270,9 +259,7 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 				}
 			}
 		}
-		if t.upstreams.foreign.overlaps(undecided) {
-			t.otherChain = mergeIntervals(t.otherChain, []interval{{event.at, undecided.end}})
-		}
+		t.otherChain.addIf(t.upstreams.foreign.overlaps(undecided), interval{event.at, undecided.end})
 	}
 	for _, period := range t.otherChain {
 		t.losses = append(t.losses, loss{at: period.start, keptUntil: -infinity})

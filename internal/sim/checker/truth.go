@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
@@ -27,8 +26,9 @@ type rootPeriod struct {
 	root duty.Root
 }
 
-type headChange struct {
-	at   time.Duration
+// headPeriod is a period in which one head is canonical.
+type headPeriod struct {
+	interval
 	head beacontest.Block
 	// shortenedAt is when a reorg made the chain shorter than it had been, or infinity if it is not.
 	shortenedAt time.Duration
@@ -39,7 +39,7 @@ type headChange struct {
 type groundTruth struct {
 	*beacontest.Chain
 	period      interval
-	heads       []headChange
+	heads       []*headPeriod
 	upstreams   []*upstreamTimeline
 	rootPeriods map[duty.Epoch][]rootPeriod
 }
@@ -53,7 +53,7 @@ func newGroundTruth(p *plan.Plan, nodes []*beacontest.Node, period interval) *gr
 		if shortenedAt = min(shortenedAt, at); head.Slot >= highestSlot {
 			highestSlot, shortenedAt = head.Slot, infinity
 		}
-		truth.heads = append(truth.heads, headChange{at, head, shortenedAt})
+		truth.heads = append(truth.heads, &headPeriod{interval{at, min(chain.GetNextHeadTime(at), infinity)}, head, shortenedAt})
 	}
 	for index, node := range nodes {
 		truth.upstreams = append(truth.upstreams, newUpstreamTimeline(p, index, node, truth))
@@ -69,15 +69,6 @@ func (g *groundTruth) getBoundary(key setKey) duty.Epoch {
 	return g.GetDependentEpoch(key.dutyType, key.epoch)
 }
 
-// getHead returns the canonical head at instant, and the time of its next change.
-func (g *groundTruth) getHead(instant time.Duration) (current *headChange, until time.Duration) {
-	next := max(sort.Search(len(g.heads), func(index int) bool { return g.heads[index].at > instant }), 1)
-	if next == len(g.heads) {
-		return &g.heads[next-1], infinity
-	}
-	return &g.heads[next-1], g.heads[next].at
-}
-
 // listBoundaryRoots returns consecutive periods of R(boundary) that cover all time.
 func (g *groundTruth) listBoundaryRoots(boundary duty.Epoch) []rootPeriod {
 	periods, isCached := g.rootPeriods[boundary]
@@ -87,8 +78,8 @@ func (g *groundTruth) listBoundaryRoots(boundary duty.Epoch) []rootPeriod {
 	periods = []rootPeriod{{interval{-infinity, infinity}, g.GetBoundaryRoot(g.heads[0].head, boundary)}}
 	for _, change := range g.heads {
 		if last, root := &periods[len(periods)-1], g.GetBoundaryRoot(change.head, boundary); root != last.root {
-			last.end = change.at
-			periods = append(periods, rootPeriod{interval{change.at, infinity}, root})
+			last.end = change.start
+			periods = append(periods, rootPeriod{interval{change.start, infinity}, root})
 		}
 	}
 	g.rootPeriods[boundary] = periods
@@ -102,12 +93,7 @@ func (g *groundTruth) listRootPeriods(key setKey, period interval) []rootPeriod 
 	if !key.hasRoot() {
 		return rootlessPeriods
 	}
-	return selectRootPeriods(g.listBoundaryRoots(g.getBoundary(key)), period)
-}
-
-func selectRootPeriods(periods []rootPeriod, period interval) []rootPeriod {
-	periods = periods[sort.Search(len(periods), func(index int) bool { return periods[index].end > period.start }):]
-	return periods[:sort.Search(len(periods), func(index int) bool { return periods[index].start > period.end })]
+	return selectSpans(g.listBoundaryRoots(g.getBoundary(key)), period)
 }
 
 func (g *groundTruth) getRootPeriod(key setKey, instant time.Duration) rootPeriod {

@@ -3,7 +3,6 @@ package checker
 import (
 	"fmt"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // upstreamState is a period in which one upstream does not change.
 type upstreamState struct {
 	beacontest.State
-	start time.Duration
+	interval
 	// headSince is when the upstream imported ImportedHead.
 	headSince time.Duration
 	// isFit says that it serves every request of this chain in time and is not optimistic. If it also has the canonical
@@ -45,7 +44,7 @@ type boundaryRoots struct {
 type upstreamTimeline struct {
 	name           string
 	chain          *beacontest.Chain
-	states         []upstreamState
+	states         []*upstreamState
 	servesFinality bool
 	// current is when the upstream is fit and serves a head that accepts every clock within max-drift.
 	faulty, fit, current intervalSet
@@ -65,9 +64,9 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 			operatorCount++
 		}
 	}
-	for at := truth.period.start; at <= truth.period.end; at = u.states[len(u.states)-1].Until {
-		state := upstreamState{State: node.GetState(at), start: at, headSince: at, announcedUntil: -infinity}
-		state.Until = min(state.Until, infinity)
+	for at := truth.period.start; at <= truth.period.end; at = u.states[len(u.states)-1].end {
+		state := &upstreamState{State: node.GetState(at), headSince: at, announcedUntil: -infinity}
+		state.interval = interval{at, min(state.Until, infinity)}
 		if last := len(u.states) - 1; last >= 0 && u.states[last].ImportedHead.Root == state.ImportedHead.Root {
 			state.headSince = u.states[last].headSince
 		} else if state.AnnouncesAll {
@@ -84,33 +83,20 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
 		state.isFit = state.AnswersAll && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout &&
 			state.ClockError >= -probeTimeout && !state.isOverloaded(operatorCount, p.RequestBound)
-		u.addState(state, truth, maxHeadAge)
+		u.states = append(u.states, state)
+		u.faulty.addIf(len(state.Faults) > 0, state.interval)
+		u.announcing.addIf(state.AnnouncesAll, state.interval)
+		u.otherGenesis.addIf(state.hasOtherBlocks, state.interval)
+		u.foreign.addIf(state.isForeign, state.interval)
+		u.misdated.addIf(state.ClockError.Abs() > maxHeadAge, state.interval)
+		u.fit.addIf(state.isFit, state.interval)
+		u.current.addIf(state.isFit, interval{at, min(state.end, truth.GetSlotStart(state.getLowestSlot())+maxHeadAge)})
 	}
 	return u
 }
 
-func (u *upstreamTimeline) addState(state upstreamState, truth *groundTruth, maxHeadAge time.Duration) {
-	u.states = append(u.states, state)
-	period := interval{state.start, state.Until}
-	if len(state.Faults) > 0 {
-		u.faulty.extend(period)
-	}
-	if state.AnnouncesAll {
-		u.announcing.extend(period)
-	}
-	if state.hasOtherBlocks {
-		u.otherGenesis.extend(period)
-	}
-	if state.isForeign {
-		u.foreign.extend(period)
-	}
-	if state.ClockError.Abs() > maxHeadAge {
-		u.misdated.extend(period)
-	}
-	if state.isFit {
-		u.fit.extend(period)
-		u.current.extend(interval{period.start, min(period.end, truth.GetSlotStart(state.getLowestSlot())+maxHeadAge)})
-	}
+func (s *upstreamState) isOnFork() bool {
+	return s.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
 }
 
 func (s *upstreamState) isStreamSilent() bool {
@@ -138,14 +124,6 @@ func (s *upstreamState) getLowestSlot() duty.Slot {
 	return slot
 }
 
-func (u *upstreamTimeline) findIndex(instant time.Duration) int {
-	return max(sort.Search(len(u.states), func(index int) bool { return u.states[index].start > instant }), 1) - 1
-}
-
-func (u *upstreamTimeline) getState(instant time.Duration) *upstreamState {
-	return &u.states[u.findIndex(instant)]
-}
-
 // listRoots returns R(boundary) of each head of state.
 func (u *upstreamTimeline) listRoots(state *upstreamState, boundary duty.Epoch) *boundaryRoots {
 	roots := &state.rootCache[boundary%2]
@@ -168,11 +146,13 @@ func (u *upstreamTimeline) listRoots(state *upstreamState, boundary duty.Epoch) 
 // confirm root as R(boundary). It returns -infinity if no state that overlaps period has that root.
 func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
 	last := -infinity
-	for index := u.findIndex(period.end); index >= 0 && u.states[index].Until > period.start && last < period.end; index-- {
-		state := &u.states[index]
+	for _, state := range slices.Backward(selectSpans(u.states, period)) {
+		if last >= period.end {
+			break
+		}
 		roots := u.listRoots(state, boundary)
 		if slices.Contains(roots.served, root) || roots.misnamed == root {
-			last = max(last, state.Until)
+			last = max(last, state.end)
 		}
 		if roots.imported == root {
 			last = max(last, state.announcedUntil)
@@ -238,26 +218,19 @@ func (l *upstreamList) findLastConfirmation(boundary duty.Epoch, root duty.Root,
 // followed a fork, whose chain_reorg can reach that boundary.
 func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period interval) bool {
 	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		for index := u.findIndex(period.start); index <= u.findIndex(period.end); index++ {
-			roots := u.listRoots(&u.states[index], boundary)
-			isOnFork := u.states[index].HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
-			if isOnFork || roots.imported != root || !roots.misnamed.IsZero() || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root }) {
-				return true
-			}
-		}
-		return false
+		return slices.ContainsFunc(selectSpans(u.states, period), func(state *upstreamState) bool {
+			roots := u.listRoots(state, boundary)
+			return state.isOnFork() || roots.imported != root || !roots.misnamed.IsZero() || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root })
+		})
 	})
 }
 
 // isMisnamed reports whether a member's responses have named root for the rows of R(boundary) by instant.
 func (l *upstreamList) isMisnamed(boundary duty.Epoch, root duty.Root, instant time.Duration) bool {
 	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		for index := u.findIndex(instant); index >= 0 && !root.IsZero(); index-- {
-			if u.listRoots(&u.states[index], boundary).misnamed == root {
-				return true
-			}
-		}
-		return false
+		return !root.IsZero() && slices.ContainsFunc(selectSpans(u.states, interval{-infinity, instant}), func(state *upstreamState) bool {
+			return state.HasFault(beacontest.FaultWrongDependentRoot) && u.listRoots(state, boundary).misnamed == root
+		})
 	})
 }
 
@@ -265,7 +238,7 @@ func (l *upstreamList) isMisnamed(boundary duty.Epoch, root duty.Root, instant t
 func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration) string {
 	var descriptions []string
 	for _, u := range l.members {
-		state := u.getState(instant)
+		state := getSpan(u.states, instant)
 		description := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, u.listRoots(state, boundary).imported)
 		for _, fault := range state.Faults {
 			description += fmt.Sprintf(" [%s since slot %d]", strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint)), u.chain.GetSlot(fault.Start))

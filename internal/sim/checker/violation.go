@@ -59,64 +59,53 @@ const (
 	maxListedViolations = 20
 )
 
-func newViolation(violated rule, operatorName string, slot duty.Slot, message string) report.Violation {
-	promise, name, _ := strings.Cut(string(violated), " ")
-	return report.Violation{Promise: report.Promise(promise), Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message}
-}
-
-// addViolation counts a violation, and lists it by rule and slot if it is among the first of its rule.
-func addViolation(r *report.Findings, violation report.Violation) {
-	if r.ViolationCounts == nil {
-		r.ViolationCounts = map[report.Promise]map[string]int{}
+// addFinding counts a violation, and lists it by rule and slot if it is among the first of its rule.
+func addFinding(findings *report.Findings, violated rule, operatorName string, slot duty.Slot, message string) {
+	promiseName, name, _ := strings.Cut(string(violated), " ")
+	promise := report.Promise(promiseName)
+	if findings.ViolationCounts[promise] == nil {
+		findings.ViolationCounts[promise] = map[string]int{}
 	}
-	if r.ViolationCounts[violation.Promise] == nil {
-		r.ViolationCounts[violation.Promise] = map[string]int{}
-	}
-	r.ViolationCount++
-	if r.ViolationCounts[violation.Promise][violation.Rule]++; r.ViolationCounts[violation.Promise][violation.Rule] <= maxListedViolations {
-		r.Violations = append(r.Violations, violation)
-		slices.SortStableFunc(r.Violations, func(a, b report.Violation) int {
+	findings.ViolationCount++
+	if findings.ViolationCounts[promise][name]++; findings.ViolationCounts[promise][name] <= maxListedViolations {
+		findings.Violations = append(findings.Violations, report.Violation{Promise: promise, Rule: name, Operator: operatorName, Slot: uint64(slot), Message: message})
+		slices.SortStableFunc(findings.Violations, func(a, b report.Violation) int {
 			return cmp.Or(cmp.Compare(a.Promise, b.Promise), cmp.Compare(a.Rule, b.Rule), cmp.Compare(a.Slot, b.Slot))
 		})
 	}
 }
 
-func (c *checker) formatViolation(violated rule, operator int, slot duty.Slot, format string, arguments ...any) report.Violation {
-	if operator == noOperator {
-		return newViolation(violated, "", slot, fmt.Sprintf(format, arguments...))
-	}
-	return newViolation(violated, c.plan.Operators[operator].Name, slot, fmt.Sprintf(format, arguments...))
-}
-
 func (c *checker) addViolation(violated rule, operator int, slot duty.Slot, format string, arguments ...any) {
-	addViolation(&c.report.Findings, c.formatViolation(violated, operator, slot, format, arguments...))
+	operatorName := ""
+	if operator != noOperator {
+		operatorName = c.plan.Operators[operator].Name
+	}
+	addFinding(&c.report.Findings, violated, operatorName, slot, fmt.Sprintf(format, arguments...))
 }
 
-// lossClasses names the avoidable loss that breaks each rule.
-var lossClasses = map[rule]string{ruleNotFired: "missed", ruleFiredLate: "late", ruleWrongRoot: "wrong_root"}
+// lossClasses names the avoidable loss that breaks each rule. A lost quorum is already counted as its missed firings.
+var lossClasses = map[rule]string{ruleNotFired: "missed", ruleFiredLate: "late", ruleWrongRoot: "wrong_root", ruleNoQuorum: ""}
 
 // addLoss counts the lost firings of one operator, type and slot. The set had to be held at instant.
 func (c *checker) addLoss(violated rule, t *timeline, dutyType duty.Type, slot duty.Slot, count int, instant time.Duration, description string) {
-	class := lossClasses[violated]
-	if c.isRestartRelated(t, dutyType, slot, instant) {
-		class += "_after_restart"
-	}
 	c.report.AvoidableLossCount += count
-	c.report.AvoidableLoss[class] += count
-	addViolation(&c.losses, c.formatViolation(violated, t.operator, slot, "%s: %d %s duties %s; %s", class, count, dutyType, description, c.describeSettlement(t, dutyType, slot, instant)))
+	c.report.AvoidableLoss[lossClasses[violated]] += count
+	c.addViolation(violated, t.operator, slot, "%d %s duties %s; %s", count, dutyType, description, c.describeSettlement(t, dutyType, slot, instant))
 }
 
-func (c *checker) summarizeLosses() {
-	r := c.report
-	if r.AvoidableLosses = append(r.AvoidableLosses, c.losses.Violations...); r.AvoidableLossCount <= r.AvoidableLossBudget {
-		return
+// applyLossBudget lists the losses, and removes them from the violations if they are within the plan's budget.
+func applyLossBudget(r *report.Report) {
+	isLoss := func(violation report.Violation) bool {
+		_, hasClass := lossClasses[rule(string(violation.Promise)+" "+violation.Rule)]
+		return hasClass
 	}
-	for _, violation := range c.losses.Violations {
-		addViolation(&r.Findings, violation)
-	}
-	for name, count := range c.losses.ViolationCounts[report.P5] {
-		r.ViolationCount += count - r.ViolationCounts[report.P5][name]
-		r.ViolationCounts[report.P5][name] = count
+	r.AvoidableLosses = slices.DeleteFunc(slices.Clone(r.Violations), func(violation report.Violation) bool { return !isLoss(violation) })
+	if r.AvoidableLossCount <= r.AvoidableLossBudget {
+		for _, loss := range r.AvoidableLosses {
+			r.ViolationCount -= r.ViolationCounts[report.P5][loss.Rule]
+			delete(r.ViolationCounts[report.P5], loss.Rule)
+		}
+		r.Violations = slices.DeleteFunc(r.Violations, isLoss)
 	}
 }
 

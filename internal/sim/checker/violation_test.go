@@ -203,11 +203,11 @@ func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
 	r.addFiring(duty.Proposer, 127, r.getRoot(duty.Proposer, 127, r.getTime(125, 0)))
 	result := r.checkRecords()
 	requireRules(t, result, ruleNotFired, ruleFiredLate, ruleWrongRoot)
-	if expected := map[string]int{"late": 20, "missed": 1, "missed_after_restart": 1, "wrong_root": 1}; !maps.Equal(result.AvoidableLoss, expected) {
+	if expected := map[string]int{"late": 20, "missed": 2, "wrong_root": 1}; !maps.Equal(result.AvoidableLoss, expected) {
 		t.Errorf("avoidable loss is %v, expected %v", result.AvoidableLoss, expected)
 	}
 	loss := result.AvoidableLosses[slices.IndexFunc(result.AvoidableLosses, func(loss report.Violation) bool { return loss.Slot == 130 })]
-	for _, expected := range []string{"operator-3", "1 proposer duties", "due at +400.000 ms", "required from +500.000 ms", "settled since slot 126", "earlier process", "upstream-0 has head 129"} {
+	for _, expected := range []string{"operator-3", "1 proposer duties", "due at +400.000 ms", "required from +500.000 ms", "settled since slot 126", "upstream-0 has head 129"} {
 		if !strings.Contains(loss.Operator+loss.Message, expected) {
 			t.Errorf("%+v lacks %q", loss, expected)
 		}

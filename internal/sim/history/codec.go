@@ -1,10 +1,7 @@
 package history
 
 import (
-	"bytes"
-	"encoding/gob"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -25,6 +22,8 @@ type block struct {
 	// Texts holds the distinct strings and roots. A column holds their indices.
 	Texts       []string
 	textIndices map[string]int64
+	// IsLast marks the file as complete.
+	IsLast bool
 }
 
 // column is a sequence of integers, each stored as its difference from the previous one.
@@ -139,20 +138,10 @@ func (b *block) readField(source *column, field reflect.Value) {
 
 func newBlock() *block { return &block{Texts: []string{""}, textIndices: map[string]int64{"": 0}} }
 
-func (b *block) encodePayload() []byte {
-	var payload bytes.Buffer
-	_ = gob.NewEncoder(&payload).Encode(b) // Neither the buffer nor the block's types can fail.
-	return payload.Bytes()
-}
-
 var errMalformed = errors.New("malformed block with a valid checksum")
 
-// decodePayload calls visit with each record of a block. It reuses one record of each kind.
-func decodePayload(payload []byte, visit func(Record) error) error {
-	var b block
-	if err := gob.NewDecoder(bytes.NewReader(payload)).Decode(&b); err != nil {
-		return fmt.Errorf("%w: %w", errMalformed, err)
-	}
+// readRecords calls visit with each record of the block. It reuses one record of each kind.
+func (b *block) readRecords(visit func(Record) error) error {
 	var records [len(recordKinds)]Record
 	var fields [len(recordKinds)][]reflect.Value
 	for kind, prototype := range recordKinds {

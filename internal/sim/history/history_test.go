@@ -1,6 +1,8 @@
 package history
 
 import (
+	"bytes"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"os"
@@ -152,10 +154,13 @@ func FuzzDecodeBlock(f *testing.F) {
 	for _, record := range newSampleRecords(3) {
 		sample.appendRecord(record)
 	}
-	f.Add(sample.encodePayload())
+	var encoded bytes.Buffer
+	require.NoError(f, gob.NewEncoder(&encoded).Encode(sample))
+	f.Add(encoded.Bytes())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		recordCount := 0
-		_ = decodePayload(payload, func(Record) error {
+		decoded, recordCount := block{}, 0
+		_ = gob.NewDecoder(bytes.NewReader(payload)).Decode(&decoded)
+		_ = decoded.readRecords(func(Record) error {
 			recordCount++
 			return nil
 		})

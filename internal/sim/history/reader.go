@@ -2,13 +2,10 @@ package history
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,15 +31,10 @@ func FindFiles(directories ...string) (files []File, err error) {
 			if err != nil || entry.IsDir() || filepath.Ext(path) != fileExtension {
 				return err
 			}
-			err = readPayloads(path, func(_ int, payload []byte) error {
-				manifestJSON, hasSignature := bytes.CutPrefix(payload, []byte(formatSignature))
-				if !hasSignature {
-					return fmt.Errorf("the file starts with %.20q, expected %q", payload, formatSignature)
-				}
-				files = append(files, File{Path: path})
-				return cmp.Or(json.Unmarshal(manifestJSON, &files[len(files)-1].Manifest), fs.SkipAll)
-			})
-			if errors.Is(err, ErrTruncated) || errors.Is(err, fs.SkipAll) {
+			file := File{Path: path}
+			if err = file.readBlocks(nil); err == nil {
+				files = append(files, file)
+			} else if errors.Is(err, ErrTruncated) {
 				return nil
 			}
 			return err
@@ -61,34 +53,37 @@ func FindFiles(directories ...string) (files []File, err error) {
 // ReadRecords calls visit with each record in order, and stops at its first error. A record, but not its slice of
 // validators, is reused after the call. After the last intact block of a truncated file, the error wraps ErrTruncated.
 func (f File) ReadRecords(visit func(Record) error) error {
-	return readPayloads(f.Path, func(index int, payload []byte) error {
-		if index == 0 {
-			return nil
-		}
-		return decodePayload(payload, visit)
-	})
+	return f.readBlocks(visit)
 }
 
-// readPayloads calls visit with the payload of each frame, and stops at its first error.
-func readPayloads(path string, visit func(index int, payload []byte) error) error {
-	file, err := os.Open(path)
+// readBlocks sets f.Manifest, and then reads the records unless visit is nil.
+func (f *File) readBlocks(visit func(Record) error) error {
+	file, err := os.Open(f.Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	decompressor, err := zstd.NewReader(bufio.NewReader(file), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize))
+	decompressor, err := zstd.NewReader(bufio.NewReader(file), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
 	defer decompressor.Close()
-	for index, decoder := 0, gob.NewDecoder(decompressor); ; index++ {
-		var next frame
-		if err := decoder.Decode(&next); err != nil || crc32.ChecksumIEEE(next.Payload) != next.Checksum {
-			return fmt.Errorf("%s: %w: %w", path, ErrTruncated, cmp.Or(err, errors.New("checksum mismatch")))
-		} else if next.IsEnd {
-			return nil
-		} else if err := visit(index, next.Payload); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+	decoder, signature := gob.NewDecoder(decompressor), ""
+	if err = decoder.Decode(&signature); err == nil && signature != formatSignature {
+		return fmt.Errorf("%s has the format %.40q, expected %q", f.Path, signature, formatSignature)
+	}
+	for err = cmp.Or(err, decoder.Decode(&f.Manifest)); err == nil && visit != nil; {
+		var next block
+		if err = decoder.Decode(&next); err == nil {
+			if err := next.readRecords(visit); err != nil {
+				return fmt.Errorf("%s: %w", f.Path, err)
+			} else if next.IsLast {
+				return nil
+			}
 		}
 	}
+	if err != nil {
+		return fmt.Errorf("%s: %w: %w", f.Path, ErrTruncated, err)
+	}
+	return nil
 }

@@ -14,12 +14,12 @@ import (
 // Manifest identifies the run and the shard that wrote a file.
 type Manifest struct {
 	// Scenario is the scenario's YAML, with all defaults resolved.
-	Scenario    string    `json:"scenario"`
-	Seed        uint64    `json:"seed"`
-	GenesisTime time.Time `json:"genesis_time"`
-	Shard       string    `json:"shard"`
+	Scenario    string
+	Seed        uint64
+	GenesisTime time.Time
+	Shard       string
 	// StartedAt orders the files of a shard that was restarted.
-	StartedAt time.Duration `json:"started_at_ns"`
+	StartedAt time.Duration
 }
 
 // Record is a pointer to one of the record types in this file.

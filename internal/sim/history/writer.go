@@ -3,9 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/gob"
-	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"sync"
 	"time"
@@ -13,19 +11,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
+// A file is a gob stream of formatSignature, the Manifest and blocks. Each value is one checksummed zstd frame.
 const (
-	formatSignature = "dutysim history 3\n"
+	formatSignature = "dutysim history 3"
 	fileExtension   = ".history"
-	windowSize      = 8 << 20
 )
-
-// frame is an element of a file, which is a gob stream inside a zstd stream. The first payload is formatSignature and
-// the manifest's JSON, and each later one a block.
-type frame struct {
-	Payload  []byte
-	Checksum uint32
-	IsEnd    bool
-}
 
 // FlushInterval is the longest time for which a record stays in a Writer's memory.
 const FlushInterval = time.Second
@@ -45,12 +35,7 @@ type Writer struct {
 
 // Create starts a history file with a new name in directory, so a restarted shard keeps its earlier files.
 func Create(directory string, manifest Manifest) (*Writer, error) {
-	manifestJSON, err := json.Marshal(manifest)
-	if err != nil {
-		return nil, fmt.Errorf("encode manifest: %w", err)
-	}
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize),
-		zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedBetterCompression))
 	if err != nil {
 		return nil, fmt.Errorf("create compressor: %w", err)
 	}
@@ -58,9 +43,9 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
-	compressor.Reset(file)
 	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{}), stopped: make(chan struct{})}
-	w.writeFrame(append([]byte(formatSignature), manifestJSON...))
+	w.writeValue(formatSignature)
+	w.writeValue(manifest)
 	go w.flushPeriodically()
 	return w, nil
 }
@@ -76,9 +61,8 @@ func (w *Writer) Append(record Record) {
 func (w *Writer) Close() error {
 	close(w.closing)
 	<-w.stopped
-	w.flushRecords()
-	w.writeFrame(nil)
-	if err := cmp.Or(w.err, w.compressor.Close(), w.file.Sync(), w.file.Close()); err != nil {
+	w.flushRecords(true)
+	if err := cmp.Or(w.err, w.file.Sync(), w.file.Close()); err != nil {
 		return fmt.Errorf("write history file: %w", err)
 	}
 	return nil
@@ -90,22 +74,22 @@ func (w *Writer) flushPeriodically() {
 	for ticks := time.Tick(FlushInterval); ; {
 		select {
 		case <-ticks:
-			w.flushRecords()
+			w.flushRecords(false)
 		case <-w.closing:
 			return
 		}
 	}
 }
 
-func (w *Writer) flushRecords() {
+func (w *Writer) flushRecords(isLast bool) {
 	w.mutex.Lock()
 	full := w.block
-	w.block = newBlock()
+	w.block, full.IsLast = newBlock(), isLast
 	w.mutex.Unlock()
-	w.writeFrame(full.encodePayload())
+	w.writeValue(full)
 }
 
-// writeFrame ends the file if payload is nil.
-func (w *Writer) writeFrame(payload []byte) {
-	w.err = cmp.Or(w.err, w.encoder.Encode(frame{payload, crc32.ChecksumIEEE(payload), payload == nil}), w.compressor.Flush())
+func (w *Writer) writeValue(value any) {
+	w.compressor.Reset(w.file)
+	w.err = cmp.Or(w.err, w.encoder.Encode(value), w.compressor.Close())
 }

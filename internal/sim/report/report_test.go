@@ -94,7 +94,7 @@ func TestEveryFormatLeadsWithAvoidableLoss(t *testing.T) {
 	}
 }
 
-func TestFormatNumber(t *testing.T) {
+func TestNumbersHaveSeparatorsAndThreeDigits(t *testing.T) {
 	for value, expected := range map[float64]string{0: "0", 0.256: "0.26", -12.34: "-12.3", 999.9: "1,000", -123456: "-123,456", 1234567: "1,234,567"} {
 		if actual := formatNumber(value); actual != expected {
 			t.Errorf("formatNumber(%g) is %q, expected %q", value, actual, expected)
