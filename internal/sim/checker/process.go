@@ -78,7 +78,9 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	if period.getLength()-stall > maxExitTime {
 		c.addViolation(ruleExitSlow, operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
 	}
-	if exit.ExitCode != 0 {
+	// A SIGKILL that follows within the limit decides the exit code.
+	isKilled := slices.ContainsFunc(later[:position], func(record processRecord) bool { return record.Action == history.ProcessKilled })
+	if exit.ExitCode != 0 && !isKilled {
 		c.addViolation(ruleExitCode, operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
 	}
 	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -69,7 +70,7 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
 	recent := interval{period.start - c.longSettleTime, period.end}
 	if !use.active.covers(recent) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
-		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return c.getCluster(v) == c.getCluster(query.Validator) })
+		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator) })
 		isRecentReorg := (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) &&
 			period.overlaps(interval{fault.Start, fault.Start + c.getSettleTime(use.timeline, period.start)})
 		return isRecentReorg || changesCluster && recent.overlaps(interval{fault.Start, fault.End})
@@ -100,22 +101,18 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 		}
 		return
 	}
-	first, count := query.Validator, 1
-	if cluster := c.getCluster(query.Validator); query.IsClusterQuery {
-		first, count = cluster.FirstValidator, cluster.ValidatorCount
-	}
 	// An answer without a root claims to hold on the canonical chain.
 	root := cmp.Or(query.DependentRoot, c.truth.getRootPeriod(use.key, query.SentAt).root)
 	duties := c.truth.GetDuties(query.Type, use.key.epoch, root)
 	status, sum := duty.NotAssigned, history.Digest(0)
-	for offset := range duty.ValidatorIndex(count) {
-		if t := c.getTimeline(query.Operator, first+offset); t.unlisted.overlaps(c.widenPeriod(use.period)) {
-			if !c.isRemoved(t, first+offset, use.period) {
+	for validator := range c.listQueriedValidators(query) {
+		if t := c.getTimeline(query.Operator, validator); t.unlisted.overlaps(c.widenPeriod(use.period)) {
+			if !c.isRemoved(t, validator, use.period) {
 				return
 			}
-		} else if digest, isAssigned := computeDigest(duties, query.Slot, first+offset); isAssigned {
+		} else if digest, isAssigned := computeDigest(duties, query.Slot, validator); isAssigned {
 			// A branch that ends before a validator's deposit cannot be told from one that never has it.
-			if use.key.hasRoot() && c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(first+offset).DepositEpoch {
+			if use.key.hasRoot() && c.truth.GetEpoch(beacontest.GetRootSlot(root)) < c.truth.GetLifecycle(validator).DepositEpoch {
 				return
 			}
 			status, sum = duty.Assigned, sum+digest
@@ -125,6 +122,23 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 		c.addQueryViolation(ruleStaleAnswer, query, "%s", problem)
 	} else if (query.Status != status || query.Digest != sum) && !c.isMisnamed(use) {
 		c.addQueryViolation(ruleWrongAnswer, query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
+	}
+}
+
+func (c *checker) listQueriedValidators(query *history.Query) iter.Seq[duty.ValidatorIndex] {
+	clusters := []int{int(c.clusterIndices[query.Validator])}
+	if query.IsSlotQuery {
+		clusters = c.plan.Operators[query.Operator].Clusters
+	}
+	return func(yield func(duty.ValidatorIndex) bool) {
+		for _, index := range clusters {
+			for offset := range duty.ValidatorIndex(c.plan.Clusters[index].ValidatorCount) {
+				validator := c.plan.Clusters[index].FirstValidator + offset
+				if (query.IsSlotQuery || query.IsClusterQuery || validator == query.Validator) && !yield(validator) {
+					return
+				}
+			}
+		}
 	}
 }
 

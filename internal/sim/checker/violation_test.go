@@ -121,6 +121,13 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"incomplete cluster answer", "", func(r *syntheticRun) {
 			findRecord(r, func(q *history.Query) bool { return q.Type == duty.SyncMessage }).IsClusterQuery = true
 		}, []rule{ruleWrongAnswer}},
+		{"incomplete slot answer", "", func(r *syntheticRun) {
+			findRecord(r, func(q *history.Query) bool { return q.Type == duty.SyncMessage }).IsSlotQuery = true
+		}, []rule{ruleWrongAnswer}},
+		{"complete slot answer", "", func(r *syntheticRun) {
+			query := r.addCurrentQuery(126, 0)
+			query.IsSlotQuery, query.Status, query.Digest = true, duty.Assigned, r.findDutyEvent(0, duty.Attester, 126).Digest
+		}, nil},
 		{"old root 90 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 40), r.getTime(125, 0)) }, nil},
 		{"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 60), r.getTime(125, 0)) }, []rule{ruleStaleAnswer}},
 		{"old root inside the lease", deepReorg + "," + streamStalled, func(r *syntheticRun) { r.addQuery(r.getTime(127, 1990), r.getTime(125, 0)) }, nil},
@@ -143,6 +150,10 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"exit after 101 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 101) }, []rule{ruleExitSlow}},
 		{"no exit", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessExited)) }, []rule{ruleExitSlow}},
 		{"exit code 1", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).ExitCode = 1 }, []rule{ruleExitCode}},
+		{"SIGKILL 1 ms after SIGTERM", "", func(r *syntheticRun) {
+			r.findProcess(history.ProcessExited).ExitCode = -1
+			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
+		}, nil},
 		{"fired 34 ms after SIGTERM", "", func(r *syntheticRun) {
 			r.findProcess(history.ProcessTerminated).At, r.findProcess(history.ProcessExited).At = r.getTime(131, 1800), r.getTime(131, 1850)
 		}, []rule{ruleFiredAfterCancel}},

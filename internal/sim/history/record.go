@@ -104,6 +104,8 @@ type Query struct {
 	// Validator is the queried validator or, if IsClusterQuery, any validator of the queried cluster.
 	Validator      duty.ValidatorIndex
 	IsClusterQuery bool
+	// IsSlotQuery says that the answer covers all validators of the operator, of which Validator is one.
+	IsSlotQuery bool
 	// ScheduledAt is the time at which the open-loop generator should have sent the query.
 	ScheduledAt, SentAt, ReceivedAt time.Duration
 
