@@ -228,7 +228,7 @@ func (f *Firer) GetEffects() Effects { return f.effects }
 func (f *Firer) NextDeadline() clock.Instant {
 	next := clock.Never
 	if b := &f.background; f.cursor.state != cursorUnset {
-		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt, b.markerRefreshAt)
+		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt, f.getMarkerDeadline())
 	}
 	return next.GetNext(f.now.Elapsed, f.storage.retryAt)
 }

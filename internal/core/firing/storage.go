@@ -176,6 +176,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s.outcomes.finishCommit(err)
 	if s.emptyCommit.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
 		s.hasCommitted, s.rebinds = true, s.rebinds && !commit.Rebinds
+		f.background.markedAt = max(f.background.markedAt, s.submittedAt)
 	}
 	f.list.durability.finishSaving(err)
 	for index := range f.fences {
