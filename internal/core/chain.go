@@ -114,7 +114,10 @@ func (m *Machine) saveState() {
 	sets := m.schedule.AppendStoredSets(buffer[:0])
 	next := stored.State{HeadSlot: max(m.savedState.HeadSlot, scheduleChain{m}.GetHeadSlot())}
 	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
-	if next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed || next.HeadSlot != m.savedState.HeadSlot || !slices.Equal(sets, m.savedState.Sets) {
+	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
+	// The clock check of a start uses only the head's epoch.
+	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
+	if hasNewSpec || hasNewHeadEpoch || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets = append([]stored.Set(nil), sets...)
 		m.savedState, m.effects.State = next, new(next)
 	}

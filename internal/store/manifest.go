@@ -56,27 +56,17 @@ type manifestSet struct {
 type manifestWriter struct {
 	// syncedSequence names the copy that must not be overwritten.
 	syncedSequence uint64
-	// syncedBody is nil until this process has synced a manifest.
-	syncedBody            []byte
-	syncedEpoch           duty.Epoch
-	writtenHeadSlot       duty.Slot
-	isLinked              [manifestCopyCount]bool
-	hasUnsyncedDifference bool
+	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still read.
+	syncedBody     []byte
+	syncedHeadSlot duty.Slot
+	isLinked       [manifestCopyCount]bool
 }
 
-// writeManifest stores m. It does not sync a head slot that has moved inside its epoch, which is the common change.
+// writeManifest makes m durable, unless it equals the last manifest.
 func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) error {
 	body, err := json.Marshal(m)
-	if err != nil {
+	if err != nil || m.headSlot == w.syncedHeadSlot && bytes.Equal(body, w.syncedBody) {
 		return err
-	}
-	var headEpoch duty.Epoch
-	if m.Spec != nil {
-		headEpoch = m.Spec.EpochOf(m.headSlot)
-	}
-	needsSync := w.hasUnsyncedDifference || headEpoch != w.syncedEpoch || !bytes.Equal(body, w.syncedBody)
-	if !needsSync && m.headSlot == w.writtenHeadSlot {
-		return nil
 	}
 	sequence := w.syncedSequence + 1
 	writer, err := directory.openWriter(getManifestName(sequence))
@@ -84,21 +74,18 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) er
 		return err
 	}
 	header := codec.AppendUint64s(nil, uint64(manifestHeaderSize+len(body)+codec.ChecksumSize), sequence, uint64(m.headSlot))
-	w.hasUnsyncedDifference = needsSync
-	if err = writer.WriteBuffers(0, codec.AppendChecksum(append(header, body...), 0)); err == nil && needsSync {
+	w.syncedBody = nil
+	if err = writer.WriteBuffers(0, codec.AppendChecksum(append(header, body...), 0)); err == nil {
 		err = writer.Sync()
 	}
-	if isLinked := &w.isLinked[sequence%manifestCopyCount]; err == nil && needsSync && !*isLinked {
+	if isLinked := &w.isLinked[sequence%manifestCopyCount]; err == nil && !*isLinked {
 		err = directory.syncEntries()
 		*isLinked = err == nil
 	}
-	if err = errors.Join(err, writer.Close()); err != nil {
-		return err
+	if err = errors.Join(err, writer.Close()); err == nil {
+		w.syncedSequence, w.syncedBody, w.syncedHeadSlot = sequence, body, m.headSlot
 	}
-	if w.writtenHeadSlot = m.headSlot; needsSync {
-		w.syncedSequence, w.syncedBody, w.syncedEpoch, w.hasUnsyncedDifference = sequence, body, headEpoch, false
-	}
-	return nil
+	return err
 }
 
 // readManifest returns the newest valid copy, or the zero value.

@@ -112,8 +112,6 @@ func TestSaveStateWritesOnlyWhatChanged(t *testing.T) {
 	}{
 		{func() {}, []string{"write .0", "sync .0", "sync data"}},
 		{func() {}, nil},
-		{func() { state.HeadSlot++ }, []string{"write .1"}},
-		{func() { state.HeadSlot++ }, []string{"write .1"}},
 		{func() { state.HeadSlot += testSlotsPerEpoch }, []string{"write .1", "sync .1", "sync data"}},
 		{func() { state.Sets[0].IsOrphaned = true }, []string{"write .0", "sync .0"}},
 		{func() { state.Sets[0].Duties = newState(t, 4).Sets[0].Duties }, nil},

@@ -15,7 +15,7 @@ type State struct {
 	Spec *duty.ChainSpec
 	// IsSpecConfirmed is false if neither the configuration nor a majority of the upstreams named the chain.
 	IsSpecConfirmed bool
-	// HeadSlot is the slot of the newest head that was seen.
+	// HeadSlot is the slot of a head in the epoch of the newest head that was seen.
 	HeadSlot duty.Slot
 	Sets     []Set
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
