@@ -3,7 +3,6 @@ package beaconhttp
 import (
 	"context"
 	"fmt"
-	"strconv"
 
 	"github.com/go-faster/jx"
 
@@ -68,15 +67,10 @@ func (c *Client) fetchSlotDuties(ctx context.Context, call *dutyCall, addRow ups
 	return call.dependentRoot, err
 }
 
-func (c *Client) fetchDuties(ctx context.Context, call *dutyCall, addRow upstream.AddDutyFunc, rowMembers []member, responseMembers ...member) (err error) {
+func (c *Client) fetchDuties(ctx context.Context, call *dutyCall, addRow upstream.AddDutyFunc, rowMembers []member, responseMembers ...member) error {
 	request := httpCall{path: call.path}
 	if call.indices != nil {
-		appendIndex := func(buffer []byte, index duty.ValidatorIndex) []byte {
-			return strconv.AppendUint(buffer, uint64(index), 10)
-		}
-		if request.body, err = encodeIDs(ctx, `["`, `","`, `"]`, call.indices, appendIndex); err != nil {
-			return err
-		}
+		request.body = newIndexList(call.indices)
 	}
 	rowMembers = append([]member{newTextMember("pubkey", &call.row.PublicKey), newTextMember("validator_index", &call.row.ValidatorIndex)}, rowMembers...)
 	return c.fetchJSON(ctx, request, len(call.indices), func(body *responseBody) []member {

@@ -1,7 +1,6 @@
 package beaconhttp
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -20,7 +19,7 @@ type httpCall struct {
 	path  string
 	query string
 	// body is the JSON of a POST. Without it the method is GET.
-	body []byte
+	body *idList
 	// accept is the expected media type. The default is JSON.
 	accept string
 	// date, if set, receives the Date header of a response with status 200, unless it is missing or malformed.
@@ -34,11 +33,11 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 	maps.Copy(request.Header, c.headers)
 	request.Header.Set("Accept", cmp.Or(call.accept, "application/json"))
 	if call.body != nil {
-		request.Method, request.ContentLength = http.MethodPost, int64(len(call.body))
+		request.Method, request.ContentLength = http.MethodPost, call.body.getLength()
 		request.Header.Set("Content-Type", "application/json")
 		// This header is not sent. It lets the transport resend a POST that met a closed idle connection.
 		request.Header["Idempotency-Key"] = nil
-		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(call.body)), nil }
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(call.body.newReader()), nil }
 		request.Body, _ = request.GetBody()
 	}
 	return request.WithContext(ctx)
