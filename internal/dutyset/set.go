@@ -124,16 +124,19 @@ func (v *View) Len() int { return len(v.rows) }
 
 // At returns the duty at rowIndex.
 func (v *View) At(rowIndex int) duty.Definition {
-	r := v.rows[rowIndex]
-	return duty.Definition{
-		PublicKey:               v.set.members.publicKeys[r.position],
-		ValidatorIndex:          v.set.members.indices[r.position],
-		Slot:                    v.slot,
-		CommitteeIndex:          uint64(r.committeeIndex),
-		CommitteeLength:         uint64(r.committeeLength),
-		CommitteesAtSlot:        uint64(r.committeesAtSlot),
-		ValidatorCommitteeIndex: uint64(r.validatorCommitteeIndex),
-		SyncCommitteeIndices:    v.set.syncIndices[r.position],
+	definition := duty.Definition{PublicKey: v.set.members.publicKeys[v.rows[rowIndex].position]}
+	v.fillDefinition(&definition, rowIndex)
+	return definition
+}
+
+// fillDefinition sets every field but the public key.
+func (v *View) fillDefinition(definition *duty.Definition, rowIndex int) {
+	r := &v.rows[rowIndex]
+	definition.ValidatorIndex, definition.Slot = v.set.members.indices[r.position], v.slot
+	definition.CommitteeIndex, definition.CommitteeLength = uint64(r.committeeIndex), uint64(r.committeeLength)
+	definition.CommitteesAtSlot, definition.ValidatorCommitteeIndex = uint64(r.committeesAtSlot), uint64(r.validatorCommitteeIndex)
+	if v.set.syncIndices != nil {
+		definition.SyncCommitteeIndices = v.set.syncIndices[r.position]
 	}
 }
 
@@ -176,9 +179,16 @@ func (v *View) BuildRows(registry *Registry) *record.Rows {
 		Clusters:    make([]record.ClusterKey, count),
 		Definitions: make([]duty.Definition, count),
 	}
-	for rowIndex := range count {
-		rows.Validators[rowIndex], rows.Clusters[rowIndex] = v.GetIndex(rowIndex), v.GetCluster(registry, rowIndex)
-		rows.Definitions[rowIndex] = v.At(rowIndex)
+	// A slot's validators are far apart in the columns. The processor overlaps those cache misses only in short loops.
+	members := v.set.members
+	for rowIndex, r := range v.rows {
+		rows.Validators[rowIndex], rows.Clusters[rowIndex] = members.indices[r.position], v.GetCluster(registry, rowIndex)
+	}
+	for rowIndex, r := range v.rows {
+		rows.Definitions[rowIndex].PublicKey = members.publicKeys[r.position]
+	}
+	for rowIndex := range v.rows {
+		v.fillDefinition(&rows.Definitions[rowIndex], rowIndex)
 	}
 	return rows
 }

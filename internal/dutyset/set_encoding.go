@@ -11,20 +11,27 @@ import (
 // droppedPosition marks a validator of a stored set that the registry lacks.
 const droppedPosition = math.MaxUint32
 
-func (r *row) getCommitteeFields() [4]*uint16 {
-	return [...]*uint16{&r.committeeIndex, &r.committeeLength, &r.committeesAtSlot, &r.validatorCommitteeIndex}
-}
+// rowColumnCount counts the position and the four committee fields of a row.
+const rowColumnCount = 5
 
 // Encode returns the set without public keys and clusters. Sets with equal content have equal encodings.
 func (s *Set) Encode() []byte {
 	buffer := make([]byte, 0, 256+2*len(s.members.indices)+4*s.dutyCount)
 	buffer = append(codec.AppendUvarints(buffer, uint64(s.endpoint), uint64(s.Epoch), uint64(s.firstSlot)), s.DependentRoot[:]...)
-	buffer = codec.AppendSequence(buffer, len(s.members.indices), func(position int) uint64 { return uint64(s.members.indices[position]) })
+	buffer = codec.AppendSequence(buffer, s.members.indices)
 	buffer = codec.AppendUvarints(codec.AppendDeltas(buffer, s.omitted), uint64(len(s.slots)))
+	var values []uint64
 	for _, view := range s.slots {
-		buffer = codec.AppendSequence(codec.AppendUvarints(buffer, uint64(view.slot)), len(view.rows), func(index int) uint64 { return uint64(view.rows[index].position) })
-		for column := range len((&row{}).getCommitteeFields()) {
-			buffer = codec.AppendColumn(buffer, len(view.rows), func(index int) uint64 { return uint64(*view.rows[index].getCommitteeFields()[column]) })
+		count := len(view.rows)
+		values = slices.Grow(values[:0], rowColumnCount*count)[:rowColumnCount*count]
+		for index, r := range view.rows {
+			values[index] = uint64(r.position)
+			values[count+index], values[2*count+index] = uint64(r.committeeIndex), uint64(r.committeeLength)
+			values[3*count+index], values[4*count+index] = uint64(r.committeesAtSlot), uint64(r.validatorCommitteeIndex)
+		}
+		buffer = codec.AppendSequence(codec.AppendUvarints(buffer, uint64(view.slot)), values[:count])
+		for column := 1; column < rowColumnCount; column++ {
+			buffer = codec.AppendColumn(buffer, values[column*count:][:count])
 		}
 		for index := 0; index < len(view.rows) && s.endpoint == SyncEndpoint; index++ {
 			buffer = codec.AppendDeltas(buffer, s.syncIndices[view.rows[index].position])
@@ -67,11 +74,11 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 func (s *Set) readRows(d *codec.Decoder, positions []uint32, scratch *[]uint32) []row {
 	storedCount := max(len(positions), len(s.members.indices))
 	column, count := d.ReadSequence(storedCount)
-	// values holds the positions, then the columns of getCommitteeFields.
-	*scratch = slices.Grow((*scratch)[:0], 5*count)
-	values, kept := (*scratch)[:5*count], make([]row, 0, count)
+	// values holds the positions, then the committee fields in the order of Encode.
+	*scratch = slices.Grow((*scratch)[:0], rowColumnCount*count)
+	values, kept := (*scratch)[:rowColumnCount*count], make([]row, 0, count)
 	codec.UnpackColumn(&column, 0, values[:count])
-	for start := 1; start < 5; start++ {
+	for start := 1; start < rowColumnCount; start++ {
 		column = d.ReadColumn(count)
 		codec.UnpackColumn(&column, 0, values[start*count:][:count])
 	}

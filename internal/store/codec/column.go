@@ -9,13 +9,16 @@ import (
 // maxUnalignedWidth is the widest value that fits in 8 bytes at every bit offset. Wider columns use 64 bits.
 const maxUnalignedWidth = 56
 
-// AppendColumn appends count values: their minimum, a bit width, and each value minus the minimum in that many bits.
-// A constant column takes no bits. The reader must know count.
-func AppendColumn(buffer []byte, count int, getValue func(index int) uint64) []byte {
+// AppendColumn appends the minimum of values, a bit width, and each value minus the minimum in that many bits.
+// A constant column takes no bits. The reader must know the count.
+func AppendColumn[T ~uint64](buffer []byte, values []T) []byte { return appendPacked(buffer, values, 0) }
+
+// appendPacked appends the column of values[i] + (len(values) − i) × step.
+func appendPacked[T ~uint64](buffer []byte, values []T, step uint64) []byte {
 	var minimum, maximum uint64 = math.MaxUint64, 0
-	for index := range count {
-		value := getValue(index)
-		minimum, maximum = min(minimum, value), max(maximum, value)
+	for index, value := range values {
+		shifted := uint64(value) + uint64(len(values)-index)*step
+		minimum, maximum = min(minimum, shifted), max(maximum, shifted)
 	}
 	minimum = min(minimum, maximum)
 	width := bits.Len64(maximum - minimum)
@@ -23,18 +26,21 @@ func AppendColumn(buffer []byte, count int, getValue func(index int) uint64) []b
 		width = 64
 	}
 	buffer = AppendUvarints(buffer, minimum, uint64(width))
-	var pendingBits uint64
-	pendingCount := 0
-	for index := 0; index < count && width > 0; index++ {
-		pendingBits |= (getValue(index) - minimum) << pendingCount
-		for pendingCount += width; pendingCount >= 8; pendingCount -= 8 {
-			buffer, pendingBits = append(buffer, byte(pendingBits)), pendingBits>>8
+	if width == 0 {
+		return buffer
+	}
+	var word uint64
+	bitCount := 0
+	for index, value := range values {
+		packed := uint64(value) + uint64(len(values)-index)*step - minimum
+		word |= packed << bitCount
+		bitCount += width
+		if bitCount >= 64 {
+			buffer, bitCount = binary.LittleEndian.AppendUint64(buffer, word), bitCount-64
+			word = packed >> (width - bitCount)
 		}
 	}
-	if pendingCount > 0 {
-		buffer = append(buffer, byte(pendingBits))
-	}
-	return buffer
+	return binary.LittleEndian.AppendUint64(buffer, word)[:len(buffer)+(bitCount+7)/8]
 }
 
 // Column gives random access to the result of AppendColumn. It shares the decoder's bytes.
@@ -81,15 +87,15 @@ func UnpackColumn[T ~uint16 | ~uint32 | ~uint64](c *Column, start int, values []
 	}
 }
 
-// AppendSequence appends count increasing values: count, their mean step, and a column of their distances from that
+// AppendSequence appends increasing values: their count, their mean step, and a column of their distances from that
 // line. Unlike differences, it can be searched without decoding it.
-func AppendSequence(buffer []byte, count int, getValue func(index int) uint64) []byte {
+func AppendSequence[T ~uint64](buffer []byte, values []T) []byte {
 	var step uint64
-	if count > 1 {
-		step = (getValue(count-1) - getValue(0)) / uint64(count-1)
+	if lastIndex := len(values) - 1; lastIndex > 0 {
+		step = uint64(values[lastIndex]-values[0]) / uint64(lastIndex)
 	}
 	// Counting the steps from the end keeps the distances positive.
-	return AppendColumn(AppendUvarints(buffer, uint64(count), step), count, func(index int) uint64 { return getValue(index) + uint64(count-index)*step })
+	return appendPacked(AppendUvarints(buffer, uint64(len(values)), step), values, step)
 }
 
 // ReadSequence reads the result of AppendSequence. It fails for more than maxCount values.

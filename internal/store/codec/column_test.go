@@ -14,14 +14,14 @@ func TestColumnOfEveryWidthSurvivesARoundTrip(t *testing.T) {
 			for index := range values {
 				values[index] = minimum + random.Uint64()>>(64-width)
 			}
-			d := NewDecoder(AppendColumn(nil, count, func(index int) uint64 { return values[index] }))
+			d := NewDecoder(AppendColumn(nil, values))
 			column := d.ReadColumn(count)
 			if err := d.CheckComplete(); err != nil {
 				t.Fatalf("%d values of %d bits: %v", count, width, err)
 			}
 			requireValues(t, &column, values)
 			slices.Sort(values)
-			column, storedCount := NewDecoder(AppendSequence(nil, count, func(index int) uint64 { return values[index] })).ReadSequence(count)
+			column, storedCount := NewDecoder(AppendSequence(nil, values)).ReadSequence(count)
 			if requireValues(t, &column, values); storedCount != count {
 				t.Fatalf("sequence has %d values, expected %d", storedCount, count)
 			}

@@ -16,7 +16,7 @@ const (
 	typicalRowSize = 5
 	// rowsPrefixSize is the size of the validator block's length, which starts an EncodedRows and is not stored.
 	rowsPrefixSize = 4
-	// definitionColumnCount is the number of results of getColumnFields.
+	// definitionColumnCount is the number of columns of getColumnField.
 	definitionColumnCount = 5
 )
 
@@ -36,21 +36,36 @@ func (e EncodedRows) GetContents() Contents {
 	return readContents(codec.NewDecoder(detailBlock))
 }
 
-func getColumnFields(d *duty.Definition) [definitionColumnCount]*uint64 {
-	return [...]*uint64{(*uint64)(&d.Slot), &d.CommitteeIndex, &d.CommitteeLength, &d.CommitteesAtSlot, &d.ValidatorCommitteeIndex}
+func getColumnField(d *duty.Definition, column int) *uint64 {
+	switch column {
+	case 0:
+		return (*uint64)(&d.Slot)
+	case 1:
+		return &d.CommitteeIndex
+	case 2:
+		return &d.CommitteeLength
+	case 3:
+		return &d.CommitteesAtSlot
+	default:
+		return &d.ValidatorCommitteeIndex
+	}
 }
 
 // EncodeRows encodes rows. The name of a row, which is its cluster and public key, is inline unless tables give it.
 func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 	buffer := make([]byte, rowsPrefixSize, 128+typicalRowSize*len(rows.Validators))
-	buffer = codec.AppendSequence(buffer, len(rows.Validators), func(index int) uint64 { return uint64(rows.Validators[index]) })
+	buffer = codec.AppendSequence(buffer, rows.Validators)
 	buffer = codec.AppendChecksum(buffer, rowsPrefixSize)
 	boundary := len(buffer)
 	binary.LittleEndian.PutUint32(buffer, uint32(boundary-rowsPrefixSize))
 
 	inlineRows := tables.ListUnnamedRows(rows)
 	buffer = codec.AppendDeltas(appendContents(buffer, &Contents{HasInlineNames: len(inlineRows) > 0, KeyTables: tables.ListIDs()}), inlineRows)
-	buffer = codec.AppendColumn(buffer, len(inlineRows), func(index int) uint64 { return uint64(rows.Clusters[inlineRows[index]]) })
+	values := make([]uint64, len(rows.Validators))
+	for index, rowIndex := range inlineRows {
+		values[index] = uint64(rows.Clusters[rowIndex])
+	}
+	buffer = codec.AppendColumn(buffer, values[:len(inlineRows)])
 	if rows.Definitions != nil {
 		inlineKeys := make([]duty.PublicKey, len(inlineRows))
 		for index, rowIndex := range inlineRows {
@@ -58,7 +73,10 @@ func EncodeRows(rows *record.Rows, tables keytable.Stack) EncodedRows {
 		}
 		buffer = appendPublicKeys(buffer, inlineKeys)
 		for column := range definitionColumnCount {
-			buffer = codec.AppendColumn(buffer, len(rows.Definitions), func(index int) uint64 { return *getColumnFields(&rows.Definitions[index])[column] })
+			for rowIndex := range rows.Definitions {
+				values[rowIndex] = *getColumnField(&rows.Definitions[rowIndex], column)
+			}
+			buffer = codec.AppendColumn(buffer, values)
 		}
 		var syncRows []uint64
 		for rowIndex := range rows.Definitions {
@@ -127,8 +145,8 @@ func (d *Details) FindInlineName(rowIndex int) (cluster record.ClusterKey, publi
 
 // FillDefinition sets the fields of a row's definition other than the validator's index and public key.
 func (d *Details) FillDefinition(definition *duty.Definition, rowIndex int) {
-	for column, field := range getColumnFields(definition) {
-		*field = d.columns[column].GetValue(rowIndex)
+	for column := range d.columns {
+		*getColumnField(definition, column) = d.columns[column].GetValue(rowIndex)
 	}
 	if position, isFound := slices.BinarySearch(d.syncRows, uint64(rowIndex)); isFound {
 		definition.SyncCommitteeIndices = d.syncIndices[position]
