@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
-	"strings"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -66,7 +65,7 @@ func ReadRegistry(s *codec.Stream) *Registry {
 	r := &Registry{members: &members{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	var clusters []record.ClusterKey
 	var nameEnds []uint32
-	var names strings.Builder
+	var names string
 	s.ReadChecked(func() {
 		r.indices = codec.ReadIntegers[duty.ValidatorIndex](s, memberCount, 8)
 		r.publicKeys = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) { *key = duty.PublicKey(source) })
@@ -83,7 +82,7 @@ func ReadRegistry(s *codec.Stream) *Registry {
 			r.conflicts[conflicting[position]] = conflict
 		}
 		clusters, nameEnds = codec.ReadIntegers[record.ClusterKey](s, clusterCount, 8), codec.ReadIntegers[uint32](s, clusterCount, 4)
-		names.Write(codec.ReadArray(s, int(counts[5]), 1, func(source []byte, character *byte) { *character = source[0] }))
+		names = string(codec.ReadBytes(s, int(counts[5])))
 	})
 	if s.Err != nil {
 		return nil
@@ -91,7 +90,7 @@ func ReadRegistry(s *codec.Stream) *Registry {
 	r.clusterNames = make(map[record.ClusterKey]string, clusterCount)
 	var start uint32
 	for position, end := range nameEnds {
-		r.clusterNames[clusters[position]], start = names.String()[start:end], end
+		r.clusterNames[clusters[position]], start = names[start:end], end
 	}
 	r.computeSummary()
 	return r

@@ -37,22 +37,45 @@ func WriteArray[T any](s *Stream, values []T, elementSize int, encode func([]byt
 	}
 }
 
-// ReadArray reads count values. The caller bounds count. An early end of the input is ErrCorrupt.
-func ReadArray[T any](s *Stream, count, elementSize int, decode func([]byte, *T)) []T {
-	values := make([]T, count)
-	for chunk := range slices.Chunk(values, chunkSize/elementSize) {
-		if s.Err != nil {
-			break
-		}
-		buffer := s.getBuffer(len(chunk) * elementSize)
-		if _, s.Err = io.ReadFull(s.Reader, buffer); errors.Is(s.Err, io.EOF) || errors.Is(s.Err, io.ErrUnexpectedEOF) {
-			s.Err = ErrCorrupt
-		}
-		clear(chunk) // The nil check in decode would read each new page before it is written, which doubles the page faults.
-		for index := range chunk {
-			decode(buffer[index*elementSize:][:elementSize], &chunk[index])
+// readChunks passes count elements to decode, several at a time, with the index of the first. An early end of the
+// input is ErrCorrupt.
+func (s *Stream) readChunks(count, elementSize int, decode func(source []byte, start int)) {
+	for start := 0; start < count && s.Err == nil; start += chunkSize / elementSize {
+		buffer := s.getBuffer(min(count-start, chunkSize/elementSize) * elementSize)
+		if s.readFull(buffer) {
+			decode(buffer, start)
 		}
 	}
+}
+
+// readFull reports whether it has filled buffer.
+func (s *Stream) readFull(buffer []byte) bool {
+	if s.Err == nil {
+		_, s.Err = io.ReadFull(s.Reader, buffer)
+	}
+	if errors.Is(s.Err, io.EOF) || errors.Is(s.Err, io.ErrUnexpectedEOF) {
+		s.Err = ErrCorrupt
+	}
+	return s.Err == nil
+}
+
+// ReadBytes reads count bytes. The caller bounds count.
+func ReadBytes(s *Stream, count int) []byte {
+	content := make([]byte, count)
+	s.readFull(content)
+	return content
+}
+
+// ReadArray reads count values. The caller bounds count.
+func ReadArray[T any](s *Stream, count, elementSize int, decode func([]byte, *T)) []T {
+	values := make([]T, count)
+	s.readChunks(count, elementSize, func(source []byte, start int) {
+		chunk := values[start:][:len(source)/elementSize]
+		clear(chunk) // The nil check in decode would read each new page before it is written, which doubles the page faults.
+		for index := range chunk {
+			decode(source[index*elementSize:][:elementSize], &chunk[index])
+		}
+	})
 	return values
 }
 
@@ -69,13 +92,18 @@ func WriteIntegers[T ~uint32 | ~uint64](s *Stream, values []T, size int) {
 
 // ReadIntegers reads the result of WriteIntegers.
 func ReadIntegers[T ~uint32 | ~uint64](s *Stream, count, size int) []T {
-	return ReadArray(s, count, size, func(source []byte, value *T) {
-		if size == 4 {
-			*value = T(binary.LittleEndian.Uint32(source))
-		} else {
-			*value = T(binary.LittleEndian.Uint64(source))
+	values := make([]T, count)
+	s.readChunks(count, size, func(source []byte, start int) {
+		chunk := values[start:][:len(source)/size]
+		for index := range chunk {
+			if size == 4 {
+				chunk[index] = T(binary.LittleEndian.Uint32(source[4*index:]))
+			} else {
+				chunk[index] = T(binary.LittleEndian.Uint64(source[8*index:]))
+			}
 		}
 	})
+	return values
 }
 
 // WriteChecked runs write, and then writes the checksum of what it wrote.
@@ -109,15 +137,16 @@ func ReadSharedIntegers[T ~uint64](s *Stream, count int, similar []T) []T {
 	if count != len(similar) {
 		return ReadIntegers[T](s, count, 8)
 	}
-	values, index, isShared := similar, 0, true
-	ReadArray(s, count, 8, func(source []byte, _ *struct{}) {
-		if value := T(binary.LittleEndian.Uint64(source)); value != values[index] {
-			if isShared {
-				values, isShared = slices.Clone(similar), false
+	values, isShared := similar, true
+	s.readChunks(count, 8, func(source []byte, start int) {
+		for offset := range len(source) / 8 {
+			if value := T(binary.LittleEndian.Uint64(source[8*offset:])); value != values[start+offset] {
+				if isShared {
+					values, isShared = slices.Clone(similar), false
+				}
+				values[start+offset] = value
 			}
-			values[index] = value
 		}
-		index++
 	})
 	return values
 }
