@@ -69,7 +69,8 @@ func (w *worker) followClusters(config *loadConfig) {
 
 func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time.Time) {
 	nextSlot, isLive, liveSlot := s.fromSlot, false, duty.Slot(0)
-	for data := range workload.ReadEventData(stream, smallBufferSize) {
+	events, _ := workload.ReadEventData(stream, smallBufferSize)
+	for data := range events {
 		event := decodeEvent(data)
 		if event.Kind == duty.SlotEvent {
 			nextSlot++

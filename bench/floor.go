@@ -62,10 +62,10 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 			config.Firings = append(config.Firings, floorFiring{dueAt, storedHeaderSize + rows.stored*storedRowSize, streamHeaderSize + rows.sent*streamRowSize})
 		}
 	}
-	lines := openDataLines("http://"+w.startFloorServer(config)+"/firings", w.getStreamBufferSize())
+	lines := openDataLines("http://"+w.startFloorServer(config)+"/firings", w.getStreamBufferSize(), checkDelay)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for line := range timestampValues(lines, checkDelay) {
+		for line := range lines {
 			var dueAt, wokenAt, syncedAt time.Duration
 			requireValue(fmt.Fscan(bytes.NewReader(line.data), &dueAt, &wokenAt, &syncedAt))
 			w.addDuration("floor_timer", wokenAt-dueAt)

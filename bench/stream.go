@@ -23,16 +23,24 @@ func (w *worker) getStreamBufferSize() int {
 	return 2 * (streamHeaderSize + w.getRowsPerSlot()*streamRowSize)
 }
 
-// openDataLines connects at once.
-func openDataLines(url string, bufferSize int) iter.Seq[dataLine] {
+// openDataLines connects at once. It yields each line delay after its arrival, and then reuses its data.
+func openDataLines(url string, bufferSize int, delay time.Duration) iter.Seq[dataLine] {
 	body := requireBody(http.MethodGet, url, nil)
-	events := workload.ReadEventData(body, bufferSize)
-	return func(yield func(dataLine) bool) {
+	events, releaseData := workload.ReadEventData(body, bufferSize)
+	readLines := func(yield func(dataLine) bool) {
 		defer body.Close()
 		for data, receivedAt := range events {
 			if !yield(dataLine{data, receivedAt}) {
 				return
 			}
+		}
+	}
+	return func(yield func(dataLine) bool) {
+		for line := range timestampValues(readLines, delay) {
+			if !yield(line) {
+				return
+			}
+			releaseData(line.data)
 		}
 	}
 }
@@ -47,9 +55,9 @@ func (d *daemon) getEventsURL(options duty.SubscribeOptions) string {
 
 // openEvents connects at once. It decodes each event delay after its arrival, and yields it with its arrival time.
 func (d *daemon) openEvents(options duty.SubscribeOptions, bufferSize int, delay time.Duration) iter.Seq2[*duty.Event, time.Time] {
-	lines := openDataLines(d.getEventsURL(options), bufferSize)
+	lines := openDataLines(d.getEventsURL(options), bufferSize, delay)
 	return func(yield func(*duty.Event, time.Time) bool) {
-		for line := range timestampValues(lines, delay) {
+		for line := range lines {
 			if !yield(decodeEvent(line.data), line.receivedAt) {
 				return
 			}

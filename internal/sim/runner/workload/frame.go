@@ -78,13 +78,14 @@ func (r *frameReader) readFrame() (frame, bool) {
 }
 
 // ReadEventData iterates over the data of a stream's slot and duty events, with the time at which each had been read.
-// eventSize is the expected size of the largest one.
-func ReadEventData(stream io.Reader, eventSize int) iter.Seq2[[]byte, time.Time] {
+// eventSize is the expected size of the largest one. A caller that measures lag passes each event to releaseData once
+// it is decoded: otherwise the next event's time includes the allocation of this one, up to 20 ms for 3 MB.
+func ReadEventData(stream io.Reader, eventSize int) (events iter.Seq2[[]byte, time.Time], releaseData func([]byte)) {
 	start := time.Now()
 	reader := newFrameReader(stream, func() time.Duration { return time.Since(start) }, newFrameBuffers(eventSize))
 	return func(yield func([]byte, time.Time) bool) {
 		for next, ok := reader.readFrame(); ok && yield(next.data, start.Add(next.receivedAt)); {
 			next, ok = reader.readFrame()
 		}
-	}
+	}, reader.buffers.releaseData
 }
