@@ -176,7 +176,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s.outcomes.finishCommit(err)
 	if s.emptyCommit.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
 		s.hasCommitted, s.rebinds = true, s.rebinds && !commit.Rebinds
-		f.background.markedAt = max(f.background.markedAt, s.submittedAt)
+		f.background.markedAt = s.submittedAt // A slow commit overwrites the time of a later refresh.
 	}
 	f.list.durability.finishSaving(err)
 	for index := range f.fences {
