@@ -75,7 +75,10 @@ func (s *Store) dropHistory() error {
 }
 
 func (s *Store) writeCommit(commit *record.Commit) error {
-	records, outcomes := slices.Concat(s.unsyncedTailRecords, commit.Records), s.catalog.pending.mergeWith(commit.Outcomes)
+	records, outcomes := commit.Records, s.catalog.pending.mergeWith(commit.Outcomes)
+	if len(s.unsyncedTailRecords) > 0 {
+		records = slices.Concat(s.unsyncedTailRecords, records)
+	}
 	if err := s.ensureActiveLog(); err != nil {
 		return err
 	}
@@ -88,7 +91,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 	s.catalog.runLocked(func() {
 		active.Slots.IncludeRange(encoded.header.Slots)
 		active.Contents.IncludeContents(metadata.Contents)
-		s.shared.committedFiles = slices.Compact(slices.Sorted(slices.Values(append(listReferencedFiles(&metadata.Changes), s.shared.committedFiles...))))
+		s.shared.committedFiles = addReferencedFiles(s.shared.committedFiles, &metadata.Changes)
 	})
 	err := s.active.writeFrame(encoded)
 	if err == nil {
@@ -103,7 +106,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 	s.catalog.runLocked(func() {
 		active.index[logFile] = append(active.index[logFile], encoded.header)
 		active.FileID, active.DurableLength, active.fileSizes[logFile] = s.active.fileID, s.active.length, s.active.size
-		s.shared.active, s.shared.committedFiles = active, listReferencedFiles(&s.state.Changes)
+		s.shared.active, s.shared.committedFiles = active, addReferencedFiles(s.shared.committedFiles[:0], &s.state.Changes)
 		s.shared.hasImportedFiles = s.shared.hasImportedFiles || replacesImport
 	})
 	s.catalog.pending.removeCommitted(outcomes)

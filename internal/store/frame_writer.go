@@ -54,8 +54,14 @@ func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []
 	metadata.Events = make([]frame.Event, 0, len(records)+len(outcomes))
 	// The rows follow the metadata that locates them, so their offsets start at 0 until its length is known.
 	var movedLocations []*frame.RowsLocation
-	for index, stored := range slices.Concat(records, outcomes) {
-		metadata.Events = append(metadata.Events, frame.NewEvent(&stored, index >= len(records)))
+	for index := range len(records) + len(outcomes) {
+		var stored *record.Record
+		if index < len(records) {
+			stored = &records[index]
+		} else {
+			stored = &outcomes[index-len(records)]
+		}
+		metadata.Events = append(metadata.Events, frame.NewEvent(stored, index >= len(records)))
 		metadata.Contents.EventMask |= frame.GetEventBit(stored.Header.Type, stored.Header.Status)
 		slot := stored.Header.ID.Slot
 		f.header.Slots.IncludeRange(frame.SlotRange{First: slot, Last: slot})
@@ -98,14 +104,13 @@ func (w *frameWriter) writeFrame(f *encodedFrame) error {
 	if err := w.WriteBuffers(w.length-int64(len(w.lastPage)), buffers...); err != nil {
 		return err
 	}
-	lastPage := make([]byte, end%pageSize)
-	unfilled := lastPage
-	for _, buffer := range slices.Backward(buffers[:len(buffers)-1]) {
-		length := min(len(buffer), len(unfilled))
-		copy(unfilled[len(unfilled)-length:], buffer[len(buffer)-length:])
-		unfilled = unfilled[:len(unfilled)-length]
+	for _, buffer := range f.buffers {
+		if length := len(w.lastPage) + len(buffer); length >= pageSize {
+			w.lastPage, buffer = w.lastPage[:0], buffer[len(buffer)-length%pageSize:]
+		}
+		w.lastPage = append(w.lastPage, buffer...)
 	}
-	w.length, w.size, w.lastPage, w.recentRows = end, max(w.size, end+int64(len(padding))), lastPage, f.recentRows
+	w.length, w.size, w.recentRows = end, max(w.size, end+int64(len(padding))), f.recentRows
 	return nil
 }
 

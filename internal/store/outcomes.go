@@ -27,7 +27,7 @@ type pendingOutcomes struct {
 	records []record.Record
 	storeID uint64
 	// committed holds the outcomes of the last commit that had any. AppendOutcomes can receive them after it.
-	committed map[outcomeKey]bool
+	committed []outcomeKey
 }
 
 // outcomeKey identifies a repeated outcome.
@@ -103,7 +103,7 @@ func (p *pendingOutcomes) getRecords() []record.Record {
 func (p *pendingOutcomes) addOutcomes(outcomes []record.Record) (pending []record.Record, storeID uint64, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	kept, rowCount := removeOutcomes(p.records, collectKeys(outcomes)), 0
+	kept, rowCount := removeOutcomes(p.records, listKeys(outcomes)), 0
 	for index := range kept {
 		rowCount += kept[index].Rows.Len()
 	}
@@ -116,14 +116,17 @@ func (p *pendingOutcomes) addOutcomes(outcomes []record.Record) (pending []recor
 
 // mergeWith returns the pending outcomes that outcomes does not replace, followed by outcomes.
 func (p *pendingOutcomes) mergeWith(outcomes []record.Record) []record.Record {
-	return append(removeOutcomes(p.getRecords(), collectKeys(outcomes)), outcomes...)
+	if kept := removeOutcomes(p.getRecords(), listKeys(outcomes)); len(kept) > 0 {
+		return append(kept, outcomes...)
+	}
+	return outcomes
 }
 
 func (p *pendingOutcomes) removeCommitted(outcomes []record.Record) {
 	if len(outcomes) == 0 {
 		return
 	}
-	committed := collectKeys(outcomes)
+	committed := listKeys(outcomes)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.records, p.committed = removeOutcomes(p.records, committed), committed
@@ -135,15 +138,21 @@ func (p *pendingOutcomes) dropAll(storeID uint64) {
 	p.records, p.storeID, p.committed = nil, storeID, nil
 }
 
-func collectKeys(records []record.Record) map[outcomeKey]bool {
-	keys := make(map[outcomeKey]bool, len(records))
+// listKeys returns a slice, because a commit usually has two outcomes, and a map of them delays it measurably.
+func listKeys(records []record.Record) []outcomeKey {
+	keys := make([]outcomeKey, len(records))
 	for index := range records {
-		keys[outcomeKey{records[index].Header.ID, records[index].Header.Status}] = true
+		keys[index] = outcomeKey{records[index].Header.ID, records[index].Header.Status}
 	}
 	return keys
 }
 
 // removeOutcomes returns a copy of records without those in keys.
-func removeOutcomes(records []record.Record, keys map[outcomeKey]bool) []record.Record {
-	return slices.DeleteFunc(slices.Clone(records), func(r record.Record) bool { return keys[outcomeKey{r.Header.ID, r.Header.Status}] })
+func removeOutcomes(records []record.Record, keys []outcomeKey) (kept []record.Record) {
+	for index := range records {
+		if r := &records[index]; !slices.Contains(keys, outcomeKey{r.Header.ID, r.Header.Status}) {
+			kept = append(kept, *r)
+		}
+	}
+	return kept
 }

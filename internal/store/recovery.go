@@ -25,7 +25,7 @@ type recovery struct {
 	catalog *catalog
 	state   frame.State
 	// referencedFiles names the lists and sets of state, and of each earlier state since the checkpoint.
-	referencedFiles []string
+	referencedFiles []stateFileID
 	// checkpointSegment is the newest segment whose log starts with a valid frame, or nil.
 	checkpointSegment *segment
 	// invalidSegment is the newest segment from checkpointSegment on whose log holds a torn or corrupt frame, or nil.
@@ -70,9 +70,9 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 			commit := &commits[s][index]
 			if applyCommit(&r.state, s.Number, commit); commit.Checkpoint != nil {
 				c.prunedBefore = commit.Checkpoint.PrunedBefore
-				r.referencedFiles = append(r.referencedFiles, listReferencedFiles(&commit.Checkpoint.Changes)...)
+				r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Checkpoint.Changes)
 			}
-			r.referencedFiles = append(r.referencedFiles, listReferencedFiles(&commit.Changes)...)
+			r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Changes)
 		}
 	}
 	// Like a restored backup, a prefix of the history can use its lock. A gap can hide a fence that the lock must not lift.
@@ -84,9 +84,11 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	}
 	// Otherwise each start of a crash loop would commit the same outcomes, and so leave a segment that is not empty.
 	if first := commits[r.checkpointSegment]; first != nil {
-		committed := map[outcomeKey]bool{}
+		var committed []outcomeKey
 		for _, event := range first[0].Events {
-			committed[outcomeKey{event.Header.ID, event.Header.Status}] = event.IsOutcome
+			if event.IsOutcome {
+				committed = append(committed, outcomeKey{event.Header.ID, event.Header.Status})
+			}
 		}
 		c.pending.records = removeOutcomes(c.pending.records, committed)
 	}

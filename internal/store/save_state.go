@@ -145,7 +145,9 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
 	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
 	s.catalog.runLocked(func() {
-		kept = append(kept, s.shared.committedFiles...)
+		for _, file := range s.shared.committedFiles {
+			kept = append(kept, file.getName())
+		}
 		tables := frame.Contents{KeyTables: slices.Concat(saver.keyTables.ListIDs(), saver.inheritedTableIDs, s.catalog.keyTables.getCurrent().ListIDs())}
 		for _, segment := range s.catalog.segments {
 			tables.IncludeContents(segment.Contents)

@@ -51,13 +51,32 @@ func applyCommit(state *frame.State, segmentNumber uint64, metadata *frame.Metad
 	state.Earliest = cmp.Or(metadata.Earliest, state.Earliest)
 }
 
-// listReferencedFiles returns the names of the list and the sets that changes refers to.
-func listReferencedFiles(changes *frame.Changes) (names []string) {
+// stateFileID identifies a list, or a set if list is zero. Commit tracks these instead of names, which take longer to
+// format than its frame takes to encode.
+type stateFileID struct {
+	list record.ListID
+	set  record.SetDigest
+}
+
+func (id stateFileID) getName() string {
+	if id.list != 0 {
+		return getListName(id.list)
+	}
+	return getSetName(id.set)
+}
+
+// addReferencedFiles appends the list and the sets that changes refers to, unless files has them.
+func addReferencedFiles(files []stateFileID, changes *frame.Changes) []stateFileID {
+	addFile := func(id stateFileID) {
+		if !slices.Contains(files, id) {
+			files = append(files, id)
+		}
+	}
 	if changes.List != 0 {
-		names = append(names, getListName(changes.List))
+		addFile(stateFileID{list: changes.List})
 	}
 	for _, lock := range changes.Locks {
-		names = append(names, getSetName(lock.Set))
+		addFile(stateFileID{set: lock.Set})
 	}
-	return names
+	return files
 }

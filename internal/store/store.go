@@ -76,7 +76,7 @@ type sharedState struct {
 	// firstRequiredSegment is the number from which the next Open needs segments, whatever their age.
 	firstRequiredSegment uint64
 	// committedFiles names the list and the sets that the log refers to, or may refer to after a failed commit.
-	committedFiles []string
+	committedFiles []stateFileID
 	// hasImportedFiles is true from the first commit of a list until Maintain has deleted what that list replaces.
 	hasImportedFiles bool
 }
