@@ -113,11 +113,8 @@ func (d *driver) processInputs() error {
 }
 
 func (d *driver) receiveInput() core.Input {
-	select {
-	case input := <-d.inputs:
+	if input, ok := host.ReceiveInput(d.ctx, d.timer, d.inputs); ok {
 		return input
-	case <-d.timer.GetWakeupChannel():
-	case <-d.ctx.Done():
 	}
 	return core.Wakeup{}
 }

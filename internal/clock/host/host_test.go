@@ -88,6 +88,10 @@ func TestNowDoesNotAllocateOrKeepAMonotonicReading(t *testing.T) {
 	}
 }
 
+func waitForWakeup(t *testing.T, timer *host.Timer) {
+	host.ReceiveInput[struct{}](t.Context(), timer, nil)
+}
+
 func TestTimerExpiry(t *testing.T) {
 	for _, test := range []struct {
 		faults          string
@@ -107,7 +111,7 @@ func TestTimerExpiry(t *testing.T) {
 			timer, start := newTimer(t, hostClock), time.Now()
 			timer.Reset(time.Microsecond)
 			timer.Reset(test.delay)
-			<-timer.GetWakeupChannel()
+			waitForWakeup(t, timer)
 			if elapsed := time.Since(start); elapsed != test.expected {
 				t.Errorf("faults %s: Reset(%s) expired after %s, expected %s", test.faults, test.delay, elapsed, test.expected)
 			}
@@ -121,7 +125,8 @@ func TestTimerIsNotLateOnTheCounterDuringABackwardSlew(t *testing.T) {
 		timer, start := newTimer(t, hostClock), time.Now().Add(time.Second)
 		time.Sleep(time.Second)
 		timer.Reset(time.Second)
-		if <-timer.GetWakeupChannel(); time.Since(start) > time.Second {
+		waitForWakeup(t, timer)
+		if time.Since(start) > time.Second {
 			t.Fatalf("expired after %s, expected at most 1s", time.Since(start))
 		}
 	})
@@ -142,9 +147,7 @@ func TestEachReloadCausesAWakeup(t *testing.T) {
 		timer := newTimer(t, hostClock)
 		for index := range 3 {
 			reload(`{}`)
-			select {
-			case <-timer.GetWakeupChannel():
-			case <-time.After(time.Nanosecond):
+			if _, isTimeout := host.ReceiveInput(t.Context(), timer, time.After(time.Nanosecond)); isTimeout {
 				t.Fatalf("no wake-up after reload %d", index)
 			}
 		}
@@ -155,7 +158,7 @@ func TestTimerExpiresInRealTime(t *testing.T) {
 	const delay = 5 * time.Millisecond
 	timer, start := newTimer(t, host.New(nil)), time.Now()
 	timer.Reset(delay)
-	<-timer.GetWakeupChannel()
+	waitForWakeup(t, timer)
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Fatalf("expired after %s, expected at least %s", elapsed, delay)
 	}

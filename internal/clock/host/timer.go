@@ -4,25 +4,27 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-// maxDelay limits a timer's delay, so that an injected rate error cannot overflow it.
-const maxDelay = 24 * time.Hour
+const (
+	// maxDelay limits a timer's delay, so that an injected rate error cannot overflow it.
+	maxDelay = 24 * time.Hour
+	// expiryResolution is the smallest change of the expiry for which the timer is armed again.
+	expiryResolution = 10 * time.Microsecond
+)
 
-// Timer signals that the clock should be read again.
+// Timer signals that the clock should be read again. It is not safe for concurrent use.
 type Timer struct {
 	clock *Clock
 	// resetAt is the sample of the last Reset.
-	resetAt    clock.Sample
-	wakeups    chan struct{}
-	expiry     *time.Timer
-	alarm      pollerAlarm
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	resetAt   clock.Sample
+	expiry    *time.Timer
+	expiresAt time.Time
+	alarm     pollerAlarm
+	reloaded  <-chan struct{}
 }
 
 // NewTimer returns a timer that is not armed. The caller must call Close.
@@ -31,16 +33,12 @@ func (c *Clock) NewTimer() (*Timer, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	t := &Timer{clock: c, resetAt: c.Now(), wakeups: make(chan struct{}, 1), alarm: alarm, cancel: cancel}
-	t.expiry = time.AfterFunc(maxDelay, t.sendWakeup)
+	t := &Timer{clock: c, resetAt: c.Now(), expiry: time.NewTimer(maxDelay), alarm: alarm, reloaded: c.injector.GetReloadChannel()}
 	t.expiry.Stop()
-	reloaded := c.injector.GetReloadChannel()
-	t.goroutines.Go(func() { t.watchReloads(ctx, reloaded) })
 	return t, nil
 }
 
-// Reset replaces the pending expiry by one after delay on the clock's monotonic time. It is not safe for concurrent use.
+// Reset replaces the pending expiry by one after delay on the clock's monotonic time.
 func (t *Timer) Reset(delay time.Duration) {
 	// While a time daemon slows the monotonic clock, by up to 10%, an instant on the counter comes sooner.
 	settings, now := t.clock.injector.GetSettings(), t.clock.Now()
@@ -55,37 +53,32 @@ func (t *Timer) Reset(delay time.Duration) {
 	if delay > settings.EarlyWakeup && rand.Float64() < settings.EarlyWakeupProbability {
 		delay -= settings.EarlyWakeup
 	}
+	// Most steps leave the deadline as it is, and arming wakes another thread.
+	hostTime := time.Now()
+	if remaining := t.expiresAt.Sub(hostTime); remaining > 0 && (remaining-delay).Abs() < expiryResolution {
+		return
+	}
+	t.expiresAt = hostTime.Add(delay)
 	t.expiry.Reset(delay)
 	t.alarm.setDelay(delay)
 }
 
-// GetWakeupChannel receives a value after an expiry or a reload of the fault file.
-// A wake-up is only a hint: it may be early, or left over from an earlier Reset.
-func (t *Timer) GetWakeupChannel() <-chan struct{} { return t.wakeups }
+// ReceiveInput waits for a value of inputs. ok is false after an expiry, a reload of the fault file or the end of ctx.
+// Such a wake-up is only a hint: it may be early.
+func ReceiveInput[T any](ctx context.Context, t *Timer, inputs <-chan T) (input T, ok bool) {
+	select {
+	case input = <-inputs:
+		return input, true
+	case <-t.expiry.C:
+	case <-t.reloaded:
+		t.reloaded = t.clock.injector.GetReloadChannel()
+	case <-ctx.Done():
+	}
+	return input, false
+}
 
-// Close stops the timer and joins its goroutines.
+// Close stops the timer.
 func (t *Timer) Close() {
 	t.expiry.Stop()
 	t.alarm.close()
-	t.cancel()
-	t.goroutines.Wait()
-}
-
-func (t *Timer) sendWakeup() {
-	select {
-	case t.wakeups <- struct{}{}:
-	default:
-	}
-}
-
-func (t *Timer) watchReloads(ctx context.Context, reloaded <-chan struct{}) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-reloaded:
-			reloaded = t.clock.injector.GetReloadChannel()
-			t.sendWakeup()
-		}
-	}
 }
