@@ -66,8 +66,8 @@ func classifyError(err error) (statusCode int, retryAfter time.Duration) {
 	return 0, 0
 }
 
-// markInvalid wraps the error of a validation, or returns nil.
-func markInvalid(err error) error {
+// wrapInvalidResponse wraps the error of a validation, or returns nil.
+func wrapInvalidResponse(err error) error {
 	if err == nil || errors.Is(err, upstream.ErrInvalidResponse) {
 		return err
 	}

@@ -19,7 +19,7 @@ func (a *attempt) getBatchSize(maxIDCount int) int {
 	return min(cmp.Or(a.request.MaxIDCount, maxIDCount), maxIDCount)
 }
 
-// sendBatch calls send, which requests idCount validators and passes each row's result to acceptRow.
+// sendBatch calls send, which requests idCount validators and passes each row's result to recordRowResult.
 func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error) error {
 	a.hasRows = false
 	err := context.Cause(ctx)
@@ -28,7 +28,7 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 	}
 	if a.rowErr != nil {
 		// A client that goes on after the callback's error must not turn an invalid row into "no duty".
-		err = markInvalid(cmp.Or(err, a.rowErr))
+		err = wrapInvalidResponse(cmp.Or(err, a.rowErr))
 	}
 	if err != nil {
 		a.response.FailedIDCount = idCount
@@ -38,8 +38,8 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 	return nil
 }
 
-// acceptRow records and returns the result of validating one row.
-func (a *attempt) acceptRow(err error) error {
+// recordRowResult records and returns the result of validating one row.
+func (a *attempt) recordRowResult(err error) error {
 	if a.markStarted(); a.rowErr == nil {
 		a.rowErr = err
 	}

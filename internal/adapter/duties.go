@@ -14,7 +14,7 @@ import (
 
 var (
 	errNoIndex  = errors.New("no validator is confirmed, and the request needs at least one index")
-	errZeroRoot = markInvalid(errors.New("dependent_root is zero"))
+	errZeroRoot = wrapInvalidResponse(errors.New("dependent_root is zero"))
 )
 
 func (a *attempt) fetchDuties(ctx context.Context) (err error) {
@@ -44,7 +44,7 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 	a.response.ProposerV1 = request.IsProposerV1()
 	set, err := progress.Duties.BuildSet(progress.Root)
 	if err != nil {
-		return markInvalid(err)
+		return wrapInvalidResponse(err)
 	}
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
 		set = request.Base.Merge(set, request.Registry)
@@ -88,7 +88,7 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex, progress *exchange.Progress) error {
 	var root duty.Root
 	err := a.sendBatch(ctx, len(indices), func() (err error) {
-		root, err = a.callEndpoint(ctx, indices, func(row *duty.Definition) error { return a.acceptRow(progress.Duties.AddDuty(row)) })
+		root, err = a.callEndpoint(ctx, indices, func(row *duty.Definition) error { return a.recordRowResult(progress.Duties.AddDuty(row)) })
 		return err
 	})
 	switch ignoredCount := progress.Duties.GetIgnoredCount(); {
@@ -98,10 +98,10 @@ func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex,
 	case root.IsZero() && a.request.Endpoint != dutyset.SyncEndpoint:
 		return errZeroRoot
 	case progress.IDCount > 0 && root != progress.Root:
-		return markInvalid(fmt.Errorf("dependent_root changed from %s to %s between batches", progress.Root, root))
+		return wrapInvalidResponse(fmt.Errorf("dependent_root changed from %s to %s between batches", progress.Root, root))
 	case ignoredCount > 0 && a.request.Endpoint != dutyset.ProposerEndpoint:
 		// Such a response answers another request, so its missing rows would become wrong "not assigned" results.
-		return markInvalid(fmt.Errorf("%d rows are for validators that were not requested", ignoredCount))
+		return wrapInvalidResponse(fmt.Errorf("%d rows are for validators that were not requested", ignoredCount))
 	}
 	progress.IDCount, progress.Root = progress.IDCount+len(indices), root
 	return nil

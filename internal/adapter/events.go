@@ -42,13 +42,13 @@ func ConvertEvent(upstreamIndex int, received upstream.Event) (exchange.Event, e
 	event := exchange.Event{Upstream: upstreamIndex, Slot: received.Slot, Block: received.Block, IsOptimistic: received.IsOptimistic}
 	switch {
 	case received.Block.IsZero():
-		return exchange.Event{}, markInvalid(fmt.Errorf("%s event of slot %d: block root is zero", received.Topic, received.Slot))
+		return exchange.Event{}, wrapInvalidResponse(fmt.Errorf("%s event of slot %d: block root is zero", received.Topic, received.Slot))
 	case received.Topic == upstream.HeadTopic || received.Topic == upstream.HeadV2Topic:
 		event.Kind, event.PreviousRoot, event.CurrentRoot = exchange.Head, received.PreviousRoot, received.CurrentRoot
 	case received.Topic == upstream.ChainReorgTopic:
 		event.Kind, event.OldHead, event.Depth = exchange.ChainReorg, received.OldHead, received.Depth
 	default:
-		return exchange.Event{}, markInvalid(fmt.Errorf("event has the unknown topic %.40q", received.Topic))
+		return exchange.Event{}, wrapInvalidResponse(fmt.Errorf("event has the unknown topic %.40q", received.Topic))
 	}
 	return event, nil
 }

@@ -14,8 +14,9 @@ func (a *attempt) fetchHead(ctx context.Context) error {
 		return err
 	}
 	header, err := a.client.GetHeadHeader(ctx)
-	if err == nil && (header.Root.IsZero() || (header.ParentRoot.IsZero() && header.Slot > 0)) {
-		return markInvalid(fmt.Errorf("header of slot %d: root or parent_root is zero", header.Slot))
+	lacksParent := header.ParentRoot.IsZero() && header.Slot > 0
+	if err == nil && (header.Root.IsZero() || lacksParent) {
+		return wrapInvalidResponse(fmt.Errorf("header of slot %d: root or parent_root is zero", header.Slot))
 	}
 	a.response.Head = exchange.HeadHeader{Slot: header.Slot, Block: header.Root, Parent: header.ParentRoot, IsOptimistic: header.IsOptimistic, Date: header.Date}
 	return err

@@ -25,7 +25,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 		fetchRows, batchSize = a.client.GetValidators, a.getBatchSize(upstream.MaxQueryIDCount)
 	}
 	addRow := func(row *upstream.Validator) error {
-		return a.acceptRow(progress.Lookup.AddRow(dutyset.LookupRow(*row)))
+		return a.recordRowResult(progress.Lookup.AddRow(dutyset.LookupRow(*row)))
 	}
 	for ids := range a.listLookupBatches(progress.IDCount, batchSize) {
 		if err := a.sendBatch(ctx, len(ids), func() error { return fetchRows(ctx, ids, addRow) }); err != nil {
@@ -36,7 +36,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	}
 	var err error
 	a.response.Registry, err = progress.Lookup.BuildRegistry(ctx)
-	return markInvalid(err)
+	return wrapInvalidResponse(err)
 }
 
 // listLookupBatches yields the IDs after the first skippedCount. It omits indices above maxLookupIndex, which therefore

@@ -29,9 +29,9 @@ func (a *attempt) fetchGenesis(ctx context.Context) error {
 	case err != nil:
 		return err
 	case seconds <= 0 || seconds > maxGenesisSeconds:
-		return markInvalid(fmt.Errorf("genesis_time is %d, expected 1 to %d", seconds, int64(maxGenesisSeconds)))
+		return wrapInvalidResponse(fmt.Errorf("genesis_time is %d, expected 1 to %d", seconds, int64(maxGenesisSeconds)))
 	case genesis.ValidatorsRoot.IsZero():
-		return markInvalid(errors.New("genesis_validators_root is zero"))
+		return wrapInvalidResponse(errors.New("genesis_validators_root is zero"))
 	}
 	// Specs are compared with ==, so the time must have no location and no monotonic reading.
 	a.response.Genesis = exchange.Genesis{Time: genesis.Time.Round(0).UTC(), ValidatorsRoot: genesis.ValidatorsRoot}
@@ -44,7 +44,7 @@ func (a *attempt) fetchSpec(ctx context.Context) error {
 		return err
 	}
 	a.response.Parameters, err = parseSpec(values)
-	return markInvalid(err)
+	return wrapInvalidResponse(err)
 }
 
 // parseSpec ignores the keys that scheduling does not depend on.

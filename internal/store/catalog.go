@@ -162,7 +162,7 @@ func (c *catalog) scanSegment(number uint64) (index segmentIndex, err error) {
 			headers, err := reader.scanHeaders()
 			for position, header := range headers {
 				canBeTorn := position == len(headers)-1 || (kind == outcomeFile && header.RowsLength > 0)
-				if !canBeTorn || reader.isComplete(&header, kind) {
+				if !canBeTorn || reader.verifyChecksums(&header, kind) {
 					index[kind] = append(index[kind], header)
 				}
 			}

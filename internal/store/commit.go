@@ -15,7 +15,8 @@ import (
 // ErrOtherChain means that a commit names another chain than the one that the store is bound to.
 var ErrOtherChain = errors.New("the store belongs to another chain")
 
-// errUnfenced protects the marker: it cannot advance before the fence, so it would not cover the records.
+// After a history loss the marker is not written until a global fence is durable, so a restart could not detect the
+// loss of records that were committed before that.
 var errUnfenced = errors.New("records cannot be committed before the global fence of a history loss")
 
 // Commit makes commit and the appended outcomes durable with one write and one sync, and then updates the marker.
@@ -25,7 +26,7 @@ var errUnfenced = errors.New("records cannot be committed before the global fenc
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
 func (s *Store) Commit(commit record.Commit) error {
 	return s.runWriter(func() error {
-		if err := s.selectChain(&commit); err != nil {
+		if err := s.bindChain(&commit); err != nil {
 			return err
 		}
 		if s.state.NeedsFence && len(commit.Records) > 0 && !coversHistoryLoss(commit.Fences) {
@@ -46,8 +47,8 @@ func (s *Store) Commit(commit record.Commit) error {
 	})
 }
 
-// selectChain sets commit.Chain to the chain that the store has after the commit.
-func (s *Store) selectChain(commit *record.Commit) error {
+// bindChain sets commit.Chain to the chain that the store has after the commit. If commit.Rebinds, that can drop the history.
+func (s *Store) bindChain(commit *record.Commit) error {
 	commit.Chain = cmp.Or(commit.Chain, s.state.Chain)
 	switch bound := cmp.Or(s.state.Chain, commit.Chain); {
 	case bound == commit.Chain:

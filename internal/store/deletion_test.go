@@ -21,7 +21,7 @@ func TestCommitToADeletedLogFailsOnce(t *testing.T) {
 			n.fireSlots(1, 2)
 			if test.isRotating {
 				require.NoError(t, n.Maintain(2))
-				requireEqual(t, "next log is prepared", n.shared.next != nil, true)
+				requireEqual(t, "next log is prepared", n.shared.nextLog != nil, true)
 			}
 			require.NoError(t, os.RemoveAll(n.options.DataDir))
 			if test.isDirectoryReplaced {

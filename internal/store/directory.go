@@ -58,8 +58,8 @@ func (d *dataDirectory) acquireLock() error {
 	return err
 }
 
-// lockEmpty locks a directory that was not recovered, and which therefore must have no store.
-func (d *dataDirectory) lockEmpty() error {
+// lockEmptyDirectory locks a directory that was not recovered, and which therefore must have no store.
+func (d *dataDirectory) lockEmptyDirectory() error {
 	if err := errors.Join(d.releaseLock(), d.acquireLock()); err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (d *dataDirectory) writeFile(name string, write func(io.Writer) error) erro
 	if err != nil {
 		return err
 	}
-	if err = write(&appender{Writer: writer}); err == nil {
+	if err = write(&sequentialWriter{Writer: writer}); err == nil {
 		err = writer.Sync()
 	}
 	if err = errors.Join(err, writer.Close()); err != nil {
@@ -148,13 +148,13 @@ func ignoreMissing(err error) error {
 	return err
 }
 
-// appender is the io.Writer of a new file.
-type appender struct {
+// sequentialWriter is the io.Writer of a new file.
+type sequentialWriter struct {
 	vfs.Writer
 	length int64
 }
 
-func (a *appender) Write(content []byte) (int, error) {
+func (a *sequentialWriter) Write(content []byte) (int, error) {
 	if err := a.WriteBuffers(a.length, content); err != nil {
 		return 0, err
 	}

@@ -64,7 +64,8 @@ func (r *fileReader) resolveError(err error) error {
 // readBytes returns nil, which no decoder accepts, if the range is outside the file or unreadable. The result is
 // valid until the next call.
 func (r *fileReader) readBytes(offset, length int64) []byte {
-	if offset < 0 || length < 0 || length > r.size-offset || r.readErr != nil {
+	isInFile := offset >= 0 && length >= 0 && length <= r.size-offset
+	if !isInFile || r.readErr != nil {
 		return nil
 	}
 	if offset < r.windowOffset || offset+length > r.windowOffset+int64(len(r.window)) {

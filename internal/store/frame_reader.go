@@ -29,8 +29,8 @@ func (r *fileReader) readDetailBlock(location frame.RowsLocation) []byte {
 	return r.readBytes(location.Offset+location.ValidatorLength, location.DetailLength)
 }
 
-// isComplete verifies the checksum of every block of a frame.
-func (r *fileReader) isComplete(header *frame.Header, kind fileKind) bool {
+// verifyChecksums reports whether every block of a frame has a valid checksum.
+func (r *fileReader) verifyChecksums(header *frame.Header, kind fileKind) bool {
 	metadata, err := r.readMetadata(header, kind)
 	for _, event := range metadata.Events {
 		if event.Rows != (frame.RowsLocation{}) && (codec.NewBlockDecoder(r.readValidatorBlock(event.Rows)).GetError() != nil ||

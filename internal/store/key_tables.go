@@ -109,10 +109,10 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 	return table, nil
 }
 
-// adoptKeyTables returns the tables of an earlier process if all of their content is intact, or else none.
+// verifyInheritedKeyTables returns the tables of an earlier process if all of their content is intact, or else none.
 // They are in use while their keys are verified, because inline names would delay the first firing by 30 ms at
 // 1,000,000 validators.
-func (s *Store) adoptKeyTables(ids []uint64) (keytable.Stack, error) {
+func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	tables, err := s.catalog.loadKeyTables(ids)
 	s.catalog.keyTables.setCurrent(tables, s.saver.generation)
 	for _, table := range tables {
@@ -133,7 +133,7 @@ func (s *Store) adoptKeyTables(ids []uint64) (keytable.Stack, error) {
 func (s *Store) saveKeyTables(registry *dutyset.Registry) (err error) {
 	saver := &s.saver
 	if saver.inheritedTableIDs != nil {
-		if saver.keyTables, err = s.adoptKeyTables(saver.inheritedTableIDs); err != nil {
+		if saver.keyTables, err = s.verifyInheritedKeyTables(saver.inheritedTableIDs); err != nil {
 			return err
 		}
 		saver.inheritedTableIDs = nil

@@ -12,8 +12,8 @@ import (
 type logWriter struct {
 	frameWriter
 	segment *segment
-	// isLinked is true once the log's directory entry is durable.
-	isLinked bool
+	// isEntrySynced is true once the log's directory entry is durable.
+	isEntrySynced bool
 }
 
 // closeFile is valid on a nil receiver.
@@ -46,9 +46,9 @@ func (s *Store) discardLog(w *logWriter) error {
 // syncLog makes a log and its directory entry durable.
 func (s *Store) syncLog(w *logWriter) error {
 	err := w.Sync()
-	if err == nil && !w.isLinked {
+	if err == nil && !w.isEntrySynced {
 		err = s.directory.syncEntries()
-		w.isLinked = err == nil
+		w.isEntrySynced = err == nil
 	}
 	return err
 }
@@ -71,7 +71,7 @@ func (s *Store) ensureActiveLog() (err error) {
 	s.active, err = s.createLog()
 	if errors.Is(err, errNotLocked) || errors.Is(err, fs.ErrNotExist) { // The disk was full at Open, or the directory has been deleted.
 		s.catalog.keyTables.dropCurrent()
-		if err = s.directory.lockEmpty(); err == nil {
+		if err = s.directory.lockEmptyDirectory(); err == nil {
 			s.active, err = s.createLog()
 		}
 	}
@@ -81,11 +81,12 @@ func (s *Store) ensureActiveLog() (err error) {
 // takeNextLog replaces the active log with the one that Maintain has prepared, if there is one. It performs no I/O.
 func (s *Store) takeNextLog() (isTaken bool) {
 	s.catalog.runLocked(func() {
-		if next := s.shared.next; s.isNewestLog(next) {
+		if next := s.shared.nextLog; s.isNewestLog(next) {
 			if s.active != nil {
-				s.shared.sealed, s.active.segment.index = s.active, nil
+				s.shared.sealedLog, s.active.segment.index = s.active, nil
 			}
-			s.active, s.shared.active, s.shared.next, s.shared.isRotationDue, isTaken = next, nil, nil, false, true
+			s.active, isTaken = next, true
+			s.shared.active, s.shared.nextLog, s.shared.isRotationDue = nil, nil, false
 		}
 	})
 	return isTaken
@@ -105,7 +106,7 @@ func (s *Store) closeFailedLog(cause error) error {
 	}
 	// The next log, the key tables and the locked directory may be deleted too.
 	var next *logWriter
-	s.catalog.runLocked(func() { next, s.shared.next = s.shared.next, nil })
+	s.catalog.runLocked(func() { next, s.shared.nextLog = s.shared.nextLog, nil })
 	s.catalog.keyTables.dropCurrent()
 	return errors.Join(s.closeActiveLog(), s.discardLog(next), s.directory.releaseLock(), s.directory.acquireLock())
 }

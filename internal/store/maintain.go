@@ -17,9 +17,7 @@ const (
 	// maxPruneCount bounds the duration of one Maintain call after long downtime or a reduced retention.
 	maxPruneCount = 8
 
-	// A new log gets the length that the active one would have at those limits, but at most twice its present length
-	// and typicalLogSize. Its last quarter must outlast one Maintain interval, so it also holds
-	// minFramesPerLog times the active log's largest frame, up to maxLogSize.
+	// getNextLogSize explains these.
 	typicalLogSize, maxLogSize = 4 << 20, 16 << 20
 	minFramesPerLog            = 16
 )
@@ -57,17 +55,18 @@ func (s *Store) checkActiveLog() (isPresent bool, err error) {
 
 // pruneSegments writes nothing, so that it can free a full disk.
 func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
-	expiredCount := 0
-	for _, expired := range s.catalog.selectSegments(func(candidate *segment) bool {
-		isInUse := candidate.Number >= s.shared.firstRequiredSegment || s.shared.next != nil && candidate == s.shared.next.segment
-		if slots := candidate.Slots; isInUse || expiredCount == maxPruneCount || !slots.IsEmpty() && slots.Last >= pruneBefore {
-			return false
-		} else if !slots.IsEmpty() {
-			s.catalog.prunedBefore = max(s.catalog.prunedBefore, slots.Last+1)
+	var expiredSegments []*segment
+	s.catalog.runLocked(func() {
+		for _, candidate := range s.catalog.segments {
+			if len(expiredSegments) < maxPruneCount && s.isExpired(candidate, pruneBefore) {
+				expiredSegments = append(expiredSegments, candidate)
+				if !candidate.Slots.IsEmpty() {
+					s.catalog.prunedBefore = max(s.catalog.prunedBefore, candidate.Slots.Last+1)
+				}
+			}
 		}
-		expiredCount++
-		return true
-	}) {
+	})
+	for _, expired := range expiredSegments {
 		if err := s.catalog.removeSegment(expired); err != nil {
 			return err
 		}
@@ -75,23 +74,30 @@ func (s *Store) pruneSegments(pruneBefore duty.Slot) error {
 	return nil
 }
 
+// isExpired runs with the mutex of the catalog.
+func (s *Store) isExpired(candidate *segment, pruneBefore duty.Slot) bool {
+	isNext := s.shared.nextLog != nil && candidate == s.shared.nextLog.segment
+	hasRetainedSlot := !candidate.Slots.IsEmpty() && candidate.Slots.Last >= pruneBefore
+	return candidate.Number < s.shared.firstRequiredSegment && !isNext && !hasRetainedSlot
+}
+
 // prepareNextLog releases the space of a sealed log, and preallocates another once the active one is nearly done.
 func (s *Store) prepareNextLog(pruneBefore duty.Slot) error {
-	var sealed, overtaken *logWriter
+	var sealed, staleNextLog *logWriter
 	var size int64
 	s.catalog.runLocked(func() {
 		shared := &s.shared
-		if !s.isNewestLog(shared.next) {
-			overtaken, shared.next = shared.next, nil
+		if !s.isNewestLog(shared.nextLog) {
+			staleNextLog, shared.nextLog = shared.nextLog, nil
 		}
-		sealed, shared.sealed = shared.sealed, nil
+		sealed, shared.sealedLog = shared.sealedLog, nil
 		active := shared.active
 		shared.isRotationDue = active != nil && active.getUsedFraction(pruneBefore) >= 1
-		if active != nil && shared.next == nil && (shared.isRotationDue || active.DurableLength > active.fileSizes[logFile]/4*3 || active.fileSizes[logFile] < chunkSize) {
+		if active != nil && shared.nextLog == nil && (shared.isRotationDue || active.isNearlyFull()) {
 			size = active.getNextLogSize(pruneBefore)
 		}
 	})
-	err := errors.Join(s.releaseFreeSpace(sealed), s.discardLog(overtaken))
+	err := errors.Join(s.releaseFreeSpace(sealed), s.discardLog(staleNextLog))
 	if err != nil || size == 0 {
 		return err
 	}
@@ -105,8 +111,13 @@ func (s *Store) prepareNextLog(pruneBefore duty.Slot) error {
 	if err != nil {
 		return errors.Join(err, s.discardLog(next))
 	}
-	s.catalog.runLocked(func() { s.shared.next, next.segment.fileSizes[logFile] = next, next.size })
+	s.catalog.runLocked(func() { s.shared.nextLog, next.segment.fileSizes[logFile] = next, next.size })
 	return nil
+}
+
+// isNearlyFull is also true for a log that was not preallocated.
+func (s *segment) isNearlyFull() bool {
+	return s.DurableLength > s.fileSizes[logFile]/4*3 || s.fileSizes[logFile] < chunkSize
 }
 
 // getUsedFraction returns how much of its limits of frames and slots a segment has used.
@@ -122,6 +133,9 @@ func (s *segment) getUsedFraction(pruneBefore duty.Slot) float64 {
 	}
 }
 
+// getNextLogSize returns DurableLength / getUsedFraction, the length that this log would have at its limits, but at most
+// twice DurableLength and typicalLogSize. The new log's last quarter must outlast one Maintain interval, so it also
+// holds minFramesPerLog times this log's largest frame, up to maxLogSize.
 func (s *segment) getNextLogSize(pruneBefore duty.Slot) int64 {
 	size := min(int64(float64(s.DurableLength)/min(max(s.getUsedFraction(pruneBefore), 0.5), 1)), typicalLogSize)
 	for _, header := range s.index[logFile] {

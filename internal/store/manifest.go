@@ -33,7 +33,7 @@ func getManifestName(sequence uint64) string {
 
 // manifest is the saved state without the content of its sets and its list.
 type manifest struct {
-	// sequence counts the synced versions. It and headSlot precede the JSON.
+	// sequence counts the versions. It and headSlot precede the JSON.
 	sequence uint64
 	headSlot duty.Slot
 
@@ -59,7 +59,7 @@ type manifestWriter struct {
 	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still read.
 	syncedBody     []byte
 	syncedHeadSlot duty.Slot
-	isLinked       [manifestCopyCount]bool
+	isEntrySynced  [manifestCopyCount]bool
 }
 
 // writeManifest makes m durable, unless it equals the last manifest.
@@ -78,9 +78,9 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) er
 	if err = writer.WriteBuffers(0, codec.AppendChecksum(append(header, body...), 0)); err == nil {
 		err = writer.Sync()
 	}
-	if isLinked := &w.isLinked[sequence%manifestCopyCount]; err == nil && !*isLinked {
+	if isEntrySynced := &w.isEntrySynced[sequence%manifestCopyCount]; err == nil && !*isEntrySynced {
 		err = directory.syncEntries()
-		*isLinked = err == nil
+		*isEntrySynced = err == nil
 	}
 	if err = errors.Join(err, writer.Close()); err == nil {
 		w.syncedSequence, w.syncedBody, w.syncedHeadSlot = sequence, body, m.headSlot

@@ -67,20 +67,24 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 		err = q.resolveNames()
 	}
 	if err == nil {
-		_, err = q.visitEvents(q.slots, q.canMatch, func(located *locatedEvent) (bool, error) {
+		_, err = q.visitEvents(q.slots, q.checkContents, func(located *locatedEvent) (bool, error) {
 			event, isSelected, err := q.selectEvent(located)
 			return err == nil && isSelected && !visit(event), err
 		})
 	}
-	return errors.Join(err, q.keyTableErr, q.getCorruptionError(q.hasLog))
+	return errors.Join(err, q.keyTableErr, q.getCorruptionError(q.probeLogExists))
 }
 
-// canMatch reports whether segments with contents can have a selected event.
-func (q *query) canMatch(contents frame.Contents) bool {
+// checkContents reports whether segments with contents can have a selected event. It loads their key tables, and
+// sets keyTableErr.
+func (q *query) checkContents(contents frame.Contents) bool {
 	if contents.EventMask&q.filter.getEventMask() == 0 {
 		return false
 	}
-	return q.filter.matchesAllRows() || q.filter.Slot != nil || contents.HasInlineNames || slices.ContainsFunc(contents.KeyTables, func(id uint64) bool {
+	if q.filter.matchesAllRows() || q.filter.Slot != nil || contents.HasInlineNames {
+		return true
+	}
+	return slices.ContainsFunc(contents.KeyTables, func(id uint64) bool {
 		table, err := q.catalog.loadKeyTable(id)
 		if ignoreCorruption(err) != nil {
 			q.keyTableErr = err
@@ -159,24 +163,24 @@ func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected
 	return event, selectRows == nil || rows.Len() > 0, nil
 }
 
-func (q *query) findCandidateRows(rowCount int, getValidator func(int) duty.ValidatorIndex) (rowIndexes []int) {
+func (q *query) findCandidateRows(rowCount int, getValidator func(int) duty.ValidatorIndex) (rowIndices []int) {
 	for _, candidate := range q.candidates {
 		if rowIndex, isFound := sort.Find(rowCount, func(rowIndex int) int { return cmp.Compare(candidate, getValidator(rowIndex)) }); isFound {
-			rowIndexes = append(rowIndexes, rowIndex)
+			rowIndices = append(rowIndices, rowIndex)
 		}
 	}
-	return rowIndexes
+	return rowIndices
 }
 
 // newClusterSelector selects the rows that are in the filter's cluster according to rows.
 func (q *query) newClusterSelector(rows *record.Rows) rowSelector {
-	var rowIndexes []int
+	var rowIndices []int
 	for rowIndex, cluster := range rows.Clusters {
 		if cluster == q.cluster {
-			rowIndexes = append(rowIndexes, rowIndex)
+			rowIndices = append(rowIndices, rowIndex)
 		}
 	}
-	return func(int, func(int) duty.ValidatorIndex) []int { return rowIndexes }
+	return func(int, func(int) duty.ValidatorIndex) []int { return rowIndices }
 }
 
 func getAllSlots() frame.SlotRange { return frame.SlotRange{Last: math.MaxUint64} }

@@ -81,8 +81,8 @@ func (r *recordReader) addCorruption(file fileID, err error) {
 	}
 }
 
-// hasLog reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned after it.
-func (r *recordReader) hasLog(segmentNumber uint64) bool {
+// probeLogExists reports whether a segment's log exists. The newest checkpoint also lists the segments that were pruned after it.
+func (r *recordReader) probeLogExists(segmentNumber uint64) bool {
 	_, err := r.ensureOpen(fileID{segmentNumber, logFile}.getName())
 	return !errors.Is(err, fs.ErrNotExist)
 }
@@ -104,7 +104,7 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 		summary, index, err := r.catalog.loadIndex(s)
 		if log := (fileID{summary.Number, logFile}); err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
 			gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), codec.ErrCorrupt)
-			if r.addCorruption(log, gapErr); index.mayLackCommit(&summary, slots) && r.hasLog(summary.Number) {
+			if r.addCorruption(log, gapErr); index.mayLackCommit(&summary, slots) && r.probeLogExists(summary.Number) {
 				r.skippedErr = gapErr
 			}
 		}

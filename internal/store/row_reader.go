@@ -65,9 +65,9 @@ func narrowRows(rows *record.Rows, detail rowDetail, selectRows rowSelector) *re
 		narrowed.Definitions = rows.Definitions
 	}
 	if selectRows != nil {
-		rowIndexes := selectRows.selectAmong(rows.Validators)
-		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndexes), pickElements(narrowed.Clusters, rowIndexes)
-		narrowed.Definitions = pickElements(narrowed.Definitions, rowIndexes)
+		rowIndices := selectRows.selectAmong(rows.Validators)
+		narrowed.Validators, narrowed.Clusters = pickElements(rows.Validators, rowIndices), pickElements(narrowed.Clusters, rowIndices)
+		narrowed.Definitions = pickElements(narrowed.Definitions, rowIndices)
 	}
 	return narrowed
 }
@@ -94,11 +94,11 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 		codec.UnpackColumn(&validators, 0, rows.Validators)
 	} else {
 		getValidator := func(rowIndex int) duty.ValidatorIndex { return duty.ValidatorIndex(validators.GetValue(rowIndex)) }
-		rowIndexes := selectRows(rowCount, getValidator)
-		for _, rowIndex := range rowIndexes {
+		rowIndices := selectRows(rowCount, getValidator)
+		for _, rowIndex := range rowIndices {
 			rows.Validators = append(rows.Validators, getValidator(rowIndex))
 		}
-		getRowIndex = func(index int) int { return rowIndexes[index] }
+		getRowIndex = func(index int) int { return rowIndices[index] }
 	}
 	if detail == withValidators || len(rows.Validators) == 0 {
 		return rows, nil
@@ -149,7 +149,9 @@ func (r *recordReader) newKeyReader() *keyReader {
 }
 
 func (k *keyReader) readKey(table *keytable.Table, position int) (publicKey duty.PublicKey, err error) {
-	if listed := k.listed; position < len(listed.Indices) && listed.Indices[position] == table.Indices[position] && table.MatchesKey(position, listed.PublicKeys[position][:]) {
+	listed := k.listed
+	isListed := position < len(listed.Indices) && listed.Indices[position] == table.Indices[position]
+	if isListed && table.MatchesKey(position, listed.PublicKeys[position][:]) {
 		return listed.PublicKeys[position], nil
 	}
 	if k.table != table {

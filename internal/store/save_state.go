@@ -34,8 +34,8 @@ type stateSaver struct {
 	keyTables      keytable.Stack
 	keyTableSource *dutyset.Registry
 
-	// hasUnlinkedFiles is true if a file was written after the last sync of the directory.
-	hasUnlinkedFiles bool
+	// hasUnsyncedEntries is true if a file was written after the last sync of the directory.
+	hasUnsyncedEntries bool
 	// keptFiles is the argument of the last successful removeUnusedFiles.
 	keptFiles []string
 }
@@ -78,11 +78,11 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		sets, m.Sets = append(sets, set), append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
 	}
 	err = errors.Join(err, s.saveKeyTables(state.List.Registry))
-	if saver.hasUnlinkedFiles {
+	if saver.hasUnsyncedEntries {
 		if syncErr := s.directory.syncEntries(); syncErr != nil {
 			return result, errors.Join(err, syncErr, s.removeUnusedFiles(sets))
 		}
-		saver.hasUnlinkedFiles = false
+		saver.hasUnsyncedEntries = false
 	}
 	s.catalog.keyTables.setCurrent(saver.keyTables, generation)
 	if result.Sets = sets; saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
@@ -94,7 +94,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 
 func (s *Store) writeStateFile(name string, write func(io.Writer) error) error {
 	err := s.directory.writeFile(name, write)
-	s.saver.hasUnlinkedFiles = s.saver.hasUnlinkedFiles || err == nil
+	s.saver.hasUnsyncedEntries = s.saver.hasUnsyncedEntries || err == nil
 	return err
 }
 

@@ -62,15 +62,15 @@ type Store struct {
 	isMarkerOnDisk       atomic.Bool
 }
 
-// sharedState is what one writer tells another.
+// sharedState holds the fields that Commit, Maintain and SaveState share.
 type sharedState struct {
 	// active is the segment of Store.active, once it has a commit.
 	active *segment
-	// next is a preallocated log that Commit takes when the active one is full, or at once if isRotationDue.
-	next          *logWriter
+	// nextLog is a preallocated log that Commit takes when the active one is full, or at once if isRotationDue.
+	nextLog       *logWriter
 	isRotationDue bool
-	// sealed is a log that Commit has replaced. Maintain releases its free space.
-	sealed *logWriter
+	// sealedLog is a log that Commit has replaced. Maintain releases its free space.
+	sealedLog *logWriter
 	// isActiveDeleted is true if Maintain did not find the active log in the directory.
 	isActiveDeleted bool
 	// firstRequiredSegment is the number from which the next Open needs segments, whatever their age.
@@ -120,7 +120,7 @@ func Init(options Options) error {
 }
 
 func (s *Store) createEmptyStore(uptime time.Duration) error {
-	if err := s.directory.lockEmpty(); err != nil {
+	if err := s.directory.lockEmptyDirectory(); err != nil {
 		return err
 	}
 	if err := s.markers.visitFiles((*markerFile).checkAbsent); err != nil {
@@ -223,7 +223,7 @@ func (s *Store) Close() error {
 	s.writers.Lock()
 	defer s.writers.Unlock()
 	s.isClosed.Store(true)
-	err := errors.Join(s.active.closeFile(), s.shared.next.closeFile(), s.shared.sealed.closeFile(), s.markers.closeFiles(), s.directory.releaseLock())
-	s.active, s.shared.next, s.shared.sealed = nil, nil, nil
+	err := errors.Join(s.active.closeFile(), s.shared.nextLog.closeFile(), s.shared.sealedLog.closeFile(), s.markers.closeFiles(), s.directory.releaseLock())
+	s.active, s.shared.nextLog, s.shared.sealedLog = nil, nil, nil
 	return err
 }

@@ -107,12 +107,12 @@ func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
 
 func TestOutcomeOfARecordSavedAheadGivesItsIDAndRows(t *testing.T) {
 	n, ahead := newMemoryNode(t, 1), newRecord(5, duty.Attester, newRows(5, 3))
-	fired, overtaken := newFiredOutcome(ahead), newRecord(5, duty.Proposer, newRows(5, 1))
-	ahead.Header.ID.Sequence, overtaken.Header.ID.Sequence, ahead.IsAhead, overtaken.IsAhead = 1<<31+1, 1<<31, true, true
+	fired, staleNextLog := newFiredOutcome(ahead), newRecord(5, duty.Proposer, newRows(5, 1))
+	ahead.Header.ID.Sequence, staleNextLog.Header.ID.Sequence, ahead.IsAhead, staleNextLog.IsAhead = 1<<31+1, 1<<31, true, true
 	fired.SavedAs, fired.Rows = ahead.Header.ID, newRows(5, 2)
-	require.NoError(t, errors.Join(n.Commit(newCommit(overtaken, ahead)), n.Commit(record.Commit{Outcomes: []record.Record{fired}})))
+	require.NoError(t, errors.Join(n.Commit(newCommit(staleNextLog, ahead)), n.Commit(record.Commit{Outcomes: []record.Record{fired}})))
 	n.reopenStore()
-	n.requireCompleteHistory([]duty.Event{convertToEvent(fired.Header, fired.Rows), convertToEvent(overtaken.Header, overtaken.Rows)})
+	n.requireCompleteHistory([]duty.Event{convertToEvent(fired.Header, fired.Rows), convertToEvent(staleNextLog.Header, staleNextLog.Rows)})
 	records, err := n.ReadSlot(5)
 	require.NoError(t, err)
 	requireEqual(t, "IsAhead", []bool{records[0].IsAhead, records[1].IsAhead}, []bool{false, true})

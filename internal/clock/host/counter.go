@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
+// The lead is the unadjusted counter minus the monotonic clock.
 const (
 	// leadLifetime is how long a reading of the lead is reused. The fastest slew changes it by 100 µs in that time.
 	leadLifetime = time.Millisecond

@@ -14,6 +14,8 @@ const (
 	maxDelay = 24 * time.Hour
 	// expiryResolution is the smallest change of the expiry for which the timer is armed again.
 	expiryResolution = 10 * time.Microsecond
+	// A slew is detected from 1/minSlewDivisor of the elapsed time, and is at most 1/maxSlewDivisor of it.
+	minSlewDivisor, maxSlewDivisor = 1000, 10
 )
 
 // Timer signals that the clock should be read again. It is not safe for concurrent use.
@@ -42,8 +44,8 @@ func (c *Clock) NewTimer() (*Timer, error) {
 func (t *Timer) Reset(delay time.Duration) {
 	// While a time daemon slows the monotonic clock, by up to 10%, an instant on the counter comes sooner.
 	settings, now := t.clock.injector.GetSettings(), t.clock.Now()
-	if elapsed := now.Counter.Sub(t.resetAt.Counter); elapsed-(now.Monotonic-t.resetAt.Monotonic) > max(elapsed/1000, 2*leadResolution) {
-		delay -= delay / 10
+	if elapsed := now.Counter.Sub(t.resetAt.Counter); elapsed-(now.Monotonic-t.resetAt.Monotonic) > max(elapsed/minSlewDivisor, 2*leadResolution) {
+		delay -= delay / maxSlewDivisor
 	}
 	t.resetAt = now
 	if delay > 0 {

@@ -48,7 +48,7 @@ func (q *outcomeQueue) finishCommit(err error) {
 		for _, outcome := range q.records[:q.committingCount] {
 			q.rowCount -= outcome.Rows.Len()
 		}
-		// The background lane may still read the old array.
+		// The background queue may still read the old array.
 		q.records, q.appendedCount = append([]record.Record(nil), q.records[q.committingCount:]...), max(q.appendedCount-q.committingCount, 0)
 	}
 	q.committingCount = 0
@@ -63,7 +63,7 @@ func (q *outcomeQueue) startAppend() *record.Operation {
 	return &record.Operation{Kind: record.AppendOutcomes, Outcomes: outcomes}
 }
 
-// backgroundState tracks the store's background lane, which runs one operation at a time and never delays a commit.
+// backgroundState tracks the store's background queue, which runs one operation at a time and never delays a commit.
 type backgroundState struct {
 	isBusy  bool
 	retryAt clock.Instant
@@ -89,7 +89,7 @@ func (f *Firer) refreshMarker() {
 	}
 }
 
-// submitBackgroundWork starts the most urgent operation if the lane is idle, and keeps the marker fresh.
+// submitBackgroundWork starts the most urgent operation if the queue is idle, and keeps the marker fresh.
 func (f *Firer) submitBackgroundWork() {
 	b := &f.background
 	f.refreshMarker()
@@ -100,7 +100,7 @@ func (f *Firer) submitBackgroundWork() {
 	case b.maintenanceAt != 0 && f.now.Elapsed >= b.maintenanceAt:
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
 		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
-		if f.hasIdleOutcomes() {
+		if f.needsCommitForOutcomes() {
 			f.storage.emptyCommit = unsaved
 		}
 	case f.now.Elapsed >= b.retryAt && !f.storage.rebinds:
@@ -109,8 +109,8 @@ func (f *Firer) submitBackgroundWork() {
 	b.isBusy = f.effects.Background != nil
 }
 
-// hasIdleOutcomes reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring.
-func (f *Firer) hasIdleOutcomes() bool {
+// needsCommitForOutcomes reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring.
+func (f *Firer) needsCommitForOutcomes() bool {
 	outcomes := f.storage.outcomes.records
 	if len(outcomes) == 0 || outcomes[0].Header.Slot < f.cursor.slot {
 		return len(outcomes) > 0

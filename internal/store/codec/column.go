@@ -11,7 +11,9 @@ const maxUnalignedWidth = 56
 
 // AppendColumn appends the minimum of values, a bit width, and each value minus the minimum in that many bits.
 // A constant column takes no bits. The reader must know the count.
-func AppendColumn[T ~uint64](buffer []byte, values []T) []byte { return appendPacked(buffer, values, 0) }
+func AppendColumn[T ~uint64](buffer []byte, values []T) []byte {
+	return appendPacked(buffer, values, 0)
+}
 
 // appendPacked appends the column of values[i] + (len(values) − i) × step.
 func appendPacked[T ~uint64](buffer []byte, values []T, step uint64) []byte {

@@ -63,7 +63,8 @@ func (s Stack) ListUnnamedRows(rows *record.Rows) (rowIndices []uint64) {
 	// A slot's validators are far apart in a table, so each comparison misses the cache. The processor overlaps those
 	// misses only in a short loop without calls and without the search's mispredicted branches.
 	for rowIndex, c := range candidates {
-		if c.table == nil || c.table.Clusters[c.position] != rows.Clusters[rowIndex] || rows.Definitions != nil && c.table.keyChecksums[c.position] != c.keyChecksum {
+		hasCluster := c.table != nil && c.table.Clusters[c.position] == rows.Clusters[rowIndex]
+		if !hasCluster || (rows.Definitions != nil && c.table.keyChecksums[c.position] != c.keyChecksum) {
 			rowIndices = append(rowIndices, uint64(rowIndex))
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	headerSize, entrySize = 2 * 8, 8 + 8 + codec.ChecksumSize
 )
 
-// Names holds validators in parallel slices, in increasing index.
+// Names holds validators in parallel slices, in increasing index. A validator's name is its cluster and public key.
 type Names struct {
 	Indices    []duty.ValidatorIndex
 	Clusters   []record.ClusterKey
