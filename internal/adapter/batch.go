@@ -40,7 +40,8 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 
 // recordRowResult records and returns the result of validating one row.
 func (a *attempt) recordRowResult(err error) error {
-	if a.markStarted(); a.rowErr == nil {
+	a.markStarted()
+	if a.rowErr == nil {
 		a.rowErr = err
 	}
 	return a.rowErr

@@ -86,7 +86,7 @@ func TestErrorStatusAndMessage(t *testing.T) {
 	}
 }
 
-func TestRetryAfter(t *testing.T) {
+func TestRetryAfterIsReadFromARejection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		formatDate := func(offset time.Duration) string { return time.Now().Add(offset).UTC().Format(http.TimeFormat) }
 		for _, test := range []struct {

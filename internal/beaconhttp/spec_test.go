@@ -37,7 +37,7 @@ func newOffsets(milliseconds ...time.Duration) (offsets [duty.TypeCount]time.Dur
 	return offsets
 }
 
-func TestSpec(t *testing.T) {
+func TestSpecIsParsedAndValidated(t *testing.T) {
 	const never = duty.FarFutureEpoch
 	for members, expected := range map[string]duty.ChainSpec{
 		minimalSpec: {

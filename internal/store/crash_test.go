@@ -15,7 +15,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-var crashSeedCount = flag.Uint64("crash-seeds", 40, "number of seeds of TestRandomCrashes")
+var crashSeedCount = flag.Uint64("crash-seeds", 40, "number of seeds of TestRandomCrashesLoseNoDurableRecord")
 
 // simulatedCrash is the panic value that ends a process inside a file system operation.
 type simulatedCrash struct{}
@@ -39,9 +39,9 @@ type crashModel struct {
 	hasList           bool
 }
 
-// TestRandomCrashes checks that a start without a reported loss has every acknowledged commit and fence, and that
+// TestRandomCrashesLoseNoDurableRecord checks that a start without a reported loss has every acknowledged commit and fence, and that
 // process crashes and failed syncs alone never cause a reported loss.
-func TestRandomCrashes(t *testing.T) {
+func TestRandomCrashesLoseNoDurableRecord(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := range *crashSeedCount {

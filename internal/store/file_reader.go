@@ -75,7 +75,8 @@ func (r *fileReader) readBytes(offset, length int64) []byte {
 		if err != nil && !errors.Is(err, io.EOF) {
 			r.readErr = err
 		}
-		if r.window = r.window[:readCount]; int64(readCount) < length {
+		r.window = r.window[:readCount]
+		if int64(readCount) < length {
 			return nil
 		}
 	}

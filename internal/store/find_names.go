@@ -12,13 +12,15 @@ import (
 
 // resolveNames sets the candidates from the filter's cluster and validator.
 func (q *query) resolveNames() (err error) {
-	if q.cluster = record.NewClusterKey(q.filter.Cluster); q.filter.Cluster != "" {
+	q.cluster = record.NewClusterKey(q.filter.Cluster)
+	if q.filter.Cluster != "" {
 		if err := q.findCluster(); err != nil {
 			return err
 		}
 	}
 	if validator := q.filter.Validator; validator != nil {
-		if q.candidates = []duty.ValidatorIndex{validator.Index}; !validator.PublicKey.IsZero() {
+		q.candidates = []duty.ValidatorIndex{validator.Index}
+		if !validator.PublicKey.IsZero() {
 			q.candidates[0], err = q.findIndex(validator.PublicKey)
 		}
 	}

@@ -78,7 +78,8 @@ func (w *frameWriter) encodeFrame(metadata *frame.Metadata, records, outcomes []
 			f.header.RowsLength += uint32(len(validatorBlock) + len(detailBlock))
 		}
 		metadata.Contents.IncludeContents(known[knownIndex].contents)
-		if metadata.Events[index].Rows = known[knownIndex].location; knownIndex >= len(w.recentRows) {
+		metadata.Events[index].Rows = known[knownIndex].location
+		if knownIndex >= len(w.recentRows) {
 			movedLocations = append(movedLocations, &metadata.Events[index].Rows)
 		}
 	}

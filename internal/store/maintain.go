@@ -42,7 +42,8 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 // checkActiveLog tells Commit about a log that was deleted or moved while this process had it open.
 func (s *Store) checkActiveLog() (isPresent bool, err error) {
 	var active *segment
-	if s.catalog.runLocked(func() { active = s.shared.active }); active == nil {
+	s.catalog.runLocked(func() { active = s.shared.active })
+	if active == nil {
 		return true, nil
 	}
 	err = s.directory.readFile(fileID{active.Number, logFile}.getName(), func(*fileReader) error { return nil })

@@ -176,7 +176,8 @@ func (f *markerFile) readMarker() (*marker, error) {
 	}
 	d = codec.NewBlockDecoder(content[positionBlockSize-codec.ChecksumSize:])
 	d.ReadUint32()
-	if m.Uptime = time.Duration(d.ReadUint64()); d.GetError() != nil {
+	m.Uptime = time.Duration(d.ReadUint64())
+	if d.GetError() != nil {
 		m.ModifiedAt, err = f.getModifiedTime()
 	}
 	return m, err

@@ -73,7 +73,8 @@ func (c *catalog) readPendingOutcomes() (outcomes []record.Record, storeID uint6
 			return err
 		}
 		// One read gives a consistent copy while a node overwrites the file.
-		if file.readBytes(0, header.GetEndOffset()); !file.verifyChecksums(&header, logFile) {
+		file.readBytes(0, header.GetEndOffset())
+		if !file.verifyChecksums(&header, logFile) {
 			return nil
 		}
 		metadata, err := file.readMetadata(&header, logFile)

@@ -104,7 +104,8 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 		summary, index, err := r.catalog.loadIndex(s)
 		if log := (fileID{summary.Number, logFile}); err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
 			gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), codec.ErrCorrupt)
-			if r.addCorruption(log, gapErr); index.mayLackCommit(&summary, slots) && r.probeLogExists(summary.Number) {
+			r.addCorruption(log, gapErr)
+			if index.mayLackCommit(&summary, slots) && r.probeLogExists(summary.Number) {
 				r.skippedErr = gapErr
 			}
 		}

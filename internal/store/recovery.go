@@ -68,7 +68,8 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	for _, s := range c.segments {
 		for index := range commits[s] {
 			commit := &commits[s][index]
-			if applyCommit(&r.state, s.Number, commit); commit.Checkpoint != nil {
+			applyCommit(&r.state, s.Number, commit)
+			if commit.Checkpoint != nil {
 				c.prunedBefore = commit.Checkpoint.PrunedBefore
 				r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Checkpoint.Changes)
 			}
@@ -79,7 +80,8 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	for index := range r.state.Locks {
 		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
 	}
-	if c.pending.storeID = r.state.StoreID; outcomesStoreID == r.state.StoreID {
+	c.pending.storeID = r.state.StoreID
+	if outcomesStoreID == r.state.StoreID {
 		c.pending.records = outcomes
 	}
 	// Otherwise each start of a crash loop would commit the same outcomes, and so leave a segment that is not empty.
@@ -103,7 +105,8 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		return nil, err
 	}
 	for _, header := range slices.Concat(index[:]...) {
-		if s.Slots.IncludeRange(header.Slots); header.Version == 1 {
+		s.Slots.IncludeRange(header.Slots)
+		if header.Version == 1 {
 			s.Contents = frame.NewUnknownContents()
 		}
 	}
@@ -117,7 +120,8 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		for _, header := range frames {
 			if metadata, err := reader.readMetadata(&header, logFile); err == nil && header.FileID == s.FileID {
 				s.Contents.IncludeContents(metadata.Contents)
-				if commits = append(commits, metadata); header.Offset == intactLength {
+				commits = append(commits, metadata)
+				if header.Offset == intactLength {
 					intactLength = header.GetEndOffset()
 				}
 			}
@@ -137,7 +141,8 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		r.lastFrameSlots.IncludeRange(lastFrame.Slots)
 		r.hasGap = r.hasGap || intactLength < lastFrame.GetEndOffset()
 	}
-	if r.intactLengths[s] = intactLength; hasInvalidBytes && r.invalidSegment == nil {
+	r.intactLengths[s] = intactLength
+	if hasInvalidBytes && r.invalidSegment == nil {
 		r.invalidSegment = s
 	}
 	return commits, nil

@@ -111,7 +111,8 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 	if err != nil {
 		return nil, err
 	}
-	if rows.Clusters = make([]record.ClusterKey, len(rows.Validators)); detail == withDefinitions && details.HasDefinitions {
+	rows.Clusters = make([]record.ClusterKey, len(rows.Validators))
+	if detail == withDefinitions && details.HasDefinitions {
 		rows.Definitions = make([]duty.Definition, len(rows.Validators))
 	}
 	search, keys := tables.NewSearch(), r.newKeyReader()
@@ -122,13 +123,15 @@ func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation,
 			if table == nil {
 				return nil, file.resolveError(codec.ErrCorrupt)
 			}
-			if cluster = table.Clusters[position]; rows.Definitions != nil {
+			cluster = table.Clusters[position]
+			if rows.Definitions != nil {
 				if publicKey, err = keys.readKey(table, position); err != nil {
 					return nil, err
 				}
 			}
 		}
-		if rows.Clusters[index] = cluster; rows.Definitions != nil {
+		rows.Clusters[index] = cluster
+		if rows.Definitions != nil {
 			rows.Definitions[index] = duty.Definition{PublicKey: publicKey, ValidatorIndex: validator}
 			details.FillDefinition(&rows.Definitions[index], getRowIndex(index))
 		}

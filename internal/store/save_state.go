@@ -85,7 +85,8 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		saver.hasUnsyncedEntries = false
 	}
 	s.catalog.keyTables.setCurrent(saver.keyTables, generation)
-	if result.Sets = sets; saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
+	result.Sets = sets
+	if saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
 		result.List, result.ListID = state.List, saver.list.id
 	}
 	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
@@ -165,7 +166,8 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 		return !isLockedOnly && !slices.ContainsFunc(sets, func(s stored.Set) bool { return s.Duties == set })
 	})
 	kept = append(kept, setNames...)
-	if slices.Sort(kept); slices.Equal(kept, saver.keptFiles) {
+	slices.Sort(kept)
+	if slices.Equal(kept, saver.keptFiles) {
 		return nil
 	}
 	entries, err := s.directory.listFiles()

@@ -39,7 +39,8 @@ func (s *Store) importLookupCache(start *stored.Start) error {
 // removeImportedFiles deletes the files that a committed list replaces.
 func (s *Store) removeImportedFiles() error {
 	var hasImportedFiles bool
-	if s.catalog.runLocked(func() { hasImportedFiles = s.shared.hasImportedFiles }); !hasImportedFiles {
+	s.catalog.runLocked(func() { hasImportedFiles = s.shared.hasImportedFiles })
+	if !hasImportedFiles {
 		return nil
 	}
 	err := errors.Join(ignoreMissing(s.listRecord.fileSystem.RemoveFile(s.listRecord.path)), s.directory.removeFile(lookupCacheName))

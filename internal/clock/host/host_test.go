@@ -92,7 +92,7 @@ func waitForWakeup(t *testing.T, timer *host.Timer) {
 	host.ReceiveInput[struct{}](t.Context(), timer, nil)
 }
 
-func TestTimerExpiry(t *testing.T) {
+func TestTimerExpiresAfterItsDelayUnderInjectedFaults(t *testing.T) {
 	for _, test := range []struct {
 		faults          string
 		delay, expected time.Duration

@@ -10,7 +10,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 )
 
-func TestConvertTimex(t *testing.T) {
+func TestTimexGivesTheKernelState(t *testing.T) {
 	const phaseLocked = unix.STA_PLL | unix.STA_NANO
 	for name, test := range map[string]struct {
 		timex    unix.Timex

@@ -57,7 +57,8 @@ func (q *outcomeQueue) finishCommit(err error) {
 // startAppend returns nil if every outcome has been appended.
 func (q *outcomeQueue) startAppend() *record.Operation {
 	outcomes := slices.Clip(q.records[q.appendedCount:])
-	if q.appendedCount = len(q.records); len(outcomes) == 0 {
+	q.appendedCount = len(q.records)
+	if len(outcomes) == 0 {
 		return nil
 	}
 	return &record.Operation{Kind: record.AppendOutcomes, Outcomes: outcomes}
@@ -142,7 +143,8 @@ func (f *Firer) scheduleMaintenance() {
 // CompleteBackgroundOperation applies the result of Effects.Background. After an error a commit tests the disk, and
 // decides whether the node is ready.
 func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
-	if f.background.isBusy = false; r.Err != nil {
+	f.background.isBusy = false
+	if r.Err != nil {
 		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.emptyCommit = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
 	}
 }

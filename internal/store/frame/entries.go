@@ -197,7 +197,8 @@ func readEvent(d *codec.Decoder) (e Event) {
 	h.ID, h.Epoch, h.Type, h.Kind = readEventID(d), duty.Epoch(d.ReadUvarint()), duty.Type(d.ReadUvarint()), duty.DutyEvent
 	d.RequireCondition(h.Type < duty.TypeCount)
 	var isSlotEvent bool
-	if d.ReadFlags(&e.IsOutcome, &e.IsAhead, &h.Late, &h.Verified, &h.Voided, &isSlotEvent); isSlotEvent {
+	d.ReadFlags(&e.IsOutcome, &e.IsAhead, &h.Late, &h.Verified, &h.Voided, &isSlotEvent)
+	if isSlotEvent {
 		h.Kind = duty.SlotEvent
 	}
 	h.Slot, e.SavedAs, h.Status, h.Reason = h.ID.Slot, readEventID(d), duty.Status(d.ReadString()), duty.Reason(d.ReadString())

@@ -56,7 +56,8 @@ func (s Stack) ListUnnamedRows(rows *record.Rows) (rowIndices []uint64) {
 	search, candidates := s.NewSearch(), make([]candidate, len(rows.Validators))
 	for rowIndex, validator := range rows.Validators {
 		table, position := search.FindValidator(validator)
-		if candidates[rowIndex] = (candidate{table: table, position: uint32(position)}); rows.Definitions != nil {
+		candidates[rowIndex] = (candidate{table: table, position: uint32(position)})
+		if rows.Definitions != nil {
 			candidates[rowIndex].keyChecksum = codec.ComputeChecksum(rows.Definitions[rowIndex].PublicKey[:])
 		}
 	}
@@ -90,7 +91,8 @@ func (s *Search) FindValidator(index duty.ValidatorIndex) (*Table, int) {
 			end *= 2
 		}
 		distance, isFound := slices.BinarySearch(remaining[:min(end, len(remaining))], index)
-		if s.positions[level] += distance; isFound {
+		s.positions[level] += distance
+		if isFound {
 			return table, s.positions[level]
 		}
 	}
