@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"strings"
@@ -80,13 +79,10 @@ func (h *host) rebootHost() {
 	h.monotonicOrigin, h.suspendedAt = h.counterOrigin+parts.Slew, -1
 }
 
-// corruptData inverts one bit in each file, outside its preallocated space.
 func (h *host) corruptData() {
 	files := h.fileSystem.TakeSnapshot(dataDirectory)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if content := bytes.TrimRight(files[name], "\x00"); len(content) > 0 {
-			content[h.random.IntN(len(content))] ^= 1 << h.random.IntN(8)
-		}
+		plan.CorruptContent(h.random, files[name])
 	}
 	h.fileSystem.RestoreSnapshot(dataDirectory, files)
 }
@@ -129,25 +125,18 @@ func (o *operator) scheduleListing() {
 	})
 }
 
-// listStore records the newest three quarters of the retention period, as `dutyd records` on a disk without faults
-// prints it. Of a corrupt store, that is the readable part.
+// listStore records what `dutyd records` prints on a disk without faults. Of a corrupt store, that is the readable part.
 func (o *operator) listStore() {
 	fileSystem, scenario := o.host.fileSystem, o.plan.Scenario
 	fileSystem.SetHook(nil)
 	defer fileSystem.SetHook(o.host.injectFault)
-	listing := &history.StoreRead{Operator: o.index, ReadAt: o.now, FirstSlot: scenario.GetSlotAt(max(0, o.now-scenario.Daemon.Retention/4*3))}
+	listing := &history.StoreRead{Operator: o.index, ReadAt: o.now, FirstSlot: scenario.GetFirstListedSlot(o.now)}
 	for event, err := range store.ReadRecordsFrom(fileSystem, dataDirectory, store.Filter{}) {
-		if err != nil && !o.mayLackStore() {
+		if err != nil && !o.faults.ListStarted(o.now).CanLoseStore() {
 			o.failRun("unreadable store", err)
 		} else if err == nil && event.Slot >= listing.FirstSlot {
 			o.history.Append(history.NewStored(o.index, o.now, &event, o.genesisTime))
 		}
 	}
 	o.history.Append(listing)
-}
-
-func (o *operator) mayLackStore() bool {
-	return slices.ContainsFunc(o.plan.ListFaults(plan.TargetOperator, o.index), func(fault plan.Fault) bool {
-		return fault.Start <= o.now && (fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby)
-	})
 }

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,9 +29,9 @@ type operator struct {
 	// process is nil while none exists.
 	process *process
 	// restartAt is the earliest start after an exit with an error.
-	restartAt    time.Duration
-	activeFaults []*plan.Fault
-	subscribers  []*subscriber
+	restartAt            time.Duration
+	faults, activeFaults plan.Faults
+	subscribers          []*subscriber
 }
 
 func newOperator(s *simulation, index int) *operator {
@@ -40,9 +41,9 @@ func newOperator(s *simulation, index int) *operator {
 	if err := actor.InitStore(o.host.getStoreOptions(), o.host); err != nil {
 		o.failRun("init", err)
 	}
-	faults := s.plan.ListFaults(plan.TargetOperator, index)
-	for faultIndex := range faults {
-		o.scheduleFault(&faults[faultIndex])
+	o.faults = s.plan.ListFaults(plan.TargetOperator, index)
+	for _, fault := range o.faults {
+		o.scheduleFault(fault)
 	}
 	o.scheduleAt(o.now, o.superviseProcess)
 	o.scheduleQuery()
@@ -54,7 +55,7 @@ func (o *operator) drawDuration(lower, upper time.Duration) time.Duration {
 	return lower + time.Duration(o.random.Int64N(int64(upper-lower)+1))
 }
 
-func (o *operator) scheduleFault(fault *plan.Fault) {
+func (o *operator) scheduleFault(fault plan.Fault) {
 	var backup memfs.Snapshot
 	if fault.Kind == plan.FaultRestore {
 		o.scheduleAt(fault.Start-fault.BackupAge, func() { backup = o.host.fileSystem.TakeSnapshot(dataDirectory) })
@@ -68,7 +69,8 @@ func (o *operator) scheduleFault(fault *plan.Fault) {
 	})
 	o.scheduleAt(fault.End, func() {
 		o.writeTrace("FAULT ends: %s", fault)
-		o.activeFaults = slices.DeleteFunc(o.activeFaults, func(active *plan.Fault) bool { return active == fault })
+		index := slices.IndexFunc(o.activeFaults, func(active plan.Fault) bool { return reflect.DeepEqual(active, fault) })
+		o.activeFaults = slices.Delete(o.activeFaults, index, index+1)
 		if o.host != o.primaryHost && !o.hasFault(plan.FaultStandby) {
 			o.stopProcessFor(plan.FaultStandby)
 			o.host = o.primaryHost
@@ -77,9 +79,7 @@ func (o *operator) scheduleFault(fault *plan.Fault) {
 	})
 }
 
-func (o *operator) hasFault(kinds ...plan.FaultKind) bool {
-	return slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool { return slices.Contains(kinds, fault.Kind) })
-}
+func (o *operator) hasFault(kinds ...plan.FaultKind) bool { return o.activeFaults.HasKind(kinds...) }
 
 func (o *operator) isPaused() bool { return o.hasFault(plan.FaultPause, plan.FaultSuspend) }
 
@@ -143,27 +143,17 @@ func (p *process) reloadValidators() {
 
 // superviseProcess starts a process if none exists and no fault prevents it. A start on a stalled disk would block.
 func (o *operator) superviseProcess() {
-	isStopped := slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool {
-		return fault.Kind.GetTraits().StopsProcess && fault.Kind != plan.FaultStandby
-	})
-	if o.process == nil && o.now >= o.restartAt && !isStopped && !o.isPaused() && !o.hasFault(plan.FaultStalledDisk) {
+	if o.process == nil && o.now >= o.restartAt && !o.activeFaults.IsProcessDown() && !o.isPaused() && !o.hasFault(plan.FaultStalledDisk) {
 		o.startProcess()
 	}
 }
 
 // listValidators returns the validator file's content. It names even indices by public key and odd ones by index.
-func (o *operator) listValidators() (validators []duty.Validator) {
-	for _, clusterIndex := range o.plan.Operators[o.index].Clusters {
-		cluster := &o.plan.Clusters[clusterIndex]
-		for offset := range cluster.ValidatorCount {
-			validator := duty.Validator{Index: cluster.FirstValidator + duty.ValidatorIndex(offset), Cluster: cluster.Name}
-			if slices.ContainsFunc(o.activeFaults, func(fault *plan.Fault) bool { return slices.Contains(fault.Validators, validator.Index) }) {
-				continue
-			}
-			if validator.Index%2 == 0 {
-				validator = duty.Validator{PublicKey: beacontest.GetPublicKey(validator.Index), Cluster: cluster.Name}
-			}
-			validators = append(validators, validator)
+func (o *operator) listValidators() []duty.Validator {
+	validators := o.plan.ListValidators(o.index, o.activeFaults.ListRemovedValidators())
+	for position, validator := range validators {
+		if validator.Index%2 == 0 {
+			validators[position] = duty.Validator{PublicKey: beacontest.GetPublicKey(validator.Index), Cluster: validator.Cluster}
 		}
 	}
 	return validators

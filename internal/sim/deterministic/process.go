@@ -203,10 +203,7 @@ func (p *process) RunTask(task actor.Task) {
 func (p *process) startTask(queue actor.Queue) {
 	var latency time.Duration
 	if queue.UsesDataDirectory() {
-		latency = p.drawDuration(0, maxDiskLatency)
-		for _, fault := range p.activeFaults {
-			latency += fault.Latency
-		}
+		latency = p.drawDuration(0, maxDiskLatency) + p.activeFaults.SumSyncLatency()
 	}
 	p.scheduleAction(p.now+latency, func() { p.completeTask(queue) })
 }

@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -177,4 +180,50 @@ func (f Fault) String() string {
 func (f *Fault) HasTarget(index int) bool {
 	_, found := slices.BinarySearch(f.Targets, index)
 	return found
+}
+
+// Faults is a list of faults, with the rules that both drivers apply to those of an operator.
+type Faults []Fault
+
+// HasKind reports whether a fault has one of kinds.
+func (f Faults) HasKind(kinds ...FaultKind) bool {
+	return slices.ContainsFunc(f, func(fault Fault) bool { return slices.Contains(kinds, fault.Kind) })
+}
+
+// ListStarted returns the faults that have started at sinceGenesis. f must be ordered by Start.
+func (f Faults) ListStarted(sinceGenesis time.Duration) Faults {
+	return f[:sort.Search(len(f), func(index int) bool { return f[index].Start > sinceGenesis })]
+}
+
+// IsProcessDown reports whether neither the operator's own host nor a standby runs a process during the faults.
+func (f Faults) IsProcessDown() bool {
+	return slices.ContainsFunc(f, func(fault Fault) bool { return fault.Kind.GetTraits().StopsProcess && fault.Kind != FaultStandby })
+}
+
+// CanLoseStore reports whether a data directory can lack a readable store after the faults.
+func (f Faults) CanLoseStore() bool {
+	return slices.ContainsFunc(f, func(fault Fault) bool { return fault.Kind.GetTraits().LosesData || fault.Kind == FaultStandby })
+}
+
+// SumSyncLatency returns the time that the faults add to each sync.
+func (f Faults) SumSyncLatency() (latency time.Duration) {
+	for index := range f {
+		latency += f[index].Latency
+	}
+	return latency
+}
+
+// ListRemovedValidators returns the validators that are unlisted during the faults.
+func (f Faults) ListRemovedValidators() (removed []duty.ValidatorIndex) {
+	for index := range f {
+		removed = append(removed, f[index].Validators...)
+	}
+	return removed
+}
+
+// CorruptContent applies FaultCorrupt to one file: it inverts a bit before the zeros with which the store preallocates.
+func CorruptContent(random *rand.Rand, content []byte) {
+	if content = bytes.TrimRight(content, "\x00"); len(content) > 0 {
+		content[random.IntN(len(content))] ^= 1 << random.IntN(8)
+	}
 }

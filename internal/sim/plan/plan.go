@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
@@ -24,7 +25,7 @@ type Plan struct {
 	// Subscribers[i] is the primary subscriber of operator i, for i < len(Operators).
 	Subscribers []Subscriber
 	// Faults are ordered by Start, and include reorgs.
-	Faults []Fault
+	Faults Faults
 }
 
 // Cluster is a range of validators that four operators share.
@@ -99,9 +100,19 @@ func (p *Plan) GetClusterIndex(validator duty.ValidatorIndex) int {
 	return sort.Search(len(p.Clusters), func(index int) bool { return p.Clusters[index].FirstValidator > validator }) - 1
 }
 
+// ListValidators returns an operator's validators with their clusters, except those in removed.
+func (p *Plan) ListValidators(operator int, removed []duty.ValidatorIndex) (validators []duty.Validator) {
+	for _, clusterIndex := range p.Operators[operator].Clusters {
+		cluster := &p.Clusters[clusterIndex]
+		for offset := range duty.ValidatorIndex(cluster.ValidatorCount) {
+			validators = append(validators, duty.Validator{Index: cluster.FirstValidator + offset, Cluster: cluster.Name})
+		}
+	}
+	return slices.DeleteFunc(validators, func(validator duty.Validator) bool { return slices.Contains(removed, validator.Index) })
+}
+
 // ListFaults returns the faults of one component, ordered by Start. For TargetChain, index is ignored.
-func (p *Plan) ListFaults(class TargetClass, index int) []Fault {
-	var faults []Fault
+func (p *Plan) ListFaults(class TargetClass, index int) (faults Faults) {
 	for _, fault := range p.Faults {
 		if fault.Kind.GetTargetClass() == class && (fault.HasTarget(index) || class == TargetChain) {
 			faults = append(faults, fault)

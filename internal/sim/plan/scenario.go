@@ -209,6 +209,12 @@ func (s *Scenario) GetStartTime() time.Duration { return s.GetSlotStart(duty.Slo
 // GetEndTime returns the time since genesis at which the last checked slot ends.
 func (s *Scenario) GetEndTime() time.Duration { return s.GetSlotStart(s.GetLastSlot() + 1) }
 
+// GetFirstListedSlot returns the start of a store's listing at readAt: the newest three quarters of the retention
+// period, which pruning cannot reach meanwhile.
+func (s *Scenario) GetFirstListedSlot(readAt time.Duration) duty.Slot {
+	return s.GetSlotAt(max(0, readAt-s.Daemon.Retention/4*3))
+}
+
 func (s *Scenario) getEpochDuration() time.Duration {
 	return s.GetSlotStart(duty.Slot(s.Chain.SlotsPerEpoch))
 }

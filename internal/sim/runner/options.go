@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/placement"
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
 )
 
 // Options configures a run.
@@ -20,16 +22,7 @@ type Options struct {
 	Plan *plan.Plan
 	// OutputDirectory receives the history, in a subdirectory named after the shard.
 	OutputDirectory string
-	// StateDirectory receives data directories and logs in the same way. Default: "state" in OutputDirectory.
-	StateDirectory string
-	// DaemonPath is the dutyd executable. Default: dutyd beside SimulatorPath, or else on PATH.
-	DaemonPath string
-	// PreviousDaemonPath, if set, replaces DaemonPath for each operator until its first terminate fault.
-	PreviousDaemonPath string
-	// SimulatorPath is the dutysim executable.
-	SimulatorPath string
-	// AuthTokenPath is a file with the daemons' bearer token. A non-loopback operator shard requires it.
-	AuthTokenPath string
+	shard.Paths
 	// Progress receives one line per slot.
 	Progress io.Writer
 	// Sharding is nil for a run on one machine.
@@ -49,13 +42,6 @@ func (o *Options) GetHistoryDirectory() string {
 	return filepath.Join(o.OutputDirectory, o.getShardName())
 }
 
-func (o *Options) getStateDirectory() string {
-	if o.StateDirectory == "" {
-		return filepath.Join(o.OutputDirectory, "state", o.getShardName())
-	}
-	return filepath.Join(o.StateDirectory, o.getShardName())
-}
-
 func (o *Options) getShardName() string {
 	if o.Sharding == nil {
 		return "shard-local"
@@ -63,65 +49,51 @@ func (o *Options) getShardName() string {
 	return fmt.Sprintf("shard-%s-%d", o.Sharding.Local.Host, o.Sharding.Local.Port)
 }
 
-func (o *Options) findDaemon() (string, error) {
-	if o.DaemonPath != "" {
-		return exec.LookPath(o.DaemonPath)
-	}
-	for _, candidate := range []string{filepath.Join(filepath.Dir(o.SimulatorPath), "dutyd"), "dutyd"} {
-		if path, err := exec.LookPath(candidate); err == nil {
-			return path, nil
-		}
-	}
-	return "", fmt.Errorf("no dutyd executable in %s or on PATH; run `make build` or pass --dutyd", filepath.Dir(o.SimulatorPath))
-}
-
-func (o *Options) findPreviousDaemon() (string, error) {
-	if o.PreviousDaemonPath == "" {
-		return o.findDaemon()
-	}
-	if !slices.ContainsFunc(o.Plan.Faults, func(fault plan.Fault) bool { return fault.Kind == plan.FaultTerminate }) {
-		return "", errors.New("--upgrade-from requires a scenario with a terminate fault")
-	}
-	return exec.LookPath(o.PreviousDaemonPath)
-}
-
-func (o *Options) validateFaults() error {
-	for _, fault := range o.Plan.Faults {
-		if fault.Kind == plan.FaultSuspend && !fault.External {
-			return fmt.Errorf("fault %v must be external: no signal stops the monotonic clock of a process", fault)
-		}
+func (o *Options) validate() error {
+	faults, sharding, config := o.Plan.Faults, o.Sharding, o.Plan.Scenario
+	switch {
+	case slices.ContainsFunc(faults, func(fault plan.Fault) bool { return fault.Kind == plan.FaultSuspend && !fault.External }):
+		return errors.New("a suspend fault must be external: no signal stops the monotonic clock of a process")
+	case o.PreviousDaemonPath != "" && !faults.HasKind(plan.FaultTerminate):
+		return errors.New("--upgrade-from requires a scenario with a terminate fault")
+	case sharding == nil:
+	case time.Since(sharding.LaunchTime) > config.GetEndTime()-config.GetLaunchTime():
+		return fmt.Errorf("the start time was %v ago, so the run has ended", time.Since(sharding.LaunchTime).Round(time.Second))
+	case o.AuthTokenPath == "" && slices.ContainsFunc(sharding.Shards.Operators, func(a placement.Address) bool { return !a.IsLoopback() }):
+		return errors.New("a non-loopback operator shard requires --auth-token-file")
+	case !slices.Contains(slices.Concat(sharding.Shards.Operators, sharding.Shards.Observers, sharding.Shards.Upstreams), sharding.Local):
+		return fmt.Errorf("shard %s is in none of the shard lists", sharding.Local)
 	}
 	return nil
 }
 
-func (o *Options) readAuthToken() (string, error) {
-	if o.AuthTokenPath != "" {
-		token, err := os.ReadFile(o.AuthTokenPath)
-		return strings.TrimSpace(string(token)), err
+// resolvePaths applies the defaults of Paths, and reads the token.
+func (r *runner) resolvePaths() (err error) {
+	r.StateDirectory = filepath.Join(cmp.Or(r.StateDirectory, filepath.Join(r.options.OutputDirectory, "state")), r.options.getShardName())
+	besideSimulator, _ := exec.LookPath(filepath.Join(filepath.Dir(r.SimulatorPath), "dutyd"))
+	if r.DaemonPath, err = exec.LookPath(cmp.Or(r.DaemonPath, besideSimulator, "dutyd")); err != nil {
+		return fmt.Errorf("%w; run `make build` or pass --dutyd", err)
 	}
-	if o.Sharding != nil && slices.ContainsFunc(o.Sharding.Shards.Operators, func(a placement.Address) bool { return !a.IsLoopback() }) {
-		return "", errors.New("a non-loopback operator shard requires --auth-token-file")
+	if r.PreviousDaemonPath, err = exec.LookPath(cmp.Or(r.PreviousDaemonPath, r.DaemonPath)); err != nil || r.AuthTokenPath == "" {
+		return err
 	}
-	return "", nil
+	token, err := os.ReadFile(r.AuthTokenPath)
+	r.AuthToken = strings.TrimSpace(string(token))
+	return err
 }
 
-// placeShard returns the placement, this shard's address in it and the reservation of this shard's ports.
-func (o *Options) placeShard() (*placement.Placement, placement.Address, placement.Reservation, error) {
-	if o.Sharding == nil {
-		result, reservation, err := placement.NewLocal(o.Plan)
-		if err != nil {
-			return nil, placement.Address{}, nil, err
+// placeShard sets the placement and this shard's address in it, and reserves this shard's ports.
+func (r *runner) placeShard() (reservation placement.Reservation, err error) {
+	sharding := r.options.Sharding
+	if sharding == nil {
+		if r.Placement, reservation, err = placement.NewLocal(r.Plan); err == nil {
+			r.Address = r.Placement.Reference
 		}
-		return result, result.Reference, reservation, nil
+		return reservation, err
 	}
-	address := o.Sharding.Local
-	result, err := placement.New(o.Plan, o.Sharding.Shards)
-	if err != nil {
-		return nil, address, nil, err
+	if r.Placement, err = placement.New(r.Plan, sharding.Shards); err != nil {
+		return nil, err
 	}
-	if !result.HasShard(address) {
-		return nil, address, nil, fmt.Errorf("shard %s is in none of the shard lists", address)
-	}
-	reservation, err := result.ReservePorts(address)
-	return result, address, reservation, err
+	r.Address = sharding.Local
+	return r.Placement.ReservePorts(r.Address)
 }

@@ -8,139 +8,185 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/runner/operator"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
 	"bifrost.internal/dutyd/internal/sim/runner/truetime"
+	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
 
-// upstreamStartupTime is the least time by which the upstreams of a local run start before its operators.
-const upstreamStartupTime = 200 * time.Millisecond
+const (
+	// upstreamStartupTime is the least time by which the upstreams of a local run start before its operators.
+	upstreamStartupTime = 200 * time.Millisecond
+	// drainTime is how long the daemons run after the slowest clock has ended the last checked slot.
+	drainTime = 750 * time.Millisecond
+	// remoteStopTime is how long a shard's clients and upstreams outlast the start of the other shards' shutdown.
+	remoteStopTime = 3 * time.Second
+)
 
 type runner struct {
+	*shard.Shard
 	options     *Options
-	shard       *shard.Shard
 	supervisors []*operator.Supervisor
-	progress    *progressPrinter
 }
 
 // Run executes one shard of a run, or all of it. No child process outlives the call or the calling process.
 func Run(ctx context.Context, options *Options) error {
-	ctx, abortRun := context.WithCancelCause(ctx)
-	defer abortRun(nil)
-	localShard := &shard.Shard{
-		Plan: options.Plan, AbortRun: abortRun, StateDirectory: options.getStateDirectory(),
-		SimulatorPath: options.SimulatorPath, AuthTokenPath: options.AuthTokenPath,
-	}
-	if err := options.validateFaults(); err != nil {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &runner{options: options, Shard: &shard.Shard{Plan: options.Plan, Paths: options.Paths, AbortRun: func(err error) {
+		if err != nil {
+			cancel(err)
+		}
+	}}}
+	if err := cmp.Or(options.validate(), r.resolvePaths()); err != nil {
 		return err
 	}
-	isFirstStart, err := checkLaunchTime(options)
-	if err != nil {
-		return err
-	}
-	if localShard.AuthToken, err = options.readAuthToken(); err != nil {
-		return err
-	}
-	if localShard.DaemonPath, err = options.findDaemon(); err != nil {
-		return err
-	}
-	if localShard.PreviousDaemonPath, err = options.findPreviousDaemon(); err != nil {
-		return err
-	}
-	placement, address, reservation, err := options.placeShard()
+	reservation, err := r.placeShard()
 	if err != nil {
 		return err
 	}
 	defer reservation.Close()
-	localShard.Placement, localShard.Address = placement, address
-	lock, err := prepareDirectories(options, isFirstStart)
+	if err := os.MkdirAll(options.OutputDirectory, 0o755); err != nil {
+		return err
+	}
+	lockFile, err := os.Create(options.GetHistoryDirectory() + ".lock")
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	if localShard.RuntimeDirectory, err = os.MkdirTemp("", "dutysim-"); err != nil {
+	defer lockFile.Close()
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("output directory %s is in use by another run: %w", options.OutputDirectory, err)
+	}
+	if r.RuntimeDirectory, err = os.MkdirTemp("", "dutysim-"); err != nil {
 		return err
 	}
-	defer os.RemoveAll(localShard.RuntimeDirectory)
-	if localShard.Processes, err = process.NewGroup(); err != nil {
+	defer os.RemoveAll(r.RuntimeDirectory)
+	if r.Processes, err = process.NewGroup(); err != nil {
 		return err
 	}
-	defer localShard.Processes.Close()
-
-	r := &runner{options: options, shard: localShard}
-	if err := r.prepareOperators(ctx, isFirstStart); err != nil {
+	defer r.Processes.Close()
+	if err := r.prepareFiles(ctx, options.Sharding == nil || time.Now().Before(options.Sharding.LaunchTime)); err != nil {
 		return err
 	}
 	return r.recordRun(ctx)
 }
 
-// checkLaunchTime reports whether this is the shard's first start, and rejects a run that has already ended.
-func checkLaunchTime(options *Options) (isFirstStart bool, err error) {
-	if options.Sharding == nil {
-		return true, nil
+// prepareFiles creates the shard's directories and its operators' files. A first start deletes those of an earlier run.
+func (r *runner) prepareFiles(ctx context.Context, isFirstStart bool) (err error) {
+	for _, directory := range []string{r.options.GetHistoryDirectory(), r.StateDirectory} {
+		if isFirstStart {
+			err = os.RemoveAll(directory)
+		}
+		if err := cmp.Or(err, os.MkdirAll(directory, 0o755)); err != nil {
+			return err
+		}
 	}
-	config, elapsed := options.Plan.Scenario, time.Since(options.Sharding.LaunchTime)
-	if elapsed > config.GetEndTime()-config.GetLaunchTime() {
-		return false, fmt.Errorf("the start time was %v ago, so the run has ended", elapsed.Round(time.Second))
-	}
-	return elapsed < 0, nil
-}
-
-func (r *runner) prepareOperators(ctx context.Context, isFirstStart bool) error {
-	for index, service := range r.shard.Placement.Operators {
-		if service.Shard == r.shard.Address {
-			r.supervisors = append(r.supervisors, operator.NewSupervisor(r.shard, index))
+	for index, service := range r.Placement.Operators {
+		if service.Shard == r.Address {
+			r.supervisors = append(r.supervisors, operator.NewSupervisor(r.Shard, index))
 		}
 	}
 	return r.visitSupervisors(ctx, func(supervisor *operator.Supervisor) error { return supervisor.PrepareFiles(isFirstStart) })
 }
 
-// visitSupervisors calls visit for each supervisor, with one call per CPU at a time, until a call fails.
+// visitSupervisors calls visit for each supervisor, with one call per CPU at a time, until the run is aborted.
 func (r *runner) visitSupervisors(ctx context.Context, visit func(*operator.Supervisor) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, supervisor := range r.supervisors {
+	for index := 0; index < len(r.supervisors) && ctx.Err() == nil; index++ {
 		group.Go(func() error {
-			if ctx.Err() != nil {
-				return context.Cause(ctx)
-			}
-			return visit(supervisor)
+			r.AbortRun(visit(r.supervisors[index]))
+			return nil
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
 // recordRun fixes the genesis time, opens the history and executes the plan.
 func (r *runner) recordRun(ctx context.Context) error {
-	plan := r.shard.Plan
 	launchTime := time.Now().Add(upstreamStartupTime + time.Second).Truncate(time.Second)
 	if r.options.Sharding != nil {
 		launchTime = r.options.Sharding.LaunchTime
 	}
-	clock := truetime.NewClock(launchTime.Add(-plan.Scenario.GetLaunchTime()))
-	r.shard.Clock, r.shard.StartedAt = clock, clock.Now()
-	document, err := plan.Scenario.Marshal()
+	genesisTime := launchTime.Add(-r.Plan.Scenario.GetLaunchTime())
+	r.Clock = truetime.NewClock(genesisTime)
+	r.StartedAt = r.Clock.Now()
+	document, err := r.Plan.Scenario.Marshal()
 	if err != nil {
 		return err
 	}
-	if r.shard.Chain, err = beacontest.NewChain(plan.NewChainConfig(clock.GetGenesisTime())); err != nil {
+	if r.Chain, err = beacontest.NewChain(r.Plan.NewChainConfig(genesisTime)); err != nil {
 		return err
 	}
-	writer, err := history.Create(r.options.GetHistoryDirectory(), history.Manifest{
-		Scenario: string(document), Seed: plan.Scenario.Seed, GenesisTime: clock.GetGenesisTime(),
-		Shard: r.options.getShardName(), StartedAt: r.shard.StartedAt,
-	})
+	manifest := history.Manifest{Scenario: string(document), Seed: r.Plan.Scenario.Seed, GenesisTime: genesisTime, Shard: r.options.getShardName(), StartedAt: r.StartedAt}
+	writer, err := history.Create(r.options.GetHistoryDirectory(), manifest)
 	if err != nil {
 		return err
 	}
-	r.progress = newProgressPrinter(r.shard, writer, r.options.Progress)
-	r.shard.Recorder = r.progress
-	return cmp.Or(r.executePlan(ctx), writer.Close())
+	progress := &progressPrinter{Shard: r.Shard, history: writer, output: r.options.Progress, slots: map[duty.Slot]*slotProgress{}}
+	r.Recorder = progress
+	progress.printHeader()
+	if r.AbortRun(r.synchronizeClock(ctx)); ctx.Err() == nil {
+		r.runComponents(ctx, progress)
+	}
+	return cmp.Or(r.visitSupervisors(ctx, (*operator.Supervisor).ListRecords), writer.Close())
+}
+
+// runComponents returns after the end of the run, or once ctx is cancelled.
+func (r *runner) runComponents(ctx context.Context, progress *progressPrinter) {
+	var services, supervisors sync.WaitGroup
+	defer services.Wait()
+	serviceContext, stopServices := context.WithCancel(ctx)
+	defer stopServices()
+	services.Go(func() { progress.printSlots(serviceContext) })
+	r.startServices(serviceContext, &services)
+	supervisorContext, stopSupervisors := context.WithCancel(ctx)
+	for _, supervisor := range r.supervisors {
+		supervisors.Go(func() { supervisor.Run(supervisorContext) })
+	}
+
+	stopTime := r.Plan.Scenario.GetEndTime() + r.Plan.Scenario.Clocks.MaxError + drainTime
+	r.Clock.WaitUntil(ctx, stopTime)
+	stopSupervisors()
+	supervisors.Wait()
+	// One at a time, so that each exit time is the daemon's own and not that of a queue for the CPU.
+	for index := 0; index < len(r.supervisors) && ctx.Err() == nil; index++ {
+		r.supervisors[index].TerminateDaemon()
+	}
+	if r.options.Sharding != nil {
+		r.Clock.WaitUntil(ctx, stopTime+remoteStopTime)
+	}
+}
+
+func (r *runner) startServices(ctx context.Context, services *sync.WaitGroup) {
+	services.Go(func() { r.measureLateness(ctx) })
+	services.Go(func() { workload.RunQueries(ctx, r.Shard) })
+	if r.options.Sharding != nil {
+		services.Go(func() { r.relayClock(ctx) })
+	}
+	for index, service := range r.Placement.TimeServers {
+		if service.Shard == r.Address {
+			services.Go(func() { r.runTimeServer(ctx, index) })
+		}
+	}
+	for index, service := range r.Placement.Upstreams {
+		if service.Shard == r.Address {
+			services.Go(func() { r.runBeaconNode(ctx, index) })
+		}
+	}
+	for index, subscriber := range r.Plan.Subscribers {
+		if r.Placement.Observers[subscriber.Operator] == r.Address {
+			services.Go(func() { workload.RunSubscriber(ctx, r.Shard, index) })
+		}
+	}
 }

@@ -2,7 +2,9 @@ package operator
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,31 +27,20 @@ func (s *Supervisor) buildRunArguments() []string {
 	for _, server := range placement.TimeServers {
 		timeSources = append(timeSources, "ntp://"+server.Address.String())
 	}
-	arguments := []string{
-		"run",
-		"--beacon-nodes", strings.Join(upstreamURLs, ","),
-		"--validators", s.validatorFile.path,
-		"--data-dir", s.getDataDirectory(s.host),
-		"--runtime-dir", s.getRuntimeDirectory(s.host),
-		"--fault-file", s.faultFile.path,
-		"--listen", placement.Operators[s.index].Address.GetListenAddress(),
-		"--max-drift", config.MaxDrift.String(),
-		"--retention", config.Retention.String(),
-	}
-	if len(timeSources) > 0 {
-		arguments = append(arguments, "--time-sources", strings.Join(timeSources, ","))
-	}
-	if config.TrustStore {
-		arguments = append(arguments, "--trust-store")
-	}
-	if config.CommitLead > 0 {
-		arguments = append(arguments, "--commit-lead", config.CommitLead.String())
+	flags := map[string]any{
+		"beacon-nodes": strings.Join(upstreamURLs, ","), "time-sources": strings.Join(timeSources, ","),
+		"validators": s.validatorFile.path, "fault-file": s.faultFile.path, "auth-token-file": s.shard.AuthTokenPath,
+		"data-dir": s.getDataDirectory(s.host), "runtime-dir": s.getRuntimeDirectory(s.host), "listen": placement.Operators[s.index].Address.GetListenAddress(),
+		"max-drift": config.MaxDrift, "retention": config.Retention, "trust-store": config.TrustStore, "commit-lead": config.CommitLead,
 	}
 	if config.KnowsNetwork {
-		arguments = append(arguments, "--network", s.shard.Chain.GetGenesisValidatorsRoot().String())
+		flags["network"] = s.shard.Chain.GetGenesisValidatorsRoot()
 	}
-	if s.shard.AuthTokenPath != "" {
-		arguments = append(arguments, "--auth-token-file", s.shard.AuthTokenPath)
+	arguments := []string{"run"}
+	for _, name := range slices.Sorted(maps.Keys(flags)) {
+		if !reflect.ValueOf(flags[name]).IsZero() { // An earlier release may lack the flag.
+			arguments = append(arguments, fmt.Sprintf("--%s=%v", name, flags[name]))
+		}
 	}
 	return arguments
 }
@@ -60,25 +51,19 @@ func (s *Supervisor) buildEnvironment() []string {
 	return append(variables, fmt.Sprintf("GOMAXPROCS=%d", s.shard.Plan.Scenario.Daemon.MaxProcs))
 }
 
-// getDaemonPath returns the executable that is installed at sinceGenesis. The first terminate fault upgrades it.
-func (s *Supervisor) getDaemonPath(sinceGenesis time.Duration) string {
-	for _, fault := range s.shard.Plan.ListFaults(plan.TargetOperator, s.index) {
-		if fault.Kind == plan.FaultTerminate && fault.Start <= sinceGenesis {
-			return s.shard.DaemonPath
-		}
-	}
-	return s.shard.PreviousDaemonPath
-}
-
 func (s *Supervisor) startDaemon() error {
 	s.startedAt = s.shard.Clock.Now()
 	if _, err := s.writeInputFiles(); err != nil {
 		return err
 	}
-	command := s.shard.Processes.NewCommand(s.getDaemonPath(s.startedAt), s.buildRunArguments()...)
+	path := s.shard.PreviousDaemonPath
+	if s.faults.ListStarted(s.startedAt).HasKind(plan.FaultTerminate) {
+		path = s.shard.DaemonPath
+	}
+	command := s.shard.Processes.NewCommand(path, s.buildRunArguments()...)
 	command.Env = s.buildEnvironment()
 	s.recordAction(history.ProcessStarted, 0)
-	daemon, err := process.Start(command, s.getStatePath(logFileName), s.handleExit)
+	daemon, err := process.Start(command, s.getStatePath("dutyd.log"), s.handleExit)
 	s.executedAt = s.shard.Clock.Now()
 	s.daemon.Store(daemon)
 	return err
@@ -87,9 +72,8 @@ func (s *Supervisor) startDaemon() error {
 // handleExit aborts the run if a daemon without a fault exits by itself during the warmup. Other exits are the checker's to judge.
 func (s *Supervisor) handleExit(exitCode int, unexpectedExit error) {
 	s.recordAction(history.ProcessExited, exitCode)
-	now, faults := s.shard.Clock.Now(), s.shard.Plan.ListFaults(plan.TargetOperator, s.index)
-	if unexpectedExit != nil && now < s.shard.Plan.Scenario.GetStartTime() && (len(faults) == 0 || now < faults[0].Start) {
-		s.shard.AbortRun(fmt.Errorf("%s: %w", s.operator.Name, unexpectedExit))
+	if now := s.shard.Clock.Now(); now < s.shard.Plan.Scenario.GetStartTime() && len(s.faults.ListStarted(now)) == 0 {
+		s.shard.AbortRun(unexpectedExit)
 	}
 }
 

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +24,7 @@ func (s *Supervisor) scheduleBackups(ctx context.Context) {
 				s.dataMutex.RLock()
 				defer s.dataMutex.RUnlock()
 				// A file that is pruned during the copy leaves an incomplete backup, which is also a valid fault.
-				s.reportError(ignoreMissingFile(os.CopyFS(s.getBackupPath(index), os.DirFS(s.getDataDirectory(primaryHost)))))
+				s.shard.AbortRun(ignoreMissingFile(os.CopyFS(s.getBackupPath(index), os.DirFS(s.getDataDirectory(primaryHost)))))
 			}
 		})
 	}
@@ -40,7 +39,7 @@ func (s *Supervisor) replaceDataDirectory(h host, replacement string) error {
 	dataDirectory, lostDirectory := s.getDataDirectory(h), s.getStatePath(fmt.Sprintf("lost-%d", readAt))
 	if err := os.Rename(dataDirectory, lostDirectory); err == nil {
 		s.tasks.Go(func() {
-			s.reportError(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory)))
+			s.shard.AbortRun(errors.Join(s.listDirectory(lostDirectory, readAt), os.RemoveAll(lostDirectory)))
 		})
 	} else if ignoreMissingFile(err) != nil {
 		return err
@@ -49,7 +48,6 @@ func (s *Supervisor) replaceDataDirectory(h host, replacement string) error {
 }
 
 // writeCorruptCopy copies the primary's data directory to destination, and inverts one bit of each file.
-// The bit precedes the zeros with which the store preallocates a file.
 func (s *Supervisor) writeCorruptCopy(destination string, random *rand.Rand) error {
 	if err := os.CopyFS(destination, os.DirFS(s.getDataDirectory(primaryHost))); err != nil {
 		return ignoreMissingFile(err)
@@ -59,11 +57,10 @@ func (s *Supervisor) writeCorruptCopy(destination string, random *rand.Rand) err
 			return err
 		}
 		content, err := os.ReadFile(path)
-		usedSize := len(bytes.TrimRight(content, "\x00"))
-		if err != nil || usedSize == 0 {
+		if err != nil {
 			return err
 		}
-		content[random.IntN(usedSize)] ^= 1 << random.IntN(8)
+		plan.CorruptContent(random, content)
 		return os.WriteFile(path, content, 0)
 	})
 }

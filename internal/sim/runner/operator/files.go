@@ -1,22 +1,16 @@
 package operator
 
 import (
-	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// Names in an operator's state directory.
-const (
-	dataDirectoryName = "data"
-	validatorFileName = "validators.txt"
-	logFileName       = "dutyd.log"
-)
+// dataDirectoryName is the prefix of the data directories in an operator's state directory.
+const dataDirectoryName = "data"
 
 func (s *Supervisor) getStatePath(name string) string {
 	return filepath.Join(s.shard.StateDirectory, s.operator.Name, name)
@@ -35,24 +29,6 @@ func (s *Supervisor) getRuntimeDirectory(h host) string {
 	return filepath.Join(s.shard.RuntimeDirectory, s.operator.Name+string(h))
 }
 
-// inputFile is a file that the daemon reads at its start and at a signal.
-type inputFile struct {
-	path    string
-	content []byte
-}
-
-// replaceContent replaces the file atomically if its content changes.
-func (f *inputFile) replaceContent(content []byte) (isChanged bool, err error) {
-	if f.content != nil && bytes.Equal(f.content, content) {
-		return false, nil
-	}
-	if err := os.WriteFile(f.path+".new", content, 0o644); err != nil {
-		return false, err
-	}
-	f.content = content
-	return true, os.Rename(f.path+".new", f.path)
-}
-
 func (s *Supervisor) getBackupPath(faultIndex int) string {
 	return s.getStatePath(fmt.Sprintf("backup-%d", faultIndex))
 }
@@ -66,36 +42,74 @@ func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	if _, err := s.writeValidatorFile(); err != nil || !isFirstStart {
 		return err
 	}
-	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init",
-		"--data-dir", s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
+	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init", "--data-dir", s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
 	command.Env = s.buildEnvironment()
-	output, err := command.CombinedOutput()
-	if err != nil {
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: dutyd init: %w: %s", s.operator.Name, err, output)
 	}
 	return nil
 }
 
-// writeValidatorFile lists the operator's validators, except those that an active fault removes.
+// inputFile is a file that the daemon reads at its start and at a signal.
+type inputFile struct {
+	path string
+	// version identifies the content. It is empty before the first write.
+	version string
+}
+
+// replaceContent replaces the file atomically, unless it has that version. Only then does it call buildContent.
+func (f *inputFile) replaceContent(version string, buildContent func() []byte) (isChanged bool, err error) {
+	if f.version == version {
+		return false, nil
+	}
+	if err := os.WriteFile(f.path+".new", buildContent(), 0o644); err != nil {
+		return false, err
+	}
+	f.version = version
+	return true, os.Rename(f.path+".new", f.path)
+}
+
+// writeValidatorFile formats the list only if it has changed, because 400,000 lines would delay every other fault.
 func (s *Supervisor) writeValidatorFile() (isChanged bool, err error) {
-	var removed []duty.ValidatorIndex
+	removed := s.activeFaults.ListRemovedValidators()
+	return s.validatorFile.replaceContent(fmt.Sprint(removed), func() (content []byte) {
+		for _, validator := range s.shard.Plan.ListValidators(s.index, removed) {
+			content = fmt.Appendf(content, "%d,%s\n", validator.Index, validator.Cluster)
+		}
+		return content
+	})
+}
+
+// faultFileFlags holds the key of dutyd's fault file that is true during each kind.
+var faultFileFlags = map[plan.FaultKind]string{
+	plan.FaultStalledDisk: "sync_stalled", plan.FaultFullDisk: "disk_full", plan.FaultReadError: "read_error", plan.FaultFailingSync: "sync_error",
+}
+
+// writeFaultFile folds the drift and the slew before the daemon's start into the offset, because the daemon applies
+// the rates from its own start, and subtracts the host's own offset from true time. Release 0.1.0 refuses some keys, so
+// each is written only during its fault.
+func (s *Supervisor) writeFaultFile() (isChanged bool, err error) {
+	clocks, atStart := s.shard.Plan.Scenario.Clocks, s.shard.Plan.GetClockErrorParts(s.index, s.startedAt)
+	settings := map[string]any{
+		"clock_rate_ppm": s.operator.Clock.RatePPM, "sync_latency_ms": s.activeFaults.SumSyncLatency().Seconds() * 1000,
+		"early_wakeup_ms": clocks.EarlyWakeup.Seconds() * 1000, "early_wakeup_probability": clocks.EarlyWakeupProbability,
+	}
+	offset, slewPPM := atStart.Drift+atStart.Slew-s.shard.Clock.GetHostOffset(), 0.0
 	for _, fault := range s.activeFaults {
-		if fault.Kind == plan.FaultRemoveValidators {
-			removed = append(removed, fault.Validators...)
+		switch key, isFlag := faultFileFlags[fault.Kind]; {
+		case isFlag:
+			settings[key] = true
+		case fault.Kind == plan.FaultClockStep:
+			offset += fault.Step
+		case fault.Kind == plan.FaultClockSlew:
+			slewPPM += float64(fault.Step) / float64(fault.End-fault.Start) * 1e6
+			settings["clock_slew_ppm"] = slewPPM
 		}
 	}
-	if s.validatorFile.content != nil && slices.Equal(removed, s.removedValidators) {
-		return false, nil // Formatting 400,000 lines would delay every other fault.
+	settings["clock_offset_ms"] = offset.Seconds() * 1000
+	content, err := json.Marshal(settings)
+	if err != nil {
+		return false, err
 	}
-	s.removedValidators = removed
-	content := []byte{}
-	for _, clusterIndex := range s.operator.Clusters {
-		cluster := s.shard.Plan.Clusters[clusterIndex]
-		for index := cluster.FirstValidator; index < cluster.FirstValidator+duty.ValidatorIndex(cluster.ValidatorCount); index++ {
-			if !slices.Contains(removed, index) {
-				content = fmt.Appendf(content, "%d,%s\n", index, cluster.Name)
-			}
-		}
-	}
-	return s.validatorFile.replaceContent(content)
+	return s.faultFile.replaceContent(string(content), func() []byte { return content })
 }

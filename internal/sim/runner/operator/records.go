@@ -43,34 +43,22 @@ func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
 		return
 	}
 	for s.shard.Clock.WaitUntil(ctx, s.getNextPeriodicTime(interval)) {
-		if !s.isDataLossImminent() {
-			s.reportError(s.ListRecords())
+		if !slices.ContainsFunc(s.faults, func(fault plan.Fault) bool {
+			remaining := fault.Start - s.shard.Clock.Now()
+			return fault.Kind.GetTraits().LosesData && !fault.External && remaining > 0 && remaining < min(listingMargin, interval/2)
+		}) {
+			s.shard.AbortRun(s.ListRecords())
 		}
 	}
 }
 
-func (s *Supervisor) isDataLossImminent() bool {
-	return slices.ContainsFunc(s.shard.Plan.ListFaults(plan.TargetOperator, s.index), func(fault plan.Fault) bool {
-		remaining := fault.Start - s.shard.Clock.Now()
-		return fault.Kind.GetTraits().LosesData && !fault.External &&
-			remaining > 0 && remaining < min(listingMargin, s.shard.Plan.Scenario.Daemon.Retention/4)
-	})
-}
-
-// listDirectory records the newest three quarters of the retention period, which pruning cannot reach meanwhile.
 func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error {
-	config := s.shard.Plan.Scenario
-	listing := history.StoreRead{
-		Operator: s.index, ReadAt: readAt, FirstSlot: config.GetSlotAt(max(0, readAt-config.Daemon.Retention/4*3)),
-	}
+	listing := history.StoreRead{Operator: s.index, ReadAt: readAt, FirstSlot: s.shard.Plan.Scenario.GetFirstListedSlot(readAt)}
 	var errorOutput bytes.Buffer
 	command := s.shard.Processes.NewLowPriorityCommand(s.shard.DaemonPath, "records", "--data-dir", directory)
 	command.Env, command.Stderr = s.buildEnvironment(), &errorOutput
 	output, err := command.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	if err := command.Start(); err != nil {
+	if err := cmp.Or(err, command.Start()); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil && !s.isListingErrorInjected(errorOutput.String(), readAt) {
@@ -83,10 +71,8 @@ func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error
 // isListingErrorInjected reports whether a fault before readAt explains the message of `dutyd records`. A daemon that
 // starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
 func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
-	return slices.ContainsFunc(s.shard.Plan.ListFaults(plan.TargetOperator, s.index), func(fault plan.Fault) bool {
-		emptiesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
-		return fault.Start < readAt && (emptiesDisk && strings.Contains(message, "has no store") || fault.Kind == plan.FaultCorrupt && strings.Contains(message, "corrupt"))
-	})
+	faults := s.faults.ListStarted(readAt)
+	return faults.CanLoseStore() && strings.Contains(message, "has no store") || faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
 }
 
 func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {

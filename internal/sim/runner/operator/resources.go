@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 const (
@@ -44,7 +43,7 @@ func (s *Supervisor) getNextSampleTime() time.Duration {
 	next := s.getNextPeriodicTime(max(minSampleInterval, runDuration/maxSampleCount*time.Duration(len(p.Operators))))
 	// The samples at the end of the run are spread over one second.
 	finalTimes := []time.Duration{p.Scenario.GetEndTime() + s.getPhase(time.Second)}
-	for _, fault := range p.ListFaults(plan.TargetOperator, s.index) {
+	for _, fault := range s.faults {
 		if fault.Kind.GetTraits().StopsProcess {
 			finalTimes = append(finalTimes, fault.Start-finalSampleMargin)
 		}

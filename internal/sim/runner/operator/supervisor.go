@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 	"bifrost.internal/dutyd/internal/sim/runner/shard"
@@ -31,26 +31,27 @@ type Supervisor struct {
 	shard    *shard.Shard
 	index    int
 	operator *plan.Operator
-	tasks    sync.WaitGroup
+	// faults includes the external ones, and activeFaults does not.
+	faults plan.Faults
+	tasks  sync.WaitGroup
 	// daemon is nil while the plan has the operator down.
 	daemon atomic.Pointer[process.Process]
 	// dataMutex keeps the data directory from being replaced while it is listed or copied.
 	dataMutex sync.RWMutex
 
 	mutex        sync.Mutex // Guards the fields below.
-	activeFaults []plan.Fault
+	activeFaults plan.Faults
 	startedAt    time.Duration
 	// executedAt is when the fork returned, which is over a second later if hundreds of daemons start at once.
 	executedAt               time.Duration
 	host                     host
 	faultFile, validatorFile inputFile
-	removedValidators        []duty.ValidatorIndex
 }
 
 // NewSupervisor returns the supervisor of the plan's operator at index.
 func NewSupervisor(shard *shard.Shard, index int) *Supervisor {
-	s := &Supervisor{shard: shard, index: index, operator: &shard.Plan.Operators[index]}
-	s.faultFile.path, s.validatorFile.path = s.getRuntimeDirectory(primaryHost)+".faults.json", s.getStatePath(validatorFileName)
+	s := &Supervisor{shard: shard, index: index, operator: &shard.Plan.Operators[index], faults: shard.Plan.ListFaults(plan.TargetOperator, index)}
+	s.faultFile.path, s.validatorFile.path = s.getRuntimeDirectory(primaryHost)+".faults.json", s.getStatePath("validators.txt")
 	return s
 }
 
@@ -61,51 +62,36 @@ func (s *Supervisor) Run(ctx context.Context) {
 	if !s.shard.Clock.WaitUntil(ctx, launchTime) {
 		return
 	}
-	s.reportError(s.reconcileDaemon(launchTime))
+	s.shard.AbortRun(s.reconcileDaemon(launchTime))
 	s.tasks.Go(func() { s.sampleResources(ctx) })
 	s.tasks.Go(func() { s.trackHostOffset(ctx) })
 	s.tasks.Go(func() { s.listRecordsPeriodically(ctx) })
 	s.scheduleBackups(ctx)
-	s.reportError(s.shard.RunTransitions(ctx, plan.TargetOperator, s.index, s.applyTransition))
+	s.shard.RunTransitions(ctx, plan.TargetOperator, s.index, s.applyTransition)
 	s.tasks.Wait()
 }
 
-func (s *Supervisor) reportError(err error) {
-	if err != nil {
-		s.shard.AbortRun(fmt.Errorf("%s: %w", s.operator.Name, err))
+// applyTransition stops the daemon and changes the primary host's directories, as far as the start of a fault does either.
+func (s *Supervisor) applyTransition(transition shard.Transition) (err error) {
+	kind, replacement := s.shard.Plan.Faults[transition.FaultIndex].Kind, s.getBackupPath(transition.FaultIndex)
+	if transition.IsEnd {
+		return s.reconcileDaemon(transition.At)
 	}
-}
-
-func (s *Supervisor) applyTransition(transition shard.Transition) error {
-	if !transition.IsEnd {
-		if err := s.startFault(transition.FaultIndex); err != nil {
-			return err
-		}
-	}
-	return s.reconcileDaemon(transition.At)
-}
-
-// startFault stops the daemon and changes the primary host's directories, as far as the fault does either.
-func (s *Supervisor) startFault(faultIndex int) error {
-	kind, replacement := s.shard.Plan.Faults[faultIndex].Kind, s.getBackupPath(faultIndex)
-	traits := kind.GetTraits()
 	if kind == plan.FaultTerminate {
 		s.TerminateDaemon()
-	} else if traits.StopsProcess {
+	} else if kind.GetTraits().StopsProcess {
 		s.killDaemon()
 	}
-	if kind == plan.FaultCorrupt {
-		if err := s.writeCorruptCopy(replacement, rand.New(rand.NewPCG(s.shard.Plan.Scenario.Seed, uint64(faultIndex)))); err != nil {
-			return err
-		}
-	}
 	switch {
-	case traits.LosesMarker:
-		return os.RemoveAll(s.getRuntimeDirectory(primaryHost))
-	case traits.LosesData:
-		return s.replaceDataDirectory(primaryHost, replacement)
+	case kind.GetTraits().LosesMarker:
+		err = os.RemoveAll(s.getRuntimeDirectory(primaryHost))
+	case kind == plan.FaultCorrupt:
+		err = s.writeCorruptCopy(replacement, rand.New(rand.NewPCG(s.shard.Plan.Scenario.Seed, uint64(transition.FaultIndex))))
+		fallthrough
+	case kind.GetTraits().LosesData:
+		err = cmp.Or(err, s.replaceDataDirectory(primaryHost, replacement))
 	}
-	return nil
+	return cmp.Or(err, s.reconcileDaemon(transition.At))
 }
 
 // reconcileDaemon brings the daemon into the state that the plan has at sinceGenesis. It also restarts a daemon that
@@ -114,18 +100,15 @@ func (s *Supervisor) reconcileDaemon(sinceGenesis time.Duration) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.activeFaults = s.shard.ListActiveFaults(plan.TargetOperator, s.index, sinceGenesis)
-	activeHost, isStopped, signal := primaryHost, false, syscall.SIGCONT
+	activeHost, signal := primaryHost, syscall.SIGCONT
 	for _, fault := range s.activeFaults {
-		switch traits := fault.Kind.GetTraits(); {
-		case fault.Kind == plan.FaultStandby:
+		if fault.Kind == plan.FaultStandby {
 			activeHost = host(fmt.Sprintf("-standby-%d", fault.Start))
-		case traits.StopsProcess:
-			isStopped = true
-		case traits.PausesProcess:
+		} else if fault.Kind.GetTraits().PausesProcess {
 			signal = syscall.SIGSTOP
 		}
 	}
-	if err := s.switchHost(activeHost); err != nil || isStopped {
+	if err := s.switchHost(activeHost); err != nil || s.activeFaults.IsProcessDown() {
 		return err
 	}
 	update := s.reloadInputFiles

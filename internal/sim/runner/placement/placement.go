@@ -73,15 +73,12 @@ func New(runPlan *plan.Plan, shards Shards) (*Placement, error) {
 	return p, p.validatePorts()
 }
 
-// HasShard reports whether shard is in one of the shard lists.
-func (p *Placement) HasShard(shard Address) bool { return p.portCounts[shard] > 0 }
-
 func selectShard(shards []Address, index int) Address { return shards[index%len(shards)] }
 
 func (p *Placement) assignClockSources(shards Shards, siteCount int) {
 	for _, list := range [][]Address{shards.Observers, shards.Operators, shards.Upstreams} {
 		for index, shard := range list {
-			if p.HasShard(shard) {
+			if p.portCounts[shard] > 0 {
 				continue
 			}
 			p.portCounts[shard] = 1 // The base port serves the shard's true time.

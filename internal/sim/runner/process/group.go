@@ -2,6 +2,7 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os/exec"
@@ -23,10 +24,7 @@ func NewGroup() (*Group, error) {
 	watchdog := exec.Command("/bin/sh", "-c", watchdogScript)
 	watchdog.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	pipe, err := watchdog.StdinPipe()
-	if err != nil {
-		return nil, fmt.Errorf("create the watchdog pipe: %w", err)
-	}
-	if err := watchdog.Start(); err != nil {
+	if err := cmp.Or(err, watchdog.Start()); err != nil {
 		return nil, fmt.Errorf("start the watchdog: %w", err)
 	}
 	return &Group{watchdog: watchdog, pipe: pipe}, nil

@@ -34,21 +34,17 @@ func Start(command *exec.Cmd, logPath string, handleExit ExitHandler) (*Process,
 	if err := command.Start(); err != nil {
 		return nil, fmt.Errorf("start %s: %w", command.Path, err)
 	}
-	process := &Process{command: command, exited: make(chan struct{})}
-	go process.waitForExit(logPath, handleExit)
-	return process, nil
-}
-
-func (p *Process) waitForExit(logPath string, handleExit ExitHandler) {
-	defer close(p.exited)
-	_ = p.command.Wait() // ProcessState has the outcome.
-	var unexpectedExit error
-	if !p.isStopping.Load() {
-		log, _ := os.ReadFile(logPath)
-		unexpectedExit = fmt.Errorf("unexpected exit (%v); %s ends with:\n%s",
-			p.command.ProcessState, logPath, bytes.TrimSpace(log[max(0, len(log)-maxLogTailSize):]))
-	}
-	handleExit(p.command.ProcessState.ExitCode(), unexpectedExit)
+	p := &Process{command: command, exited: make(chan struct{})}
+	go func() {
+		defer close(p.exited)
+		var unexpectedExit error
+		if _ = command.Wait(); !p.isStopping.Load() { // ProcessState has the outcome.
+			log, _ := os.ReadFile(logPath)
+			unexpectedExit = fmt.Errorf("unexpected exit (%v); %s ends with:\n%s", command.ProcessState, logPath, bytes.TrimSpace(log[max(0, len(log)-maxLogTailSize):]))
+		}
+		handleExit(command.ProcessState.ExitCode(), unexpectedExit)
+	}()
+	return p, nil
 }
 
 // GetID returns the process ID.

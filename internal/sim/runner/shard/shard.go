@@ -2,6 +2,11 @@
 package shard
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
@@ -27,14 +32,54 @@ type Shard struct {
 	Processes *process.Group
 	// StartedAt is the time since genesis at which this process started the shard.
 	StartedAt time.Duration
-	// AbortRun ends the run with an error.
+	// AbortRun ends the run with an error, unless that is nil.
 	AbortRun func(error)
+	Paths
+	// RuntimeDirectory does not survive a restart of the shard, like /run in a reboot.
+	RuntimeDirectory string
+	// AuthToken is the content of the file at AuthTokenPath.
+	AuthToken string
+}
 
-	DaemonPath, SimulatorPath string
-	// PreviousDaemonPath is the executable before an upgrade. It equals DaemonPath in a run without one.
+// Paths locates the files of a run.
+type Paths struct {
+	// SimulatorPath and DaemonPath are the executables. DaemonPath defaults to dutyd beside dutysim, or else on PATH.
+	SimulatorPath, DaemonPath string
+	// PreviousDaemonPath runs each operator until its first terminate fault. It defaults to DaemonPath.
 	PreviousDaemonPath string
-	// StateDirectory survives a restart of the shard. RuntimeDirectory does not, like /run in a reboot.
-	StateDirectory, RuntimeDirectory string
-	// AuthToken is the content of the file at AuthTokenPath. Both are empty if the daemons need no token.
-	AuthToken, AuthTokenPath string
+	// StateDirectory receives data directories and logs. It defaults to "state" in the output directory.
+	StateDirectory string
+	// AuthTokenPath is a file with the daemons' bearer token. A non-loopback operator shard requires it.
+	AuthTokenPath string
+}
+
+// OpenURL sends a GET request with header and the bearer token, and returns the body of a 200 response.
+func (s *Shard) OpenURL(ctx context.Context, transport http.RoundTripper, url string, header http.Header) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, header)
+	if s.AuthToken != "" {
+		request.Header.Set("Authorization", "Bearer "+s.AuthToken)
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		response.Body.Close()
+		return nil, fmt.Errorf("HTTP status %d", response.StatusCode)
+	}
+	return response.Body, nil
+}
+
+// ReadURL returns the whole body that OpenURL opens.
+func (s *Shard) ReadURL(ctx context.Context, transport http.RoundTripper, url string) ([]byte, error) {
+	body, err := s.OpenURL(ctx, transport, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
 }
