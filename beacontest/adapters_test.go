@@ -88,7 +88,7 @@ func TestGoAndHTTPAdaptersGiveTheSameResponses(t *testing.T) {
 				config.Faults = []beacontest.Fault{{Kind: kind, Start: 98 * slotDuration, End: 108 * slotDuration}}
 			}
 			node := newNode(t, config)
-			var client upstream.Client = node.NewClient()
+			client := node.NewClient()
 			if usesHTTP {
 				var err error
 				client, err = beaconhttp.NewClient("http://node.test", nil, node.NewHTTPClient())

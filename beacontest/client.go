@@ -1,6 +1,7 @@
 package beacontest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 // ErrConnectionClosed means that the node closed the connection, with or without a response.
 var ErrConnectionClosed = errors.New("connection closed by the simulated node")
 
-// Clock is the time of a Client.
+// Clock is the time of a client.
 type Clock interface {
 	// Now returns the time since genesis.
 	Now() time.Duration
@@ -23,20 +24,18 @@ type Clock interface {
 	SleepUntil(ctx context.Context, at time.Duration) error
 }
 
-// Client implements upstream.Client for one node. It calls the node directly, without HTTP and without a goroutine.
-type Client struct {
+// client implements upstream.Client for one node. It calls the node directly, without HTTP and without a goroutine.
+type client struct {
 	node  *Node
 	clock Clock
 }
 
-var _ upstream.Client = (*Client)(nil)
-
 // NewClient returns a client that waits on the host's clock, which is virtual under testing/synctest.
-func (n *Node) NewClient() *Client { return n.NewClientWithClock(hostClock{node: n}) }
+func (n *Node) NewClient() upstream.Client { return n.NewClientWithClock(hostClock{node: n}) }
 
 // NewClientWithClock returns a client that waits only on clock, for a simulation that has its own scheduler.
 // Its open streams and hung requests notice AddFault, ClearFaults and InjectReorg only at their next wake-up.
-func (n *Node) NewClientWithClock(clock Clock) *Client { return &Client{node: n, clock: clock} }
+func (n *Node) NewClientWithClock(clock Clock) upstream.Client { return &client{n, clock} }
 
 type hostClock struct {
 	node *Node
@@ -61,7 +60,7 @@ func (c hostClock) SleepUntil(ctx context.Context, at time.Duration) error {
 
 // waitForChange sleeps until changeTime or until source is replaced, and returns the earlier of the two times.
 // After a late wake-up that time is in the past, so a caller that loops visits every change.
-func (c *Client) waitForChange(ctx context.Context, source *timeline, changeTime time.Duration) (time.Duration, error) {
+func (c *client) waitForChange(ctx context.Context, source *timeline, changeTime time.Duration) (time.Duration, error) {
 	clock := c.clock
 	if _, isHostClock := clock.(hostClock); isHostClock {
 		clock = hostClock{c.node, source.replaced}
@@ -72,7 +71,7 @@ func (c *Client) waitForChange(ctx context.Context, source *timeline, changeTime
 
 // sendRequest waits for the response to a request of rowCount rows, and returns the state that the response shows.
 // The state is also set with a *upstream.StatusError.
-func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, rowCount int) (nodeState, error) {
+func (c *client) sendRequest(ctx context.Context, endpoint Endpoint, rowCount int) (nodeState, error) {
 	if err := ctx.Err(); err != nil {
 		return nodeState{}, err
 	}
@@ -83,21 +82,17 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, rowCount in
 	}
 	at := c.clock.Now()
 	v, source := c.node.getView(endpoint, a.backend, at)
-	for v.isHung() && a.rejection == nil {
+	for ; v.isHung() && a.rejection == nil; v, source = c.node.getView(endpoint, a.backend, at) {
 		if _, err := c.waitForChange(ctx, source, v.until); err != nil {
 			return nodeState{}, err
 		}
 		at = c.clock.Now()
-		v, source = c.node.getView(endpoint, a.backend, at)
 	}
 	if err := c.clock.SleepUntil(ctx, at+a.responseDelay); err != nil {
 		return nodeState{}, err
 	}
 	state := nodeState{view: v, config: &c.node.config, localTime: at + source.getClockError(v, at)}
-	if err := v.getFailure(endpoint, state.config); err != nil {
-		return state, err
-	}
-	return state, a.rejection
+	return state, cmp.Or(v.getFailure(endpoint, state.config), a.rejection)
 }
 
 // isHung reports whether a request waits. The faults that fail a request take precedence.
@@ -127,7 +122,7 @@ func newStatusError(statusCode int, format string, arguments ...any) *upstream.S
 }
 
 // fetch sends a request and computes its response with answer. A fault of the body makes the response undecodable.
-func fetch[T any](ctx context.Context, c *Client, endpoint Endpoint, rowCount int, answer func(nodeState) (T, error)) (response T, err error) {
+func fetch[T any](ctx context.Context, c *client, endpoint Endpoint, rowCount int, answer func(nodeState) (T, error)) (response T, err error) {
 	state, err := c.sendRequest(ctx, endpoint, rowCount)
 	if err != nil {
 		return response, err
@@ -141,72 +136,60 @@ func fetch[T any](ctx context.Context, c *Client, endpoint Endpoint, rowCount in
 	return response, err
 }
 
-// GetGenesis implements upstream.Client.
-func (c *Client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
+func (c *client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
 	return fetch(ctx, c, EndpointGenesis, 0, func(s nodeState) (upstream.Genesis, error) { return s.getGenesis(), nil })
 }
 
-// GetSpec implements upstream.Client.
-func (c *Client) GetSpec(ctx context.Context) (map[string]string, error) {
+func (c *client) GetSpec(ctx context.Context) (map[string]string, error) {
 	return fetch(ctx, c, EndpointSpec, 0, func(s nodeState) (map[string]string, error) { return s.getSpec(), nil })
 }
 
-// GetHeadHeader implements upstream.Client.
-func (c *Client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
+func (c *client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
 	return fetch(ctx, c, EndpointHeader, 0, func(s nodeState) (upstream.Header, error) { return s.getHeader(), nil })
 }
 
-// GetSyncStatus implements upstream.Client.
-func (c *Client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
+func (c *client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
 	return fetch(ctx, c, EndpointSyncing, 0, func(s nodeState) (upstream.SyncStatus, error) { return s.getSyncStatus(), nil })
 }
 
-// GetFinalityCheckpoints implements upstream.Client.
-func (c *Client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCheckpoints, error) {
+func (c *client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCheckpoints, error) {
 	return fetch(ctx, c, EndpointFinality, 0, func(s nodeState) (upstream.FinalityCheckpoints, error) { return s.getCheckpoints(), nil })
 }
 
-// PostValidators implements upstream.Client.
-func (c *Client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	_, err := fetch(ctx, c, EndpointValidators, len(ids), func(s nodeState) (any, error) { return nil, s.lookUpValidators(ids, addRow) })
 	return err
 }
 
-// GetValidators implements upstream.Client.
-func (c *Client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
+func (c *client) GetValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
 	if err := validateQueryIDCount(len(ids)); err != nil {
 		return err
 	}
 	return c.PostValidators(ctx, ids, addRow)
 }
 
-// GetProposerDutiesV2 implements upstream.Client.
-func (c *Client) GetProposerDutiesV2(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetProposerDutiesV2(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointProposer, epoch: epoch, isV2: true}, addRow)
 }
 
-// GetProposerDutiesV1 implements upstream.Client.
-func (c *Client) GetProposerDutiesV1(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetProposerDutiesV1(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointProposer, epoch: epoch}, addRow)
 }
 
-// GetAttesterDuties implements upstream.Client.
-func (c *Client) GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointAttester, epoch: epoch, indices: indices}, addRow)
 }
 
-// GetPTCDuties implements upstream.Client.
-func (c *Client) GetPTCDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) GetPTCDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	return c.fetchDuties(ctx, dutyRequest{endpoint: EndpointPTC, epoch: epoch, indices: indices}, addRow)
 }
 
-// GetSyncDuties implements upstream.Client.
-func (c *Client) GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) error {
+func (c *client) GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) error {
 	_, err := c.fetchDuties(ctx, dutyRequest{endpoint: EndpointSync, epoch: epoch, indices: indices}, addRow)
 	return err
 }
 
-func (c *Client) fetchDuties(ctx context.Context, request dutyRequest, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (c *client) fetchDuties(ctx context.Context, request dutyRequest, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	return fetch(ctx, c, request.endpoint, request.countRows(c.node), func(s nodeState) (duty.Root, error) {
 		root, err := s.getDependentRoot(&request)
 		if err != nil {

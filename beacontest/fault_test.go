@@ -119,7 +119,7 @@ func TestStreamFaults(t *testing.T) {
 }
 
 // newFaultyClient returns a node whose faults cover slots 100 to 109, and a client whose clock is in the middle of slot 104.
-func newFaultyClient(t *testing.T, config beacontest.Config, faults ...beacontest.Fault) (*beacontest.Node, *beacontest.Client, *manualClock) {
+func newFaultyClient(t *testing.T, config beacontest.Config, faults ...beacontest.Fault) (*beacontest.Node, upstream.Client, *manualClock) {
 	for _, fault := range faults {
 		fault.Start, fault.End = 100*slotDuration, 110*slotDuration
 		config.Faults = append(config.Faults, fault)

@@ -1,9 +1,11 @@
 package beacontest
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -18,10 +20,12 @@ const (
 	oversizedBodyBytes = 1 << 30
 )
 
+var padding = bytes.Repeat([]byte{' '}, chunkBytes)
+
 // ServeHTTP serves the Beacon API under /eth and, to loopback peers, the admin API under /admin.
 func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) { n.getMux().ServeHTTP(w, r) }
 
-// encodeFunc appends a response to the encoder. It returns an error only before it appends anything.
+// encodeFunc writes the members of a response's JSON object. It refuses a request only before it writes anything.
 type encodeFunc func(*encoder, nodeState) error
 
 // parseFunc reads a request, and returns its number of rows and the function that answers it.
@@ -34,9 +38,9 @@ func (n *Node) buildMux() *http.ServeMux {
 	}
 	addStaticRoute := func(path string, endpoint Endpoint, getBody func(nodeState) object) {
 		addRoute("GET /eth/v1/"+path, endpoint, func(*http.Request) (int, encodeFunc, error) {
-			return 0, func(e *encoder, s nodeState) (err error) {
-				e.buffer, err = json.Marshal(getBody(s))
-				return err
+			return 0, func(e *encoder, s nodeState) error {
+				data, _ := json.Marshal(getBody(s)) // Every value is a string, a boolean or an object.
+				return e.writeRow(data[1 : len(data)-1])
 			}, nil
 		})
 	}
@@ -68,7 +72,7 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint End
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	state, err := n.NewClient().sendRequest(r.Context(), endpoint, rowCount)
+	state, err := (&client{n, hostClock{node: n}}).sendRequest(r.Context(), endpoint, rowCount)
 	w.Header()["Date"] = nil // Otherwise net/http sends the host's time.
 	if state.view != nil && !n.config.OmitsDate {
 		w.Header().Set("Date", state.getDate().Format(http.TimeFormat))
@@ -77,21 +81,18 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint End
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
-	e := &encoder{writer: w}
-	if state.hasFault(FaultOversizedBody) {
-		padding := bytes.Repeat([]byte{' '}, chunkBytes)
-		for size := 0; size < oversizedBodyBytes && e.err == nil; size += len(padding) {
-			_, e.err = w.Write(padding)
-		}
+	e := &encoder{Writer: bufio.NewWriterSize(w, min(chunkBytes, 512*(1+rowCount)))}
+	for size := 0; state.hasFault(FaultOversizedBody) && size < oversizedBodyBytes && err == nil; size += chunkBytes {
+		_, err = w.Write(padding)
 	}
+	fmt.Fprint(e, "{")
 	if err := encode(e, state); err != nil {
 		return err
 	}
-	if state.hasFault(FaultTruncatedBody) {
-		e.buffer = e.buffer[:len(e.buffer)/2]
+	if !state.hasFault(FaultTruncatedBody) {
+		fmt.Fprint(e, "}")
 	}
-	e.flushBuffer()
-	return e.err
+	return e.Flush()
 }
 
 func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) error {

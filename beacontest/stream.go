@@ -17,7 +17,7 @@ const bufferedEventCount = 8
 // stream is one subscription to a node's events. It derives them from the node's timeline, so streams share no queue
 // and a slow reader delays only itself.
 type stream struct {
-	*Client
+	*client
 	topics   []upstream.Topic
 	timeline *timeline
 	view     *view
@@ -27,9 +27,8 @@ type stream struct {
 	futureHeadStart time.Duration
 }
 
-// FollowEvents implements upstream.Client.
-func (c *Client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
-	s := &stream{Client: c, topics: topics, futureHeadStart: -1}
+func (c *client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+	s := &stream{client: c, topics: topics, futureHeadStart: -1}
 	if err := s.connect(ctx); err != nil {
 		return err
 	}

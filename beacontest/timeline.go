@@ -3,6 +3,7 @@ package beacontest
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -137,14 +138,7 @@ func (t *timeline) findImportTime(v *view, headTime time.Duration) time.Duration
 	if t.getChainTime(v, low) >= headTime {
 		return low
 	}
-	for low+1 < high {
-		if middle := low + (high-low)/2; t.getChainTime(v, middle) >= headTime {
-			high = middle
-		} else {
-			low = middle
-		}
-	}
-	return high
+	return low + time.Duration(sort.Search(int(high-low), func(delay int) bool { return t.getChainTime(v, low+time.Duration(delay)) >= headTime }))
 }
 
 // getClockError returns the node's clock minus true time.

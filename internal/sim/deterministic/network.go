@@ -2,16 +2,19 @@ package deterministic
 
 import (
 	"maps"
+	"os"
 	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/adapter"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/upstream"
 )
 
 const maxEventDelay = 50 * time.Millisecond
@@ -27,10 +30,6 @@ type network struct {
 type requestKey struct {
 	upstream int
 	kind     exchange.RequestKind
-}
-
-func newNetwork() network {
-	return network{requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{}}
 }
 
 func (p *process) getNode(upstream int) *beacontest.Node {
@@ -51,7 +50,7 @@ func (n *network) closeConnections() {
 func (p *process) SendRequest(request exchange.Request) {
 	p.traceRequest(&request)
 	p.requestCounts[requestKey{request.Upstream, request.Kind}]++
-	p.network.requests[request.ID] = p.startCall(0, p.getNode(request.Upstream), func(c *call, client *beacontest.Client) {
+	p.network.requests[request.ID] = p.startCall(0, p.getNode(request.Upstream), func(c *call, client upstream.Client) {
 		c.deadline = p.now + exchange.RequestTimeout
 		response := adapter.Execute(p.ctx, client, request, func() {
 			c.deadline = p.now + exchange.RequestTimeout
@@ -116,7 +115,7 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 		}
 	}
 	node := p.getNode(subscription.Upstream)
-	p.network.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client *beacontest.Client) {
+	p.network.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client upstream.Client) {
 		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
 			queue = append(queue, event)
 			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
@@ -126,3 +125,22 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 
 // CloseStream implements actor.Driver.
 func (p *process) CloseStream(upstream int) { p.network.streams[upstream].cancel() }
+
+const (
+	minPollInterval = 4 * time.Second
+	maxPollInterval = 64 * time.Second
+)
+
+// pollTimeServer measures one time server, and schedules the next poll of a history that began at historyStart.
+func (p *process) pollTimeServer(index int, historyStart time.Duration) {
+	server := p.plan.GetTimeServer(index, p.now)
+	measurement := clock.Measurement{Source: index, Sample: p.host.Now(), Duration: server.RequestDelay + server.ResponseDelay}
+	if p.random.Float64() < server.LossProbability {
+		measurement.Err = os.ErrDeadlineExceeded
+	}
+	serverTime := p.genesisTime.Add(p.now + server.RequestDelay + server.Error)
+	measurement.Earliest, measurement.Latest = serverTime.Add(-measurement.Duration), serverTime
+	p.sendInput(p.now+measurement.Duration, measurement)
+	interval := min(max(clock.ComputePollInterval(p.now-historyStart), minPollInterval), maxPollInterval)
+	p.scheduleAction(p.now+interval, func() { p.pollTimeServer(index, historyStart) })
+}

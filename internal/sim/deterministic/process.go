@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/actor"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/sim/history"
@@ -46,7 +47,7 @@ type process struct {
 }
 
 func (o *operator) startProcess() {
-	p := &process{operator: o, network: newNetwork()}
+	p := &process{operator: o, network: network{map[uint64]*call{}, map[int]*call{}, map[history.Notice]duty.Root{}}}
 	o.process = p
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.recordAction(history.ProcessStarted, 0)
@@ -60,7 +61,9 @@ func (o *operator) startProcess() {
 		return
 	}
 	p.scheduleAction(p.now, p.readSubscribers)
-	p.startTimeSources()
+	for index := range p.plan.Scenario.TimeServers {
+		p.pollTimeServer(index, p.now)
+	}
 }
 
 func (p *process) recordAction(action history.ProcessAction, exitCode int) {

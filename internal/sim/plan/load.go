@@ -2,6 +2,7 @@ package plan
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,9 +29,7 @@ func Load(source string, overrides ...string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", source, err)
 	}
-	if scenario.Name == "" {
-		scenario.Name = strings.TrimSuffix(filepath.Base(source), filepath.Ext(source))
-	}
+	scenario.Name = cmp.Or(scenario.Name, strings.TrimSuffix(filepath.Base(source), filepath.Ext(source)))
 	return scenario, nil
 }
 
@@ -41,10 +40,7 @@ func Parse(document []byte, overrides ...string) (*Scenario, error) {
 	if err := scenario.mergeDocument(document); err != nil {
 		return nil, err
 	}
-	if err := scenario.ApplyOverrides(overrides...); err != nil {
-		return nil, err
-	}
-	return scenario, nil
+	return scenario, scenario.ApplyOverrides(overrides...)
 }
 
 // ApplyOverrides applies overrides as Load does, and validates the result.
@@ -103,10 +99,7 @@ func (s *Scenario) mergeDocument(document []byte) error {
 	}
 	if content.Base != "" {
 		base, err := scenarios.ReadDocument(content.Base)
-		if err != nil {
-			return fmt.Errorf("base: %w", err)
-		}
-		if err := s.mergeDocument(base); err != nil {
+		if err := cmp.Or(err, s.mergeDocument(base)); err != nil {
 			return fmt.Errorf("base %s: %w", content.Base, err)
 		}
 	}

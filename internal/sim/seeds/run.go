@@ -18,13 +18,6 @@ import (
 // maxListedPlanCount limits the plans that are named for one failure.
 const maxListedPlanCount = 12
 
-// totals sums the outcomes of a batch.
-type totals struct {
-	counts map[string]int
-	// failedPlans holds the names of the plans by failure.
-	failedPlans map[string][]string
-}
-
 func (s *source) newRunCommand() *cobra.Command {
 	var firstSeed, seedCount uint64
 	var messageCount int
@@ -42,28 +35,29 @@ func (s *source) newRunCommand() *cobra.Command {
 		} else if !command.Flags().Changed("messages") {
 			messageCount = 3
 		}
-		sum := totals{counts: map[string]int{}, failedPlans: map[string][]string{}}
+		output, counts, failedPlans := command.OutOrStdout(), map[string]int{}, map[string][]string{}
 		deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) { return s.loadScenario(names[index]) }, func(index int, outcome *deterministic.Outcome) bool {
-			writeMessages(command.OutOrStdout(), names[index], outcome, messageCount)
-			sum.addOutcome(names[index], outcome)
-			return !stopsAtFailure || len(sum.failedPlans) == 0
+			addCounts(counts, outcome)
+			for _, failure := range outcome.ListFailures() {
+				failedPlans[failure] = append(failedPlans[failure], names[index])
+			}
+			writeFailures(output, names[index], outcome, messageCount)
+			return !stopsAtFailure || len(failedPlans) == 0
 		})
-		if sum.writeTotals(command.OutOrStdout()); len(sum.failedPlans) > 0 {
-			return fmt.Errorf("%d of %d plans failed", sum.counts["plans that failed"], sum.counts["plans"])
+		if writeTotals(output, counts, failedPlans); len(failedPlans) > 0 {
+			return fmt.Errorf("%d of %d plans failed", counts["plans that failed"], counts["plans"])
 		}
 		return nil
 	}
 	return command
 }
 
-func writeMessages(output io.Writer, name string, outcome *deterministic.Outcome, limit int) {
+func writeFailures(output io.Writer, name string, outcome *deterministic.Outcome, limit int) {
 	if failures := outcome.ListFailures(); len(failures) > 0 {
 		fmt.Fprintf(output, "%s failed: %s\n", name, strings.Join(failures, " "))
 	}
 	if outcome.Err != nil {
-		if limit > 0 {
-			fmt.Fprintf(output, "%s: %v\n", name, outcome.Err)
-		}
+		fmt.Fprintf(output, "%s: %v\n", name, outcome.Err)
 		return
 	}
 	counts := map[string]int{}
@@ -74,38 +68,29 @@ func writeMessages(output io.Writer, name string, outcome *deterministic.Outcome
 	}
 }
 
-func (t *totals) addOutcome(name string, outcome *deterministic.Outcome) {
-	failures := outcome.ListFailures()
-	t.counts["plans"]++
-	t.counts["plans that failed"] += min(len(failures), 1)
-	for _, failure := range failures {
-		t.failedPlans[failure] = append(t.failedPlans[failure], name)
+func addCounts(totals map[string]int, outcome *deterministic.Outcome) {
+	add := func(prefix string, counts map[string]int) {
+		for name, count := range counts {
+			totals[prefix+name] += count
+		}
 	}
+	add("", map[string]int{"plans": 1, "plans that failed": min(len(outcome.ListFailures()), 1)})
 	if result := outcome.Report; result != nil {
-		t.counts["slots"] += int(outcome.Scenario.SlotCount)
-		t.counts["firings"] += result.FiringCount
-		t.counts["firings required"] += result.RequiredFiringCount
-		t.counts["avoidable loss"] += result.AvoidableLossCount
-		t.addCounts("avoidable loss: ", result.AvoidableLoss)
-		t.addCounts("missed: ", result.MissedFirings)
+		add("", map[string]int{"slots": int(outcome.Scenario.SlotCount), "firings": result.FiringCount, "firings required": result.RequiredFiringCount, "avoidable loss": result.AvoidableLossCount})
+		add("avoidable loss: ", result.AvoidableLoss)
+		add("missed: ", result.MissedFirings)
 		for promise, counts := range result.ViolationCounts {
-			t.addCounts(fmt.Sprintf("violations: %s/", promise), counts)
+			add(fmt.Sprintf("violations: %s/", promise), counts)
 		}
 	}
 }
 
-func (t *totals) addCounts(prefix string, counts map[string]int) {
-	for name, count := range counts {
-		t.counts[prefix+name] += count
+func writeTotals(output io.Writer, counts map[string]int, failedPlans map[string][]string) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(output, "%12d  %s\n", counts[name], name)
 	}
-}
-
-func (t *totals) writeTotals(output io.Writer) {
-	for _, name := range slices.Sorted(maps.Keys(t.counts)) {
-		fmt.Fprintf(output, "%12d  %s\n", t.counts[name], name)
-	}
-	for _, failure := range slices.Sorted(maps.Keys(t.failedPlans)) {
-		names := t.failedPlans[failure]
+	for _, failure := range slices.Sorted(maps.Keys(failedPlans)) {
+		names := failedPlans[failure]
 		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }) // Seeds in numeric order.
 		fmt.Fprintf(output, "%s in %d plans: %v\n", failure, len(names), names[:min(len(names), maxListedPlanCount)])
 	}

@@ -51,9 +51,17 @@ func (s *Supervisor) buildEnvironment() []string {
 	return append(variables, fmt.Sprintf("GOMAXPROCS=%d", s.shard.Plan.Scenario.Daemon.MaxProcs))
 }
 
+// getDaemon returns nil unless a daemon runs.
+func (s *Supervisor) getDaemon() *process.Process {
+	if daemon := s.daemon.Load(); daemon != nil && !daemon.HasExited() {
+		return daemon
+	}
+	return nil
+}
+
 func (s *Supervisor) startDaemon() error {
 	s.startedAt = s.shard.Clock.Now()
-	if _, err := s.writeInputFiles(); err != nil {
+	if err := s.writeInputFiles(); err != nil {
 		return err
 	}
 	path := s.shard.PreviousDaemonPath
@@ -83,7 +91,7 @@ func (s *Supervisor) killDaemon() { s.stopDaemon(history.ProcessKilled, syscall.
 func (s *Supervisor) TerminateDaemon() { s.stopDaemon(history.ProcessTerminated, syscall.SIGTERM) }
 
 func (s *Supervisor) stopDaemon(action history.ProcessAction, signal syscall.Signal) {
-	if daemon := s.daemon.Swap(nil); daemon != nil && !daemon.HasExited() {
+	if daemon := s.getDaemon(); daemon != nil {
 		s.recordAction(action, 0)
 		daemon.Stop(signal, terminationTimeout)
 	}

@@ -1,15 +1,25 @@
 package operator
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/internal/sim/runner/shard"
 )
 
 // scheduleBackups copies the data directory ahead of each restore, while the daemon runs, as a backup job would.
@@ -70,4 +80,76 @@ func ignoreMissingFile(err error) error {
 		return nil
 	}
 	return err
+}
+
+// listingMargin is the time before a wipe or restore in which no periodic listing starts, since it would
+// delay the fault, which lists the directory anyway.
+const listingMargin = 15 * time.Second
+
+// ListRecords records the content of the operator's store, and of a standby's. There is none between a wipe and the restart.
+func (s *Supervisor) ListRecords() error {
+	s.dataMutex.RLock()
+	defer s.dataMutex.RUnlock()
+	entries, err := os.ReadDir(s.getStatePath(""))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), dataDirectoryName) && err == nil {
+			err = s.listDirectory(s.getStatePath(entry.Name()), s.shard.Clock.Now())
+		}
+	}
+	return err
+}
+
+// listRecordsPeriodically lists the store twice per retention period, if the run is longer than half of one.
+func (s *Supervisor) listRecordsPeriodically(ctx context.Context) {
+	config := s.shard.Plan.Scenario
+	interval := config.Daemon.Retention / 2
+	if interval > config.GetEndTime()-config.GetLaunchTime() {
+		return
+	}
+	for s.shard.Clock.WaitUntil(ctx, s.getNextPeriodicTime(interval)) {
+		if !slices.ContainsFunc(s.faults, func(fault plan.Fault) bool {
+			remaining := fault.Start - s.shard.Clock.Now()
+			return fault.Kind.GetTraits().LosesData && !fault.External && remaining > 0 && remaining < min(listingMargin, interval/2)
+		}) {
+			s.shard.AbortRun(s.ListRecords())
+		}
+	}
+}
+
+func (s *Supervisor) listDirectory(directory string, readAt time.Duration) error {
+	listing := history.StoreRead{Operator: s.index, ReadAt: readAt, FirstSlot: s.shard.Plan.Scenario.GetFirstListedSlot(readAt)}
+	var errorOutput bytes.Buffer
+	command := s.shard.Processes.NewLowPriorityCommand(s.shard.DaemonPath, "records", "--data-dir", directory)
+	command.Env, command.Stderr = s.buildEnvironment(), &errorOutput
+	output, err := command.StdoutPipe()
+	if err := cmp.Or(err, command.Start()); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.recordStoredEvents(output, listing), output.Close(), command.Wait()); err != nil && !s.isListingErrorInjected(errorOutput.String(), readAt) {
+		return fmt.Errorf("dutyd records --data-dir %s: %w: %s", directory, err, errorOutput.Bytes())
+	}
+	s.shard.Recorder.Append(&listing)
+	return nil
+}
+
+// isListingErrorInjected reports whether a fault before readAt explains the message of `dutyd records`. A daemon that
+// starts on an empty disk can be killed before it creates its store, and injected corruption can outlast a start.
+func (s *Supervisor) isListingErrorInjected(message string, readAt time.Duration) bool {
+	faults := s.faults.ListStarted(readAt)
+	return faults.CanLoseStore() && strings.Contains(message, "has no store") || faults.HasKind(plan.FaultCorrupt) && strings.Contains(message, "corrupt")
+}
+
+func (s *Supervisor) recordStoredEvents(output io.Reader, listing history.StoreRead) error {
+	lines := bufio.NewScanner(output)
+	lines.Buffer(nil, shard.MaxEventSize)
+	for lines.Scan() {
+		var event duty.Event
+		if err := event.UnmarshalJSON(lines.Bytes()); err != nil {
+			return err
+		}
+		if event.Slot >= listing.FirstSlot {
+			s.shard.Recorder.Append(history.NewStored(s.index, listing.ReadAt, &event, s.shard.Clock.GetGenesisTime()))
+		}
+	}
+	return lines.Err()
 }

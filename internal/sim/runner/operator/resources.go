@@ -25,15 +25,12 @@ const (
 
 func (s *Supervisor) sampleResources(ctx context.Context) {
 	for s.shard.Clock.WaitUntil(ctx, s.getNextSampleTime()) {
-		daemon := s.daemon.Load()
-		if daemon == nil || daemon.HasExited() {
-			continue
+		if daemon := s.getDaemon(); daemon != nil {
+			sample := history.Resources{Operator: s.index, At: s.shard.Clock.Now()}
+			readProcessUsage(daemon.GetID(), &sample)
+			sample.DiskBytes, sample.GoroutineCount = measureDirectorySize(s.getDataDirectory(primaryHost)), s.scrapeGoroutineCount(ctx)
+			s.shard.Recorder.Append(&sample)
 		}
-		sample := history.Resources{Operator: s.index, At: s.shard.Clock.Now()}
-		readProcessUsage(daemon.GetID(), &sample)
-		sample.DiskBytes = measureDirectorySize(s.getDataDirectory(primaryHost))
-		sample.GoroutineCount = s.scrapeGoroutineCount(ctx)
-		s.shard.Recorder.Append(&sample)
 	}
 }
 

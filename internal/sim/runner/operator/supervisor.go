@@ -34,7 +34,7 @@ type Supervisor struct {
 	// faults includes the external ones, and activeFaults does not.
 	faults plan.Faults
 	tasks  sync.WaitGroup
-	// daemon is nil while the plan has the operator down.
+	// daemon is the last process that was started.
 	daemon atomic.Pointer[process.Process]
 	// dataMutex keeps the data directory from being replaced while it is listed or copied.
 	dataMutex sync.RWMutex
@@ -111,8 +111,8 @@ func (s *Supervisor) reconcileDaemon(sinceGenesis time.Duration) error {
 	if err := s.switchHost(activeHost); err != nil || s.activeFaults.IsProcessDown() {
 		return err
 	}
-	update := s.reloadInputFiles
-	if daemon := s.daemon.Load(); daemon == nil || daemon.HasExited() {
+	update := s.writeInputFiles
+	if s.getDaemon() == nil {
 		update = s.startDaemon
 	}
 	if err := update(); err != nil {
@@ -134,27 +134,17 @@ func (s *Supervisor) switchHost(next host) error {
 	return s.replaceDataDirectory(previous, "")
 }
 
-// writeInputFiles returns the signals that make a daemon read the files that have changed.
-func (s *Supervisor) writeInputFiles() (signals []syscall.Signal, err error) {
+// writeInputFiles updates the fault file and the validator file, and signals a running daemon to read each that has changed.
+func (s *Supervisor) writeInputFiles() error {
 	for signal, write := range map[syscall.Signal]func() (bool, error){syscall.SIGUSR1: s.writeFaultFile, syscall.SIGHUP: s.writeValidatorFile} {
 		if isChanged, err := write(); err != nil {
-			return nil, err
-		} else if isChanged {
-			signals = append(signals, signal)
-		}
-	}
-	return signals, nil
-}
-
-func (s *Supervisor) reloadInputFiles() error {
-	signals, err := s.writeInputFiles()
-	for _, signal := range signals {
-		if daemon := s.daemon.Load(); daemon != nil {
+			return err
+		} else if daemon := s.getDaemon(); isChanged && daemon != nil {
 			time.Sleep(s.executedAt + signalHandlerDelay - s.shard.Clock.Now())
 			daemon.SendSignal(signal)
 		}
 	}
-	return err
+	return nil
 }
 
 // trackHostOffset keeps the daemon's clock error at the plan's value while the host drifts from the reference.
@@ -166,7 +156,7 @@ func (s *Supervisor) trackHostOffset(ctx context.Context) {
 			s.mutex.Lock()
 			// In a mass start, a daemon can need longer than signalHandlerDelay. An external full disk fails the write.
 			// The next iteration repeats both cases.
-			if clock.Now() >= s.executedAt+hostOffsetInterval && s.reloadInputFiles() == nil {
+			if clock.Now() >= s.executedAt+hostOffsetInterval && s.writeInputFiles() == nil {
 				appliedOffset = offset
 			}
 			s.mutex.Unlock()

@@ -5,6 +5,7 @@ package truetime
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -63,19 +64,17 @@ const (
 
 // StepToSource sets the clock to that of the NTP server at address.
 func (c *Clock) StepToSource(address string) error {
-	return c.adjustOffset(address, func(difference time.Duration) time.Duration { return difference })
+	return c.adjustOffset(address, 1, math.MaxInt64)
 }
 
 // TrackSource moves the clock a bounded step towards that of the NTP server at address.
 func (c *Clock) TrackSource(address string) error {
-	return c.adjustOffset(address, func(difference time.Duration) time.Duration {
-		return max(-maxTrackingStep, min(maxTrackingStep, difference/trackingDivisor))
-	})
+	return c.adjustOffset(address, trackingDivisor, maxTrackingStep)
 }
 
 // adjustOffset uses the sample with the shortest round trip. The uncertainty is half of that round trip,
 // plus the server's own uncertainty, plus the part of the difference that is not corrected.
-func (c *Clock) adjustOffset(address string, computeCorrection func(time.Duration) time.Duration) error {
+func (c *Clock) adjustOffset(address string, divisor, maxStep time.Duration) error {
 	var best *ntp.Response
 	for range samplesPerMeasurement {
 		response, err := ntp.QueryWithOptions(address, ntp.QueryOptions{Timeout: sampleTimeout, GetSystemTime: c.GetTime})
@@ -86,7 +85,7 @@ func (c *Clock) adjustOffset(address string, computeCorrection func(time.Duratio
 			best = response
 		}
 	}
-	correction := computeCorrection(best.ClockOffset)
+	correction := max(-maxStep, min(maxStep, best.ClockOffset/divisor))
 	c.hostOffset.Add(-int64(correction))
 	c.uncertainty.Store(int64(best.RTT/2 + best.RootDispersion + (best.ClockOffset - correction).Abs()))
 	return nil
