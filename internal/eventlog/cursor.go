@@ -1,7 +1,6 @@
 package eventlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +28,9 @@ type Cursor struct {
 	spec                *duty.ChainSpec
 	wait                waitState
 	replay              replayState
+	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
+	wakeup chan struct{}
+	resume func()
 	// noticeSequence is that of the last notice that was delivered or filtered out.
 	noticeSequence uint64
 
@@ -55,7 +57,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 		}
 		cursor.lastSlot = *options.ToSlot
 	}
-	cursor.wait.wakeup, cursor.replay.granted, cursor.closed = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{})
+	cursor.wakeup, cursor.closed = make(chan struct{}, 1), make(chan struct{})
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil && cursor.requested.awaitsFirstSlot {
@@ -76,6 +78,10 @@ func (c *Cursor) EnableEncoding() {
 	}
 }
 
+// SetResumeFunc lets the cursor wait without a goroutine: NextBatch returns ErrParked instead of waiting for an event or
+// for another replay. resume then runs in a new goroutine, unless the cursor is closed, and must call NextBatch at once.
+func (c *Cursor) SetResumeFunc(resume func()) { c.resume = resume }
+
 // Close makes blocked and future reads fail with ErrClosed. It is idempotent.
 func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
@@ -86,7 +92,9 @@ func (c *Cursor) Close() {
 		if c.filter.cluster != allClusters {
 			c.log.clusterCursorCount.Add(-1)
 		}
-		c.log.notifier.removeCursor(c)
+		if c.log.notifier.removeCursor(c); c.resume != nil {
+			c.log.replays.dequeueCursor(c)
+		}
 	})
 }
 
@@ -161,9 +169,11 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 			if c.deliverNotice(consume) {
 				return nil
 			}
-			c.waitForChange(ctx, current, nil)
+			if err := c.waitForChange(ctx, current); err != nil {
+				return err
+			}
 		case errors.Is(err, errClockUnconfirmed):
-			c.waitForChange(ctx, current, time.After(clockRetryInterval))
+			time.Sleep(clockRetryInterval)
 		case !errors.Is(err, errGroupEnded):
 			return err
 		}
@@ -173,18 +183,19 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
-	if c.followChain(current); current == nil || c.position.slot >= current.getOldestSlot() {
-		return c.readBatch(current, math.MaxUint64, consume)
+	if !c.replay.holdsLock {
+		if c.followChain(current); current == nil || c.position.slot >= current.getOldestSlot() {
+			return c.readBatch(current, math.MaxUint64, consume)
+		}
+		if err := c.log.replays.acquireLock(ctx, c, getReplayGroup(c.position.slot, current.headSlot)); err != nil {
+			return err
+		}
 	}
-	group := getReplayGroup(c.position.slot, current.headSlot)
-	if !c.log.replays.acquireLock(ctx, c, group) {
-		return cmp.Or(c.checkOpen(), ctx.Err())
-	}
-	defer c.log.replays.releaseLock()
-	if group != resumeGroup {
+	defer c.log.replays.releaseLock(c)
+	if c.replay.groupEnd != resumeGroup {
 		c.log.notifier.waitUntilDrained() // Live events have a deadline, and their delivery can use every processor.
 	}
-	return c.readBatch(c.log.snapshot.Load(), group, consume)
+	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
 }
 
 // followChain keeps the position if the chain that replaces the cursor's numbers its slots in the same way.
@@ -198,17 +209,20 @@ func (c *Cursor) followChain(current *snapshot) {
 	c.spec = current.spec
 }
 
-func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot, retry <-chan time.Time) {
-	c.log.notifier.parkCursor(c)
-	defer c.log.notifier.resumeCursor(c)
-	if c.log.snapshot.Load() != previous || c.checkOpen() != nil || retry == nil && c.hasUnseenNotice() {
-		return
+// waitForChange returns nil if the read that found no event in previous is to be repeated, and otherwise ErrParked.
+func (c *Cursor) waitForChange(ctx context.Context, previous *snapshot) error {
+	if !c.log.notifier.parkCursor(c, previous) {
+		return nil
 	}
+	if c.resume != nil {
+		return ErrParked
+	}
+	defer c.log.notifier.resumeCursor(c)
 	select {
-	case <-c.wait.wakeup:
-	case <-retry:
+	case <-c.wakeup:
 	case <-ctx.Done():
 	}
+	return nil
 }
 
 func (c *Cursor) checkOpen() error {

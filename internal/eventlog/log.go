@@ -5,6 +5,7 @@ package eventlog
 
 import (
 	"container/list"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,9 @@ var (
 	ErrStopped = fmt.Errorf("%w: scheduler stopped", duty.ErrUnavailable)
 	ErrClosed  = duty.ErrSubscriptionClosed
 )
+
+// ErrParked is returned to a cursor with a resume function, which now owns it. See Cursor.SetResumeFunc.
+var ErrParked = errors.New("the cursor is parked")
 
 // Log is the event log. One goroutine calls Start and Publish. The other methods are safe for concurrent use.
 type Log struct {

@@ -48,7 +48,6 @@ type notifier struct {
 
 // waitState is a cursor's part of the notifier. The notifier's mutex guards it.
 type waitState struct {
-	wakeup         chan struct{}
 	parked, queued bool
 	index          int           // in notifier.cursors
 	element        *list.Element // in notifier.byCluster
@@ -210,23 +209,38 @@ func (n *notifier) wakeBatch() {
 
 // wakeCursor skips a cursor that is not parked: it reads the current snapshot before it parks.
 func (n *notifier) wakeCursor(cursor *Cursor) {
-	if cursor.wait.parked {
-		cursor.wait.parked = false
-		n.runnableCount++
-		cursor.wait.wakeup <- struct{}{}
+	if !cursor.wait.parked {
+		return
 	}
+	cursor.wait.parked = false
+	switch {
+	case cursor.resume == nil:
+		cursor.wakeup <- struct{}{}
+	case isClosed(cursor.closed):
+		return
+	default:
+		go func() {
+			n.resumeCursor(cursor)
+			cursor.resume()
+		}()
+	}
+	n.runnableCount++
 }
 
-// parkCursor requests one signal on the cursor's wakeup channel. The caller must then call resumeCursor.
-func (n *notifier) parkCursor(cursor *Cursor) {
+// parkCursor requests one wake-up. It returns false instead if the cursor has more to read than it found in previous.
+// A caller that waits on the cursor's wakeup channel must then call resumeCursor.
+func (n *notifier) parkCursor(cursor *Cursor, previous *snapshot) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.snapshot.Load() != previous || cursor.checkOpen() != nil || cursor.hasUnseenNotice() {
+		return false
+	}
 	cursor.wait.parked = true
 	if !n.isDispatching && !n.isStopped {
-		// The cursor compares the snapshot with its own after this call, so it needs no wake-up for this one.
-		n.isDispatching, n.dispatched = true, n.snapshot.Load().getEnd()
+		n.isDispatching, n.dispatched = true, previous.getEnd()
 		n.dispatcher.Go(n.runDispatcher)
 	}
+	return true
 }
 
 func (n *notifier) resumeCursor(cursor *Cursor) {
@@ -237,7 +251,7 @@ func (n *notifier) resumeCursor(cursor *Cursor) {
 		return
 	}
 	select {
-	case <-cursor.wait.wakeup: // The wait ended for another cause and left the signal in the channel.
+	case <-cursor.wakeup: // The wait ended for another cause and left the signal in the channel.
 	default:
 	}
 	n.runnableCount--

@@ -1,6 +1,7 @@
 package eventlog
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"math"
@@ -35,7 +36,10 @@ type replayQueue struct {
 
 // replayState is a cursor's part of the replay queue. The queue's mutex guards it.
 type replayState struct {
-	granted chan struct{}
+	// groupEnd is the key of the group for which the cursor requested the lock.
+	groupEnd duty.Slot
+	// holdsLock is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
+	holdsLock bool
 	// group and element are set while the cursor waits.
 	group   *list.List
 	element *list.Element
@@ -49,31 +53,34 @@ func getReplayGroup(slot, headSlot duty.Slot) duty.Slot {
 	return slot - slot%groupSlotCount + groupSlotCount - 1
 }
 
-// acquireLock waits until cursor holds the lock. It returns false if ctx or the cursor is closed first.
-func (q *replayQueue) acquireLock(ctx context.Context, cursor *Cursor, group duty.Slot) bool {
+// acquireLock returns nil once cursor holds the lock. After ErrParked, the cursor is resumed when it does.
+func (q *replayQueue) acquireLock(ctx context.Context, cursor *Cursor, group duty.Slot) error {
 	if q.enqueueCursor(cursor, group) {
-		return true
+		return nil
+	}
+	if cursor.resume != nil {
+		return ErrParked
 	}
 	select {
-	case <-cursor.replay.granted:
-		return true
+	case <-cursor.wakeup:
+		return nil
 	case <-cursor.closed:
 	case <-cursor.log.closed:
 	case <-ctx.Done():
 	}
 	if !q.dequeueCursor(cursor) {
-		<-cursor.replay.granted
-		q.releaseLock()
+		<-cursor.wakeup
+		q.releaseLock(cursor)
 	}
-	return false
+	return cmp.Or(cursor.checkOpen(), ctx.Err())
 }
 
 // enqueueCursor returns true if the lock was free, and is now the cursor's.
 func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !q.isHeld {
-		q.isHeld = true
+	if cursor.replay.groupEnd = group; !q.isHeld {
+		q.isHeld, cursor.replay.holdsLock = true, true
 		return true
 	}
 	if q.groups[group] == nil {
@@ -102,14 +109,20 @@ func (s *replayState) leaveGroup() bool {
 	return true
 }
 
-func (q *replayQueue) releaseLock() {
+func (q *replayQueue) releaseLock(holder *Cursor) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	holder.replay.holdsLock = false
 	group := q.selectGroup()
-	if q.isHeld = group != nil; q.isHeld {
-		next := group.Front().Value.(*Cursor)
-		next.replay.leaveGroup()
-		next.replay.granted <- struct{}{}
+	if q.isHeld = group != nil; !q.isHeld {
+		return
+	}
+	next := group.Front().Value.(*Cursor)
+	next.replay.leaveGroup()
+	if next.replay.holdsLock = true; next.resume != nil {
+		go next.resume()
+	} else {
+		next.wakeup <- struct{}{}
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"bifrost.internal/dutyd/scheduler"
 )
 
-// handleEvents returns as soon as the stream has its own goroutine, which frees net/http's buffers and stack.
+// handleEvents returns before the first write, which can block, to free net/http's buffers.
 func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request) error {
 	options, err := parseStreamOptions(request)
 	if err != nil {
@@ -26,23 +26,18 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		writer.WriteHeader(http.StatusNoContent) // Any other status makes an EventSource reconnect or fail.
 		return nil
 	}
-	opened := &stream{server: s, connection: getConnection(request), cursor: cursor, options: options, isChunked: request.ProtoAtLeast(1, 1)}
+	accepted := getConnection(request)
+	opened := s.newStream(accepted, cursor, &options, request.ProtoAtLeast(1, 1))
 	if err := s.streams.addStream(s.limits.maxSubscribers, opened); err != nil {
+		opened.heartbeat.Stop()
 		cursor.Close()
 		return err
 	}
 	if _, _, err := http.NewResponseController(writer).Hijack(); err != nil {
-		cursor.Close()
-		s.streams.removeStream(opened)
-		return newError(http.StatusInternalServerError, "hijack connection: %v", err)
+		opened.closeOnError(err)
+		return nil
 	}
-	limitRetransmissionBackoff(opened.connection.Conn)
-	cursor.EnableEncoding()
-	go func() {
-		defer s.streams.removeStream(opened)
-		s.Logger.Debug("subscriber connected", "subscriber", options.Name)
-		cause := opened.serveSubscriber()
-		s.Logger.Debug("subscriber disconnected", "subscriber", options.Name, "cause", cause)
-	}()
+	limitRetransmissionBackoff(accepted.Conn)
+	go func() { opened.closeOnError(opened.startDelivery()) }()
 	return nil
 }

@@ -17,7 +17,7 @@ func TestStreamRetransmitsAtLeastOncePerSecond(t *testing.T) {
 	if streamCount := len(f.streams.streams); streamCount != 1 {
 		t.Fatalf("stream count is %d, expected 1", streamCount)
 	}
-	for opened := range f.streams.streams {
+	for _, opened := range f.streams.streams {
 		var milliseconds int
 		err := controlSocket(opened.connection.Conn.(*net.TCPConn), func(descriptor int) (err error) {
 			milliseconds, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)

@@ -28,10 +28,6 @@ const (
 	idleTimeout  = 2 * time.Minute
 )
 
-// shutdownTimeout bounds the wait for connections to close. The process exits next, which closes thousands of them
-// faster, and does not wait for a replay whose disk read hangs.
-const shutdownTimeout = 30 * time.Millisecond
-
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
 type Scheduler interface {
 	QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result
@@ -73,7 +69,7 @@ type server struct {
 }
 
 // Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
-// It does not wait for longer than shutdownTimeout.
+// It does not wait for a handler or a replay, whose disk read can hang.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
 	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.AuthToken == "" {
@@ -92,25 +88,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	var growth sync.WaitGroup
 	growth.Go(growDescriptorTable)
 	defer growth.Wait()
-	result := make(chan error, 1)
-	go func() { result <- newServer(options, processLimits).serveListener(ctx, listener) }()
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(shutdownTimeout):
-		return nil
-	}
+	return newServer(options, processLimits).serveListener(ctx, listener)
 }
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
-		Options: options, limits: limits, streams: streamGroup{streams: map[*stream]struct{}{}},
+		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
 		bulkWork: newBackgroundQueue(runtime.GOMAXPROCS(0)), statusWork: newBackgroundQueue(1), replayWork: newBackgroundQueue(1), acceptWork: newBackgroundQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
@@ -118,6 +102,9 @@ func newServer(options Options, limits limits) *server {
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
+	if err := s.streams.startWatcher(s.bulkWork); err != nil {
+		return fmt.Errorf("watch event streams: %w", err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
 		Handler:        s.newHandler(),
@@ -136,7 +123,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 	err := httpServer.Serve(limitingListener{listener, s})
 	cancel()
 	<-closed
-	s.streams.closeAndWait()
+	s.streams.closeStreams()
 	s.pages.clearPages()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -167,7 +167,6 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 
 	subscription.Close()
 	harness.WaitUntil(f.t, "the subscriber is removed", func() bool { return f.connectionCount.Load() == 1 && len(f.node.Log.GetSubscribers()) == 0 })
-	f.streams.waitGroup.Wait()
 	f.expectEvent(f.openSubscription(duty.SubscribeOptions{}), 101, duty.OnTime)
 }
 

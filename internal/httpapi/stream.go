@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -32,42 +32,55 @@ const (
 
 // stream writes one subscription to a hijacked connection. Owning the socket lets one writev send an event's shared
 // encoding without a copy. Writes have no timeout: a subscriber is live while it is connected.
+//
+// A stream has a goroutine only while it has something to write, because every garbage collection scans each
+// goroutine's stack. See journal/idle-streams.md.
 type stream struct {
 	server     *server
 	connection *connection
 	cursor     *eventlog.Cursor
-	options    streamOptions
-	isChunked  bool
+	// id is the stream's key in server.streams.
+	id                                       uint64
+	name                                     string
+	isChunked, isResumed, hasHeartbeatEvents bool
+	heartbeat                                *time.Timer
 
 	writeMutex sync.Mutex
 	hasEnded   bool
 }
 
-// serveSubscriber closes the connection and the cursor, and returns why the stream ended.
-func (s *stream) serveSubscriber() error {
-	var monitor sync.WaitGroup
-	defer monitor.Wait()
-	defer s.closeStream()
+func (s *server) newStream(accepted *connection, cursor *eventlog.Cursor, options *streamOptions, isChunked bool) *stream {
+	opened := &stream{
+		server: s, connection: accepted, cursor: cursor, name: options.Name,
+		isChunked: isChunked, isResumed: !options.Cursor.IsZero(), hasHeartbeatEvents: options.hasHeartbeatEvents,
+	}
+	opened.heartbeat = time.AfterFunc(math.MaxInt64, func() { opened.closeOnError(opened.writeHeartbeat()) })
+	cursor.SetResumeFunc(func() { opened.closeOnError(opened.writeEvents()) })
+	cursor.EnableEncoding()
+	return opened
+}
+
+// startDelivery returns when the stream has no event to write.
+func (s *stream) startDelivery() error {
+	s.server.Logger.Debug("subscriber connected", "subscriber", s.name)
+	if err := s.server.streams.watchStream(s); err != nil {
+		return err
+	}
 	if err := s.writeHeaders(); err != nil {
 		return err
 	}
-	monitor.Go(s.monitorConnection)
-	if err := s.writeEvents(); err != nil {
-		return err
-	}
-	// The subscriber closes first. Linux aborts a closed socket whose peer does not read, and discards its unsent events.
-	s.cursor.Close()
-	if connection, canCloseWrite := s.connection.Conn.(interface{ CloseWrite() error }); canCloseWrite {
-		if err := connection.CloseWrite(); err != nil {
-			return err
-		}
-	}
-	monitor.Wait()
-	return nil
+	return s.writeEvents()
 }
 
-// closeStream unblocks both of the stream's goroutines.
-func (s *stream) closeStream() {
+// closeOnError ends the stream and unblocks its writes, unless cause is nil. It is idempotent.
+func (s *stream) closeOnError(cause error) {
+	if cause == nil {
+		return
+	}
+	s.heartbeat.Stop()
+	if s.server.streams.removeStream(s) {
+		s.server.Logger.Debug("subscriber disconnected", "subscriber", s.name, "cause", cause)
+	}
 	s.cursor.Close()
 	s.connection.Close()
 }
@@ -81,13 +94,14 @@ func (s *stream) writeHeaders() error {
 	if _, err := buffers.WriteTo(s.connection.Conn); err != nil {
 		return err
 	}
-	return s.connection.SetReadDeadline(time.Now().Add(heartbeatInterval))
+	s.heartbeat.Reset(heartbeatInterval)
+	return nil
 }
 
+// writeEvents returns nil if the cursor is parked or has passed its last slot.
 func (s *stream) writeEvents() error {
 	for {
 		var events *chunk
-		// closeStream ends this wait. A context shared by all streams would make them contend for its channel's lock.
 		err := s.cursor.NextBatch(context.Background(), func(delivery *eventlog.Delivery) bool {
 			if events == nil {
 				if delivery.IsReplayed {
@@ -97,15 +111,15 @@ func (s *stream) writeEvents() error {
 			}
 			return events.appendEvent(delivery)
 		})
-		if errors.Is(err, io.EOF) {
-			last := newTextChunk(endComment)
-			last.isLast = true
-			return s.writeChunk(last)
-		}
-		if err == nil {
+		switch {
+		case err == nil:
 			err = s.writeChunk(events)
 			s.server.chunks.releaseChunk(events)
-		} else if errors.Is(err, duty.ErrStoreRead) {
+		case errors.Is(err, eventlog.ErrParked):
+			return nil
+		case errors.Is(err, io.EOF):
+			return s.writeEnd()
+		case errors.Is(err, duty.ErrStoreRead):
 			err = s.writeChunk(newNoticeChunk("read_error", newError(http.StatusInternalServerError, "%v", err)))
 			time.Sleep(readRetryDelay)
 		}
@@ -115,45 +129,43 @@ func (s *stream) writeEvents() error {
 	}
 }
 
+// writeEnd leaves it to the subscriber to close first. Linux aborts a closed socket whose peer does not read, and
+// discards its unsent events.
+func (s *stream) writeEnd() error {
+	s.cursor.Close()
+	last := newTextChunk(endComment)
+	last.isLast = true
+	if err := s.writeChunk(last); err != nil {
+		return err
+	}
+	return s.connection.CloseWrite()
+}
+
 func (s *stream) writeChunk(chunk *chunk) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.hasEnded {
-		return s.connection.SetReadDeadline(time.Time{}) // No heartbeat follows the end. TCP keep-alive detects a dead peer.
+		return nil // No heartbeat follows the end. TCP keep-alive detects a dead peer.
 	}
 	if _, err := chunk.getBuffers(s.isChunked).WriteTo(s.connection.Conn); err != nil {
 		return fmt.Errorf("write events: %w", err)
 	}
 	s.hasEnded = chunk.isLast
-	return s.connection.SetReadDeadline(time.Now().Add(heartbeatInterval))
-}
-
-// monitorConnection ends the stream when the client disconnects. The read deadline is the heartbeat timer.
-func (s *stream) monitorConnection() {
-	defer s.server.bulkWork.runTask(s.closeStream) // Thousands of subscribers can disconnect at once.
-	discarded := make([]byte, 64)
-	for {
-		_, err := s.connection.Read(discarded)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = s.writeHeartbeat()
-		}
-		if err != nil {
-			return
-		}
-	}
+	s.heartbeat.Reset(heartbeatInterval)
+	return nil
 }
 
 // writeHeartbeat also reports a cursor that is ahead of the node, because its stream otherwise looks healthy.
 func (s *stream) writeHeartbeat() error {
 	status := s.cursor.GetStatus()
 	// After a restart, this process's clock can be behind the previous one's by part of a slot.
-	if status.AheadSlots > 1 && !s.options.Cursor.IsZero() {
+	if status.AheadSlots > 1 && s.isResumed {
 		s.server.aheadWarning.Do(func() {
 			s.server.Logger.Warn("subscriber resumes after a future event and receives nothing until then",
 				"subscriber", status.Name, "slot", status.Slot, "ahead_slots", status.AheadSlots)
 		})
 	}
-	if s.options.hasHeartbeatEvents {
+	if s.hasHeartbeatEvents {
 		return s.writeChunk(newNoticeChunk("heartbeat", status))
 	}
 	return s.writeChunk(newTextChunk(heartbeatComment))

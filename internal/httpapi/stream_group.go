@@ -1,18 +1,55 @@
 package httpapi
 
 import (
+	"errors"
+	"io"
 	"maps"
+	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 )
 
-// streamGroup limits, closes and joins the event streams, which net/http does not track after a hijack.
+var errDisconnected = errors.New("the subscriber closed the connection")
+
+// streamGroup limits and closes the event streams, which net/http does not track after a hijack.
 type streamGroup struct {
-	mutex     sync.Mutex
-	streams   map[*stream]struct{}
-	closed    bool
-	waitGroup sync.WaitGroup
+	// disconnects is nil if the platform has none.
+	disconnects *disconnectPoller
+	watcher     sync.WaitGroup
+
+	mutex    sync.Mutex
+	streams  map[uint64]*stream
+	lastID   uint64
+	isClosed bool
+}
+
+// startWatcher closes each stream whose subscriber disconnects, as a task of queue: thousands can do so at once.
+func (g *streamGroup) startWatcher(queue backgroundQueue) (err error) {
+	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
+		return err
+	}
+	g.watcher.Go(func() {
+		g.disconnects.reportDisconnects(func(id uint64) {
+			if disconnected := g.findStream(id); disconnected != nil {
+				queue.runTask(func() { disconnected.closeOnError(errDisconnected) })
+			}
+		})
+	})
+	return nil
+}
+
+// watchStream starts a reader for a connection that the poller cannot watch.
+func (g *streamGroup) watchStream(opened *stream) error {
+	if socket, isTCP := opened.connection.Conn.(*net.TCPConn); isTCP && g.disconnects != nil {
+		return g.disconnects.addSocket(socket, opened.id)
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, opened.connection.Conn)
+		opened.closeOnError(errDisconnected)
+	}()
+	return nil
 }
 
 // addStream fails if the group is closed or has maxCount streams.
@@ -20,31 +57,48 @@ func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	switch {
-	case g.closed:
+	case g.isClosed:
 		return newError(http.StatusServiceUnavailable, "the server is stopping")
 	case int64(len(g.streams)) == maxCount:
 		return newError(http.StatusServiceUnavailable, "the limit of %d subscribers is reached", maxCount)
 	}
-	g.streams[opened] = struct{}{}
-	g.waitGroup.Add(1)
+	g.lastID++
+	opened.id, g.streams[g.lastID] = g.lastID, opened
 	return nil
 }
 
-func (g *streamGroup) removeStream(ended *stream) {
+func (g *streamGroup) findStream(id uint64) *stream {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	delete(g.streams, ended)
-	g.waitGroup.Done()
+	return g.streams[id]
 }
 
-// closeAndWait closes one stream at a time, so that the scheduler's own shutdown does not queue behind all of them.
-func (g *streamGroup) closeAndWait() {
+// removeStream reports whether the group had the stream.
+func (g *streamGroup) removeStream(ended *stream) bool {
 	g.mutex.Lock()
-	g.closed = true
-	remaining := slices.Collect(maps.Keys(g.streams))
+	defer g.mutex.Unlock()
+	_, found := g.streams[ended.id]
+	delete(g.streams, ended.id)
+	return found
+}
+
+// closeStreams uses every processor. The kernel would close the sockets of an exiting process on one.
+func (g *streamGroup) closeStreams() {
+	g.mutex.Lock()
+	g.isClosed = true
+	remaining := slices.Collect(maps.Values(g.streams))
 	g.mutex.Unlock()
-	for _, stream := range remaining {
-		stream.closeStream()
+	if g.disconnects != nil {
+		g.disconnects.closePoller()
 	}
-	g.waitGroup.Wait()
+	var closers sync.WaitGroup
+	for part := range slices.Chunk(remaining, len(remaining)/runtime.GOMAXPROCS(0)+1) {
+		closers.Go(func() {
+			for _, open := range part {
+				open.closeOnError(http.ErrServerClosed)
+			}
+		})
+	}
+	closers.Wait()
+	g.watcher.Wait()
 }

@@ -103,10 +103,9 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 		cursor, err := f.node.Log.Subscribe(duty.SubscribeOptions{FromSlot: new(duty.Slot(101)), ToSlot: new(duty.Slot(1100))})
 		require.NoError(f.t, err)
 		serverConnection, clientConnection := net.Pipe()
-		result := make(chan error, 1)
-		go func() {
-			result <- (&stream{server: f.server, connection: f.admitConnection(serverConnection), cursor: cursor, isChunked: true}).serveSubscriber()
-		}()
+		opened := f.newStream(f.admitConnection(serverConnection), cursor, &streamOptions{}, true)
+		require.NoError(t, f.streams.addStream(1, opened))
+		go func() { opened.closeOnError(opened.startDelivery()) }()
 		response, err := http.ReadResponse(bufio.NewReader(clientConnection), nil)
 		require.NoError(f.t, err)
 		defer response.Body.Close()
@@ -123,11 +122,13 @@ func TestStreamSendsHeartbeatsAndHasNoWriteTimeout(t *testing.T) {
 			t.Errorf("received %d slot events, expected 1000", count)
 		}
 		time.Sleep(time.Hour)
-		if subscribers := f.node.Log.GetSubscribers(); len(result) > 0 || len(subscribers) > 0 {
-			t.Errorf("after the end: %d results and subscribers %v, expected an open connection without a cursor", len(result), subscribers)
+		if subscribers := f.node.Log.GetSubscribers(); f.connectionCount.Load() != 1 || len(subscribers) > 0 {
+			t.Errorf("after the end: %d connections and subscribers %v, expected an open connection without a cursor", f.connectionCount.Load(), subscribers)
 		}
 		clientConnection.Close()
-		require.NoError(f.t, <-result)
+		if synctest.Wait(); f.connectionCount.Load() != 0 {
+			t.Error("the connection is open after the subscriber closed it")
+		}
 	})
 }
 
