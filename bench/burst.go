@@ -60,7 +60,8 @@ func (q *queryLoad) sendBurst() (maxLatency time.Duration) {
 			time.Sleep(time.Until(sendAt))
 			scheduledAt, index := sendAt, duty.ValidatorIndex(keys.Uint64())
 			var connection pooledConnection
-			if mutex.Lock(); len(idle) > 0 {
+			mutex.Lock()
+			if len(idle) > 0 {
 				connection, idle = idle[len(idle)-1], idle[:len(idle)-1]
 			}
 			mutex.Unlock()

@@ -134,7 +134,8 @@ func (d *daemon) getURL() string { return "http://" + d.address }
 // terminateProcess requires exit status 0 after SIGTERM, and returns the time until the exit.
 func (d *daemon) terminateProcess() time.Duration {
 	start := time.Now()
-	if d.process.Stop(syscall.SIGTERM, waitTimeout); d.exitCode != 0 {
+	d.process.Stop(syscall.SIGTERM, waitTimeout)
+	if d.exitCode != 0 {
 		log.Fatalf("the daemon exited with code %d after SIGTERM, expected 0", d.exitCode)
 	}
 	return time.Since(start)

@@ -32,7 +32,8 @@ func timestampValues[T any](source iter.Seq[T], delay time.Duration) iter.Seq2[T
 			}
 		}()
 		for next := range receipts {
-			if time.Sleep(time.Until(next.receivedAt.Add(delay))); !yield(next.value, next.receivedAt) {
+			time.Sleep(time.Until(next.receivedAt.Add(delay)))
+			if !yield(next.value, next.receivedAt) {
 				return
 			}
 		}

@@ -48,7 +48,8 @@ func main() {
 	flag.StringVar(&o.template.NeighborCgroup, "neighbor-cgroup", "", "`path` of an existing cgroup for the load of the host cases")
 	flag.Parse()
 	o.template.ProcessorCount = nodeProcessorCount
-	if o.template.Divisor = 1; o.isSmoke {
+	o.template.Divisor = 1
+	if o.isSmoke {
 		o.template.Divisor, o.template.SlotCount = smokeDivisor, minSlotCount
 	}
 	if o.template.SlotCount < minSlotCount {

@@ -28,7 +28,8 @@ func (w *worker) newHotKeys() *rand.Zipf {
 type queryCounts struct{ total, unresolved atomic.Int64 }
 
 func (c *queryCounts) countStatus(status duty.Status) {
-	if c.total.Add(1); status == duty.Unresolved {
+	c.total.Add(1)
+	if status == duty.Unresolved {
 		c.unresolved.Add(1)
 	}
 }
@@ -94,7 +95,8 @@ func (q *queryLoad) sendQuery(connection net.Conn, reader *bufio.Reader, index d
 	}
 	latency := time.Since(scheduledAt)
 	var result duty.Result
-	if exitOnError(json.Unmarshal(line, &result)); !q.isFloor {
+	exitOnError(json.Unmarshal(line, &result))
+	if !q.isFloor {
 		exitOnError(checkResult(q.chain, slot, index, &result, scheduledAt))
 	}
 	q.countStatus(result.Status)

@@ -93,7 +93,8 @@ func measureClusterSubscribers(w *worker) {
 		checker, events := w.newClusterChecker(options, members[options.Cluster]), d.openEvents(options, smallBufferSize, clusterCheckDelay)
 		group.Go(func() {
 			for event, receivedAt := range events {
-				if exitOnError(checker.checkEvent(event)); event.Kind == duty.DutyEvent {
+				exitOnError(checker.checkEvent(event))
+				if event.Kind == duty.DutyEvent {
 					dueAt := w.getDueTime(event.Type, event.Slot)
 					mutex.Lock()
 					delays[dueAt] = max(delays[dueAt], receivedAt.Sub(event.FiredAt))

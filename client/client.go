@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,7 +45,7 @@ func New(baseURL string, options Options) (*Client, error) {
 	switch {
 	case strings.ContainsAny(baseURL, "@?#"):
 		return nil, errors.New("the daemon's URL must not contain credentials, a query or a fragment")
-	case err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https":
+	case err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https"}, parsed.Scheme):
 		return nil, fmt.Errorf("the daemon's URL is %.100q, expected http://HOST:PORT or https://HOST:PORT", baseURL)
 	case options.MaxDrift < 0:
 		return nil, fmt.Errorf("MaxDrift %s is negative", options.MaxDrift)
@@ -74,8 +75,11 @@ func (c *Client) QueryDuties(ctx context.Context, dutyType duty.Type, slot duty.
 	return fetchJSON[duty.SetResult](ctx, c, http.MethodGet, fmt.Sprintf("/v1/duties/%s/%d", dutyType, slot))
 }
 
-// QueryClusterDuties is QueryDuties for the validators of one cluster.
+// QueryClusterDuties is QueryDuties for the validators of one cluster, or for all if cluster is empty.
 func (c *Client) QueryClusterDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, cluster string) (duty.SetResult, error) {
+	if cluster == "" {
+		return c.QueryDuties(ctx, dutyType, slot)
+	}
 	target := fmt.Sprintf("/v1/duties/%s/%d?cluster=%s", dutyType, slot, url.QueryEscape(cluster))
 	return fetchJSON[duty.SetResult](ctx, c, http.MethodGet, target)
 }

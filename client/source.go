@@ -31,13 +31,9 @@ func (c *Client) ReadDuty(ctx context.Context, dutyType duty.Type, slot duty.Slo
 	return result, classifyError(ctx, err)
 }
 
-// ReadDuties is QueryDuties or QueryClusterDuties for [duty.Source].
-func (c *Client) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (result duty.SetResult, err error) {
-	if clusterID == "" {
-		result, err = c.QueryDuties(ctx, dutyType, slot)
-	} else {
-		result, err = c.QueryClusterDuties(ctx, dutyType, slot, clusterID)
-	}
+// ReadDuties is QueryClusterDuties for [duty.Source].
+func (c *Client) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+	result, err := c.QueryClusterDuties(ctx, dutyType, slot, clusterID)
 	return result, classifyError(ctx, err)
 }
 

@@ -108,7 +108,7 @@ func (d *daemon) createScheduler() (err error) {
 	if config.BeaconHeaders, err = settings.ReadHeaders(d.options.BeaconHeadersFile, config.BeaconNodes); err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
-	logKernelSourceGain(d.logger, &config, "/proc/self/status", host.ReadKernelState)
+	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
 	config.LoadValidators = newValidatorLoader(d.options.ValidatorsPath, d.options.Version, d.logger).loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)

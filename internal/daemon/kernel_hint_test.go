@@ -26,7 +26,7 @@ func TestStartWithoutTimeSourcesOnASynchronizedHostLogsTheGain(t *testing.T) {
 	} {
 		var output strings.Builder
 		statusPath := harness.WriteFile(t, t.TempDir(), "status", "Name:\tdutyd\nSeccomp:\t"+test.seccompMode+"\n")
-		logKernelSourceGain(slog.New(slog.NewTextHandler(&output, nil)), &scheduler.Config{TimeSources: test.sources}, statusPath, func() clock.KernelState {
+		logKernelSourceHint(slog.New(slog.NewTextHandler(&output, nil)), &scheduler.Config{TimeSources: test.sources}, statusPath, func() clock.KernelState {
 			if test.seccompMode != "0" {
 				t.Errorf("%s: adjtimex was called", name)
 			}

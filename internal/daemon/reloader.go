@@ -28,7 +28,8 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	if err = r.reloadBeaconNodes(current); err == nil {
 		changes, err = current.ReloadValidators()
 	}
-	if r.hasFailed.Store(err != nil); err != nil {
+	r.hasFailed.Store(err != nil)
+	if err != nil {
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
 		return changes, err
 	}

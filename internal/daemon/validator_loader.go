@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/validatorfile"
 )
 
+// errInvalidList prefixes an error of the list with its flag, and marks it as one that a restart does not fix.
 var errInvalidList = errors.New("--validators")
 
 // validatorLoader reads --validators for the scheduler.

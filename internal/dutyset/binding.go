@@ -126,7 +126,8 @@ func (v *View) bindRows(registry *Registry) *View {
 	for rowIndex, r := range v.rows {
 		index := v.GetIndex(rowIndex)
 		if position = registry.seekIndex(position, index); position < len(registry.indices) && registry.indices[position] == index {
-			if bound.clusters = append(bound.clusters, registry.clusters[position]); !isShared {
+			bound.clusters = append(bound.clusters, registry.clusters[position])
+			if !isShared {
 				bound.rows = append(bound.rows, r)
 			}
 		} else if isShared {

@@ -26,9 +26,9 @@ func (r *Registry) appendRow(row LookupRow, cluster record.ClusterKey, names nam
 	r.lifetimes, r.listedNames = append(r.lifetimes, lifetime{row.ActivationEpoch, row.ExitEpoch}), append(r.listedNames, names)
 }
 
-// keepMembers sets the confirmed validators to those of previous that have names, in clusters. Both slices are parallel
+// copyMembers sets the confirmed validators to those of previous that have names, in clusters. Both slices are parallel
 // to the columns of previous, whose members are shared if nothing changes.
-func (r *Registry) keepMembers(previous *Registry, names []nameKinds, clusters []record.ClusterKey) {
+func (r *Registry) copyMembers(previous *Registry, names []nameKinds, clusters []record.ClusterKey) {
 	if !slices.Contains(names, 0) && slices.Equal(clusters, previous.clusters) {
 		r.members, r.lifetimes, r.listedNames = previous.members, previous.lifetimes, names
 		return
@@ -36,7 +36,8 @@ func (r *Registry) keepMembers(previous *Registry, names []nameKinds, clusters [
 	newPositions := make([]uint32, len(names))
 	keptCount := 0
 	for position := range names {
-		if newPositions[position] = uint32(keptCount); names[position] != 0 {
+		newPositions[position] = uint32(keptCount)
+		if names[position] != 0 {
 			keptCount++
 		}
 	}
@@ -99,7 +100,7 @@ func (r *Registry) getRow(position int) LookupRow {
 
 // computeSummary sets the fields that follow from lifetimes, unconfirmed and notFound.
 func (r *Registry) computeSummary() {
-	r.unscheduledCount, r.lookupPending, r.unconfirmedClusters = 0, false, map[record.ClusterKey]bool{}
+	r.unscheduledCount, r.isLookupPending, r.unconfirmedClusters = 0, false, map[record.ClusterKey]bool{}
 	for _, lifetime := range r.lifetimes {
 		if lifetime.activationEpoch == duty.FarFutureEpoch {
 			r.unscheduledCount++
@@ -109,7 +110,7 @@ func (r *Registry) computeSummary() {
 		entry := &r.unconfirmed[position]
 		_, wasLookedUp := findEntry(r.notFound, entry.validatorName)
 		r.unconfirmedClusters[entry.cluster] = r.unconfirmedClusters[entry.cluster] || !wasLookedUp
-		r.lookupPending = r.lookupPending || !wasLookedUp
+		r.isLookupPending = r.isLookupPending || !wasLookedUp
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-// ListDigest holds a 64-bit value for each name in a validator list, in increasing order.
+// ListDigest holds a 64-bit value for each name in a validator list, in increasing order. Only a store of
+// release 0.1.0 has one.
 type ListDigest []uint64
 
 // NewListDigest returns the digest of validators.

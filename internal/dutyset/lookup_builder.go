@@ -92,7 +92,8 @@ func (b *LookupBuilder) AddRow(row LookupRow) error {
 	isManaged, newNames := false, nameKinds(0)
 	for _, name := range [...]validatorName{{publicKey: row.PublicKey}, {index: row.Index}} {
 		position, found := b.findUnconfirmed(name)
-		if isManaged = isManaged || found; found && !b.isConfirmed[position] {
+		isManaged = isManaged || found
+		if found && !b.isConfirmed[position] {
 			listedCluster := b.previous.unconfirmed[position].cluster
 			// An error here would leave every other validator of the list without duties.
 			if newNames != 0 && listedCluster != cluster {

@@ -15,22 +15,22 @@ func (s *Set) Merge(addition *Set, registry *Registry) *Set {
 	clear(merged.syncIndices)
 	for _, source := range [...]*Set{s, addition} {
 		// findPosition returns the merged position of a validator that source decides.
-		findPosition := func(from int, index duty.ValidatorIndex) (position int, isDecided bool) {
+		findPosition := func(from int, index duty.ValidatorIndex) (position int, isFromSource bool) {
 			position = registry.seekIndex(from, index)
 			_, isAdded := slices.BinarySearch(addition.members.indices, index)
 			return position, position < len(registry.indices) && registry.indices[position] == index && isAdded == (source == addition)
 		}
 		for _, index := range source.omitted {
-			if _, isDecided := findPosition(0, index); isDecided {
+			if _, isFromSource := findPosition(0, index); isFromSource {
 				merged.omitted = append(merged.omitted, index)
 			}
 		}
 		for offset := range source.slots {
-			view, position, isDecided := &merged.slots[offset], 0, false
+			view, position, isFromSource := &merged.slots[offset], 0, false
 			view.set, view.slot = merged, s.slots[offset].slot
 			view.rows = slices.Grow(view.rows, len(source.slots[offset].rows)+len(addition.slots[offset].rows))
 			for _, r := range source.slots[offset].rows {
-				if position, isDecided = findPosition(position, source.members.indices[r.position]); !isDecided {
+				if position, isFromSource = findPosition(position, source.members.indices[r.position]); !isFromSource {
 					continue
 				}
 				if s.endpoint == SyncEndpoint {

@@ -31,9 +31,9 @@ type Registry struct {
 
 	// computeSummary derives the remaining fields.
 
-	// lookupPending is true if some unconfirmed validator has not been looked up yet.
-	lookupPending bool
-	// unconfirmedClusters has the clusters of the unconfirmed validators, and lookupPending for each.
+	// isLookupPending is true if some unconfirmed validator has not been looked up yet.
+	isLookupPending bool
+	// unconfirmedClusters has the clusters of the unconfirmed validators, and isLookupPending for each.
 	unconfirmedClusters map[record.ClusterKey]bool
 	// unscheduledCount counts the confirmed validators that have no activation epoch yet.
 	unscheduledCount int
@@ -113,7 +113,7 @@ func (r *Registry) GetIndices() []duty.ValidatorIndex { return r.indices }
 func (r *Registry) GetValidatorCount() int { return len(r.indices) + len(r.unconfirmed) }
 
 // IsLookupPending reports whether a validator has never been looked up.
-func (r *Registry) IsLookupPending() bool { return r.lookupPending }
+func (r *Registry) IsLookupPending() bool { return r.isLookupPending }
 
 // IsValidatorLookupPending reports whether the validator, named as in the list, has never been looked up.
 func (r *Registry) IsValidatorLookupPending(validator duty.Validator) bool {

@@ -48,8 +48,8 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 		case position < 0:
 			next.unconfirmed = append(next.unconfirmed, entry)
 		case keptNames[position] != 0 && keptClusters[position] != entry.cluster:
-			if !next.keepConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
-				return nil, next.describeConflict(entry, keptClusters[position])
+			if !next.copyConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
+				return nil, next.newClusterConflictError(entry, keptClusters[position])
 			}
 			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), r.clusters[position]
 		default:
@@ -59,7 +59,7 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	if err := next.sortUnconfirmed(); err != nil {
 		return nil, err
 	}
-	next.keepMembers(r, keptNames, keptClusters)
+	next.copyMembers(r, keptNames, keptClusters)
 	if next.hasSameList(r) {
 		return r, nil
 	}
@@ -93,8 +93,8 @@ func (r *Registry) ForgetLookups() *Registry {
 	return next
 }
 
-// keepConflict reports whether previous has a conflict between two different clusters of a validator, and copies it.
-func (r *Registry) keepConflict(previous *Registry, index duty.ValidatorIndex, a, b record.ClusterKey) bool {
+// copyConflict reports whether previous has a conflict between two different clusters of a validator, and copies it.
+func (r *Registry) copyConflict(previous *Registry, index duty.ValidatorIndex, a, b record.ClusterKey) bool {
 	conflict := previous.conflicts[index]
 	if conflict != (clusterConflict{a, b}) && conflict != (clusterConflict{b, a}) {
 		return false
@@ -132,15 +132,15 @@ func (r *Registry) sortUnconfirmed() error {
 	var conflict error
 	r.unconfirmed = slices.CompactFunc(r.unconfirmed, func(a, b listEntry) bool {
 		if a.validatorName == b.validatorName && a.cluster != b.cluster {
-			conflict = r.describeConflict(a, b.cluster)
+			conflict = r.newClusterConflictError(a, b.cluster)
 		}
 		return a == b
 	})
 	return conflict
 }
 
-func (r *Registry) describeConflict(entry listEntry, otherCluster record.ClusterKey) error {
-	return fmt.Errorf("validator %s is listed in clusters %q and %q", r.describeEntry(entry), r.clusterNames[otherCluster], r.clusterNames[entry.cluster])
+func (r *Registry) newClusterConflictError(entry listEntry, otherCluster record.ClusterKey) error {
+	return fmt.Errorf("validator %s is listed in clusters %q and %q", r.getEntryValidator(entry), r.clusterNames[otherCluster], r.clusterNames[entry.cluster])
 }
 
 // GetLookupIDs returns the validators that a lookup must ask for: the unconfirmed ones, those without an activation
@@ -148,7 +148,7 @@ func (r *Registry) describeConflict(entry listEntry, otherCluster record.Cluster
 func (r *Registry) GetLookupIDs(recheck []duty.ValidatorIndex) iter.Seq[duty.Validator] {
 	return func(yield func(duty.Validator) bool) {
 		for _, entry := range r.unconfirmed {
-			if !yield(r.describeEntry(entry)) {
+			if !yield(r.getEntryValidator(entry)) {
 				return
 			}
 		}
@@ -157,7 +157,7 @@ func (r *Registry) GetLookupIDs(recheck []duty.ValidatorIndex) iter.Seq[duty.Val
 		}
 		for position, lifetime := range r.lifetimes {
 			_, isRechecked := slices.BinarySearch(recheck, r.indices[position])
-			if (isRechecked || lifetime.activationEpoch == duty.FarFutureEpoch) && !yield(r.describeMember(position)) {
+			if (isRechecked || lifetime.activationEpoch == duty.FarFutureEpoch) && !yield(r.getMemberValidator(position)) {
 				return
 			}
 		}
@@ -173,20 +173,20 @@ func (r *Registry) ListChanges(previous *Registry) duty.ValidatorChanges {
 func (r *Registry) listDifference(other *Registry) []duty.Validator {
 	var difference []duty.Validator
 	for position := range r.findPositionsNotIn(other.members) {
-		difference = append(difference, r.describeMember(position))
+		difference = append(difference, r.getMemberValidator(position))
 	}
 	for _, entry := range r.unconfirmed {
 		if _, found := findEntry(other.unconfirmed, entry.validatorName); !found {
-			difference = append(difference, r.describeEntry(entry))
+			difference = append(difference, r.getEntryValidator(entry))
 		}
 	}
 	return difference
 }
 
-func (r *Registry) describeEntry(entry listEntry) duty.Validator {
+func (r *Registry) getEntryValidator(entry listEntry) duty.Validator {
 	return duty.Validator{Index: entry.index, PublicKey: entry.publicKey, Cluster: r.clusterNames[entry.cluster]}
 }
 
-func (r *Registry) describeMember(position int) duty.Validator {
+func (r *Registry) getMemberValidator(position int) duty.Validator {
 	return duty.Validator{Index: r.indices[position], Cluster: r.clusterNames[r.clusters[position]]}
 }

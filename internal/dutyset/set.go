@@ -160,7 +160,8 @@ func (v *View) Filter(keep func(rowIndex int) bool) *View {
 		if !keep(rowIndex) {
 			continue
 		}
-		if filtered.rows = append(filtered.rows, r); v.clusters != nil {
+		filtered.rows = append(filtered.rows, r)
+		if v.clusters != nil {
 			filtered.clusters = append(filtered.clusters, v.clusters[rowIndex])
 		}
 	}

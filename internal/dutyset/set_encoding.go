@@ -48,7 +48,8 @@ func DecodeSet(content []byte, registry *Registry) (set *Set, dropped []duty.Val
 	d.ReadBytes(set.DependentRoot[:])
 	column, count := d.ReadSequence(MaxValidatorCount)
 	var positions []uint32
-	if set.members = registry.members; count != len(registry.indices) || !registry.hasIndices(&column) {
+	set.members = registry.members
+	if count != len(registry.indices) || !registry.hasIndices(&column) {
 		covered := make([]duty.ValidatorIndex, count)
 		codec.UnpackColumn(&column, 0, covered)
 		set.members, positions, dropped = registry.selectMembers(covered)
@@ -105,7 +106,8 @@ func (m *members) hasIndices(column *codec.Column) bool {
 	var buffer [512]duty.ValidatorIndex
 	for start := 0; start < len(m.indices); start += len(buffer) {
 		chunk := buffer[:min(len(buffer), len(m.indices)-start)]
-		if codec.UnpackColumn(column, start, chunk); !slices.Equal(chunk, m.indices[start:][:len(chunk)]) {
+		codec.UnpackColumn(column, start, chunk)
+		if !slices.Equal(chunk, m.indices[start:][:len(chunk)]) {
 			return false
 		}
 	}

@@ -35,10 +35,10 @@ type Cursor struct {
 	noticeSequence uint64
 
 	// reportedSlot is the slot of the last delivered event, or the first slot before any delivery.
-	reportedSlot atomic.Uint64
-	encoded      atomic.Bool
-	closed       chan struct{}
-	closeOnce    sync.Once
+	reportedSlot       atomic.Uint64
+	usesSharedEncoding atomic.Bool
+	closed             chan struct{}
+	closeOnce          sync.Once
 }
 
 // Subscribe opens a cursor, also before Start. The caller must close it.
@@ -73,7 +73,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 
 // EnableEncoding declares that the subscriber calls GetSharedJSONSuffix, so that PrepareRows encodes ahead of time.
 func (c *Cursor) EnableEncoding() {
-	if c.filter.cluster == allClusters && !c.filter.omitDefinitions && !c.encoded.Swap(true) {
+	if c.filter.cluster == allClusters && !c.filter.omitDefinitions && !c.usesSharedEncoding.Swap(true) {
 		c.log.encodedCursorCount.Add(1)
 	}
 }
@@ -86,13 +86,14 @@ func (c *Cursor) SetResumeFunc(resume func()) { c.resume = resume }
 func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
 		close(c.closed)
-		if c.encoded.Load() {
+		if c.usesSharedEncoding.Load() {
 			c.log.encodedCursorCount.Add(-1)
 		}
 		if c.filter.cluster != allClusters {
 			c.log.clusterCursorCount.Add(-1)
 		}
-		if c.log.notifier.removeCursor(c); c.resume != nil {
+		c.log.notifier.removeCursor(c)
+		if c.resume != nil {
 			c.log.replays.dequeueCursor(c)
 		}
 	})
@@ -111,10 +112,10 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 	return duty.SubscriberStatus{Name: c.name, Slot: slot, LagSlots: uint64(current.headSlot - commonSlot), AheadSlots: uint64(slot - commonSlot)}
 }
 
-// IsFinished reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
-func (c *Cursor) IsFinished(ctx context.Context) bool {
+// PeekEOF reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
+func (c *Cursor) PeekEOF(ctx context.Context) bool {
 	current := c.log.snapshot.Load()
-	c.followChain(current)
+	c.applyChainChange(current)
 	start := c.position
 	switch {
 	case start.awaitsFirstSlot || start.slot < c.lastSlot:
@@ -184,7 +185,8 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
 	if !c.replay.holdsLock {
-		if c.followChain(current); current == nil || c.position.slot >= current.getOldestSlot() {
+		c.applyChainChange(current)
+		if current == nil || c.position.slot >= current.getOldestSlot() {
 			return c.readBatch(current, math.MaxUint64, consume)
 		}
 		if err := c.log.replays.acquireLock(ctx, c, getReplayGroup(c.position.slot, current.headSlot)); err != nil {
@@ -198,8 +200,8 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
 }
 
-// followChain keeps the position if the chain that replaces the cursor's numbers its slots in the same way.
-func (c *Cursor) followChain(current *snapshot) {
+// applyChainChange keeps the position if the chain that replaces the cursor's numbers its slots in the same way.
+func (c *Cursor) applyChainChange(current *snapshot) {
 	if current == nil || current.spec == c.spec {
 		return
 	}

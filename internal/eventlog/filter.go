@@ -65,7 +65,8 @@ func (f *filter) selectRows(event *duty.Event, rows *record.Rows, buffer *rowBuf
 			buffer.definitions = append(buffer.definitions, definitions[rowIndex])
 		}
 	}
-	if event.Validators = buffer.validators; len(definitions) > 0 {
+	event.Validators = buffer.validators
+	if len(definitions) > 0 {
 		event.Definitions = buffer.definitions
 	}
 }

@@ -131,7 +131,7 @@ func (l *Log) Close() {
 
 func (l *Log) isStopped() bool {
 	done := l.done.Load()
-	return isClosed(l.closed) || done != nil && isClosed(*done)
+	return isClosed(l.closed) || (done != nil && isClosed(*done))
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -51,7 +51,8 @@ func (l *Log) SetNotices(spec *duty.ChainSpec, notices []Notice, queryDuties Que
 			next.entries = append(next.entries, noticeEntry{notice, next.lastSequence})
 		}
 	}
-	if l.notices.Store(next); next.lastSequence != previous.lastSequence {
+	l.notices.Store(next)
+	if next.lastSequence != previous.lastSequence {
 		l.notifier.wakeNoticeCursors()
 	}
 }
@@ -101,7 +102,8 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 	result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID)
 	event.Type, event.Status, event.DependentRoot = notice.Type, result.Status, result.DependentRoot
 	for definition := range result.Definitions.Values() {
-		if event.Validators = append(event.Validators, definition.ValidatorIndex); !c.filter.omitDefinitions {
+		event.Validators = append(event.Validators, definition.ValidatorIndex)
+		if !c.filter.omitDefinitions {
 			event.Definitions = append(event.Definitions, definition)
 		}
 	}

@@ -107,7 +107,7 @@ func TestBatchEndFollowsFiredEventsAlsoAcrossAReconnection(t *testing.T) {
 
 		node.PublishSlot(101)
 		assertDelivered(t, subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID}, duty.BatchEndNotice), "batch_end 100", "slot 101")
-		if !subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID, ToSlot: new(duty.Slot(100))}, duty.BatchEndNotice).IsFinished(t.Context()) {
+		if !subscribeToNotices(t, node, duty.SubscribeOptions{Cursor: lastID, ToSlot: new(duty.Slot(100))}, duty.BatchEndNotice).PeekEOF(t.Context()) {
 			t.Error("a range that ends with the cursor's event is not finished")
 		}
 	})

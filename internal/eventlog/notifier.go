@@ -48,9 +48,9 @@ type notifier struct {
 
 // waitState is a cursor's part of the notifier. The notifier's mutex guards it.
 type waitState struct {
-	parked, queued bool
-	index          int           // in notifier.cursors
-	element        *list.Element // in notifier.byCluster
+	isParked, isQueued bool
+	index              int           // in notifier.cursors
+	element            *list.Element // in notifier.byCluster
 }
 
 func (n *notifier) addCursor(cursor *Cursor) {
@@ -61,7 +61,8 @@ func (n *notifier) addCursor(cursor *Cursor) {
 		n.byCluster[key] = list.New()
 	}
 	cursor.wait.index, cursor.wait.element = len(n.cursors), n.byCluster[key].PushBack(cursor)
-	if n.cursors = append(n.cursors, cursor); len(cursor.filter.notices) > 0 {
+	n.cursors = append(n.cursors, cursor)
+	if len(cursor.filter.notices) > 0 {
 		n.noticeCursorCount.Add(1)
 	}
 }
@@ -77,7 +78,8 @@ func (n *notifier) removeCursor(cursor *Cursor) {
 	n.cursors = slices.Delete(n.cursors, lastIndex, lastIndex+1)
 	n.broadcastCount, n.noticeCount = min(n.broadcastCount, len(n.cursors)), min(n.noticeCount, len(n.cursors))
 	key := cursor.filter.cluster
-	if n.byCluster[key].Remove(cursor.wait.element); n.byCluster[key].Len() == 0 {
+	n.byCluster[key].Remove(cursor.wait.element)
+	if n.byCluster[key].Len() == 0 {
 		delete(n.byCluster, key)
 	}
 	if len(cursor.filter.notices) > 0 {
@@ -178,8 +180,8 @@ func (n *notifier) enqueueCluster(key record.ClusterKey) {
 		return
 	}
 	for element := cursors.Front(); element != nil; element = element.Next() {
-		if cursor := element.Value.(*Cursor); !cursor.wait.queued {
-			cursor.wait.queued = true
+		if cursor := element.Value.(*Cursor); !cursor.wait.isQueued {
+			cursor.wait.isQueued = true
 			n.priorityQueue = append(n.priorityQueue, cursor)
 		}
 	}
@@ -193,7 +195,7 @@ func (n *notifier) wakeBatch() {
 	for n.runnableCount < wakeBatchSize && len(n.priorityQueue) > 0 {
 		cursor := n.priorityQueue[0]
 		n.priorityQueue = n.priorityQueue[1:]
-		cursor.wait.queued = false
+		cursor.wait.isQueued = false
 		n.wakeCursor(cursor)
 	}
 	for n.runnableCount < wakeBatchSize && n.broadcastCount > 0 {
@@ -209,10 +211,10 @@ func (n *notifier) wakeBatch() {
 
 // wakeCursor skips a cursor that is not parked: it reads the current snapshot before it parks.
 func (n *notifier) wakeCursor(cursor *Cursor) {
-	if !cursor.wait.parked {
+	if !cursor.wait.isParked {
 		return
 	}
-	cursor.wait.parked = false
+	cursor.wait.isParked = false
 	switch {
 	case cursor.resume == nil:
 		cursor.wakeup <- struct{}{}
@@ -235,7 +237,7 @@ func (n *notifier) parkCursor(cursor *Cursor, previous *snapshot) bool {
 	if n.snapshot.Load() != previous || cursor.checkOpen() != nil || cursor.hasUnseenNotice() {
 		return false
 	}
-	cursor.wait.parked = true
+	cursor.wait.isParked = true
 	if !n.isDispatching && !n.isStopped {
 		n.isDispatching, n.dispatched = true, previous.getEnd()
 		n.dispatcher.Go(n.runDispatcher)
@@ -246,8 +248,8 @@ func (n *notifier) parkCursor(cursor *Cursor, previous *snapshot) bool {
 func (n *notifier) resumeCursor(cursor *Cursor) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if cursor.wait.parked {
-		cursor.wait.parked = false
+	if cursor.wait.isParked {
+		cursor.wait.isParked = false
 		return
 	}
 	select {
@@ -255,7 +257,8 @@ func (n *notifier) resumeCursor(cursor *Cursor) {
 	default:
 	}
 	n.runnableCount--
-	if n.wakeBatch(); n.runnableCount == 0 && n.drained != nil {
+	n.wakeBatch()
+	if n.runnableCount == 0 && n.drained != nil {
 		close(n.drained)
 		n.drained = nil
 	}

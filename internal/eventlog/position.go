@@ -13,8 +13,8 @@ type position struct {
 	awaitsFirstSlot bool
 	// lastID is the last event that was delivered or filtered out. It is zero before the slot event.
 	lastID duty.EventID
-	// retryEnd is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
-	retryEnd duty.Slot
+	// retryUntilSlot is the head slot from which a failed read of this slot is not repeated. It is 0 if none has failed.
+	retryUntilSlot duty.Slot
 	// isLossReported is true once the subscriber has been told that the slot is incomplete.
 	isLossReported bool
 	// isBatchOpen is true if a fired event may have been delivered since the last batch_end notice.
@@ -42,5 +42,5 @@ func (l *Log) getSlotInProgress(current *snapshot) duty.Slot {
 // precedesEvent reports whether the duty event id, of the same slot, is still to be delivered. An ID from another
 // process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
 func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
-	return p.lastID.Compare(id) < 0 || id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation
+	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)
 }

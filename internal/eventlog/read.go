@@ -46,7 +46,7 @@ func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*
 	if current == nil {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
-	c.followChain(current)
+	c.applyChainChange(current)
 	b := c.log.batches.Get().(*batch)
 	defer func() {
 		*b = batch{rows: b.rows}
@@ -139,9 +139,9 @@ func (b *batch) loadSlot() error {
 // with the readable records. A failed read is repeated, but only until the next slot starts: a bad
 // sector must not keep a signer from the live duties.
 func (b *batch) recordFailedRead() {
-	b.position.retryEnd = cmp.Or(b.position.retryEnd, b.current.headSlot+1)
+	b.position.retryUntilSlot = cmp.Or(b.position.retryUntilSlot, b.current.headSlot+1)
 	isPermanent := errors.Is(b.events.err, codec.ErrCorrupt) || errors.Is(b.events.err, errNotStored)
-	b.position.isLossReported = isPermanent || b.current.headSlot >= b.position.retryEnd
+	b.position.isLossReported = isPermanent || b.current.headSlot >= b.position.retryUntilSlot
 }
 
 func (b *batch) generateSlotEvent() {
@@ -179,7 +179,8 @@ func (b *batch) findRecord() *record.Record {
 func (b *batch) generateDutyEvent(next *record.Record) error {
 	b.delivery = Delivery{Event: next.Header}
 	event := &b.delivery.Event
-	if b.updateStatus(); event.Status == duty.Fired && !b.reading.Confirmed {
+	b.updateStatus()
+	if event.Status == duty.Fired && !b.reading.Confirmed {
 		return errClockUnconfirmed
 	}
 	b.filter.selectRows(event, next.Rows, &b.rows)

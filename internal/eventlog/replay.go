@@ -79,7 +79,8 @@ func (q *replayQueue) acquireLock(ctx context.Context, cursor *Cursor, group dut
 func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if cursor.replay.groupEnd = group; !q.isHeld {
+	cursor.replay.groupEnd = group
+	if !q.isHeld {
 		q.isHeld, cursor.replay.holdsLock = true, true
 		return true
 	}
@@ -119,7 +120,8 @@ func (q *replayQueue) releaseLock(holder *Cursor) {
 	}
 	next := group.Front().Value.(*Cursor)
 	next.replay.leaveGroup()
-	if next.replay.holdsLock = true; next.resume != nil {
+	next.replay.holdsLock = true
+	if next.resume != nil {
 		go next.resume()
 	} else {
 		next.wakeup <- struct{}{}

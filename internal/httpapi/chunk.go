@@ -32,8 +32,8 @@ func newTextChunk(text string) *chunk {
 	return &chunk{buffer: append(make([]byte, sizeLineBytes), text...)}
 }
 
-// newNoticeChunk returns an event without an ID, which does not move the subscriber's cursor.
-func newNoticeChunk(name string, data any) *chunk {
+// newUnnumberedEventChunk returns an event without an ID, which does not move the subscriber's cursor.
+func newUnnumberedEventChunk(name string, data any) *chunk {
 	body, _ := json.Marshal(data) // Integers and strings always encode.
 	return newTextChunk("event: " + name + "\ndata: " + string(body) + "\n\n")
 }

@@ -70,7 +70,8 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 		return nil
 	}
 	body := &pagedBody{server: s, next: pageKey{result: result}}
-	if writeHeader(writer, http.StatusOK, body.computeLength()); request.Method != http.MethodHead {
+	writeHeader(writer, http.StatusOK, body.computeLength())
+	if request.Method != http.MethodHead {
 		// After the header, net/http passes the whole body to connection.ReadFrom. An error means a disconnected client.
 		_ = http.NewResponseController(writer).Flush()
 		_, _ = io.Copy(writer, body)

@@ -37,7 +37,7 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 // Each response exceeds the socket buffers, and there are more clients than the bulk queue admits.
 func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	f := newFixture(t)
-	f.node.rowCount, f.bulkWork = 2*largeRowCount, newBackgroundQueue(2)
+	f.node.rowCount, f.bulkWork = 2*largeRowCount, newLowPriorityQueue(2)
 	f.startServer()
 	for slot := range 4 {
 		connection := f.openConnection(fmt.Sprintf("GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))

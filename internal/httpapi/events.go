@@ -21,7 +21,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	cursor := (*eventlog.Cursor)(subscription)
-	if cursor.IsFinished(request.Context()) {
+	if cursor.PeekEOF(request.Context()) {
 		cursor.Close()
 		writer.WriteHeader(http.StatusNoContent) // Any other status makes an EventSource reconnect or fail.
 		return nil

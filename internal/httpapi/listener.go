@@ -26,16 +26,16 @@ func growDescriptorTable() {
 	}
 }
 
-// sheddingListener closes abandoned connections without serving them.
-type sheddingListener struct{ *net.TCPListener }
+// closedPeerFilter closes abandoned connections without serving them.
+type closedPeerFilter struct{ *net.TCPListener }
 
-func (l sheddingListener) Accept() (net.Conn, error) {
+func (l closedPeerFilter) Accept() (net.Conn, error) {
 	for {
 		connection, err := l.AcceptTCP()
 		if err != nil {
 			return nil, err
 		}
-		if !isAbandoned(connection) {
+		if !isClosedByPeer(connection) {
 			return connection, nil
 		}
 		connection.Close()

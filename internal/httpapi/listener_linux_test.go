@@ -38,7 +38,7 @@ func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
 		return connection
 	}
 	requireAccepted := func(expected string) {
-		connection, err := sheddingListener{listener}.Accept()
+		connection, err := closedPeerFilter{listener}.Accept()
 		require.NoError(t, err)
 		defer connection.Close()
 		request := make([]byte, len(expected))
@@ -48,7 +48,7 @@ func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
 	}
 	sendRequest("abandoned").Close()
 	sendRequest("waiting")
-	time.Sleep(abandonedAge + 100*time.Millisecond) // The kernel measures the age, so virtual time cannot.
+	time.Sleep(minClosedRequestAge + 100*time.Millisecond) // The kernel measures the age, so virtual time cannot.
 	requireAccepted("waiting")
 	require.NoError(t, sendRequest("half-closed").CloseWrite())
 	requireAccepted("half-closed")

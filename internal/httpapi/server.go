@@ -58,7 +58,7 @@ type server struct {
 	connectionCount, refusalCount atomic.Int64
 	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
-	bulkWork, statusWork, replayWork, acceptWork backgroundQueue
+	bulkWork, statusWork, replayWork, acceptWork lowPriorityQueue
 	pages                                        pageCache
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
 	aheadWarning rate.Sometimes
@@ -79,7 +79,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		if err := setBacklog(tcpListener); err != nil {
 			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
 		}
-		listener = sheddingListener{tcpListener}
+		listener = closedPeerFilter{tcpListener}
 	}
 	processLimits, err := readLimits()
 	if err != nil {
@@ -95,7 +95,7 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: newBackgroundQueue(runtime.GOMAXPROCS(0)), statusWork: newBackgroundQueue(1), replayWork: newBackgroundQueue(1), acceptWork: newBackgroundQueue(1),
+		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1), acceptWork: newLowPriorityQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}

@@ -56,6 +56,7 @@ func TestClientReceivesSchedulerResults(t *testing.T) {
 	expectResult(f.node.QueryDutyByPublicKey(duty.Proposer, 6, publicKey))(apiClient.QueryDutyByPublicKey(ctx, duty.Proposer, 6, publicKey))
 	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryDuties(ctx, duty.Aggregator, 8))
 	expectResult(f.node.QueryClusterDuties(duty.SyncMessage, 9, "a&b=é #;"))(apiClient.QueryClusterDuties(ctx, duty.SyncMessage, 9, "a&b=é #;"))
+	expectResult(f.node.QueryDuties(duty.Aggregator, 8))(apiClient.QueryClusterDuties(ctx, duty.Aggregator, 8, ""))
 	expectResult(f.node.GetStatus())(apiClient.GetStatus(ctx))
 	changes, _ := f.Reload(t.Context())
 	expectResult(changes)(apiClient.Reload(ctx))

@@ -120,7 +120,7 @@ func (s *stream) writeEvents() error {
 		case errors.Is(err, io.EOF):
 			return s.writeEnd()
 		case errors.Is(err, duty.ErrStoreRead):
-			err = s.writeChunk(newNoticeChunk("read_error", newError(http.StatusInternalServerError, "%v", err)))
+			err = s.writeChunk(newUnnumberedEventChunk("read_error", newError(http.StatusInternalServerError, "%v", err)))
 			time.Sleep(readRetryDelay)
 		}
 		if err != nil {
@@ -166,7 +166,7 @@ func (s *stream) writeHeartbeat() error {
 		})
 	}
 	if s.hasHeartbeatEvents {
-		return s.writeChunk(newNoticeChunk("heartbeat", status))
+		return s.writeChunk(newUnnumberedEventChunk("heartbeat", status))
 	}
 	return s.writeChunk(newTextChunk(heartbeatComment))
 }

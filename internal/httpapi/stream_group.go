@@ -26,7 +26,7 @@ type streamGroup struct {
 }
 
 // startWatcher closes each stream whose subscriber disconnects, as a task of queue: thousands can do so at once.
-func (g *streamGroup) startWatcher(queue backgroundQueue) (err error) {
+func (g *streamGroup) startWatcher(queue lowPriorityQueue) (err error) {
 	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
 		return err
 	}

@@ -17,15 +17,15 @@ const noColumn = -1
 // columnLayout says which fields of a row are read.
 type columnLayout struct {
 	validatorColumn, clusterColumn, columnCount int
-	// rivalColumn has a name that fits an index as well as that of validatorColumn does, as in "Validator,Index".
-	rivalColumn int
+	// alternateIndexColumn has a name that fits an index as well as that of validatorColumn does, as in "Validator,Index".
+	alternateIndexColumn int
 	// hasUnnamedCluster is true after a line that can be a header but does not say which of two columns is the validator.
 	hasUnnamedCluster bool
 	rowCount          uint64
 }
 
 func getDefaultLayout() columnLayout {
-	return columnLayout{validatorColumn: 0, clusterColumn: 1, columnCount: 2, rivalColumn: noColumn}
+	return columnLayout{validatorColumn: 0, clusterColumn: 1, columnCount: 2, alternateIndexColumn: noColumn}
 }
 
 func (l *columnLayout) isIgnored(column int) bool {
@@ -34,7 +34,7 @@ func (l *columnLayout) isIgnored(column int) bool {
 
 // canStartComment is false where the rest of the line has a column that is read.
 func (l *columnLayout) canStartComment(column int) bool {
-	return column == l.validatorColumn || column >= max(l.validatorColumn, l.clusterColumn, l.rivalColumn)
+	return column == l.validatorColumn || column >= max(l.validatorColumn, l.clusterColumn, l.alternateIndexColumn)
 }
 
 // getValidator reads the next row. The error wraps errNoValidator if fields can be a header or a title.
@@ -51,26 +51,26 @@ func (l *columnLayout) getValidator(fields []string) (duty.Validator, error) {
 		return validator, errors.New(`the cluster ID is a public key; list one validator per line, or add a header row such as "index,pubkey"`)
 	case l.hasUnnamedCluster && validator.Cluster != "" && strings.Trim(validator.Cluster, "0123456789") == "":
 		return validator, errors.New(`either column can be the validator index; name the columns in a header row such as "validator,cluster"`)
-	case l.rivalColumn != noColumn && validator.PublicKey.IsZero():
-		validator.Index, err = l.selectIndex(uint64(validator.Index), getField(fields, l.rivalColumn))
+	case l.alternateIndexColumn != noColumn && validator.PublicKey.IsZero():
+		validator.Index, err = l.selectIndex(uint64(validator.Index), getField(fields, l.alternateIndexColumn))
 	}
 	return validator, err
 }
 
-// selectIndex returns the value of validatorColumn or rivalColumn: the right one, if only the left one numbers the rows.
-func (l *columnLayout) selectIndex(index uint64, rivalText string) (duty.ValidatorIndex, error) {
-	rival, err := strconv.ParseUint(rivalText, 10, 64)
-	if isNumber := err == nil; !isNumber || rival == index {
+// selectIndex returns the value of validatorColumn or alternateIndexColumn: the right one, if only the left one numbers the rows.
+func (l *columnLayout) selectIndex(index uint64, alternateText string) (duty.ValidatorIndex, error) {
+	alternate, err := strconv.ParseUint(alternateText, 10, 64)
+	if isNumber := err == nil; !isNumber || alternate == index {
 		return duty.ValidatorIndex(index), nil
 	}
-	left, right := index, rival
-	if l.rivalColumn < l.validatorColumn {
-		left, right = rival, index
+	left, right := index, alternate
+	if l.alternateIndexColumn < l.validatorColumn {
+		left, right = alternate, index
 	}
 	if isRowNumber := func(value uint64) bool { return l.rowCount-value <= 1 }; isRowNumber(left) && !isRowNumber(right) {
 		return duty.ValidatorIndex(right), nil
 	}
-	return 0, fmt.Errorf(`either column %d or %d can be the validator index; name one of them "validator index"`, l.validatorColumn+1, l.rivalColumn+1)
+	return 0, fmt.Errorf(`either column %d or %d can be the validator index; name one of them "validator index"`, l.validatorColumn+1, l.alternateIndexColumn+1)
 }
 
 func getField(fields []string, column int) string {
@@ -84,12 +84,12 @@ func getField(fields []string, column int) string {
 func parseHeader(fields []string) (layout columnLayout, isHeader bool) {
 	// A public key is preferred, and the vague names come last, because such a column can hold row numbers.
 	exactNames := []string{"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex"}
-	vagueNames := []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
-	validatorNames := slices.Concat(exactNames, vagueNames)
+	ambiguousNames := []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
+	validatorNames := slices.Concat(exactNames, ambiguousNames)
 	layout = columnLayout{
 		validatorColumn: findColumn(fields, validatorNames),
 		clusterColumn:   findColumn(fields, []string{"clusterid", "cluster", "clustername", "lockhash"}),
-		columnCount:     len(fields), rivalColumn: noColumn,
+		columnCount:     len(fields), alternateIndexColumn: noColumn,
 	}
 	if layout.validatorColumn == noColumn {
 		return layout, false
@@ -100,7 +100,7 @@ func parseHeader(fields []string) (layout columnLayout, isHeader bool) {
 		layout = getDefaultLayout()
 		layout.hasUnnamedCluster = len(fields) == 1
 	} else if findColumn(fields, exactNames) == noColumn {
-		layout.rivalColumn = findColumn(otherFields, vagueNames)
+		layout.alternateIndexColumn = findColumn(otherFields, ambiguousNames)
 	}
 	return layout, true
 }

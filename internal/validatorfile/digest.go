@@ -26,7 +26,8 @@ func ComputeDigest(path, release string) (digest [sha256.Size]byte) {
 			return digest
 		}
 		size, err := io.Copy(hash, file)
-		if file.Close(); err != nil {
+		file.Close()
+		if err != nil {
 			return digest
 		}
 		fmt.Fprintf(hash, "%q%020d", path, size)

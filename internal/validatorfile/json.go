@@ -41,7 +41,7 @@ func parseJSON(reader *bufio.Reader, list *validatorList, logger *slog.Logger) e
 		return list.locateError(input.line, err)
 	}
 	if len(parser.entries) == 0 {
-		list.warnOfEmptyFile(logger)
+		list.logEmptyFile(logger)
 	}
 	for _, entry := range parser.entries {
 		if err := list.addValidator(entry.validator, entry.line); err != nil {
@@ -112,7 +112,8 @@ func (p *jsonParser) decodeKeyArray(memberNames ...string) error {
 		decoders[name] = decodeKey
 	}
 	return p.decodeArray(func() (err error) {
-		if entry = (jsonEntry{}); p.decoder.Next() == jx.String {
+		entry = (jsonEntry{})
+		if p.decoder.Next() == jx.String {
 			err = decodeKey()
 		} else {
 			err = p.decodeObject(decoders)

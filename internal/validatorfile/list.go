@@ -32,7 +32,8 @@ func newValidatorList() *validatorList {
 
 // reserveCapacity allocates an empty list for capacity validators, because growing allocates five times the final size.
 func (l *validatorList) reserveCapacity(capacity int) {
-	if capacity = min(capacity, dutyset.MaxValidatorCount); cap(l.validators) == 0 {
+	capacity = min(capacity, dutyset.MaxValidatorCount)
+	if cap(l.validators) == 0 {
 		l.validators, l.locations, l.positions = make([]duty.Validator, 0, capacity), make([]location, 0, capacity), make(map[uint32]int32, capacity)
 	}
 }
@@ -41,7 +42,7 @@ func (l *validatorList) startFile(path string) { l.paths = append(l.paths, path)
 
 func (l *validatorList) getCurrentPath() string { return l.paths[len(l.paths)-1] }
 
-func (l *validatorList) warnOfEmptyFile(logger *slog.Logger) {
+func (l *validatorList) logEmptyFile(logger *slog.Logger) {
 	logger.Warn("file lists no validator", "file", l.getCurrentPath())
 }
 

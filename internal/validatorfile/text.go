@@ -56,7 +56,7 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 	case !parser.hasRow() && parser.titleErr != nil:
 		return parser.titleErr
 	case !parser.hasValidator:
-		list.warnOfEmptyFile(logger)
+		list.logEmptyFile(logger)
 	case parser.titleCount > 0:
 		logger.Info("skipped title lines", "file", list.getCurrentPath(), "count", parser.titleCount)
 	}
@@ -103,8 +103,8 @@ func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
 func (p *textParser) parseRecord(text string) (length int, err error) {
 	line, _, _ := strings.Cut(text, "\n")
 	start := strings.TrimPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
-	isMarked := strings.HasPrefix(start, "#") || strings.HasPrefix(start, "//")
-	if line == "" || (isMarked && !p.canBeRecord(start)) {
+	hasCommentPrefix := strings.HasPrefix(start, "#") || strings.HasPrefix(start, "//")
+	if line == "" || (hasCommentPrefix && !p.canBeRecord(start)) {
 		return len(line) + 1, nil
 	}
 	delimiter := p.delimiter
@@ -116,7 +116,8 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 		row = uncommented
 	}
 	fields, length, err := p.records.readRecord(row, cmp.Or(delimiter, ','))
-	if length = max(length, len(line)+1); err == nil && len(fields) == 0 {
+	length = max(length, len(line)+1)
+	if err == nil && len(fields) == 0 {
 		return length, nil
 	}
 	if !p.hasHeader && delimiter == '\t' {
@@ -129,7 +130,7 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 			return length, err
 		}
 	}
-	return p.parseHeading(text, line, isMarked, err)
+	return p.parseHeading(text, line, hasCommentPrefix, err)
 }
 
 // canBeRecord reports whether a line that starts like a comment can be a row whose ignored first column starts with #,
@@ -155,15 +156,15 @@ func (p *textParser) parseRow(fields []string) error {
 }
 
 // parseHeading accepts the record at the start of text as a header, a comment or a title, and otherwise returns rowErr.
-func (p *textParser) parseHeading(text, line string, isMarked bool, rowErr error) (length int, err error) {
+func (p *textParser) parseHeading(text, line string, hasCommentPrefix bool, rowErr error) (length int, err error) {
 	delimiter := findDelimiter(text, 0)
 	fields, length, err := p.records.readRecord(text, cmp.Or(delimiter, ','))
-	if layout, isHeader := parseHeader(fields); isHeader && (!isMarked || !p.hasRow()) {
+	if layout, isHeader := parseHeader(fields); isHeader && (!hasCommentPrefix || !p.hasRow()) {
 		p.layout, p.delimiter, p.hasHeader = layout, delimiter, true
 		return length, nil
 	}
 	switch {
-	case isMarked && !spreadsheetError.MatchString(line):
+	case hasCommentPrefix && !spreadsheetError.MatchString(line):
 		p.layout.hasUnnamedCluster = p.layout.hasUnnamedCluster || !p.hasRow()
 		return len(line) + 1, nil
 	case err != nil || len(fields) == 0:

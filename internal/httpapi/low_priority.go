@@ -8,13 +8,13 @@ import (
 // pollInterval is how long consecutive tasks run before they yield, which costs up to 40 µs.
 const pollInterval = 250 * time.Microsecond
 
-// backgroundQueue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
+// lowPriorityQueue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
 //
 // The Go scheduler has no priorities. But a processor polls the network only when it has no goroutine to run, so a
 // goroutine that waits for a readable pipe resumes after the runnable ones, and together with the queries and timers
 // that became ready meanwhile. A plain semaphore hands the processor from task to task, and the network is then polled
 // every 10 ms. See journal/expensive-requests.md.
-type backgroundQueue chan *pollerPipe
+type lowPriorityQueue chan *pollerPipe
 
 // pollerPipe is opened by its first use, and closed by the garbage collector.
 type pollerPipe struct {
@@ -23,8 +23,8 @@ type pollerPipe struct {
 	polledAt       time.Time
 }
 
-func newBackgroundQueue(concurrency int) backgroundQueue {
-	queue := make(backgroundQueue, concurrency)
+func newLowPriorityQueue(concurrency int) lowPriorityQueue {
+	queue := make(lowPriorityQueue, concurrency)
 	for range concurrency {
 		queue <- &pollerPipe{}
 	}
@@ -32,7 +32,7 @@ func newBackgroundQueue(concurrency int) backgroundQueue {
 }
 
 // runTask calls task, which must be short and must not wait for a client.
-func (q backgroundQueue) runTask(task func()) {
+func (q lowPriorityQueue) runTask(task func()) {
 	pipe := <-q
 	defer func() { q <- pipe }()
 	if time.Since(pipe.polledAt) >= pollInterval {
@@ -43,7 +43,7 @@ func (q backgroundQueue) runTask(task func()) {
 }
 
 // yieldProcessor gives a loop the queue's priority, if nothing else runs that loop concurrently.
-func (q backgroundQueue) yieldProcessor() { q.runTask(func() {}) }
+func (q lowPriorityQueue) yieldProcessor() { q.runTask(func() {}) }
 
 func (p *pollerPipe) waitForPoll() (err error) {
 	if p.reader == nil {

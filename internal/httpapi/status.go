@@ -12,7 +12,8 @@ import (
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) error {
 	var body []byte
 	var err error
-	if s.statusWork.runTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) }); err != nil {
+	s.statusWork.runTask(func() { body, err = json.Marshal(s.Scheduler.GetStatus()) })
+	if err != nil {
 		return newError(http.StatusInternalServerError, "encode status: %v", err)
 	}
 	writeBody(writer, http.StatusOK, body)
@@ -31,7 +32,8 @@ type readiness struct {
 
 func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
 	var status duty.NodeStatus
-	if s.statusWork.runTask(func() { status = s.Scheduler.GetStatus() }); status.Ready {
+	s.statusWork.runTask(func() { status = s.Scheduler.GetStatus() })
+	if status.Ready {
 		return writeJSON(writer, readiness{Ready: true, Warnings: status.Warnings})
 	}
 	err := newError(http.StatusServiceUnavailable, "not ready: %s", strings.Join(status.NotReadyReasons, "; "))

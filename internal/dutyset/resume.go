@@ -19,7 +19,7 @@ func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
 		}
 	}
 	selection := &Registry{}
-	selection.keepMembers(r, names, r.clusters)
+	selection.copyMembers(r, names, r.clusters)
 	return selection
 }
 
