@@ -91,7 +91,10 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 	var group sync.WaitGroup
 	defer group.Wait()
 	probe := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: end, QueriesPerSecond: probeQueriesPerSecond}
+	floorProbe := probe
+	floorProbe.Address, floorProbe.IsFloor = w.startFloorServer(floorConfig{}), true
 	group.Go(func() { exitOnError(w.collectSamples("", queryRole, probe)) })
+	group.Go(func() { exitOnError(w.collectSamples("floor_", queryRole, floorProbe)) })
 	for _, kind := range loads {
 		config := loadConfig{w.instance, w.chain.GetConfig(), d.address, kind, storedSlot, *options.FromSlot, *options.ToSlot}
 		group.Go(func() { exitOnError(w.collectSamples("", loadRole, config)) })

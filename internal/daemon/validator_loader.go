@@ -33,20 +33,13 @@ func newValidatorLoader(path, release string, logger *slog.Logger) validatorLoad
 
 // loadValidators implements scheduler.ValidatorLoader.
 func (l validatorLoader) loadValidators(storedDigest [32]byte) ([]duty.Validator, [32]byte, error) {
-	digest, isFirst := <-l.firstDigest
-	if !isFirst {
-		digest = validatorfile.ComputeDigest(l.path, l.release)
-	}
-	if digest == storedDigest && digest != [32]byte{} {
+	if digest := <-l.firstDigest; digest == storedDigest && digest != [32]byte{} {
 		l.logger.Info("validators loaded", "path", l.path, "unchanged", true)
 		return nil, digest, nil
 	}
-	validators, err := validatorfile.Load(l.path, l.logger)
+	validators, digest, err := validatorfile.LoadWithDigest(l.path, l.release, l.logger)
 	if err != nil {
-		return nil, digest, fmt.Errorf("%w: %w", errInvalidList, err)
-	}
-	if validatorfile.ComputeDigest(l.path, l.release) != digest { // A file was edited meanwhile, so the next start parses it.
-		digest = [32]byte{}
+		return nil, [32]byte{}, fmt.Errorf("%w: %w", errInvalidList, err)
 	}
 	l.logger.Info("validators loaded", "path", l.path, "total", len(validators))
 	return validators, digest, nil

@@ -25,7 +25,7 @@ type Registry struct {
 	unconfirmed []listEntry
 	// notFound is unconfirmed as the last lookup left it. The other unconfirmed validators have not been looked up.
 	notFound     []listEntry
-	clusterNames map[record.ClusterKey]string
+	clusterNames clusterNames
 	// conflicts holds the validators that a lookup found listed by public key and by index in different clusters.
 	conflicts map[duty.ValidatorIndex]clusterConflict
 
@@ -244,7 +244,7 @@ func findEntry(entries []listEntry, name validatorName) (int, bool) {
 
 // HasCluster reports whether the validator list names the cluster.
 func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
-	_, found := r.clusterNames[cluster]
+	_, found := slices.BinarySearch(r.clusterNames.keys, cluster)
 	return found
 }
 

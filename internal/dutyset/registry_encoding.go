@@ -19,15 +19,9 @@ func (r *Registry) GetColumns() ([]duty.ValidatorIndex, []record.ClusterKey, []d
 
 // WriteRegistry writes r as fixed-width arrays, with its sort orders, so that ReadRegistry neither parses nor sorts.
 func WriteRegistry(s *codec.Stream, r *Registry) {
-	clusters, conflicting := slices.Sorted(maps.Keys(r.clusterNames)), slices.Sorted(maps.Keys(r.conflicts))
-	var names []byte
-	nameEnds := make([]uint32, len(clusters))
-	for position, cluster := range clusters {
-		names = append(names, r.clusterNames[cluster]...)
-		nameEnds[position] = uint32(len(names))
-	}
+	conflicting, names := slices.Sorted(maps.Keys(r.conflicts)), &r.clusterNames
 	s.WriteChecked(func() {
-		codec.WriteArray(s, []int{len(r.indices), len(r.unconfirmed), len(r.notFound), len(conflicting), len(clusters), len(names)}, 4,
+		codec.WriteArray(s, []int{len(r.indices), len(r.unconfirmed), len(r.notFound), len(conflicting), len(names.keys), len(names.text)}, 4,
 			func(target []byte, count *int) { binary.LittleEndian.PutUint32(target, uint32(*count)) })
 	})
 	s.WriteChecked(func() {
@@ -48,9 +42,9 @@ func WriteRegistry(s *codec.Stream, r *Registry) {
 		codec.WriteArray(s, conflicting, 16, func(target []byte, index *duty.ValidatorIndex) {
 			codec.AppendUint64s(target[:0], uint64(r.conflicts[*index][0]), uint64(r.conflicts[*index][1]))
 		})
-		codec.WriteIntegers(s, clusters, 8)
-		codec.WriteIntegers(s, nameEnds, 4)
-		codec.WriteArray(s, names, 1, func(target []byte, character *byte) { target[0] = *character })
+		codec.WriteIntegers(s, names.keys, 8)
+		codec.WriteIntegers(s, names.ends, 4)
+		codec.WriteArray(s, []byte(names.text), 1, func(target []byte, character *byte) { target[0] = *character })
 	})
 }
 
@@ -63,9 +57,6 @@ func ReadRegistry(s *codec.Stream) *Registry {
 	}
 	memberCount, conflictCount, clusterCount := int(counts[0]), int(counts[3]), int(counts[4])
 	r := &Registry{members: &members{}, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
-	var clusters []record.ClusterKey
-	var nameEnds []uint32
-	var names string
 	s.ReadChecked(func() {
 		r.indices = codec.ReadIntegers[duty.ValidatorIndex](s, memberCount, 8)
 		r.publicKeys = codec.ReadArray(s, memberCount, publicKeySize, func(source []byte, key *duty.PublicKey) { *key = duty.PublicKey(source) })
@@ -81,16 +72,11 @@ func ReadRegistry(s *codec.Stream) *Registry {
 		}) {
 			r.conflicts[conflicting[position]] = conflict
 		}
-		clusters, nameEnds = codec.ReadIntegers[record.ClusterKey](s, clusterCount, 8), codec.ReadIntegers[uint32](s, clusterCount, 4)
-		names = string(codec.ReadBytes(s, int(counts[5])))
+		r.clusterNames.keys, r.clusterNames.ends = codec.ReadIntegers[record.ClusterKey](s, clusterCount, 8), codec.ReadIntegers[uint32](s, clusterCount, 4)
+		r.clusterNames.text = string(codec.ReadBytes(s, int(counts[5])))
 	})
 	if s.Err != nil {
 		return nil
-	}
-	r.clusterNames = make(map[record.ClusterKey]string, clusterCount)
-	var start uint32
-	for position, end := range nameEnds {
-		r.clusterNames[clusters[position]], start = names[start:end], end
 	}
 	r.computeSummary()
 	return r

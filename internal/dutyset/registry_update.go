@@ -29,21 +29,16 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 	if len(validators) > MaxValidatorCount {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(validators), MaxValidatorCount)
 	}
-	next := &Registry{notFound: r.notFound, clusterNames: make(map[record.ClusterKey]string, len(r.clusterNames)), conflicts: map[duty.ValidatorIndex]clusterConflict{}}
+	names, clusterKeys := newClusterNames(validators)
+	next := &Registry{notFound: r.notFound, clusterNames: names, conflicts: map[duty.ValidatorIndex]clusterConflict{}}
 	next.unconfirmed = make([]listEntry, 0, max(len(validators)-len(r.indices), 0))
 	keptNames, keptClusters := make([]nameKinds, len(r.indices)), make([]record.ClusterKey, len(r.indices))
 	positions := r.findPositions(validators)
-	var entry listEntry
 	for listIndex, validator := range validators {
 		if len(validator.Cluster) > MaxClusterIDLength {
 			return nil, fmt.Errorf("validator %s: cluster ID of %d bytes exceeds the limit of %d", validator, len(validator.Cluster), MaxClusterIDLength)
 		}
-		entry.validatorName = newValidatorName(validator)
-		// A cluster's validators are usually adjacent, so its ID is hashed once.
-		if listIndex == 0 || validator.Cluster != validators[listIndex-1].Cluster {
-			entry.cluster = record.NewClusterKey(validator.Cluster)
-			next.clusterNames[entry.cluster] = validator.Cluster
-		}
+		entry := listEntry{newValidatorName(validator), clusterKeys[listIndex]}
 		switch position := int(positions[listIndex]) - 1; {
 		case position < 0:
 			next.unconfirmed = append(next.unconfirmed, entry)
@@ -69,7 +64,7 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 
 func (r *Registry) hasSameList(other *Registry) bool {
 	hasSameMembers := r.members == other.members && slices.Equal(r.listedNames, other.listedNames) && maps.Equal(r.conflicts, other.conflicts)
-	return hasSameMembers && slices.Equal(r.unconfirmed, other.unconfirmed) && maps.Equal(r.clusterNames, other.clusterNames)
+	return hasSameMembers && slices.Equal(r.unconfirmed, other.unconfirmed) && slices.Equal(r.clusterNames.keys, other.clusterNames.keys)
 }
 
 // ForgetLookups returns the registry that NewRegistry would for the same list. Its indices and public keys can belong
@@ -114,7 +109,7 @@ type Conflict struct {
 func (r *Registry) ListNewConflicts(previous *Registry) (added []Conflict) {
 	for _, index := range slices.Sorted(maps.Keys(r.conflicts)) {
 		if clusters := r.conflicts[index]; !slices.Contains(clusters[:], 0) && (previous == nil || previous.conflicts[index] != clusters) {
-			added = append(added, Conflict{index, r.clusterNames[clusters[0]], r.clusterNames[clusters[1]]})
+			added = append(added, Conflict{index, r.clusterNames.getID(clusters[0]), r.clusterNames.getID(clusters[1])})
 		}
 	}
 	return added
@@ -140,7 +135,7 @@ func (r *Registry) sortUnconfirmed() error {
 }
 
 func (r *Registry) newClusterConflictError(entry listEntry, otherCluster record.ClusterKey) error {
-	return fmt.Errorf("validator %s is listed in clusters %q and %q", r.getEntryValidator(entry), r.clusterNames[otherCluster], r.clusterNames[entry.cluster])
+	return fmt.Errorf("validator %s is listed in clusters %q and %q", r.getEntryValidator(entry), r.clusterNames.getID(otherCluster), r.clusterNames.getID(entry.cluster))
 }
 
 // GetLookupIDs returns the validators that a lookup must ask for: the unconfirmed ones, those without an activation
@@ -184,9 +179,9 @@ func (r *Registry) listDifference(other *Registry) []duty.Validator {
 }
 
 func (r *Registry) getEntryValidator(entry listEntry) duty.Validator {
-	return duty.Validator{Index: entry.index, PublicKey: entry.publicKey, Cluster: r.clusterNames[entry.cluster]}
+	return duty.Validator{Index: entry.index, PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster)}
 }
 
 func (r *Registry) getMemberValidator(position int) duty.Validator {
-	return duty.Validator{Index: r.indices[position], Cluster: r.clusterNames[r.clusters[position]]}
+	return duty.Validator{Index: r.indices[position], Cluster: r.clusterNames.getID(r.clusters[position])}
 }

@@ -12,14 +12,14 @@ func (r *Registry) ListValidators(epoch duty.Epoch) iter.Seq[duty.ValidatorStatu
 	return func(yield func(duty.ValidatorStatus) bool) {
 		for position, lifetime := range r.lifetimes {
 			if !yield(duty.ValidatorStatus{
-				Index: new(r.indices[position]), PublicKey: r.publicKeys[position], Cluster: r.clusterNames[r.clusters[position]], State: lifetime.getState(epoch),
+				Index: new(r.indices[position]), PublicKey: r.publicKeys[position], Cluster: r.clusterNames.getID(r.clusters[position]), State: lifetime.getState(epoch),
 				ActivationEpoch: omitFarFuture(lifetime.activationEpoch), ExitEpoch: omitFarFuture(lifetime.exitEpoch),
 			}) {
 				return
 			}
 		}
 		for _, entry := range r.unconfirmed {
-			status := duty.ValidatorStatus{PublicKey: entry.publicKey, Cluster: r.clusterNames[entry.cluster], State: duty.ValidatorUnknown}
+			status := duty.ValidatorStatus{PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster), State: duty.ValidatorUnknown}
 			if entry.publicKey.IsZero() {
 				status.Index = new(entry.index)
 			}

@@ -30,7 +30,8 @@ type replayQueue struct {
 	// groups holds the lists of *Cursor that a cursor can join, by the last slot of their range.
 	groups     map[duty.Slot]*list.List
 	groupOrder []duty.Slot
-	// activeGroup is being served. It accepts no cursor, so one range cannot starve the others.
+	// activeGroup is being served. It accepts only its own cursors, which return for the rest of its range while that
+	// is cached. So a large cluster causes no further read, and one range cannot starve the others.
 	activeGroup *list.List
 }
 
@@ -40,7 +41,7 @@ type replayState struct {
 	groupEnd duty.Slot
 	// holdsLock is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
 	holdsLock bool
-	// group and element are set while the cursor waits.
+	// group is the list that the cursor joined last. element is set while it waits there.
 	group   *list.List
 	element *list.Element
 }
@@ -79,19 +80,29 @@ func (q *replayQueue) acquireLock(ctx context.Context, cursor *Cursor, group dut
 func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	cursor.replay.groupEnd = group
+	state := &cursor.replay
+	isContinuing := state.groupEnd == group && state.group == q.activeGroup
+	state.groupEnd = group
 	if !q.isHeld {
-		q.isHeld, cursor.replay.holdsLock = true, true
+		q.isHeld, state.holdsLock = true, true
 		return true
 	}
+	if !isContinuing || state.group == nil {
+		state.group = q.openGroup(group)
+	}
+	state.element = state.group.PushBack(cursor)
+	return false
+}
+
+// openGroup returns the list that a new cursor of a range joins.
+func (q *replayQueue) openGroup(group duty.Slot) *list.List {
 	if q.groups[group] == nil {
 		q.groups[group] = list.New()
 		if group != resumeGroup {
 			q.groupOrder = append(q.groupOrder, group)
 		}
 	}
-	cursor.replay.group, cursor.replay.element = q.groups[group], q.groups[group].PushBack(cursor)
-	return false
+	return q.groups[group]
 }
 
 // dequeueCursor returns false if the cursor has been granted the lock.
@@ -102,11 +113,11 @@ func (q *replayQueue) dequeueCursor(cursor *Cursor) bool {
 }
 
 func (s *replayState) leaveGroup() bool {
-	if s.group == nil {
+	if s.element == nil {
 		return false
 	}
 	s.group.Remove(s.element)
-	s.group, s.element = nil, nil
+	s.element = nil
 	return true
 }
 

@@ -10,9 +10,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// Open returns the content of a regular file of at most maxSize bytes. A byte order mark is removed, and UTF-16
-// that starts with one is converted to UTF-8.
-func Open(path string, maxSize int64) (io.ReadCloser, error) {
+// OpenRaw opens a regular file of at most maxSize bytes.
+func OpenRaw(path string, maxSize int64) (*os.File, error) {
 	info, err := os.Stat(path)
 	switch {
 	case err != nil:
@@ -22,22 +21,20 @@ func Open(path string, maxSize int64) (io.ReadCloser, error) {
 	case info.Size() > maxSize:
 		return nil, fmt.Errorf("%s: file size of %d bytes exceeds the limit of %d MiB", path, info.Size(), maxSize>>20)
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{transform.NewReader(file, unicode.BOMOverride(transform.Nop)), file}, nil
+	return os.Open(path)
 }
 
-// Read returns everything that Open yields.
+// NewDecoder removes a byte order mark, and converts UTF-16 that starts with one to UTF-8.
+func NewDecoder(raw io.Reader) io.Reader {
+	return transform.NewReader(raw, unicode.BOMOverride(transform.Nop))
+}
+
+// Read returns the decoded content of a file that OpenRaw accepts.
 func Read(path string, maxSize int64) ([]byte, error) {
-	file, err := Open(path, maxSize)
+	file, err := OpenRaw(path, maxSize)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	return io.ReadAll(file)
+	return io.ReadAll(NewDecoder(file))
 }

@@ -3,34 +3,65 @@ package validatorfile
 import (
 	"crypto/sha256"
 	"fmt"
+	"hash"
 	"io"
 	"log/slog"
-	"os"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/textfile"
 )
 
-// ComputeDigest identifies the files that Load reads, and the release that parses them. It returns zero if a file
-// cannot be read, which Load then reports.
-func ComputeDigest(path, release string) (digest [sha256.Size]byte) {
+// Digest identifies the files of a list, and the release that parses them. Zero identifies none.
+type Digest = [sha256.Size]byte
+
+// digestWriter hashes the bytes of each file, followed by its path and size.
+type digestWriter struct {
+	hash     hash.Hash
+	fileSize int
+}
+
+func newDigestWriter(release string) *digestWriter {
+	w := &digestWriter{hash: sha256.New()}
+	fmt.Fprintf(w.hash, "%q", release)
+	return w
+}
+
+func (w *digestWriter) Write(data []byte) (int, error) {
+	w.fileSize += len(data)
+	return w.hash.Write(data)
+}
+
+func (w *digestWriter) endFile(path string) {
+	fmt.Fprintf(w.hash, "%q%020d", path, w.fileSize)
+	w.fileSize = 0
+}
+
+// ComputeDigest returns the digest of LoadWithDigest without parsing. It returns zero if a file cannot be read, which
+// LoadWithDigest then reports.
+func ComputeDigest(path, release string) Digest {
 	paths, err := listFiles(path, slog.New(slog.DiscardHandler))
 	if err != nil {
-		return digest
+		return Digest{}
 	}
-	hash := sha256.New()
-	fmt.Fprintf(hash, "%q", release)
+	digest := newDigestWriter(release)
 	for _, path := range paths {
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > maxFileSize {
-			return digest
-		}
-		file, err := os.Open(path)
+		file, err := textfile.OpenRaw(path, maxFileSize)
 		if err != nil {
-			return digest
+			return Digest{}
 		}
-		size, err := io.Copy(hash, file)
+		_, err = io.Copy(digest, file)
 		file.Close()
 		if err != nil {
-			return digest
+			return Digest{}
 		}
-		fmt.Fprintf(hash, "%q%020d", path, size)
+		digest.endFile(path)
 	}
-	return [sha256.Size]byte(hash.Sum(nil))
+	return Digest(digest.hash.Sum(nil))
+}
+
+// LoadWithDigest is Load with the digest of the bytes that it has parsed, which an edit in the meantime cannot change.
+func LoadWithDigest(path, release string, logger *slog.Logger) ([]duty.Validator, Digest, error) {
+	digest := newDigestWriter(release)
+	validators, err := loadFiles(path, logger, digest, digest.endFile)
+	return validators, Digest(digest.hash.Sum(nil)), err
 }

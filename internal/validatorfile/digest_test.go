@@ -1,8 +1,10 @@
 package validatorfile_test
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"bifrost.internal/dutyd/internal/validatorfile"
@@ -28,5 +30,19 @@ func TestDigestChangesWithTheFilesAndTheRelease(t *testing.T) {
 	assertNewDigest("2")
 	if digest := validatorfile.ComputeDigest(filepath.Join(directory, "missing"), "1"); digest != [32]byte{} {
 		t.Errorf("the digest of a missing file is %x, expected zero", digest)
+	}
+}
+
+func TestLoadingYieldsTheDigestOfEveryFormat(t *testing.T) {
+	directory := t.TempDir()
+	for name, content := range map[string]string{
+		"plain": "1\n2", "utf-16": "\xff\xfe3\x00\n\x00", "json": `["0x` + strings.Repeat("ab", 48) + `"]` + strings.Repeat("\n", 100_000),
+	} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
+	}
+	validators, digest, err := validatorfile.LoadWithDigest(directory, "1", slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	if expected := validatorfile.ComputeDigest(directory, "1"); len(validators) != 4 || digest != expected {
+		t.Errorf("%d validators with digest %x, expected 4 with %x", len(validators), digest, expected)
 	}
 }

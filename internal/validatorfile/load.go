@@ -6,6 +6,7 @@ package validatorfile
 import (
 	"bufio"
 	"bytes"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,22 +25,28 @@ const (
 // Load reads a file, or the files of a directory in name order. Each validator is returned once.
 // Skipped directory entries and title lines are reported to logger.
 func Load(path string, logger *slog.Logger) ([]duty.Validator, error) {
+	return loadFiles(path, logger, io.Discard, func(string) {})
+}
+
+// loadFiles copies each file to rawCopy, and then calls endFile.
+func loadFiles(path string, logger *slog.Logger, rawCopy io.Writer, endFile func(path string)) ([]duty.Validator, error) {
 	paths, err := listFiles(path, logger)
 	if err != nil {
 		return nil, err
 	}
 	list, reader := newValidatorList(), bufio.NewReaderSize(nil, maxLineLength)
 	for _, path := range paths {
-		file, err := textfile.Open(path, maxFileSize)
+		file, err := textfile.OpenRaw(path, maxFileSize)
 		if err != nil {
 			return nil, err
 		}
-		reader.Reset(file)
+		reader.Reset(textfile.NewDecoder(io.TeeReader(file, rawCopy)))
 		err = parseFile(path, reader, list, logger)
 		file.Close()
 		if err != nil {
 			return nil, err
 		}
+		endFile(path)
 	}
 	return list.validators, nil
 }

@@ -1,0 +1,58 @@
+package dutyset
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// clusterNames maps cluster keys to their IDs. It is stored as it is, and has no pointer per cluster for the garbage
+// collector to follow. See journal/list-changes.md.
+type clusterNames struct {
+	// keys is in increasing order. The ID of keys[i] ends at text[ends[i]], and starts where the previous one ends.
+	keys []record.ClusterKey
+	ends []uint32
+	text string
+}
+
+// newClusterNames also returns the cluster key of each validator.
+func newClusterNames(validators []duty.Validator) (names clusterNames, keys []record.ClusterKey) {
+	keys = make([]record.ClusterKey, len(validators))
+	order := make([]sortEntry, 0, len(validators))
+	for listIndex := range validators {
+		// A cluster's validators are usually adjacent, so its ID is hashed once.
+		if cluster := validators[listIndex].Cluster; listIndex > 0 && cluster == validators[listIndex-1].Cluster {
+			keys[listIndex] = keys[listIndex-1]
+		} else {
+			keys[listIndex] = record.NewClusterKey(cluster)
+			order = append(order, sortEntry{uint32(keys[listIndex] >> 32), uint32(listIndex)})
+		}
+	}
+	// Only a cancellation makes this call fail.
+	_ = sortEntries(context.Background(), order, func(a, b uint32) int { return cmp.Compare(keys[a], keys[b]) })
+	order = slices.CompactFunc(order, func(a, b sortEntry) bool { return keys[a.position] == keys[b.position] })
+	names.keys, names.ends = make([]record.ClusterKey, len(order)), make([]uint32, len(order))
+	var text strings.Builder
+	for rank, entry := range order {
+		text.WriteString(validators[entry.position].Cluster)
+		names.keys[rank], names.ends[rank] = keys[entry.position], uint32(text.Len())
+	}
+	names.text = text.String()
+	return names, keys
+}
+
+// getID returns the empty ID for an unknown key.
+func (n *clusterNames) getID(key record.ClusterKey) string {
+	rank, found := slices.BinarySearch(n.keys, key)
+	switch {
+	case !found:
+		return ""
+	case rank == 0:
+		return n.text[:n.ends[0]]
+	}
+	return n.text[n.ends[rank-1]:n.ends[rank]]
+}
