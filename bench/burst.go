@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -67,7 +68,7 @@ func (q *queryLoad) sendBurst() (maxLatency time.Duration) {
 			mutex.Unlock()
 			group.Go(func() {
 				if connection.Conn == nil {
-					connection.Conn = requireValue(net.Dial("tcp", q.address))
+					connection.Conn = fatal.RequireValue(net.Dial("tcp", q.address))
 					connection.reader = bufio.NewReaderSize(connection, 1024)
 				}
 				latency := q.sendQuery(connection, connection.reader, index, scheduledAt)

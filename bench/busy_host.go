@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	dutyd "bifrost.internal/dutyd/internal/daemon"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -47,13 +48,13 @@ func measureBusyHost(w *worker, load neighborLoad) {
 	dutyd.LockMemory(slog.New(slog.DiscardHandler))
 	config := w.chain.GetConfig()
 	config.SlotDuration, config.GenesisTime = busySlotDuration, time.Now().Truncate(time.Second).Add(-(startSlot+1)*busySlotDuration+busySlotDuration/2)
-	w.chain = requireValue(beacontest.NewChain(config))
-	w.RuntimeDirectory = requireValue(os.MkdirTemp("/dev/shm", "dutyd-bench-"))
+	w.chain = fatal.RequireValue(beacontest.NewChain(config))
+	w.RuntimeDirectory = fatal.RequireValue(os.MkdirTemp("/dev/shm", "dutyd-bench-"))
 	defer os.RemoveAll(w.RuntimeDirectory)
 	d := w.startDaemon(noLatency)
 	options := w.selectMeasuredSlots()
 	waitForFloor := w.startFloor(options)
-	exitOnError(newRoleCommand(neighborRole, neighborConfig{load, w.instance, w.listDueTimes(options)}).Start())
+	fatal.ExitOnError(newRoleCommand(neighborRole, neighborConfig{load, w.instance, w.listDueTimes(options)}).Start())
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
@@ -62,8 +63,8 @@ func measureBusyHost(w *worker, load neighborLoad) {
 	cancel()
 	group.Wait()
 	waitForFloor()
-	running := requireValue(procfs.NewProc(d.process.GetID()))
-	w.addValues("major_faults", float64(requireValue(running.Stat()).MajFlt))
+	running := fatal.RequireValue(procfs.NewProc(d.process.GetID()))
+	w.addValues("major_faults", float64(fatal.RequireValue(running.Stat()).MajFlt))
 	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 	d.terminateProcess()
 }
@@ -87,7 +88,7 @@ func (w *worker) recordBusyLag(d *daemon, options duty.SubscribeOptions) {
 		if event.Kind == duty.DutyEvent {
 			dueAt := w.getDueTime(event.Type, event.Slot)
 			if lags[dueAt] = receivedAt.Sub(dueAt); lags[dueAt] < 0 {
-				exitOnError(fmt.Errorf("event %s arrived %s before its due time", event.ID, -lags[dueAt]))
+				fatal.ExitOnError(fmt.Errorf("event %s arrived %s before its due time", event.ID, -lags[dueAt]))
 			}
 			if event.Status != duty.Fired {
 				checker.pending[event.Type] = nil
@@ -95,9 +96,9 @@ func (w *worker) recordBusyLag(d *daemon, options duty.SubscribeOptions) {
 				continue
 			}
 		}
-		exitOnError(checker.checkEvent(event))
+		fatal.ExitOnError(checker.checkEvent(event))
 	}
-	exitOnError(checker.checkEnd())
+	fatal.ExitOnError(checker.checkEnd())
 	w.addValues("missed_events", float64(missedCount))
 	for _, lag := range lags {
 		w.addDuration("lag", lag)

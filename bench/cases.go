@@ -54,5 +54,8 @@ func listExclusiveCases() []benchmarkCase {
 		{"sets-1m", 1_000_000, 1, measureSetThroughput},
 		{"burst", 40_000, 1, measureBursts},
 		{"reload-400k", 400_000, 1, measureReloads},
+		{"survey-4", 4, 1, measureSurvey},
+		{"survey-40k", 40_000, 1, measureSurvey},
+		{"survey-1m", 1_000_000, 1, measureSurvey},
 	}
 }

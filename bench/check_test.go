@@ -10,6 +10,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 func listCorrectEvents(c *beacontest.Chain, slot duty.Slot) []duty.Event {
@@ -26,7 +27,7 @@ func listCorrectEvents(c *beacontest.Chain, slot duty.Slot) []duty.Event {
 }
 
 func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
-	c := requireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	c := fatal.RequireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
 	for name, modifyEvents := range map[string]func([]duty.Event) []duty.Event{
 		"correct":          func(e []duty.Event) []duty.Event { return e },
 		"missing event":    func(e []duty.Event) []duty.Event { return slices.Delete(e, 2, 3) },
@@ -49,7 +50,7 @@ func TestStreamCheckerAcceptsOnlyTheCorrectStream(t *testing.T) {
 }
 
 func TestCheckResultRejectsWrongAndStaleAnswers(t *testing.T) {
-	c := requireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
+	c := fatal.RequireValue(beacontest.NewChain(beacontest.NewChainConfig(1, time.Unix(1_700_000_000, 0), 640)))
 	event := listCorrectEvents(c, startSlot)[1+duty.Attester]
 	for index, result := range []duty.Result{
 		{Status: duty.Assigned, DependentRoot: event.DependentRoot, Definition: event.Definitions[0]},

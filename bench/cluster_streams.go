@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
 
@@ -53,7 +54,7 @@ func (w *worker) followClusters(config *loadConfig) {
 				return // The stream counts as behind.
 			}
 			defer connection.Close()
-			exitOnError(connection.SetDeadline(end))
+			fatal.ExitOnError(connection.SetDeadline(end))
 			// HTTP/1.0 has no chunk framing, so the response can be read from the socket.
 			_, _ = fmt.Fprintf(connection, "GET /v1/events?cluster=%s&from_slot=%d HTTP/1.0\r\n\r\n", cluster, s.fromSlot)
 			s.readEvents(connection, cluster, start)
@@ -76,7 +77,7 @@ func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time
 			nextSlot++
 		}
 		if event.Slot+1 != nextSlot {
-			exitOnError(fmt.Errorf("cluster %s received event %s in slot %d", cluster, event.ID, nextSlot-1))
+			fatal.ExitOnError(fmt.Errorf("cluster %s received event %s in slot %d", cluster, event.ID, nextSlot-1))
 		}
 		if event.Kind == duty.SlotEvent && event.Status != duty.Missed && !isLive {
 			isLive, liveSlot = true, event.Slot
@@ -88,7 +89,7 @@ func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time
 		}
 		for _, index := range event.Validators {
 			if s.validators[index].Cluster != cluster {
-				exitOnError(fmt.Errorf("cluster %s received validator %d of %s", cluster, index, s.validators[index].Cluster))
+				fatal.ExitOnError(fmt.Errorf("cluster %s received validator %d of %s", cluster, index, s.validators[index].Cluster))
 			}
 		}
 		if event.Kind == duty.DutyEvent && event.Type == duty.Attester {

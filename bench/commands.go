@@ -14,6 +14,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
 )
@@ -31,13 +32,13 @@ func measureCommands(w *worker) {
 		slot, index, start := w.getCurrentSlot(), duty.ValidatorIndex(keys.Uint64()), time.Now()
 		arguments := []string{"query", "--json", "--url", d.getURL(), "attester", fmt.Sprint(slot)}
 		var set duty.SetResult
-		exitOnError(json.Unmarshal(w.timeCommand("query_set", arguments...), &set))
+		fatal.ExitOnError(json.Unmarshal(w.timeCommand("query_set", arguments...), &set))
 		var result duty.Result
-		exitOnError(json.Unmarshal(w.timeCommand("query_key", append(arguments, beacontest.GetPublicKey(index).String())...), &result))
+		fatal.ExitOnError(json.Unmarshal(w.timeCommand("query_key", append(arguments, beacontest.GetPublicKey(index).String())...), &result))
 		if set.Status == duty.Unresolved || result.Status == duty.Unresolved {
-			exitOnError(fmt.Errorf("slot %d is unresolved without a reorg", slot))
+			fatal.ExitOnError(fmt.Errorf("slot %d is unresolved without a reorg", slot))
 		}
-		exitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
+		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
 	}
 	d.terminateProcess()
 	w.measureRecords()
@@ -45,7 +46,7 @@ func measureCommands(w *worker) {
 
 func (w *worker) timeCommand(metric string, arguments ...string) []byte {
 	start := time.Now()
-	output := requireValue(w.newNodeCommand(arguments...).Output())
+	output := fatal.RequireValue(w.newNodeCommand(arguments...).Output())
 	w.addDuration(metric, time.Since(start))
 	return output
 }
@@ -65,7 +66,7 @@ func (w *worker) measureRecords() {
 		{"validator", beacontest.GetPublicKey(selected.Index).String(), func(_ duty.Slot, index duty.ValidatorIndex) bool { return index == selected.Index }},
 	} {
 		output := w.timeCommand("records_"+filter.name, "records", "--data-dir", w.newConfig().DataDir, "--"+filter.name, filter.value)
-		exitOnError(w.checkRecords(slices.Collect(bytes.Lines(output)), attesters, filter.isSelected))
+		fatal.ExitOnError(w.checkRecords(slices.Collect(bytes.Lines(output)), attesters, filter.isSelected))
 	}
 }
 
@@ -93,8 +94,8 @@ func (w *worker) checkRecords(lines [][]byte, attesters [][]duty.ValidatorIndex,
 // because a scheduler would need that much real time.
 func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.ValidatorIndex) {
 	options := store.Options{DataDir: w.newConfig().DataDir, RuntimeDir: w.newConfig().RuntimeDir}
-	exitOnError(store.Init(options))
-	s := requireValue(store.Open(context.Background(), options))
+	fatal.ExitOnError(store.Init(options))
+	s := fatal.RequireValue(store.Open(context.Background(), options))
 	for slot := range duty.Slot(storedSlotCount / w.Divisor) {
 		root := getFinalRoot(w.chain, duty.Attester, slot)
 		duties, rows := w.chain.GetDuties(duty.Attester, w.chain.GetEpoch(slot), root), &record.Rows{Validators: listAssigned(w.chain, duty.Attester, slot, root)}
@@ -106,12 +107,12 @@ func (w *worker) fillStore(validators []duty.Validator) (attesters [][]duty.Vali
 			ID: duty.EventID{Slot: slot, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Type: duty.Attester, Status: duty.Fired, DependentRoot: root,
 			Slot: slot, Epoch: w.chain.GetEpoch(slot), SlotStart: w.chain.GetSpec().SlotStart(slot), SlotEnd: w.chain.GetSpec().SlotStart(slot + 1),
 		}
-		exitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}), s.Maintain(0)))
+		fatal.ExitOnError(errors.Join(s.Commit(record.Commit{Records: []record.Record{{Header: header, Rows: rows}}}), s.Maintain(0)))
 		attesters = append(attesters, rows.Validators)
 	}
 	var status duty.StoreStatus
 	s.FillStatus(&status)
 	w.addValues("store_mib", float64(status.SizeBytes)/(1<<20))
-	exitOnError(s.Close())
+	fatal.ExitOnError(s.Close())
 	return attesters
 }

@@ -22,6 +22,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/sim/runner/process"
 )
 
@@ -53,13 +54,13 @@ func (w *worker) initDaemon(format listFormat) *daemon {
 		list = fmt.Appendf(list, "%s,%s\n", validator, validator.Cluster)
 	}
 	config, listPath := w.newConfig(), filepath.Join(w.Directory, string(format))
-	exitOnError(os.WriteFile(listPath, list, 0o600))
+	fatal.ExitOnError(os.WriteFile(listPath, list, 0o600))
 	var offsets []string
 	for dutyType, offset := range config.DutyOffsets {
 		offsets = append(offsets, fmt.Sprintf("%s=%s", dutyType, offset))
 	}
 	dataFlag, runtimeFlag := "--data-dir="+config.DataDir+"-"+string(format), "--runtime-dir="+config.RuntimeDir
-	exitOnError(newCommand(w.Binary, "init", dataFlag, runtimeFlag).Run())
+	fatal.ExitOnError(newCommand(w.Binary, "init", dataFlag, runtimeFlag).Run())
 	d := &daemon{instance: &w.instance, listPath: listPath, arguments: []string{
 		"run", dataFlag, runtimeFlag, "--validators", listPath, "--beacon-nodes", config.BeaconNodes[0], "--listen", "127.0.0.1:0",
 		"--max-drift", config.MaxDrift.String(), "--duty-offsets", strings.Join(offsets, ","),
@@ -77,13 +78,13 @@ func (w *worker) startDaemon(latency latencyModel) *daemon {
 	d.startUntilReady()
 	apiClient := d.newClient()
 	waitUntil("the next epoch is resolved", func() bool {
-		return requireValue(apiClient.QueryDuty(context.Background(), duty.Attester, startSlot+slotsPerEpoch, 0)).Status != duty.Unresolved
+		return fatal.RequireValue(apiClient.QueryDuty(context.Background(), duty.Attester, startSlot+slotsPerEpoch, 0)).Status != duty.Unresolved
 	})
 	return d
 }
 
 func (d *daemon) newClient() *client.Client {
-	return requireValue(client.New(d.getURL(), client.Options{}))
+	return fatal.RequireValue(client.New(d.getURL(), client.Options{}))
 }
 
 func (i *instance) newNodeCommand(arguments ...string) *exec.Cmd {
@@ -94,12 +95,12 @@ func (d *daemon) getLogPath() string { return filepath.Join(d.instance.Directory
 
 // startProcess returns at once. An unexpected exit ends the benchmark.
 func (d *daemon) startProcess() {
-	exitOnError(os.RemoveAll(d.getLogPath()))
-	d.process = requireValue(process.Start(d.instance.newNodeCommand(d.arguments...), d.getLogPath(), func(exitCode int, unexpectedExit error) {
-		exitOnError(unexpectedExit)
+	fatal.ExitOnError(os.RemoveAll(d.getLogPath()))
+	d.process = fatal.RequireValue(process.Start(d.instance.newNodeCommand(d.arguments...), d.getLogPath(), func(exitCode int, unexpectedExit error) {
+		fatal.ExitOnError(unexpectedExit)
 		d.exitCode = exitCode
 	}))
-	go d.trackPeakMemory(requireValue(procfs.NewProc(d.process.GetID())))
+	go d.trackPeakMemory(fatal.RequireValue(procfs.NewProc(d.process.GetID())))
 }
 
 // startUntilListening sets d.address to the one that the daemon logs.
@@ -107,7 +108,7 @@ func (d *daemon) startUntilListening() {
 	d.startProcess()
 	pattern := regexp.MustCompile(`dutyd started.*http://([0-9.:]+)\W`)
 	waitUntil("the daemon logs its address", func() bool {
-		match := pattern.FindSubmatch(requireValue(os.ReadFile(d.getLogPath())))
+		match := pattern.FindSubmatch(fatal.RequireValue(os.ReadFile(d.getLogPath())))
 		if match != nil {
 			d.address = string(match[1])
 		}
@@ -121,9 +122,9 @@ func (d *daemon) startUntilReady() time.Duration {
 	d.startUntilListening()
 	waitUntil("the daemon is ready", func() bool {
 		response, err := http.Get(d.getURL() + "/readyz")
-		exitOnError(err)
+		fatal.ExitOnError(err)
 		defer response.Body.Close()
-		requireValue(io.Copy(io.Discard, response.Body))
+		fatal.RequireValue(io.Copy(io.Discard, response.Body))
 		return response.StatusCode == http.StatusOK
 	})
 	return time.Since(start)
@@ -155,5 +156,5 @@ func (d *daemon) trackPeakMemory(running procfs.Proc) {
 func (d *daemon) getPeakResidentMiB() float64 { return float64(d.peakResidentBytes.Load()) / (1 << 20) }
 
 func (d *daemon) readCPUSeconds() float64 {
-	return requireValue(requireValue(procfs.NewProc(d.process.GetID())).Stat()).CPUTime()
+	return fatal.RequireValue(fatal.RequireValue(procfs.NewProc(d.process.GetID())).Stat()).CPUTime()
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const firstFiringCount = 8
@@ -31,7 +32,7 @@ func measureFirstFirings(w *worker) {
 				err = nil
 			}
 		}
-		exitOnError(err)
+		fatal.ExitOnError(err)
 		w.measureStartFloor(d.listPath)
 	}
 	d.terminateProcess()

@@ -18,6 +18,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	dutyd "bifrost.internal/dutyd/internal/daemon"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // Sizes in bytes of an event and of each of its duties, in the segment log and in the event stream.
@@ -67,7 +68,7 @@ func (w *worker) startFloor(options duty.SubscribeOptions) (wait func()) {
 	group.Go(func() {
 		for line := range lines {
 			var dueAt, wokenAt, syncedAt time.Duration
-			requireValue(fmt.Fscan(bytes.NewReader(line.data), &dueAt, &wokenAt, &syncedAt))
+			fatal.RequireValue(fmt.Fscan(bytes.NewReader(line.data), &dueAt, &wokenAt, &syncedAt))
 			w.addDuration("floor_timer", wokenAt-dueAt)
 			w.addDuration("floor_lag", line.receivedAt.Sub(time.Unix(0, int64(dueAt))))
 			w.addDuration("floor_sync", syncedAt-wokenAt)
@@ -89,30 +90,30 @@ func newFloorHandler() http.Handler {
 		}
 		writer.Header().Set("Content-Type", "application/json")
 		writer.Header().Set("Content-Length", strconv.Itoa(len(config.Body)))
-		requireValue(writer.Write(config.Body))
+		fatal.RequireValue(writer.Write(config.Body))
 	})
 }
 
 func (c *floorConfig) serveFirings(writer http.ResponseWriter) {
 	dutyd.LockMemory(slog.New(slog.DiscardHandler))
-	file := requireValue(os.Create(filepath.Join(c.Directory, "floor")))
+	file := fatal.RequireValue(os.Create(filepath.Join(c.Directory, "floor")))
 	defer file.Close()
 	payload := bytes.Repeat([]byte("x"), c.Firings[duty.Attester].StreamSize)
 	for _, firing := range c.Firings {
-		requireValue(file.Write(make([]byte, firing.StoredSize)))
+		fatal.RequireValue(file.Write(make([]byte, firing.StoredSize)))
 	}
 	controller := http.NewResponseController(writer)
-	exitOnError(errors.Join(file.Sync(), controller.Flush()))
+	fatal.ExitOnError(errors.Join(file.Sync(), controller.Flush()))
 	offset := 0
 	for _, firing := range c.Firings {
 		sleepInKernel(firing.DueAt)
 		wokenAt := time.Now()
-		offset += requireValue(file.WriteAt(payload[:firing.StoredSize], int64(offset)))
-		exitOnError(unix.Fdatasync(int(file.Fd())))
+		offset += fatal.RequireValue(file.WriteAt(payload[:firing.StoredSize], int64(offset)))
+		fatal.ExitOnError(unix.Fdatasync(int(file.Fd())))
 		fmt.Fprint(writer, "data: ", firing.DueAt.UnixNano(), wokenAt.UnixNano(), time.Now().UnixNano(), " ")
-		requireValue(writer.Write(payload[:firing.StreamSize]))
+		fatal.RequireValue(writer.Write(payload[:firing.StreamSize]))
 		fmt.Fprint(writer, "\n\n")
-		exitOnError(controller.Flush())
+		fatal.ExitOnError(controller.Flush())
 	}
 }
 
@@ -121,5 +122,5 @@ func sleepInKernel(until time.Time) {
 	for errors.Is(err, unix.EINTR) {
 		err = unix.ClockNanosleep(unix.CLOCK_REALTIME, unix.TIMER_ABSTIME, new(unix.NsecToTimespec(until.UnixNano())), nil)
 	}
-	exitOnError(err)
+	fatal.ExitOnError(err)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -44,17 +45,17 @@ func timestampValues[T any](source iter.Seq[T], delay time.Duration) iter.Seq2[T
 func (w *worker) recordLag(options duty.SubscribeOptions, events iter.Seq2[*duty.Event, time.Time]) {
 	checker, lags := newStreamChecker(w.chain, options), map[time.Time]time.Duration{}
 	for event, receivedAt := range events {
-		exitOnError(checker.checkEvent(event))
+		fatal.ExitOnError(checker.checkEvent(event))
 		if event.Kind == duty.DutyEvent {
 			dueAt := w.getDueTime(event.Type, event.Slot)
 			// The margin covers a wall clock that is slewed against the monotonic clock during the sync.
 			if submittedAt := event.FiredAt.Add(-event.SyncDuration); submittedAt.Before(dueAt.Add(-100 * time.Microsecond)) {
-				exitOnError(fmt.Errorf("event %s was submitted to the store %s before its due time", event.ID, dueAt.Sub(submittedAt)))
+				fatal.ExitOnError(fmt.Errorf("event %s was submitted to the store %s before its due time", event.ID, dueAt.Sub(submittedAt)))
 			}
 			lags[dueAt] = receivedAt.Sub(dueAt)
 		}
 	}
-	exitOnError(checker.checkEnd())
+	fatal.ExitOnError(checker.checkEnd())
 	for _, lag := range lags {
 		w.addDuration("lag", lag)
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -19,27 +20,27 @@ import (
 const libraryQueryInterval = 5 * time.Millisecond
 
 // startScheduler makes this process the node. The scheduler runs until the process exits.
-func (w *worker) startScheduler() *scheduler.Scheduler {
+func (w *worker) startScheduler(latency latencyModel) *scheduler.Scheduler {
 	runtime.GOMAXPROCS(nodeProcessorCount)
-	w.startUpstream(tailLatency)
+	w.startUpstream(latency)
 	config := w.newConfig()
 	config.Validators = w.listValidators()
-	exitOnError(scheduler.InitStore(config))
-	s := requireValue(scheduler.New(config))
-	go func() { exitOnError(s.Run(context.Background())) }()
+	fatal.ExitOnError(scheduler.InitStore(config))
+	s := fatal.RequireValue(scheduler.New(config))
+	go func() { fatal.ExitOnError(s.Run(context.Background())) }()
 	waitUntil("the scheduler is ready", func() bool { return s.GetStatus().Ready })
 	return s
 }
 
 func measureLibraryLag(w *worker) {
-	s := w.startScheduler()
+	s := w.startScheduler(tailLatency)
 	options := w.selectMeasuredSlots()
-	subscription := requireValue(s.Subscribe(options))
+	subscription := fatal.RequireValue(s.Subscribe(options))
 	defer w.startFloor(options)()
 	w.recordLag(options, timestampValues(func(yield func(*duty.Event) bool) {
 		for {
 			event, err := subscription.Next(context.Background())
-			if errors.Is(err, io.EOF) || !yield(requireValue(&event, err)) {
+			if errors.Is(err, io.EOF) || !yield(fatal.RequireValue(&event, err)) {
 				return
 			}
 		}
@@ -49,7 +50,7 @@ func measureLibraryLag(w *worker) {
 // measureLibraryQueries runs through epoch boundaries and through reorgs that change the queried duties.
 func measureLibraryQueries(w *worker) {
 	w.scheduleReorgs(0)
-	s, keys := w.startScheduler(), w.newHotKeys()
+	s, keys := w.startScheduler(tailLatency), w.newHotKeys()
 	var counts queryCounts
 	for end := time.Now().Add(w.getMeasuredDuration()); time.Now().Before(end); time.Sleep(libraryQueryInterval) {
 		slot, index := w.getCurrentSlot(), duty.ValidatorIndex(keys.Uint64())
@@ -59,7 +60,7 @@ func measureLibraryQueries(w *worker) {
 		result := s.QueryDuty(duty.Attester, slot, index)
 		w.addValues("duty_us", time.Since(middle).Seconds()*1e6)
 		w.addValues("set_us", middle.Sub(start).Seconds()*1e6)
-		exitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
+		fatal.ExitOnError(errors.Join(checkSetResult(w.chain, slot, &set, start), checkResult(w.chain, slot, index, &result, start)))
 		counts.countStatus(set.Status)
 	}
 	w.addValues("unresolved_percent", counts.getUnresolvedPercent())

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // smokeDivisor divides validator counts and request rates in smoke mode.
@@ -60,7 +62,7 @@ func main() {
 	if err == nil && len(results.series) == 0 {
 		log.Fatalf("-cases %q selects no case", o.casePattern)
 	}
-	exitOnError(errors.Join(results.printTable(os.Stdout), err))
+	fatal.ExitOnError(errors.Join(results.printTable(os.Stdout), err))
 }
 
 func (o *options) runSelectedCases(results *sampleSet) error {
@@ -106,22 +108,10 @@ func (o *options) runCases(cases []benchmarkCase, parallelCount int, results *sa
 }
 
 func runWorker(i instance, results *sampleSet) error {
-	i.Directory = requireValue(os.MkdirTemp(i.Directory, "dutyd-bench-"))
+	i.Directory = fatal.RequireValue(os.MkdirTemp(i.Directory, "dutyd-bench-"))
 	defer os.RemoveAll(i.Directory)
 	if err := results.collectSamples(i.CaseName+"\t", workerRole, i); err != nil {
 		return fmt.Errorf("case %s: %w", i.CaseName, err)
 	}
 	return nil
-}
-
-// exitOnError ends this process, and with it its children.
-func exitOnError(err error) {
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
-func requireValue[T any](value T, err error) T {
-	exitOnError(err)
-	return value
 }

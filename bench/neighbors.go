@@ -15,6 +15,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -42,10 +44,10 @@ type neighborConfig struct {
 // runNeighbor applies its load until its parent exits.
 func runNeighbor(config neighborConfig) {
 	if cgroup := config.Instance.NeighborCgroup; cgroup != "" {
-		exitOnError(os.WriteFile(filepath.Join(cgroup, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0))
+		fatal.ExitOnError(os.WriteFile(filepath.Join(cgroup, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0))
 	}
 	content := make([]byte, neighborWriteSize/config.Instance.Divisor)
-	requireValue(rand.Read(content))
+	fatal.RequireValue(rand.Read(content))
 	if config.HasSteadyWriter {
 		go config.writeAndSync(content, steadyWriteInterval)
 	}
@@ -68,7 +70,7 @@ func runNeighbor(config neighborConfig) {
 }
 
 func (c *neighborConfig) createFile() *os.File {
-	return requireValue(os.CreateTemp(c.Instance.Directory, "neighbor-"))
+	return fatal.RequireValue(os.CreateTemp(c.Instance.Directory, "neighbor-"))
 }
 
 // writeAndSync rewrites one file, with random pauses whose mean is meanInterval.
@@ -76,7 +78,7 @@ func (c *neighborConfig) writeAndSync(content []byte, meanInterval time.Duration
 	file := c.createFile()
 	for {
 		_, err := file.WriteAt(content, 0)
-		exitOnError(errors.Join(err, file.Sync()))
+		fatal.ExitOnError(errors.Join(err, file.Sync()))
 		time.Sleep(mathrand.N(2*meanInterval + 1))
 	}
 }
@@ -84,14 +86,14 @@ func (c *neighborConfig) writeAndSync(content []byte, meanInterval time.Duration
 // evictPageCache takes all memory but pageCacheSize, and reads a larger sparse file through a mapping in a loop. Mapped
 // pages, such as a database's, compete with the code of other programs, which pages that read(2) has cached do not.
 func (c *neighborConfig) evictPageCache() {
-	availableSize := int(*requireValue(requireValue(procfs.NewDefaultFS()).Meminfo()).MemAvailableBytes)
-	requireValue(unix.Mmap(-1, 0, (availableSize-pageCacheSize)/c.Instance.Divisor, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE))
+	availableSize := int(*fatal.RequireValue(fatal.RequireValue(procfs.NewDefaultFS()).Meminfo()).MemAvailableBytes)
+	fatal.RequireValue(unix.Mmap(-1, 0, (availableSize-pageCacheSize)/c.Instance.Divisor, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_POPULATE))
 	file, size := c.createFile(), 16*pageCacheSize/c.Instance.Divisor
-	exitOnError(file.Truncate(int64(size)))
-	mapping := requireValue(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))
+	fatal.ExitOnError(file.Truncate(int64(size)))
+	mapping := fatal.RequireValue(unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED))
 	for offset := 0; ; offset = (offset + os.Getpagesize()) % size {
 		if mapping[offset] != 0 {
-			exitOnError(fmt.Errorf("byte %d of the sparse file %s is not 0", offset, file.Name()))
+			fatal.ExitOnError(fmt.Errorf("byte %d of the sparse file %s is not 0", offset, file.Name()))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -93,16 +94,16 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 	probe := openLoopConfig{Instance: w.instance, Chain: w.chain.GetConfig(), Address: d.address, EndTime: end, QueriesPerSecond: probeQueriesPerSecond}
 	floorProbe := probe
 	floorProbe.Address, floorProbe.IsFloor = w.startFloorServer(floorConfig{}), true
-	group.Go(func() { exitOnError(w.collectSamples("", queryRole, probe)) })
-	group.Go(func() { exitOnError(w.collectSamples("floor_", queryRole, floorProbe)) })
+	group.Go(func() { fatal.ExitOnError(w.collectSamples("", queryRole, probe)) })
+	group.Go(func() { fatal.ExitOnError(w.collectSamples("floor_", queryRole, floorProbe)) })
 	for _, kind := range loads {
 		config := loadConfig{w.instance, w.chain.GetConfig(), d.address, kind, storedSlot, *options.FromSlot, *options.ToSlot}
-		group.Go(func() { exitOnError(w.collectSamples("", loadRole, config)) })
+		group.Go(func() { fatal.ExitOnError(w.collectSamples("", loadRole, config)) })
 	}
 	group.Go(func() {
-		process, peakBytes := requireValue(procfs.NewProc(d.process.GetID())), uint64(0)
+		process, peakBytes := fatal.RequireValue(procfs.NewProc(d.process.GetID())), uint64(0)
 		for ; time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-			peakBytes = max(peakBytes, requireValue(process.NewStatus()).VmRSS)
+			peakBytes = max(peakBytes, fatal.RequireValue(process.NewStatus()).VmRSS)
 		}
 		w.addValues("peak_rss_mib", float64(peakBytes)/(1<<20))
 	})
@@ -116,9 +117,9 @@ func (w *worker) measurePhase(d *daemon, loads []loadKind, storedSlot duty.Slot)
 		root := getFinalRoot(w.chain, event.Type, event.Slot)
 		expected := listAssigned(w.chain, event.Type, event.Slot, root)
 		if !slices.Equal(event.Validators, expected) {
-			exitOnError(fmt.Errorf("event %s has %d validators that differ from the %d assigned ones", event.ID, len(event.Validators), len(expected)))
+			fatal.ExitOnError(fmt.Errorf("event %s has %d validators that differ from the %d assigned ones", event.ID, len(event.Validators), len(expected)))
 		}
-		exitOnError(checkDefinitions(w.chain, event.Type, event.Slot, root, expected, event.Definitions))
+		fatal.ExitOnError(checkDefinitions(w.chain, event.Type, event.Slot, root, expected, event.Definitions))
 		dueAt := w.getDueTime(event.Type, event.Slot)
 		lags[dueAt] = receivedAt.Sub(dueAt)
 		lostCount--

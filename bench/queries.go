@@ -16,6 +16,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const queryConnectionCount = 64
@@ -54,7 +55,7 @@ func (q *queryLoad) sendQueries(ctx context.Context) float64 {
 	// Connecting is not timed: the socket that grows this process's descriptor table waits for an RCU grace period.
 	var connections [queryConnectionCount]net.Conn
 	for index := range connections {
-		connections[index] = requireValue(net.Dial("tcp", q.address))
+		connections[index] = fatal.RequireValue(net.Dial("tcp", q.address))
 	}
 	start, initialCount := time.Now(), q.total.Load()
 	var group sync.WaitGroup
@@ -88,16 +89,16 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 // sendQuery checks the answer, and returns the time from scheduledAt until it arrived.
 func (q *queryLoad) sendQuery(connection net.Conn, reader *bufio.Reader, index duty.ValidatorIndex, scheduledAt time.Time) time.Duration {
 	slot := q.getCurrentSlot() + rand.N[duty.Slot](slotsPerEpoch)
-	requireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d/%d HTTP/1.1\r\nHost: %s\r\n\r\n", slot, index, q.address))
 	var line []byte
 	for !bytes.HasPrefix(line, []byte("{")) {
-		line = requireValue(reader.ReadSlice('\n'))
+		line = fatal.RequireValue(reader.ReadSlice('\n'))
 	}
 	latency := time.Since(scheduledAt)
 	var result duty.Result
-	exitOnError(json.Unmarshal(line, &result))
+	fatal.ExitOnError(json.Unmarshal(line, &result))
 	if !q.isFloor {
-		exitOnError(checkResult(q.chain, slot, index, &result, scheduledAt))
+		fatal.ExitOnError(checkResult(q.chain, slot, index, &result, scheduledAt))
 	}
 	q.countStatus(result.Status)
 	return latency

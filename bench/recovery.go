@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -44,7 +45,7 @@ func measureReorgs(w *worker, latency latencyModel) {
 		body := requireBody(http.MethodGet, "http://"+w.upstreamAddress+"/requests-per-fetch", nil)
 		defer body.Close()
 		var ratio float64
-		requireValue(fmt.Fscan(body, &ratio))
+		fatal.RequireValue(fmt.Fscan(body, &ratio))
 		w.addValues("requests_per_fetch", ratio)
 	}
 }
@@ -55,8 +56,8 @@ func (w *worker) hasCanonicalAnswer(d *daemon) bool {
 	slot := w.chain.GetSlot(w.chain.GetElapsed(now))
 	root := w.chain.GetCanonicalRoot(duty.Attester, w.chain.GetEpoch(slot), w.chain.GetElapsed(now))
 	index := listAssigned(w.chain, duty.Attester, slot, root)[0]
-	result := requireValue(d.newClient().QueryDuty(context.Background(), duty.Attester, slot, index))
-	exitOnError(checkResult(w.chain, slot, index, &result, now))
+	result := fatal.RequireValue(d.newClient().QueryDuty(context.Background(), duty.Attester, slot, index))
+	fatal.ExitOnError(checkResult(w.chain, slot, index, &result, now))
 	return result.Status == duty.Assigned && result.DependentRoot == root
 }
 
@@ -67,11 +68,11 @@ func (w *worker) measureAttesterRequest() time.Duration {
 		indices[index] = duty.ValidatorIndex(index)
 	}
 	url := fmt.Sprintf("http://%s/eth/v1/validator/duties/attester/%d", w.upstreamAddress, w.chain.GetEpoch(w.getCurrentSlot()))
-	content := requireValue(json.Marshal(indices))
+	content := fatal.RequireValue(json.Marshal(indices))
 	start := time.Now()
 	body := requireBody(http.MethodPost, url, bytes.NewReader(content))
 	defer body.Close()
-	requireValue(io.Copy(io.Discard, body))
+	fatal.RequireValue(io.Copy(io.Discard, body))
 	return time.Since(start)
 }
 

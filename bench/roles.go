@@ -12,6 +12,8 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // roleVariable makes this program one of its own child processes, which reads its configuration from stdin.
@@ -52,7 +54,7 @@ func runRole(role string) {
 }
 
 func readConfig[T any]() (config T) {
-	exitOnError(json.NewDecoder(os.Stdin).Decode(&config))
+	fatal.ExitOnError(json.NewDecoder(os.Stdin).Decode(&config))
 	return config
 }
 
@@ -64,8 +66,8 @@ func newCommand(path string, arguments ...string) *exec.Cmd {
 }
 
 func newRoleCommand(role string, config any) *exec.Cmd {
-	command := newCommand(requireValue(os.Executable()))
-	command.Env, command.Stdin = append(os.Environ(), roleVariable+"="+role), bytes.NewReader(requireValue(json.Marshal(config)))
+	command := newCommand(fatal.RequireValue(os.Executable()))
+	command.Env, command.Stdin = append(os.Environ(), roleVariable+"="+role), bytes.NewReader(fatal.RequireValue(json.Marshal(config)))
 	return command
 }
 
@@ -76,13 +78,13 @@ func (s *sampleSet) collectSamples(prefix, role string, config any) error {
 		return err
 	}
 	var series map[string][]float64
-	exitOnError(json.Unmarshal(output, &series))
+	fatal.ExitOnError(json.Unmarshal(output, &series))
 	s.addSeries(prefix, series)
 	return nil
 }
 
 func listenOnLoopback() *net.TCPListener {
-	return requireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	return fatal.RequireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 }
 
 // restrictProcessors gives command the processors of a node.
@@ -91,7 +93,7 @@ func (i *instance) restrictProcessors(command *exec.Cmd) *exec.Cmd {
 		command.Env = append(command.Environ(), fmt.Sprint("GOMAXPROCS=", i.ProcessorCount))
 	}
 	if i.NodeCPUs != "" {
-		command.Path, command.Args = requireValue(exec.LookPath("taskset")), append([]string{"taskset", "--cpu-list", i.NodeCPUs}, command.Args...)
+		command.Path, command.Args = fatal.RequireValue(exec.LookPath("taskset")), append([]string{"taskset", "--cpu-list", i.NodeCPUs}, command.Args...)
 	}
 	return command
 }
@@ -100,13 +102,13 @@ func (i *instance) restrictProcessors(command *exec.Cmd) *exec.Cmd {
 func startServer(command *exec.Cmd) string {
 	listener := listenOnLoopback()
 	defer listener.Close()
-	file := requireValue(listener.File())
+	file := fatal.RequireValue(listener.File())
 	defer file.Close()
 	command.ExtraFiles = []*os.File{file}
-	exitOnError(command.Start())
+	fatal.ExitOnError(command.Start())
 	return listener.Addr().String()
 }
 
 func serveInheritedListener(handler http.Handler) {
-	exitOnError(http.Serve(requireValue(net.FileListener(os.NewFile(listenerDescriptor, "listener"))), handler))
+	fatal.ExitOnError(http.Serve(fatal.RequireValue(net.FileListener(os.NewFile(listenerDescriptor, "listener"))), handler))
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"text/tabwriter"
 	"time"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // sampleSet holds named series of measurements. Values can be added concurrently.
@@ -38,7 +40,7 @@ func (s *sampleSet) addSeries(prefix string, series map[string][]float64) {
 }
 
 // printSamples hands a child process's samples to collectSamples.
-func (s *sampleSet) printSamples() { exitOnError(json.NewEncoder(os.Stdout).Encode(s.series)) }
+func (s *sampleSet) printSamples() { fatal.ExitOnError(json.NewEncoder(os.Stdout).Encode(s.series)) }
 
 func (s *sampleSet) addDuration(name string, duration time.Duration) {
 	s.addValues(name+"_ms", duration.Seconds()*1000)

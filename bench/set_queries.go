@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const stalledQueryCount = 300
@@ -24,7 +25,7 @@ const stalledQueryCount = 300
 func (w *worker) drawSlotPair() duty.Slot { return w.getCurrentSlot() + rand.N[duty.Slot](2) }
 
 func requestSet(connection net.Conn, slot duty.Slot) {
-	requireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))
+	fatal.RequireValue(fmt.Fprintf(connection, "GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))
 }
 
 // querySets requests whole slots in a closed loop until end, and returns the answers per second. The first answer with
@@ -43,7 +44,7 @@ func (w *worker) querySets(address string, end time.Time, drawSlot func() duty.S
 	}
 	start := time.Now()
 	for range connectionCount {
-		connection := requireValue(net.Dial("tcp", address))
+		connection := fatal.RequireValue(net.Dial("tcp", address))
 		group.Go(func() {
 			defer connection.Close()
 			reader, body := bufio.NewReader(connection), make([]byte, w.getStreamBufferSize())
@@ -51,9 +52,9 @@ func (w *worker) querySets(address string, end time.Time, drawSlot func() duty.S
 				slot := drawSlot()
 				requestSet(connection, slot)
 				response, err := http.ReadResponse(reader, nil)
-				exitOnError(err)
-				length := requireValue(io.ReadFull(response.Body, body[:response.ContentLength]))
-				exitOnError(response.Body.Close())
+				fatal.ExitOnError(err)
+				length := fatal.RequireValue(io.ReadFull(response.Body, body[:response.ContentLength]))
+				fatal.ExitOnError(response.Body.Close())
 				key := answer{slot, crc32.ChecksumIEEE(body[:length])}
 				if _, isKnown := bodies.LoadOrStore(key, nil); !isKnown {
 					bodies.Store(key, bytes.Clone(body[:length]))
@@ -66,11 +67,11 @@ func (w *worker) querySets(address string, end time.Time, drawSlot func() duty.S
 	rate := float64(answerCount.Load()) / time.Since(start).Seconds()
 	for key, body := range bodies.Range {
 		var result duty.SetResult
-		exitOnError(result.UnmarshalJSON(body.([]byte)))
+		fatal.ExitOnError(result.UnmarshalJSON(body.([]byte)))
 		if slot := key.(answer).slot; result.Status != duty.Assigned {
 			w.addValues("unresolved_slots", float64(slot))
 		} else {
-			exitOnError(checkSetResult(w.chain, slot, &result, start))
+			fatal.ExitOnError(checkSetResult(w.chain, slot, &result, start))
 		}
 	}
 	return rate
@@ -79,7 +80,7 @@ func (w *worker) querySets(address string, end time.Time, drawSlot func() duty.S
 // requestSetsWithoutReading asks for different slots, so that one shared encoding cannot serve all clients.
 func (w *worker) requestSetsWithoutReading(address string, end time.Time) {
 	for index := range duty.Slot(stalledQueryCount) {
-		connection := requireValue(net.Dial("tcp", address))
+		connection := fatal.RequireValue(net.Dial("tcp", address))
 		defer connection.Close()
 		requestSet(connection, w.getCurrentSlot()/slotsPerEpoch*slotsPerEpoch+index%slotsPerEpoch)
 	}
@@ -91,7 +92,7 @@ func measureSetThroughput(w *worker) {
 	d, slot := w.startDaemon(noLatency), duty.Slot(startSlot+slotsPerEpoch)
 	body := requireBody(http.MethodGet, fmt.Sprintf("%s/v1/duties/attester/%d", d.getURL(), slot), nil)
 	defer body.Close()
-	floorAddress := w.startFloorServer(floorConfig{Body: requireValue(io.ReadAll(body))})
+	floorAddress := w.startFloorServer(floorConfig{Body: fatal.RequireValue(io.ReadAll(body))})
 	measureRate := func(address string) float64 {
 		return w.querySets(address, time.Now().Add(2*time.Second/time.Duration(min(w.Divisor, 4))), func() duty.Slot { return slot })
 	}

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 // stateBytesPerValidator holds a public key, an index, a cluster and two epochs.
@@ -21,25 +23,25 @@ type startFloorConfig struct{ ListPath, StatePath string }
 func (w *worker) measureStartFloor(listPath string) {
 	config := startFloorConfig{listPath, filepath.Join(w.Directory, "floor-state")}
 	if _, err := os.Stat(config.StatePath); err != nil {
-		exitOnError(os.WriteFile(config.StatePath, make([]byte, stateBytesPerValidator*w.ValidatorCount), 0o600))
+		fatal.ExitOnError(os.WriteFile(config.StatePath, make([]byte, stateBytesPerValidator*w.ValidatorCount), 0o600))
 	}
 	command := w.restrictProcessors(newRoleCommand(startFloorRole, config))
-	output, start := requireValue(command.StdoutPipe()), time.Now()
-	exitOnError(command.Start())
-	requireValue(output.Read(make([]byte, 1)))
+	output, start := fatal.RequireValue(command.StdoutPipe()), time.Now()
+	fatal.ExitOnError(command.Start())
+	fatal.RequireValue(output.Read(make([]byte, 1)))
 	w.addDuration("floor", time.Since(start))
-	exitOnError(command.Wait())
+	fatal.ExitOnError(command.Wait())
 }
 
 // runStartFloor hashes the list, reads and checksums the state, and syncs a new file and its directory, on one goroutine.
 func runStartFloor(config startFloorConfig) {
 	hash := sha256.New()
-	requireValue(io.Copy(hash, requireValue(os.Open(config.ListPath))))
-	checksum := crc32.Checksum(requireValue(os.ReadFile(config.StatePath)), crc32.MakeTable(crc32.Castagnoli))
+	fatal.RequireValue(io.Copy(hash, fatal.RequireValue(os.Open(config.ListPath))))
+	checksum := crc32.Checksum(fatal.RequireValue(os.ReadFile(config.StatePath)), crc32.MakeTable(crc32.Castagnoli))
 	directory := filepath.Dir(config.StatePath)
-	file := requireValue(os.CreateTemp(directory, "floor-log-"))
-	requireValue(file.Write(hash.Sum(nil)))
-	exitOnError(file.Sync())
-	exitOnError(requireValue(os.Open(directory)).Sync())
+	file := fatal.RequireValue(os.CreateTemp(directory, "floor-log-"))
+	fatal.RequireValue(file.Write(hash.Sum(nil)))
+	fatal.ExitOnError(file.Sync())
+	fatal.ExitOnError(fatal.RequireValue(os.Open(directory)).Sync())
 	fmt.Println(checksum)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/sim/runner/workload"
 )
 
@@ -67,7 +68,7 @@ func (d *daemon) openEvents(options duty.SubscribeOptions, bufferSize int, delay
 
 func decodeEvent(data []byte) *duty.Event {
 	event := &duty.Event{}
-	exitOnError(event.UnmarshalJSON(data))
+	fatal.ExitOnError(event.UnmarshalJSON(data))
 	return event
 }
 

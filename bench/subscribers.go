@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 const (
@@ -37,8 +38,8 @@ func measureLoadedStream(w *worker) {
 	node.QueriesPerSecond = loadedQueriesPerSecond / w.Divisor
 	floor := node
 	floor.Address, floor.IsFloor = w.startFloorServer(floorConfig{}), true
-	group.Go(func() { exitOnError(w.collectSamples("", queryRole, node)) })
-	group.Go(func() { exitOnError(w.collectSamples("floor_", queryRole, floor)) })
+	group.Go(func() { fatal.ExitOnError(w.collectSamples("", queryRole, node)) })
+	group.Go(func() { fatal.ExitOnError(w.collectSamples("floor_", queryRole, floor)) })
 	group.Go(func() { w.repeatReplays(ctx, d, *options.FromSlot) })
 	w.recordStream(d, options)
 	cancel()
@@ -66,9 +67,9 @@ func (w *worker) repeatReplays(ctx context.Context, d *daemon, firstSlot duty.Sl
 				checker := newStreamChecker(w.chain, options)
 				checker.isReplay, checker.listExpected = true, listExpected
 				for event := range d.openEvents(options, smallBufferSize, 0) {
-					exitOnError(checker.checkEvent(event))
+					fatal.ExitOnError(checker.checkEvent(event))
 				}
-				exitOnError(checker.checkEnd())
+				fatal.ExitOnError(checker.checkEnd())
 			})
 		}
 		group.Wait()
@@ -93,7 +94,7 @@ func measureClusterSubscribers(w *worker) {
 		checker, events := w.newClusterChecker(options, members[options.Cluster]), d.openEvents(options, smallBufferSize, clusterCheckDelay)
 		group.Go(func() {
 			for event, receivedAt := range events {
-				exitOnError(checker.checkEvent(event))
+				fatal.ExitOnError(checker.checkEvent(event))
 				if event.Kind == duty.DutyEvent {
 					dueAt := w.getDueTime(event.Type, event.Slot)
 					mutex.Lock()
@@ -101,7 +102,7 @@ func measureClusterSubscribers(w *worker) {
 					mutex.Unlock()
 				}
 			}
-			exitOnError(checker.checkEnd())
+			fatal.ExitOnError(checker.checkEnd())
 		})
 	}
 	group.Wait()

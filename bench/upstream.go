@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 )
 
 type latencyModel bool
@@ -44,7 +45,7 @@ func (w *worker) scheduleReorgs(epochOffset duty.Epoch) {
 		if slot%slotsPerEpoch < slotsPerEpoch-2 {
 			instant := w.chain.GetSlotStart(slot) + rand.N(slotDuration)
 			depth := w.chain.GetReorgDepth(duty.Attester, w.chain.GetEpoch(slot)+epochOffset, instant)
-			w.chain = requireValue(w.chain.AddReorg(beacontest.Reorg{At: instant, Depth: depth}))
+			w.chain = fatal.RequireValue(w.chain.AddReorg(beacontest.Reorg{At: instant, Depth: depth}))
 		}
 	}
 }
@@ -58,7 +59,7 @@ type fetchCounter struct {
 }
 
 func newUpstreamHandler() http.Handler {
-	counter := &fetchCounter{Node: requireValue(beacontest.New(readConfig[beacontest.Config]())), roots: map[duty.Root]bool{}}
+	counter := &fetchCounter{Node: fatal.RequireValue(beacontest.New(readConfig[beacontest.Config]())), roots: map[duty.Root]bool{}}
 	mux := http.NewServeMux()
 	mux.Handle("/", counter.Node)
 	mux.HandleFunc("POST /eth/v1/validator/duties/attester/{epoch}", counter.countRequest)
@@ -68,7 +69,7 @@ func newUpstreamHandler() http.Handler {
 
 func (c *fetchCounter) countRequest(writer http.ResponseWriter, request *http.Request) {
 	var epoch duty.Epoch
-	exitOnError(epoch.UnmarshalText([]byte(request.PathValue("epoch"))))
+	fatal.ExitOnError(epoch.UnmarshalText([]byte(request.PathValue("epoch"))))
 	body := bufio.NewReader(request.Body)
 	if _, err := body.Peek(maxProbeBodySize); err == nil {
 		c.mutex.Lock()
@@ -89,12 +90,12 @@ func (c *fetchCounter) writeRatio(writer http.ResponseWriter, _ *http.Request) {
 
 // requireBody returns the body of a response with status 200.
 func requireBody(method, url string, content io.Reader) io.ReadCloser {
-	request := requireValue(http.NewRequest(method, url, content))
+	request := fatal.RequireValue(http.NewRequest(method, url, content))
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
-	exitOnError(err)
+	fatal.ExitOnError(err)
 	if response.StatusCode != http.StatusOK {
-		exitOnError(fmt.Errorf("%s %s: status %s", method, url, response.Status))
+		fatal.ExitOnError(fmt.Errorf("%s %s: status %s", method, url, response.Status))
 	}
 	return response.Body
 }

@@ -13,6 +13,7 @@ import (
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
 	"bifrost.internal/dutyd/internal/sim/plan"
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -61,7 +62,7 @@ func runInstance(i instance) {
 	config := beacontest.NewChainConfig(rand.Uint64(), genesisTime, uint64(i.ValidatorCount))
 	config.SlotDuration, config.SyncCommitteeSize = slotDuration, syncCommitteeSize
 	log.SetPrefix(fmt.Sprintf("%s (chain seed %d): ", i.CaseName, config.Seed))
-	w := &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
+	w := &worker{instance: i, chain: fatal.RequireValue(beacontest.NewChain(config))}
 	cases := slices.Concat(listSteadyCases(), listBurstCases(), listExclusiveCases(), listBusyHostCases())
 	cases[slices.IndexFunc(cases, func(c benchmarkCase) bool { return c.name == i.CaseName })].measure(w)
 	w.printSamples()
@@ -69,7 +70,7 @@ func runInstance(i instance) {
 
 // newLoadWorker returns the worker of a child process that shares its parent's chain.
 func newLoadWorker(i instance, config beacontest.ChainConfig) *worker {
-	return &worker{instance: i, chain: requireValue(beacontest.NewChain(config))}
+	return &worker{instance: i, chain: fatal.RequireValue(beacontest.NewChain(config))}
 }
 
 func getClusterID(index int) string { return fmt.Sprint("cluster-", index) }

@@ -1,0 +1,95 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/fatal"
+)
+
+// surveyRepeatCount is how often each call is timed, each time with another validator and slot.
+const surveyRepeatCount = 3
+
+// measureSurvey times the calls that no other case does, each beside the size of its output. Each input is drawn anew,
+// so no cache of an earlier call helps. The other cases check the answers; here a call must only succeed.
+func measureSurvey(w *worker) {
+	d, validators := w.startDaemon(noLatency), w.listValidators()
+	for range max(1, surveyRepeatCount/w.Divisor) {
+		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()
+		inputs := strings.NewReplacer(
+			"KEY", beacontest.GetPublicKey(selected.Index).String(), "SMALL", getClusterID(w.ValidatorCount/meanClusterSize-1), "LARGE", getClusterID(0),
+			"NEXT", fmt.Sprint(slot+1+rand.N[duty.Slot](slotsPerEpoch)), "NOW", fmt.Sprint(slot-1), "URL", d.getURL(),
+			"ALIAS", strings.Replace(d.getURL(), "127.0.0.1", "localhost", 1),
+		)
+		w.surveyRoutes(d, inputs)
+		w.surveyCommands(d, inputs)
+	}
+	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
+	d.terminateProcess()
+	w.surveyLibrary(validators)
+}
+
+func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
+	for _, target := range []string{
+		"/livez", "/readyz", "/metrics", "/metrics?clusters=true", "/v1/status", "/v1/validators", "/v1/validators?cluster=SMALL",
+		"/v1/duties/attester/NEXT/KEY", "/v1/duties/attester/NEXT?cluster=LARGE", "/v1/duties/aggregator/NEXT", "/v1/duties/sync_message/NEXT",
+	} {
+		start := time.Now()
+		body := requireBody(http.MethodGet, d.getURL()+inputs.Replace(target), nil)
+		size := fatal.RequireValue(io.Copy(io.Discard, body))
+		w.addDuration("GET "+target, time.Since(start))
+		w.addValues("GET "+target+"_kib", float64(size)/1024)
+		fatal.ExitOnError(body.Close())
+	}
+}
+
+func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
+	for _, command := range []string{
+		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties", "duties --cluster SMALL",
+		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW", "quorum --threshold 1 --timeout 1m URL ALIAS",
+	} {
+		arguments := strings.Fields(inputs.Replace(command))
+		if arguments[0] != "quorum" {
+			arguments = append(arguments, "--url", d.getURL())
+		}
+		w.addValues("dutyd "+command+"_kib", float64(len(w.timeCommand("dutyd "+command, arguments...)))/1024)
+	}
+}
+
+func (w *worker) surveyLibrary(validators []duty.Validator) {
+	s := w.startScheduler(noLatency)
+	for range max(1, surveyRepeatCount/w.Divisor) {
+		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()
+		key := beacontest.GetPublicKey(selected.Index)
+		timeCall := func(name string, call func() (isValid bool)) {
+			start := time.Now()
+			if !call() {
+				log.Fatalf("%s failed in slot %d for validator %d", name, slot, selected.Index)
+			}
+			w.addDuration(name, time.Since(start))
+		}
+		timeCall("QueryDutyByPublicKey", func() bool { return s.QueryDutyByPublicKey(duty.Attester, slot, key).Status != duty.Unresolved })
+		timeCall("QueryClusterDuties", func() bool {
+			return s.QueryClusterDuties(duty.Attester, slot, selected.Cluster).Status != duty.Unresolved
+		})
+		timeCall("GetStatus", func() bool { return s.GetStatus().Validators.Total == len(validators) })
+		timeCall("ListValidators", func() bool { return len(slices.Collect(s.ListValidators())) == len(validators) })
+		timeCall("SetValidators", func() bool { return len(fatal.RequireValue(s.SetValidators(validators)).Removed) == 0 })
+		timeCall("Subscribe and Next", func() bool {
+			subscription := fatal.RequireValue(s.Subscribe(duty.SubscribeOptions{Cluster: selected.Cluster, FromSlot: new(slot - 1)}))
+			defer subscription.Close()
+			return fatal.RequireValue(subscription.Next(context.Background())).Slot == slot-1
+		})
+	}
+}
