@@ -71,7 +71,9 @@ func (w *worker) followClusters(config *loadConfig) {
 func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time.Time) {
 	nextSlot, isLive, liveSlot := s.fromSlot, false, duty.Slot(0)
 	events, _ := workload.ReadEventData(stream, smallBufferSize)
-	for data := range events {
+	var lags []float64
+	defer func() { s.addValues("cluster_lag_ms", lags...) }()
+	for data, receivedAt := range events {
 		event := decodeEvent(data)
 		if event.Kind == duty.SlotEvent {
 			nextSlot++
@@ -84,8 +86,11 @@ func (s *clusterStreams) readEvents(stream io.Reader, cluster string, start time
 			s.liveCount.Add(1)
 			s.addValues("until_live_s", time.Since(start).Seconds())
 		}
-		if event.Kind == duty.DutyEvent && isLive && event.Slot > liveSlot && event.Status != duty.Fired {
-			s.lostCount.Add(1)
+		if event.Kind == duty.DutyEvent && isLive && event.Slot > liveSlot {
+			lags = append(lags, receivedAt.Sub(s.getDueTime(event.Type, event.Slot)).Seconds()*1000)
+			if event.Status != duty.Fired {
+				s.lostCount.Add(1)
+			}
 		}
 		for _, index := range event.Validators {
 			if s.validators[index].Cluster != cluster {

@@ -81,9 +81,7 @@ func (q *queryLoad) runConnection(ctx context.Context, connection net.Conn, star
 			latencies = append(latencies, float64(latency.Microseconds())/1000)
 		}
 	}
-	if len(latencies) > 0 {
-		q.addValues("query_ms", latencies...)
-	}
+	q.addValues("query_ms", latencies...)
 }
 
 // sendQuery checks the answer, and returns the time from scheduledAt until it arrived.

@@ -8,9 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"sync"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -18,9 +16,7 @@ import (
 )
 
 const (
-	restartDuration     = 10 * time.Second
-	exitCount           = 10
-	subscriberExitCount = 5
+	restartDuration = 10 * time.Second
 )
 
 // measureReorgs measures the time from a reorg until a query returns the new attesters of the epoch in progress.
@@ -89,39 +85,5 @@ func measureRestarts(w *worker) {
 			waitUntil("a query has the canonical root", func() bool { return w.hasCanonicalAnswer(d) })
 		}
 		d.terminateProcess()
-	}
-}
-
-// measureExitsDuringStart sends SIGTERM at times that are spread over reading the list, the lookup and the fetches.
-func measureExitsDuringStart(w *worker) {
-	w.startUpstream(noLatency)
-	d := w.initDaemon(publicKeyList)
-	startDuration := d.startUntilReady()
-	w.addDuration("ready_keys", startDuration)
-	w.addDuration("exit", d.terminateProcess())
-	for index := range time.Duration(exitCount) {
-		d.startProcess()
-		time.Sleep(100*time.Millisecond + startDuration*index/exitCount) // The signal handler must be installed.
-		w.addDuration("exit", d.terminateProcess())
-	}
-}
-
-// measureExitsWithSubscribers sends SIGTERM at a random time of a slot, while one stream per cluster is open.
-func measureExitsWithSubscribers(w *worker) {
-	w.startUpstream(noLatency)
-	d := w.initDaemon(indexList)
-	for range subscriberExitCount {
-		d.startUntilReady()
-		var readers sync.WaitGroup
-		for index := range w.ValidatorCount / meanClusterSize {
-			body := requireBody(http.MethodGet, d.getURL()+"/v1/events?cluster="+getClusterID(index), nil)
-			readers.Go(func() {
-				defer body.Close()
-				_, _ = io.Copy(io.Discard, body) // The exit ends the stream with an error.
-			})
-		}
-		time.Sleep(rand.N(slotDuration))
-		w.addDuration("exit", d.terminateProcess())
-		readers.Wait()
 	}
 }

@@ -26,6 +26,7 @@ const (
 	loadRole       = "load"
 	neighborRole   = "neighbor"
 	startFloorRole = "start-floor"
+	exitFloorRole  = "exit-floor"
 
 	nodeProcessorCount = 2
 	// listenerDescriptor is the first descriptor of exec.Cmd.ExtraFiles.
@@ -44,6 +45,8 @@ func runRole(role string) {
 		runOpenLoop(readConfig[openLoopConfig]())
 	case startFloorRole:
 		runStartFloor(readConfig[startFloorConfig]())
+	case exitFloorRole:
+		runExitFloor()
 	case neighborRole:
 		runNeighbor(readConfig[neighborConfig]())
 	case loadRole:
@@ -109,6 +112,10 @@ func startServer(command *exec.Cmd) string {
 	return listener.Addr().String()
 }
 
+func openInheritedListener() net.Listener {
+	return fatal.RequireValue(net.FileListener(os.NewFile(listenerDescriptor, "listener")))
+}
+
 func serveInheritedListener(handler http.Handler) {
-	fatal.ExitOnError(http.Serve(fatal.RequireValue(net.FileListener(os.NewFile(listenerDescriptor, "listener"))), handler))
+	fatal.ExitOnError(http.Serve(openInheritedListener(), handler))
 }

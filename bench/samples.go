@@ -30,7 +30,9 @@ func (s *sampleSet) addValues(name string, values ...float64) {
 	if s.series == nil {
 		s.series = map[string][]float64{}
 	}
-	s.series[name] = append(s.series[name], values...)
+	if len(values) > 0 {
+		s.series[name] = append(s.series[name], values...)
+	}
 }
 
 func (s *sampleSet) addSeries(prefix string, series map[string][]float64) {

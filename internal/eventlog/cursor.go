@@ -82,6 +82,9 @@ func (c *Cursor) EnableEncoding() {
 // for another replay. resume then runs in a new goroutine, unless the cursor is closed, and must call NextBatch at once.
 func (c *Cursor) SetResumeFunc(resume func()) { c.resume = resume }
 
+// GetLog returns the log that the cursor reads.
+func (c *Cursor) GetLog() *Log { return c.log }
+
 // Close makes blocked and future reads fail with ErrClosed. It is idempotent.
 func (c *Cursor) Close() {
 	c.closeOnce.Do(func() {
@@ -195,7 +198,7 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	}
 	defer c.log.replays.releaseLock(c)
 	if c.replay.groupEnd != resumeGroup {
-		c.log.notifier.waitUntilDrained() // Live events have a deadline, and their delivery can use every processor.
+		c.log.WaitForLiveDeliveries()
 	}
 	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
 }

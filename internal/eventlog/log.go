@@ -110,6 +110,10 @@ func (l *Log) PrepareRows(rows *record.Rows) {
 	}
 }
 
+// WaitForLiveDeliveries returns once every cursor with a new duty has been woken. Duties have a deadline, and their
+// delivery can use every processor. The wait depends on no subscriber's speed, so it needs no cancellation.
+func (l *Log) WaitForLiveDeliveries() { l.notifier.waitUntilDrained() }
+
 // GetSubscribers describes the open cursors.
 func (l *Log) GetSubscribers() []duty.SubscriberStatus {
 	cursors := l.notifier.listCursors()

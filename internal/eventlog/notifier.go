@@ -42,7 +42,7 @@ type notifier struct {
 	noticeCount int
 	// runnableCount counts the cursors that were woken and have not resumed.
 	runnableCount int
-	// drained is closed when runnableCount reaches 0. It is nil while nobody waits for that.
+	// drained is closed when priorityQueue becomes empty. It is nil while nobody waits for that.
 	drained chan struct{}
 }
 
@@ -198,6 +198,10 @@ func (n *notifier) wakeBatch() {
 		cursor.wait.isQueued = false
 		n.wakeCursor(cursor)
 	}
+	if len(n.priorityQueue) == 0 && n.drained != nil {
+		close(n.drained)
+		n.drained = nil
+	}
 	for n.runnableCount < wakeBatchSize && n.broadcastCount > 0 {
 		n.broadcastCount--
 		n.wakeCursor(n.cursors[n.broadcastCount])
@@ -258,17 +262,12 @@ func (n *notifier) resumeCursor(cursor *Cursor) {
 	}
 	n.runnableCount--
 	n.wakeBatch()
-	if n.runnableCount == 0 && n.drained != nil {
-		close(n.drained)
-		n.drained = nil
-	}
 }
 
-// waitUntilDrained returns once every cursor with a new event has been woken and has resumed. That depends on no
-// subscriber's speed, so the wait needs no cancellation.
+// waitUntilDrained returns once priorityQueue is empty.
 func (n *notifier) waitUntilDrained() {
 	n.mutex.Lock()
-	if n.runnableCount > 0 && n.drained == nil {
+	if len(n.priorityQueue) > 0 && n.drained == nil {
 		n.drained = make(chan struct{})
 	}
 	drained := n.drained

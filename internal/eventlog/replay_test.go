@@ -1,6 +1,7 @@
 package eventlog_test
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -147,4 +148,44 @@ func TestCorruptionInsideASlotIsReportedOnce(t *testing.T) {
 	cursor := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}})
 	expectNoEvent(t, cursor, duty.ErrStoreRead)
 	expectEvent(t, cursor, duty.SlotEvent, 11, duty.Missed, duty.ReasonStoreError)
+}
+
+// Each subscriber reads one event per turn, as one of a large cluster does. Three ranges in progress exceed the cache.
+func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount, subscriberCount = 192, 12
+		readCount := 0
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+			readCount++
+			return nil
+		}})
+		rows := eventlogtest.NewRows(0, 17_857, 1)
+		for slot := range duty.Slot(slotCount + 20) {
+			node.PublishSlot(slot)
+			node.PublishDuty(duty.Attester, rows)
+		}
+		var group sync.WaitGroup
+		for index := range subscriberCount {
+			firstSlot, eventCount := duty.Slot(index%3*64), 0
+			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: &firstSlot, ToSlot: new(firstSlot + 63)})
+			readEvents := func() {
+				var err error
+				for ; err == nil; time.Sleep(time.Microsecond) {
+					if err = cursor.NextBatch(t.Context(), func(*eventlog.Delivery) bool { eventCount++; time.Sleep(time.Millisecond); return false }); errors.Is(err, eventlog.ErrParked) {
+						return
+					}
+				}
+				if !errors.Is(err, io.EOF) || eventCount != 128 {
+					t.Errorf("subscriber %d received %d events and %v, expected 128 and io.EOF", index, eventCount, err)
+				}
+				group.Done()
+			}
+			cursor.SetResumeFunc(readEvents)
+			group.Add(1)
+			go readEvents()
+		}
+		if group.Wait(); readCount > slotCount*5/4 {
+			t.Errorf("%d reads of %d slots, expected about one per slot", readCount, slotCount)
+		}
+	})
 }

@@ -15,18 +15,22 @@ type connection struct {
 	server    *server
 	isRefused bool
 	closeOnce sync.Once
+	// pendingBody is set while the handler's goroutine is in writePagedBody.
+	pendingBody *pagedBody
 }
 
 // limitingListener counts connections, and closes those that exceed the limit of refused ones too.
 type limitingListener struct {
 	net.Listener
 	server *server
+	pipe   pollerPipe
 }
 
-func (l limitingListener) Accept() (net.Conn, error) {
+func (l *limitingListener) Accept() (net.Conn, error) {
 	for {
-		// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
-		l.server.acceptWork.yieldProcessor()
+		// Serving a connection takes ten times as long as accepting it. The loop yields after each one, so that a
+		// reconnect storm waits in the kernel's queue instead of the run queue.
+		_ = l.pipe.waitForPoll() // Without free descriptors, the loop only loses its lower priority.
 		accepted, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
@@ -66,13 +70,32 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
+// Write adds data to the header of pendingBody, if there is one.
+func (c *connection) Write(data []byte) (int, error) {
+	if c.pendingBody == nil {
+		return c.Conn.Write(data)
+	}
+	c.pendingBody.header = append(c.pendingBody.header, data...)
+	return len(data), nil
+}
+
 // ReadFrom is how net/http hands over the body of a response whose length is known.
 func (c *connection) ReadFrom(source io.Reader) (int64, error) {
-	socket, isTCP := c.Conn.(*net.TCPConn)
-	if body, isPaged := source.(*pagedBody); isPaged && isTCP {
-		return body.writeToSocket(socket)
+	if body := c.pendingBody; body != nil {
+		return body.writeToSocket(c.Conn.(*net.TCPConn))
 	}
 	return io.Copy(c.Conn, source)
+}
+
+// writePagedBody sends the response's header and the first page with one system call. An error means that the client
+// has disconnected.
+func (c *connection) writePagedBody(writer http.ResponseWriter, body *pagedBody) {
+	if _, isTCP := c.Conn.(*net.TCPConn); isTCP {
+		c.pendingBody = body
+		defer func() { c.pendingBody = nil }()
+	}
+	_ = http.NewResponseController(writer).Flush() // After the header, net/http passes the whole body to ReadFrom.
+	_, _ = io.Copy(writer, body)
 }
 
 type connectionKey struct{}

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"io"
 	"net/http"
 	"strings"
 
@@ -72,9 +71,7 @@ func (s *server) handleDuties(writer http.ResponseWriter, request *http.Request)
 	body := &pagedBody{server: s, next: pageKey{result: result}}
 	writeHeader(writer, http.StatusOK, body.computeLength())
 	if request.Method != http.MethodHead {
-		// After the header, net/http passes the whole body to connection.ReadFrom. An error means a disconnected client.
-		_ = http.NewResponseController(writer).Flush()
-		_, _ = io.Copy(writer, body)
+		getConnection(request).writePagedBody(writer, body)
 	}
 	return nil
 }

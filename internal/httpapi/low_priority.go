@@ -42,6 +42,9 @@ func (q lowPriorityQueue) runTask(task func()) {
 	task()
 }
 
+// isSaturated reports whether a new task would wait for another.
+func (q lowPriorityQueue) isSaturated() bool { return len(q) == 0 }
+
 // yieldProcessor gives a loop the queue's priority, if nothing else runs that loop concurrently.
 func (q lowPriorityQueue) yieldProcessor() { q.runTask(func() {}) }
 

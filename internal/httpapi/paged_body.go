@@ -15,10 +15,12 @@ type pagedBody struct {
 	server *server
 	next   pageKey
 	offset int
+	// header holds the bytes that writeToSocket has yet to write before the body.
+	header []byte
 }
 
 func (b *pagedBody) readPage(key pageKey, read func([]byte)) {
-	b.server.bulkWork.runTask(func() { b.server.pages.readPage(key, read) })
+	b.server.runBulkTask(func() { b.server.pages.readPage(key, read) })
 }
 
 func (b *pagedBody) computeLength() (length int) {
@@ -60,8 +62,11 @@ func (b *pagedBody) writeToSocket(socket *net.TCPConn) (written int64, err error
 	pollErr := rawSocket.Write(func(descriptor uintptr) (isDone bool) {
 		for err = nil; b.next.getRowCount() > 0 && (err == nil || errors.Is(err, unix.EINTR)); {
 			written += int64(b.consumePage(func(rest []byte) (count int) {
-				count, err = unix.Write(int(descriptor), rest)
-				return max(count, 0)
+				count, err = unix.Writev(int(descriptor), [][]byte{b.header, rest})
+				count = max(count, 0)
+				headerCount := min(count, len(b.header))
+				b.header = b.header[headerCount:]
+				return count - headerCount
 			}))
 		}
 		return !errors.Is(err, unix.EAGAIN)

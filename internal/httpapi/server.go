@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -57,9 +58,11 @@ type server struct {
 	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
 	connectionCount, refusalCount atomic.Int64
 	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
-	// that a health check, a replay or a new connection does not wait behind those.
-	bulkWork, statusWork, replayWork, acceptWork lowPriorityQueue
-	pages                                        pageCache
+	// that a health check or a replay does not wait behind those.
+	bulkWork, statusWork, replayWork lowPriorityQueue
+	pages                            pageCache
+	// eventLog is nil until the first stream opens.
+	eventLog atomic.Pointer[eventlog.Log]
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
 	aheadWarning rate.Sometimes
 	streams      streamGroup
@@ -95,14 +98,26 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1), acceptWork: newLowPriorityQueue(1),
+		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
 }
 
+// runBulkTask gives way to the delivery of duties, but only while bulkWork is saturated: that delivery can take longer
+// than a single query may.
+func (s *server) runBulkTask(task func()) {
+	log, isSaturated := s.eventLog.Load(), s.bulkWork.isSaturated()
+	s.bulkWork.runTask(func() {
+		if isSaturated && log != nil {
+			log.WaitForLiveDeliveries()
+		}
+		task()
+	})
+}
+
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
-	if err := s.streams.startWatcher(s.bulkWork); err != nil {
+	if err := s.streams.startWatcher(s.runBulkTask); err != nil {
 		return fmt.Errorf("watch event streams: %w", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -120,7 +135,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 		defer close(closed)
 		httpServer.Close()
 	})
-	err := httpServer.Serve(limitingListener{listener, s})
+	err := httpServer.Serve(&limitingListener{Listener: listener, server: s})
 	cancel()
 	<-closed
 	s.streams.closeStreams()

@@ -57,6 +57,7 @@ func (s *server) newStream(accepted *connection, cursor *eventlog.Cursor, option
 	opened.heartbeat = time.AfterFunc(math.MaxInt64, func() { opened.closeOnError(opened.writeHeartbeat()) })
 	cursor.SetResumeFunc(func() { opened.closeOnError(opened.writeEvents()) })
 	cursor.EnableEncoding()
+	s.eventLog.Store(cursor.GetLog())
 	return opened
 }
 

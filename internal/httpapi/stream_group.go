@@ -25,15 +25,15 @@ type streamGroup struct {
 	isClosed bool
 }
 
-// startWatcher closes each stream whose subscriber disconnects, as a task of queue: thousands can do so at once.
-func (g *streamGroup) startWatcher(queue lowPriorityQueue) (err error) {
+// startWatcher closes each stream whose subscriber disconnects, through runTask: thousands can do so at once.
+func (g *streamGroup) startWatcher(runTask func(func())) (err error) {
 	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
 		return err
 	}
 	g.watcher.Go(func() {
 		g.disconnects.reportDisconnects(func(id uint64) {
 			if disconnected := g.findStream(id); disconnected != nil {
-				queue.runTask(func() { disconnected.closeOnError(errDisconnected) })
+				runTask(func() { disconnected.closeOnError(errDisconnected) })
 			}
 		})
 	})

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -186,4 +187,28 @@ func TestFinishedRangeIsAnsweredWithNoContent(t *testing.T) {
 	if _, err := f.openSubscription(duty.SubscribeOptions{Cursor: aggregatorID, ToSlot: &aggregatorID.Slot}).Next(t.Context()); !errors.Is(err, io.EOF) {
 		t.Errorf("Next() error = %v, expected io.EOF", err)
 	}
+}
+
+func TestIdleStreamsHaveNoGoroutineAndMissNoEvent(t *testing.T) {
+	const streamCount = 70
+	f := newFixture(t).startServer()
+	initialCount := runtime.NumGoroutine()
+	var connections []net.Conn
+	for index := range streamCount {
+		connections = append(connections, f.openConnection("GET /v1/events?to_slot=120&cluster="+eventlogtest.GetClusterID(index)+" HTTP/1.0\r\n\r\n"))
+	}
+	harness.WaitUntil(t, "every stream is idle", func() bool {
+		return len(f.node.Log.GetSubscribers()) == streamCount && (runtime.GOOS != "linux" || runtime.NumGoroutine() < initialCount+10)
+	})
+	for slot := duty.Slot(100); slot <= 120; slot++ {
+		f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(slot, streamCount, streamCount))
+		f.node.PublishSlot(slot + 1)
+	}
+	for index, connection := range connections {
+		if body := f.readText(connection); strings.Count(body, "event: slot\n") != 21 || strings.Count(body, "event: duty\n") != 21 {
+			t.Errorf("stream %d received %q, expected 21 slots with a duty each", index, body)
+		}
+		connection.Close()
+	}
+	harness.WaitUntil(t, "every connection is closed", func() bool { return f.connectionCount.Load() == 0 })
 }

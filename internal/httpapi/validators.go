@@ -25,7 +25,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	writer.Header().Set("Cache-Control", "no-store")
 	separator := ""
 	for page, isDone := []byte("["), false; !isDone && err == nil; page = page[:0] {
-		s.bulkWork.runTask(func() {
+		s.runBulkTask(func() {
 			for range validatorsPerTask {
 				validator, found := next()
 				if isDone = !found; isDone {
