@@ -77,12 +77,12 @@ func (s *startingScheduler) GetStatus() duty.NodeStatus {
 }
 
 // ListValidators waits until the list is loaded, because an empty result would be wrong.
-func (s *startingScheduler) ListValidators() (iter.Seq[duty.ValidatorStatus], error) {
+func (s *startingScheduler) ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error) {
 	current, err := s.waitForStart()
 	if err != nil {
 		return nil, err
 	}
-	return current.ListValidators(), nil
+	return current.ListClusterValidators(cluster), nil
 }
 
 // Subscribe waits for the scheduler, because an error status would end a stock EventSource for good.

@@ -4,21 +4,30 @@ import (
 	"iter"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // ListValidators iterates over the managed validators with their state in epoch: the confirmed ones in increasing
-// index, then the others.
-func (r *Registry) ListValidators(epoch duty.Epoch) iter.Seq[duty.ValidatorStatus] {
+// index, then the others. A clusterID that is not empty selects one cluster.
+func (r *Registry) ListValidators(epoch duty.Epoch, clusterID string) iter.Seq[duty.ValidatorStatus] {
+	selected := record.NewClusterKey(clusterID)
 	return func(yield func(duty.ValidatorStatus) bool) {
-		for position, lifetime := range r.lifetimes {
+		for position, cluster := range r.clusters {
+			if clusterID != "" && cluster != selected {
+				continue
+			}
+			lifetime := r.lifetimes[position]
 			if !yield(duty.ValidatorStatus{
-				Index: new(r.indices[position]), PublicKey: r.publicKeys[position], Cluster: r.clusterNames.getID(r.clusters[position]), State: lifetime.getState(epoch),
+				Index: new(r.indices[position]), PublicKey: r.publicKeys[position], Cluster: r.clusterNames.getID(cluster), State: lifetime.getState(epoch),
 				ActivationEpoch: omitFarFuture(lifetime.activationEpoch), ExitEpoch: omitFarFuture(lifetime.exitEpoch),
 			}) {
 				return
 			}
 		}
 		for _, entry := range r.unconfirmed {
+			if clusterID != "" && entry.cluster != selected {
+				continue
+			}
 			status := duty.ValidatorStatus{PublicKey: entry.publicKey, Cluster: r.clusterNames.getID(entry.cluster), State: duty.ValidatorUnknown}
 			if entry.publicKey.IsZero() {
 				status.Index = new(entry.index)

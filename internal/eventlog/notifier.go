@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"container/list"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -147,6 +148,10 @@ func (n *notifier) dispatchEvents() bool {
 		n.broadcastCount, start.recordCount = len(n.cursors), 0
 	}
 	if unfiltered := n.byCluster[allClusters]; unfiltered == nil || unfiltered.Len() < len(n.cursors) {
+		// Finding 10,000 clusters takes a millisecond, and the woken cursors need the mutex and a processor to resume.
+		n.mutex.Unlock()
+		runtime.Gosched()
+		n.mutex.Lock()
 		for index := start.recordCount; index < len(current.headRecords); index++ {
 			n.enqueueRows(current.headRecords[index].Rows)
 		}

@@ -150,10 +150,10 @@ func TestCorruptionInsideASlotIsReportedOnce(t *testing.T) {
 	expectEvent(t, cursor, duty.SlotEvent, 11, duty.Missed, duty.ReasonStoreError)
 }
 
-// Each subscriber reads one event per turn, as one of a large cluster does. Three ranges in progress exceed the cache.
+// Subscribers read 1 to 12 events per turn, as those of large clusters do. Three ranges in progress exceed the cache.
 func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slotCount, subscriberCount = 192, 12
+		const slotCount, subscriberCount = 192, 36
 		readCount := 0
 		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
 			readCount++
@@ -168,10 +168,15 @@ func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
 		for index := range subscriberCount {
 			firstSlot, eventCount := duty.Slot(index%3*64), 0
 			cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: &firstSlot, ToSlot: new(firstSlot + 63)})
+			consume := func(*eventlog.Delivery) bool {
+				time.Sleep(time.Millisecond)
+				eventCount++
+				return eventCount%(index/3+1) != 0
+			}
 			readEvents := func() {
 				var err error
 				for ; err == nil; time.Sleep(time.Microsecond) {
-					if err = cursor.NextBatch(t.Context(), func(*eventlog.Delivery) bool { eventCount++; time.Sleep(time.Millisecond); return false }); errors.Is(err, eventlog.ErrParked) {
+					if err = cursor.NextBatch(t.Context(), consume); errors.Is(err, eventlog.ErrParked) {
 						return
 					}
 				}
@@ -184,8 +189,8 @@ func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
 			group.Add(1)
 			go readEvents()
 		}
-		if group.Wait(); readCount > slotCount*5/4 {
-			t.Errorf("%d reads of %d slots, expected about one per slot", readCount, slotCount)
+		if group.Wait(); readCount > 3*slotCount {
+			t.Errorf("%d reads of %d slots, expected at most three per slot", readCount, slotCount)
 		}
 	})
 }

@@ -36,7 +36,8 @@ type Scheduler interface {
 	QueryDuties(duty.Type, duty.Slot) duty.SetResult
 	QueryClusterDuties(dutyType duty.Type, slot duty.Slot, cluster string) duty.SetResult
 	GetStatus() duty.NodeStatus
-	ListValidators() (iter.Seq[duty.ValidatorStatus], error)
+	// ListValidators selects all validators if cluster is empty.
+	ListValidators(cluster string) (iter.Seq[duty.ValidatorStatus], error)
 	Subscribe(duty.SubscribeOptions) (*scheduler.Subscription, error)
 }
 
@@ -59,8 +60,8 @@ type server struct {
 	connectionCount, refusalCount atomic.Int64
 	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check or a replay does not wait behind those.
-	bulkWork, statusWork, replayWork lowPriorityQueue
-	pages                            pageCache
+	bulkWork, statusWork, metricsWork, replayWork lowPriorityQueue
+	pages                                         pageCache
 	// eventLog is nil until the first stream opens.
 	eventLog atomic.Pointer[eventlog.Log]
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
@@ -98,7 +99,7 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1),
+		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), metricsWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}

@@ -43,7 +43,7 @@ func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) er
 
 func (s *server) handleMetrics(writer http.ResponseWriter, request *http.Request) error {
 	response := bufferedResponse{ResponseWriter: writer}
-	s.statusWork.runTask(func() { s.Metrics.ServeHTTP(&response, request) })
+	s.metricsWork.runTask(func() { s.Metrics.ServeHTTP(&response, request) })
 	_, _ = response.body.WriteTo(writer) // An error means that the client has disconnected.
 	return nil
 }

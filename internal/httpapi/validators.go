@@ -1,13 +1,12 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"iter"
 	"net/http"
 )
 
 // validatorsPerTask keeps a task of bulkWork near 0.5 ms.
-const validatorsPerTask = 250
+const validatorsPerTask = 500
 
 // handleValidators encodes one page at a time, so a client that does not read keeps one page in memory.
 func (s *server) handleValidators(writer http.ResponseWriter, request *http.Request) error {
@@ -15,7 +14,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	validators, err := s.Scheduler.ListValidators()
+	validators, err := s.Scheduler.ListValidators(cluster)
 	if err != nil {
 		return newError(http.StatusServiceUnavailable, "%v", err)
 	}
@@ -32,10 +31,7 @@ func (s *server) handleValidators(writer http.ResponseWriter, request *http.Requ
 					page = append(page, "]\n"...)
 					return
 				}
-				if cluster == "" || validator.Cluster == cluster {
-					row, _ := json.Marshal(validator) // Integers and strings always encode.
-					page, separator = append(append(page, separator...), row...), ","
-				}
+				page, separator = validator.AppendJSON(append(page, separator...)), ","
 			}
 		})
 		_, err = writer.Write(page)
