@@ -18,7 +18,8 @@ func (s *ValidatorStatus) AppendJSON(buffer []byte) []byte {
 	if s.Cluster != "" {
 		writer := jx.Writer{Buf: append(buffer, `"cluster":`...)}
 		writer.StrEscape(s.Cluster) // As encoding/json does, it escapes HTML and replaces invalid UTF-8.
-		buffer = append(writer.Buf, ',')
+		writer.Comma()
+		buffer = writer.Buf
 	}
 	buffer = appendString(buffer, `"state":`, string(s.State))
 	if s.ActivationEpoch != nil {
