@@ -154,7 +154,7 @@ func TestFlappingIsRateLimitedAndFinalStateIsLogged(t *testing.T) {
 	})
 }
 
-func TestStatusTransitions(t *testing.T) {
+func TestStartAndEndOfEachProblemAreLogged(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.status.Store.FencedUntil, f.status.Clock.Problem, f.status.DisabledTypes = time.Now().Add(time.Minute), "stepped", []duty.Type{duty.PayloadAttester}
 		f.status.Epochs = []duty.EpochStatus{{Type: duty.Attester, Resolved: true, DependentRoot: duty.Root{1}}}
@@ -185,7 +185,7 @@ func TestGaugesFollowStatus(t *testing.T) {
 	})
 }
 
-func TestRequestResults(t *testing.T) {
+func TestRequestsAreCountedByResult(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		failure := errors.New("failure")
 		for result, response := range map[string]exchange.Response{

@@ -41,7 +41,7 @@ func runSimulation(t *testing.T, binaryDirectory string) {
 	}
 }
 
-func TestArchives(t *testing.T) {
+func TestArchivesRunWithoutTheCheckout(t *testing.T) {
 	clone, installation := cloneRepository(t), t.TempDir()
 	harness.RunCommand(t, clone, "make", "dist")
 	checksums := harness.RunCommand(t, filepath.Join(clone, "dist"), "shasum", "-a", "256", "-c", "SHA256SUMS")
@@ -63,7 +63,7 @@ func TestArchives(t *testing.T) {
 	runSimulation(t, binaryDirectory)
 }
 
-func TestGoInstall(t *testing.T) {
+func TestInstalledCommandsRunWithoutTheCheckout(t *testing.T) {
 	clone, binaryDirectory := cloneRepository(t), t.TempDir()
 	t.Setenv("GOBIN", binaryDirectory)
 	harness.RunCommand(t, clone, "go", "install", "./cmd/...")
