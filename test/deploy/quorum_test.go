@@ -147,7 +147,12 @@ func TestHealthyRunWithAReloadAndAPendingDepositRaisesNoAlert(t *testing.T) {
 	// The fifth node serves only the cluster that awaits its deposit, and has no subscriber yet.
 	c := startCluster(t, buildDaemon(t), pendingDeposit)
 	startedAt := time.Now()
+	// The reloads come 200 ms before a slot's deadline, so that it passes while the added validators are unresolved.
+	now := c.operators[0].upstream.Now()
+	reloadAt := c.chain.GetSlotStart(c.chain.GetSlot(now)+1) + slotDuration - 700*time.Millisecond
+	time.Sleep(reloadAt - now)
 	for _, o := range c.operators {
+		require.NoError(t, o.upstream.AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: reloadAt, End: reloadAt + 200*time.Millisecond, Delay: 300 * time.Millisecond}))
 		harness.WriteFile(t, o.directory, "validators", fmt.Sprintf("%s%d,alpha\n%s", c.validators, c.findValidatorWithoutProposal(), pendingDeposit))
 		require.NoError(t, o.newCommand("reload").Run())
 	}

@@ -155,8 +155,8 @@ func (f *Firer) closeSlot() {
 			}
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
-		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (awaitsVote || !duties.IsComplete) {
-			f.publishMissed(dutyType, f.getIncompleteReason(dutyType, duties), nil)
+		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (awaitsVote || f.hasUnknownDuties(dutyType, duties)) {
+			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
@@ -177,13 +177,12 @@ func (f *Firer) noteAddition() {
 	}
 }
 
-// getIncompleteReason returns the reason for the unknown duties of the cursor's slot. A validator that is added one
-// round trip before the deadline is still unresolved then, but its fence would have barred its duties anyway.
-func (f *Firer) getIncompleteReason(dutyType duty.Type, duties Duties) duty.Reason {
-	if before := f.cursor.beforeAddition[dutyType]; before.IsComplete && !duties.IsDisputed && (duties.Set != nil || before.Set == nil) {
-		return duty.ReasonHistoryUnknown
-	}
-	return duty.ReasonUnresolved
+// hasUnknownDuties reports whether a duty of the cursor's slot that could have fired is unknown. A validator that is
+// added one round trip before the deadline is still unresolved then, but its fence bars its duties anyway.
+func (f *Firer) hasUnknownDuties(dutyType duty.Type, duties Duties) bool {
+	before := f.cursor.beforeAddition[dutyType]
+	hasLostSet := before.Set != nil && duties.Set == nil
+	return !duties.IsComplete && (!before.IsComplete || hasLostSet)
 }
 
 // takeEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
