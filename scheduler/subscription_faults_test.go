@@ -74,7 +74,8 @@ func TestReadErrorInsideAReplayedSlotIsReturnedBeforeItsRecords(t *testing.T) {
 		restoreFiles := f.replaceLogFiles(func(path string) error { return os.Mkdir(path, 0o700) })
 		event, err := subscription.Next(t.Context())
 		restoreFiles()
-		if !errors.Is(err, syscall.EISDIR) {
+		// A directory on a tmpfs already fails the seek that precedes the read.
+		if !errors.Is(err, syscall.EISDIR) && !errors.Is(err, syscall.EINVAL) {
 			t.Fatalf("Next() = %s, %v; expected the error of the read", event.ID, err)
 		}
 		if event, err = subscription.Next(t.Context()); err != nil || event.ID != f.listDutyEvents(duty.Aggregator, slot)[0].ID {

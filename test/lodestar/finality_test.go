@@ -42,7 +42,7 @@ func TestFourSignersDriveTheChainToFinality(t *testing.T) {
 	node := startBeaconNode(t, cancel)
 	publicKeys := slices.Collect(maps.Values(node.waitForPublicKeys(startCtx, t)))
 	validatorsPath := harness.WriteFile(t, t.TempDir(), "validators.txt", strings.Join(publicKeys, "\n"))
-	combinerPort := findFreePort(t)
+	combinerPort := getPort(harness.FindFreeAddress(t))
 	command := exec.Command("node", "combiner.js", combinerPort, node.url)
 	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")
 	combiner := startMonitoredProcess(t, command, cancel)

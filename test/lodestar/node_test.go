@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -36,14 +37,16 @@ type beaconNode struct {
 
 func startBeaconNode(t *testing.T, cancel context.CancelCauseFunc, extraArguments ...string) beaconNode {
 	t.Helper()
-	port := findFreePort(t)
+	port := getPort(harness.FindFreeAddress(t))
 	node := beaconNode{url: "http://127.0.0.1:" + port, genesisTime: time.Now().Add(genesisDelay).Truncate(time.Second)}
 	command := exec.Command(*lodestarPath, "dev", "--dataDir", t.TempDir(),
 		"--genesisTime", strconv.FormatInt(node.genesisTime.Unix(), 10),
 		"--genesisValidators", strconv.Itoa(validatorCount),
 		"--params.SECONDS_PER_SLOT", fmt.Sprint(slotDuration.Seconds()), "--params.ALTAIR_FORK_EPOCH", "0",
 		"--rest.address", "127.0.0.1", "--rest.port", port, "--server", node.url,
-		"--listenAddress", "127.0.0.1", "--port", findFreePort(t), "--discv5", "false", "--targetPeers", "0")
+		"--listenAddress", "127.0.0.1", "--port", getPort(harness.FindFreeAddress(t)), "--targetPeers", "0",
+		// Version 1.5.1 binds the discovery port and polls an execution client even on a chain that needs neither.
+		"--discv5", "false", "--discoveryPort", getPort(harness.FindFreeUDPAddress(t)), "--execution.urls", "http://"+harness.FindFreeAddress(t))
 	command.Args = append(command.Args, extraArguments...)
 	command.Dir = t.TempDir() // Lodestar writes genesis.ssz into its working directory.
 	command.Env = append(os.Environ(), "LODESTAR_PRESET=mainnet")

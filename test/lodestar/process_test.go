@@ -39,8 +39,8 @@ func startMonitoredProcess(t *testing.T, command *exec.Cmd, cancel context.Cance
 	return process
 }
 
-func findFreePort(t *testing.T) string {
-	_, port, _ := strings.Cut(harness.FindFreeAddress(t), ":")
+func getPort(address string) string {
+	_, port, _ := strings.Cut(address, ":")
 	return port
 }
 
