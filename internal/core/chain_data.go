@@ -39,8 +39,8 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		input.since = sentAt
 		m.identity.MarkShown(upstream, sentAt)
 	}
-	if !m.admitInput(input) && m.views.GetUpstreamRoot(upstream, boundary).LeaseState == chainview.Leased {
-		m.views.EndLeases(upstream, sentAt)
+	if !m.admitInput(input) {
+		m.views.ApplyHeldRoot(upstream, boundary, sentAt)
 	}
 }
 

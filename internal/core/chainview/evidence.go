@@ -288,6 +288,19 @@ func (s *Views) EndLeases(upstream int, since clock.Instant) {
 	}
 }
 
+// ApplyHeldRoot applies a response that was sent at sentAt and whose unknown root cannot be applied yet. If the lease of
+// boundary has lapsed, the late response to an earlier request must not renew it meanwhile.
+func (s *Views) ApplyHeldRoot(upstream int, boundary duty.Epoch, sentAt clock.Instant) {
+	v := &s.views[upstream]
+	switch e := v.findEvidence(boundary); {
+	case e == nil || e.root.IsZero():
+	case e.leaseEnd > s.now:
+		s.endLeases(v, sentAt)
+	default:
+		e.observedAt = max(e.observedAt, sentAt)
+	}
+}
+
 // NotePause ends all leases, because events have been waiting unread. They still count, by their dates.
 func (s *Views) NotePause() {
 	for index := range s.views {
