@@ -31,7 +31,9 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 // admitRoot admits the root of boundary that a duty response names.
 func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
-	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() { m.views.ApplyServedRoot(upstream, boundary, root, sentAt, isProbe) }}
+	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
+		m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
+	}}
 	if isProbe {
 		input.attempt = attempt
 	}

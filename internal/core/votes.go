@@ -51,6 +51,14 @@ func (m *Machine) tallyVotes() {
 	}
 }
 
+// getFinalRoot returns the root in use of boundary if it is final and not orphaned, or else zero.
+func (m *Machine) getFinalRoot(boundary duty.Epoch) duty.Root {
+	if v := m.findVote(boundary); v != nil && v.choice.IsFinal && v.choice.State != quorum.Orphaned {
+		return v.choice.Root
+	}
+	return duty.Root{}
+}
+
 // getAttesterRoot returns the upstream's report on the root of the current epoch's attestations. It is Absent until
 // there is a vote.
 func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
@@ -107,6 +115,10 @@ func (m scheduleChain) GetChoice(boundary duty.Epoch) *quorum.Choice {
 
 func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
 	return m.views.FindAncestor(boundary, descendant)
+}
+
+func (m scheduleChain) HasDescendant(boundary duty.Epoch, root duty.Root) bool {
+	return m.views.HasDescendant(boundary, root)
 }
 
 func (m scheduleChain) GetHeadSlot() duty.Slot {

@@ -17,7 +17,7 @@ func listVoteMutants() []mutant {
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
 		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
-		newMutant("regressed head is trusted", cases, evidence, "(root == v.regressedHead ||", "(false ||"),
+		newMutant("regressed head is trusted", cases, evidence, "return root == v.regressedHead ||", "return false ||"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
 		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),

@@ -88,6 +88,11 @@ func (b *Blocks) mayBeOldHead(boundary duty.Epoch, root duty.Root) bool {
 	})
 }
 
+// HasDescendant reports whether an event has named root as R(boundary) of a block that is past the next boundary.
+func (b *Blocks) HasDescendant(boundary duty.Epoch, root duty.Root) bool {
+	return slices.ContainsFunc(b.heads, func(h Head) bool { return b.spec.EpochOf(h.Slot) == boundary+1 && h.PreviousRoot == root })
+}
+
 // FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
 // It returns zero if no event has named both.
 func (b *Blocks) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {

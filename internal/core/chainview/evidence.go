@@ -49,8 +49,12 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
 	head, _ := s.resolveHead(event.Slot, event.Block, duty.Root{})
-	formerSlot := v.head.Slot
-	if v.head.Block == head.Block {
+	formerSlot, isOld := v.head.Slot, false
+	if index := s.findIndex(event.OldHead); index >= 0 {
+		// The stream is behind a probe if a proxy buffers it, or if it comes from a backend that is catching up.
+		formerSlot = s.heads[index].Slot
+		isOld = v.probeMovedHeadAt != 0 && formerSlot < v.head.Slot && head.Block != v.head.Block
+	} else if v.head.Block == head.Block {
 		formerSlot = v.formerSlot
 	}
 	// Servers measure the depth from either head, so the lower one bounds the common ancestor.
@@ -63,12 +67,19 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 			continue
 		}
 		e.isReorged = e.isReorged || formerSlot >= firstSlot
+		if isOld {
+			s.endLease(v, e, s.now)
+			continue
+		}
 		// A probe can have shown the new head and its root before this event arrives.
 		if isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
 			s.leaveRoot(v, e, fromEvent)
 			s.endLease(v, e, s.now)
 			e.isWithdrawn, e.adoptedSlot = true, s.slot
 		}
+	}
+	if isOld {
+		return
 	}
 	for index := range s.views {
 		if other := &s.views[index]; other.missedBlock.block == head.Block {
@@ -130,7 +141,8 @@ func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool 
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
 // for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
-func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant, isProbe bool) {
+// finalRoot is the root in use if that is final, or else zero.
+func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRoot duty.Root, sentAt clock.Instant, isProbe bool) {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
 	if e == nil {
@@ -140,8 +152,19 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root duty.Roo
 	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
 		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
 	}
+	if v.isDistrusted(boundary, root, sentAt) {
+		return
+	}
 	// The header and the duties can come from different backends. One that is behind names an old head as the root.
 	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && !s.mayBeOldHead(boundary, root)
+	// An unknown old head looks like a final root, so without a chain_reorg two probes in a row must name a new one.
+	isRival := isFinal && !finalRoot.IsZero() && !e.isWithdrawn
+	if isRival && !slices.Contains([]duty.Root{finalRoot, e.root, e.candidateRoot}, root) {
+		e.candidateRoot = root
+		s.leaveRoot(v, e, from)
+		s.endLeases(v, s.now)
+		return
+	}
 	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 
@@ -158,14 +181,21 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
 			other := &s.views[index]
-			hasSameHead := other.head.Slot == v.head.Slot && (other.head.Block == v.head.Block || other.head.Block.IsZero() || v.head.Block.IsZero())
-			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && hasSameHead && isKeepingUp {
+			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && isKeepingUp && v.hasSameHead(other) {
 				other.missedBlock = observedBlock{head.Block, s.now}
 			}
 		}
 		v.formerSlot, v.missedBlock = v.head.Slot, observedBlock{}
 	}
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
+}
+
+// hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
+func (v *view) hasSameHead(other *view) bool {
+	if !v.head.Block.IsZero() && !other.head.Block.IsZero() {
+		return v.head.Block == other.head.Block
+	}
+	return v.head.Slot == other.head.Slot && slices.EqualFunc(v.evidence, other.evidence, func(a, b evidence) bool { return a.root == b.root })
 }
 
 // setOptimistic applies the flag of a probe that arrived at probedAt, or of an event if that is zero.
@@ -192,11 +222,17 @@ func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, observedAt clock
 	}
 }
 
+// isDistrusted reports whether root is one that the stream has just left, or an old head that a probe has returned to.
+func (v *view) isDistrusted(boundary duty.Epoch, root duty.Root, observedAt clock.Instant) bool {
+	return root == v.regressedHead || slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool {
+		return w.boundary == boundary && w.root == root && observedAt < w.until
+	})
+}
+
 // applyRoot applies evidence that the upstream held root at observedAt. It is the only place that grants a lease.
 func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource) {
-	isWithdrawn := func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root && observedAt < w.until }
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
-	case from != fromEvent && (root == v.regressedHead || slices.ContainsFunc(v.withdrawn, isWithdrawn)):
+	case from != fromEvent && v.isDistrusted(e.boundary, root, observedAt):
 		return
 	case root != e.root && (isOutdated || from < fromProbe):
 		if e.leaseEnd > s.now {
@@ -213,12 +249,12 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		}
 		e.adoptRoot(root, s.slot, observedAt)
 	}
-	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return isWithdrawn(w) || w.until <= s.now })
+	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.until <= s.now || (w.boundary == e.boundary && w.root == root) })
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
 	}
-	e.isReorged, e.isWithdrawn = e.isReorged && !e.isFinal, false
+	e.isReorged, e.isWithdrawn, e.candidateRoot = e.isReorged && !e.isFinal, false, duty.Root{}
 	e.observedAt, e.leaseEnd = max(e.observedAt, observedAt), max(e.leaseEnd, observedAt.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never

@@ -68,6 +68,8 @@ type evidence struct {
 	isReorged   bool
 	isWithdrawn bool
 	adoptedSlot duty.Slot
+	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
+	candidateRoot duty.Root
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
 	// adoptedAt is the date of the first evidence for root.

@@ -28,6 +28,8 @@ type Chain interface {
 	GetChoice(boundary duty.Epoch) *quorum.Choice
 	// FindAncestor returns R(boundary) on the branch of descendant, or zero if no event has named both.
 	FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root
+	// HasDescendant reports whether an event has named root as R(boundary) together with a final R(boundary+1).
+	HasDescendant(boundary duty.Epoch, root duty.Root) bool
 	// GetHeadSlot returns the slot of the canonical head.
 	GetHeadSlot() duty.Slot
 }
@@ -138,12 +140,21 @@ func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
 	switch {
 	case k.DependentRoot == own.Root:
 		root = own.Root
-	case root.IsZero() && next != nil && k.DependentRoot == next.Root && own.Supporters&next.Supporters != 0:
+	case root.IsZero() && next != nil && k.DependentRoot == next.Root && s.mayBeOneBranch(duties, own, next):
 		root, k.descendant = own.Root, next.Root
 	}
 	if !root.IsZero() {
 		k.Set, k.isUnkeyed = k.ReplaceDependentRoot(root), false
 	}
+}
+
+// mayBeOneBranch reports whether own and next, which no event has named together, can be the roots of one head. They come
+// from two responses. own is of an older head unless it is final, and of another branch if either has had another partner.
+func (s *Schedule) mayBeOneBranch(duties *epochDuties, own, next *quorum.Choice) bool {
+	hasOtherPartner := s.chain.HasDescendant(duties.Boundary, own.Root) || slices.ContainsFunc(duties.sets, func(k *keyedSet) bool {
+		return k.descendant == next.Root && k.DependentRoot != own.Root
+	})
+	return own.Supporters&next.Supporters != 0 && own.IsFinal && !hasOtherPartner
 }
 
 // ApplyRootsInUse applies the roots in use to each entry.
