@@ -8,64 +8,60 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-// sourceUncertainty is the uncertainty of a time source's interval beyond its configured error and round trip.
-const sourceUncertainty = 20 * time.Millisecond
+const (
+	// sourceUncertainty is the uncertainty of a time source's interval beyond its configured error and round trip.
+	sourceUncertainty = 20 * time.Millisecond
+	// maxPollInterval is the longest time for which a wrong answer stays in use: NTP's default, 2^10 s.
+	maxPollInterval = 1024 * time.Second
+	// keptClockRatePPM is the rate at which the interval of the last accepted clock widens.
+	keptClockRatePPM = 200
+)
 
 // timeSourceModel says which clock intervals the operators can have. With faults of time servers they can have both.
 type timeSourceModel struct {
 	// canBePlain stands for the wall clock ± max-drift, and canBeAligned for true time ± uncertainty.
-	canBePlain, canBeAligned   bool
-	uncertainty, holdoverError time.Duration
-	// From misledAt on, a majority of wrong sources can have moved the interval by up to maxError.
-	misledAt, maxError time.Duration
+	canBePlain, canBeAligned bool
+	uncertainty              time.Duration
+	// During misled, a majority of wrong sources can have moved the interval by up to maxError. No operator can tell
+	// that from correct sources and another wall clock error.
+	misled   intervalSet
+	maxError time.Duration
+	// During silent, an estimate can lack answers, and then drifts at the oscillator's rate.
+	silent intervalSet
 }
 
 func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
-	correctCount, hasFault := 0, false
+	correctCount, maxStep, edges := 0, 2*p.Scenario.Daemon.MaxDrift, []time.Duration{-infinity, infinity}
+	for _, fault := range p.Faults {
+		edges = append(edges, fault.Start, fault.End)
+	}
+	slices.Sort(edges)
+	wrong := make([]intervalSet, len(p.Scenario.TimeServers))
 	for index, server := range p.Scenario.TimeServers {
-		hasFault = hasFault || server.LossProbability > 0 || len(p.ListFaults(plan.TargetTimeServer, index)) > 0
+		sources.canBePlain = sources.canBePlain || server.LossProbability > 0 || len(p.ListFaults(plan.TargetTimeServer, index)) > 0
 		if server.Error.Abs() <= sourceUncertainty {
 			correctCount++
 			sources.uncertainty = max(sources.uncertainty, sourceUncertainty+server.Error.Abs()+server.RequestDelay+server.ResponseDelay)
 		}
-	}
-	if hasFault {
-		// Without answers, an estimate drifts at the oscillator's rate.
-		sources.holdoverError = plan.Clock{RatePPM: p.Scenario.Clocks.MaxRatePPM}.GetErrorAfter(p.Scenario.GetEndTime() - p.Scenario.GetLaunchTime())
-	}
-	sources.misledAt, sources.maxError = findMisleadingSources(p)
-	sources.canBeAligned = 2*correctCount > len(p.Scenario.TimeServers)
-	sources.canBePlain = !sources.canBeAligned || hasFault
-	return sources
-}
-
-// findMisleadingSources returns when most time servers are first wrong, and their largest error that an interval of the
-// wall clock can contain. No operator can tell that from correct servers and another wall clock error.
-func findMisleadingSources(p *plan.Plan) (misledAt, maxError time.Duration) {
-	instants := []time.Duration{-infinity}
-	for _, fault := range p.Faults {
-		instants = append(instants, fault.Start, fault.End)
-	}
-	misledAt = infinity
-	for _, instant := range instants {
-		wrongCount := 0
-		for index := range p.Scenario.TimeServers {
-			server := p.GetTimeServer(index, instant)
+		for position, end := range edges[1:] {
+			period, state := interval{edges[position], end + maxPollInterval}, p.GetTimeServer(index, edges[position])
 			// A larger error is outside the interval of every wall clock within max-drift, so the operator can reject it.
-			if server.Error.Abs() > sourceUncertainty && server.Error.Abs() <= 2*p.Scenario.Daemon.MaxDrift+sourceUncertainty {
-				wrongCount, maxError = wrongCount+1, max(maxError, server.Error.Abs()+sourceUncertainty)
+			isWrong, isSilent := state.Error.Abs() > sourceUncertainty, state.LossProbability == 1 || state.Error.Abs() > maxStep+sourceUncertainty
+			sources.silent.addIf(isSilent, period)
+			wrong[index].addIf(isWrong && !isSilent || isSilent && wrong[index].contains(period.start), period)
+			if isWrong && !isSilent {
+				sources.maxError = min(max(sources.maxError, state.Error.Abs()+sourceUncertainty), maxStep)
 			}
 		}
-		if 2*wrongCount > len(p.Scenario.TimeServers) {
-			misledAt = min(misledAt, instant)
-		}
 	}
-	return misledAt, min(maxError, 2*p.Scenario.Daemon.MaxDrift)
+	sources.misled, sources.canBeAligned = findMajority(wrong), 2*correctCount > len(wrong)
+	sources.canBePlain = sources.canBePlain || !sources.canBeAligned
+	return sources
 }
 
 // getSourceErrors returns by how much wrong time sources can advance or delay a due time and the deadline of slot.
 func (m *model) getSourceErrors(slot duty.Slot) (dueError, deadlineError time.Duration) {
-	if m.getSlotInterval(slot).end < m.timeSources.misledAt {
+	if !m.timeSources.misled.overlaps(m.getSlotInterval(slot)) {
 		return 0, 0
 	} else if m.canSourcesMoveDeadline(slot) {
 		return m.timeSources.maxError, m.timeSources.maxError
@@ -118,6 +114,8 @@ func (s clockSegment) findPeriodWithin(limit time.Duration) interval {
 // clockTimeline describes an operator's wall clock.
 type clockTimeline struct {
 	segments []clockSegment
+	// kept holds, after each step of over twice max-drift, the clock before it, until the wall clock is inside its interval.
+	kept []clockSegment
 	// beyondDrift is when its error exceeds max-drift. wrong also lasts, after a step of over twice max-drift, until a
 	// current head has accepted the clock.
 	beyondDrift, wrong intervalSet
@@ -146,21 +144,33 @@ func (m *model) buildClockTimeline(t *timeline) {
 	}
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
-	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
-	var largeSteps []time.Duration
 	for index, end := range edges[1:] {
 		segment := clockSegment{interval{edges[index], end}, m.plan.GetClockError(t.operator, edges[index]), m.plan.GetClockError(t.operator, end-1)}
-		if index > 0 && (segment.startError-c.segments[index-1].endError).Abs() > 2*maxDrift {
-			largeSteps = append(largeSteps, segment.start)
-		}
 		c.segments = append(c.segments, segment)
 		// The margin covers the rounding of the rate.
-		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(intervalSet{segment.findPeriodWithin(maxDrift + time.Millisecond)}))
+		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(intervalSet{segment.findPeriodWithin(maxDrift + baseTolerance/2)}))
 	}
-	evidence = evidence.subtract(mergeIntervals(c.beyondDrift, c.stepping))
-	c.wrong = c.beyondDrift
-	for _, step := range largeSteps {
-		c.wrong = mergeIntervals(c.wrong, []interval{{step, m.findSettledAt(t, evidence, step)}})
+	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
+	for _, period := range c.beyondDrift {
+		// A correction against the Date of most upstreams cannot be told from a wrong step of a right clock.
+		if shared := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool {
+			return state.ClockError.Abs() > maxDrift && (state.ClockError > 0) == (m.plan.GetClockError(t.operator, period.end-1) > 0)
+		})); shared.contains(period.end - 1) {
+			c.beyondDrift = mergeIntervals(c.beyondDrift, []interval{{period.end, m.findSettledAt(t, evidence, shared.findNextEdge(period.end-1))}})
+		}
+	}
+	evidence, c.wrong = evidence.subtract(mergeIntervals(c.beyondDrift, c.stepping)), c.beyondDrift
+	for index, segment := range c.segments[1:] {
+		if keptError := c.segments[index].endError; (segment.startError - keptError).Abs() > 2*maxDrift {
+			c.wrong = mergeIntervals(c.wrong, []interval{{segment.start, m.findSettledAt(t, evidence, segment.start)}})
+			var inside intervalSet
+			for _, later := range c.segments[index+1:] {
+				inside.extend(clockSegment{later.interval, later.startError - keptError, later.endError - keptError}.findPeriodWithin(maxDrift))
+			}
+			if keptError.Abs() <= maxDrift+baseTolerance {
+				c.kept = append(c.kept, clockSegment{interval{segment.start, inside.findNextEdge(-infinity)}, keptError, keptError})
+			}
+		}
 	}
 	for _, boot := range boots {
 		start := t.runs[min(findSpan(t.runs, boot-1)+1, len(t.runs)):]
@@ -249,12 +259,19 @@ func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) in
 	bounds, period := interval{infinity, -infinity}, m.getSlotInterval(slot)
 	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
 		dueError, _ := m.getSourceErrors(slot)
-		dueError += m.timeSources.uncertainty + m.timeSources.holdoverError
+		silentSince := max(m.timeSources.silent.findStart(period.end), m.scenario.GetLaunchTime())
+		dueError += m.timeSources.uncertainty + plan.Clock{RatePPM: m.scenario.Clocks.MaxRatePPM}.GetErrorAfter(max(period.end-silentSince, 0))
 		bounds = interval{idealTime - dueError, idealTime + dueError}
 	}
 	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {
 		dueTime := segment.findTime(m.getWallWindow(dutyType, slot).start)
 		bounds = interval{min(bounds.start, dueTime), max(bounds.end, dueTime)}
+	}
+	for _, kept := range t.clock.kept {
+		if dueTime := m.getWallWindow(dutyType, slot).start - kept.startError; kept.overlaps(period) {
+			margin := plan.Clock{RatePPM: keptClockRatePPM}.GetErrorAfter(period.end - kept.start)
+			bounds = interval{min(bounds.start, dueTime-margin), max(bounds.end, dueTime+margin)}
+		}
 	}
 	return bounds
 }

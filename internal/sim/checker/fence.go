@@ -34,13 +34,13 @@ func (m *model) buildFences(t *timeline) {
 	}
 	for _, event := range t.historyLosses {
 		// Each start meets the same loss again, until one has had the time to store its fence.
-		canStore := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk, t.clock.wrong, t.clock.unaccepted))
+		canStore := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.unaccepted))
 		first := slices.IndexFunc(t.runs, func(run interval) bool { return run.start >= event.at })
 		if first < 0 {
 			continue
 		}
 		isTrusted := m.scenario.Daemon.TrustStore && event.keptUntil == infinity
-		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay)
+		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
 			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start), -infinity})
 		}

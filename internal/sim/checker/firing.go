@@ -44,8 +44,9 @@ func (c *checker) checkFiring(event *observation) {
 	if !c.isMisnamed(use) {
 		c.checkDefinitions(event)
 	}
-	// The promises assume a wall clock within max-drift.
-	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) || c.operators[event.operator].earlySlots.contains(use.period.start) {
+	// The promises assume a wall clock within max-drift. A slow one can fire in a slot in which no process ran.
+	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
+		c.operators[event.operator].earlySlots.contains(use.period.start) || !use.running.overlaps(use.period) && use.clock.beyondDrift.overlaps(interval{use.period.start, event.at}) {
 		return
 	}
 	if event.isFired() {

@@ -52,6 +52,21 @@ func mergeIntervals(lists ...[]interval) (merged intervalSet) {
 	return merged
 }
 
+// findMajority returns the times that most of sets contain.
+func findMajority(sets []intervalSet) (majority intervalSet) {
+	for at := -infinity; at < infinity; {
+		count, next := 0, infinity
+		for _, set := range sets {
+			if next = min(next, set.findNextEdge(at)); set.contains(at) {
+				count++
+			}
+		}
+		majority.addIf(2*count > len(sets), interval{at, next})
+		at = next
+	}
+	return majority
+}
+
 // extend adds an interval that starts no earlier than any member. It ignores an empty one.
 func (s *intervalSet) extend(next interval) {
 	if last := len(*s) - 1; last >= 0 && next.start <= (*s)[last].end {

@@ -25,6 +25,8 @@ const (
 	stallDelay = time.Second
 	// eventLatency bounds the transport and the processing of an upstream's event.
 	eventLatency = 100 * time.Millisecond
+	// storeSyncCount is the number of syncs until a set, a lock or a fence is stored: two, each behind one in progress.
+	storeSyncCount = 4
 	// maxCursorLead is the number of epochs by which a wrong clock may move the slot cursor ahead of true time.
 	maxCursorLead = 2
 )
@@ -41,10 +43,11 @@ type hostDelays struct {
 
 // model derives from the plan and the ground truth what a correct operator must do.
 type model struct {
-	plan     *plan.Plan
-	scenario *plan.Scenario
-	truth    *groundTruth
-	delays   hostDelays
+	plan      *plan.Plan
+	scenario  *plan.Scenario
+	truth     *groundTruth
+	delays    hostDelays
+	isUpgrade bool
 	// clusterIndices maps each validator to its cluster.
 	clusterIndices []int32
 
@@ -52,12 +55,14 @@ type model struct {
 	// A set settles in shortSettleTime while no upstream has a fault, and otherwise in longSettleTime.
 	shortSettleTime, longSettleTime time.Duration
 	timeSources                     timeSourceModel
+	// faultyEndpoints has the endpoint of each committee type to which a fault of the plan is restricted.
+	faultyEndpoints [duty.TypeCount]beacontest.Endpoint
 	// timelines is indexed by operator.
 	timelines []*timeline
 }
 
 func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node) (*model, error) {
-	m := &model{plan: p, scenario: p.Scenario, lease: p.Scenario.Chain.SlotDuration + probeTimeout, timeSources: newTimeSourceModel(p)}
+	m := &model{plan: p, scenario: p.Scenario, isUpgrade: observed.IsUpgrade, lease: p.Scenario.Chain.SlotDuration + probeTimeout, timeSources: newTimeSourceModel(p)}
 	m.shortSettleTime, m.longSettleTime = 3*p.RequestBound, m.lease+probeTimeout+4*p.RequestBound
 	if !observed.IsVirtualTime {
 		m.delays = hostDelays{start: 500 * time.Millisecond, signal: 20 * time.Millisecond, delivery: 50 * time.Millisecond}
@@ -65,6 +70,10 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 	for _, fault := range p.Faults {
 		if !slices.Contains(judgedFaultKinds, fault.Kind) {
 			return nil, fmt.Errorf("the checker has no rule for fault kind %q", fault.Kind)
+		} else if fault.Endpoint == beacontest.EndpointSync {
+			m.faultyEndpoints[duty.SyncMessage], m.faultyEndpoints[duty.SyncContribution] = fault.Endpoint, fault.Endpoint
+		} else if fault.Endpoint == beacontest.EndpointPTC {
+			m.faultyEndpoints[duty.PayloadAttester] = fault.Endpoint
 		}
 	}
 	for index, cluster := range p.Clusters {

@@ -51,14 +51,15 @@ func (c *checker) checkProcesses() {
 }
 
 // isRefusedStart reports whether a process that exits at instant has a reason to refuse its data directory: a disk that
-// cannot be read or written, or a stored genesis that none of its upstreams has.
+// cannot be read or written, or a configured network that none of its upstreams has.
 func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	run := interval{t.getRunStart(instant), instant}
 	if run.getLength() <= m.delays.start+maxFiringDelay && t.diskBlocked.overlaps(run) {
 		return true
 	}
-	hasNoUpstream := !slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool { return !u.otherGenesis.overlaps(run) })
-	return t.otherChain.overlaps(run) || hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
+	hasOtherGenesis := func(state *upstreamState) bool { return state.hasOtherBlocks }
+	hasNoUpstream := !slices.ContainsFunc(t.upstreams.selectPeriods(hasOtherGenesis), func(set intervalSet) bool { return !set.overlaps(run) })
+	return m.scenario.Daemon.KnowsNetwork && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord) {

@@ -69,8 +69,10 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 // of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown another root.
 func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
 	recent := interval{period.start - c.longSettleTime, period.end}
-	if !use.active.covers(recent) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
-		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator) })
+	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && c.canCursorLead(use.timeline, period) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool {
+			return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator)
+		})
 		isRecentReorg := (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) &&
 			period.overlaps(interval{fault.Start, fault.Start + c.getSettleTime(use.timeline, period.start)})
 		return isRecentReorg || changesCluster && recent.overlaps(interval{fault.Start, fault.End})
@@ -83,7 +85,8 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 		return true
 	}
 	needsProbe := c.truth.GetSlotStart(head.Slot)+c.lease <= period.end
-	if !use.upstreamFaults.overlaps(recent) {
+	// After a fault, only the next block may confirm a head that the upstream has returned to.
+	if recent.start = min(recent.start, c.truth.GetSlotStart(head.Slot)); !use.upstreamFaults.overlaps(recent) {
 		// A probe takes up to two requests, and must return within probeTimeout to renew a lease before its end.
 		return needsProbe && 2*c.plan.RequestBound >= probeTimeout
 	}

@@ -139,7 +139,7 @@ func (m *model) getUnacceptedPeriods(t *timeline, slot duty.Slot, period interva
 // classifyUnsettled names the reason for which a set was not settled while the process was able to act.
 func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root rootPeriod, able intervalSet) missClass {
 	boundary := m.getSettlementKey(key.dutyType, slot).boundary
-	prompt := m.getSettlement(t, settlementKey{boundary, m.getEpochStart(boundary)}).getPeriods(key)
+	prompt := m.getSettlement(t, settlementKey{boundary, m.getEpochStart(boundary), m.faultyEndpoints[key.dutyType]}).getPeriods(key)
 	end := able.getBounds().end
 	recent := interval{end - m.getSettleTime(t, end) - minActionTime, end}
 	_, settlesWithoutPrefetch := able.intersect(prompt).findFirstFit(-infinity, minActionTime)

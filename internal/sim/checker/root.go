@@ -84,7 +84,7 @@ func (c *checker) describeOrphanedFiring(use rootUse) string {
 	lastToldAt, toldCount := -infinity, 0
 	for index, u := range use.upstreams.members {
 		// A response that disagrees causes a probe, which takes up to two requests.
-		if toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*c.plan.RequestBound); toldAt < use.period.start {
+		if toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*(c.plan.RequestBound+getSpan(u.states, confirmedAt).ExtraLatency)); toldAt < use.period.start {
 			lastToldAt, toldCount = max(lastToldAt, toldAt), toldCount+1
 		} else if recent := (interval{use.period.start - c.longSettleTime, use.period.end}); u.findLastConfirmation(c.truth.getBoundary(use.key), use.root, recent) >= recent.start {
 			return ""

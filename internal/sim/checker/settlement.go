@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 )
 
@@ -11,6 +12,8 @@ import (
 type settlementKey struct {
 	boundary duty.Epoch
 	earliest time.Duration
+	// endpoint is that of the sync or payload committees if the plan has a fault of only that endpoint, or else empty.
+	endpoint beacontest.Endpoint
 }
 
 // settlement says when an operator must hold the sets of one settlementKey.
@@ -32,13 +35,14 @@ func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementK
 		key.epoch = next
 	}
 	boundary := m.truth.getBoundary(key)
-	// The first payload committees block a node while it computes them, so they are fetched after the first proposal.
-	if boundary == key.epoch && dutyType == duty.PayloadAttester {
-		return settlementKey{boundary, m.truth.GetDueTime(duty.Attester, m.truth.GetFirstSlot(boundary)) + m.scenario.Daemon.MaxDrift}
-	} else if boundary == key.epoch {
-		return settlementKey{boundary, m.getEpochStart(boundary)}
+	result := settlementKey{boundary, m.getEpochStart(boundary), m.faultyEndpoints[dutyType]}
+	if boundary < key.epoch {
+		result.earliest += m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift
+	} else if dutyType == duty.PayloadAttester {
+		// The first payload committees block a node while it computes them, so they are fetched after the first proposal.
+		result.earliest = m.truth.GetDueTime(duty.Attester, m.truth.GetFirstSlot(boundary)) + m.scenario.Daemon.MaxDrift
 	}
-	return settlementKey{boundary, m.getEpochStart(boundary) + m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift}
+	return result
 }
 
 func (s *settlement) getPeriods(key setKey) intervalSet {
@@ -114,7 +118,8 @@ func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
 		s.updateVoters()
 		s.updateKnowledge()
 		for _, fact := range facts {
-			if fact.isHeld && fact.storedAt == infinity && s.hasElapsed(s.getStart(t.storing), maxFiringDelay) {
+			if fact.isHeld && fact.storedAt == infinity && s.hasElapsed(s.getStart(t.storing), maxFiringDelay+s.getStoreTime()) &&
+				s.hasElapsed(min(fact.periods.findStart(s.now-1), s.now), s.getStoreTime()) {
 				fact.storedAt = s.now
 			}
 		}
@@ -141,6 +146,10 @@ func (s *sweep) hasElapsed(since, duration time.Duration) bool {
 func (s *sweep) getStart(set intervalSet) time.Duration {
 	s.scheduleStep(set.findNextEdge(s.now))
 	return set.findStart(s.now)
+}
+
+func (s *sweep) getStoreTime() time.Duration {
+	return storeSyncCount * s.getSyncLatency(interval{s.now, s.now})
 }
 
 func (s *sweep) updateSince(since *time.Duration, condition bool) {
@@ -184,16 +193,16 @@ func (s *sweep) isFaultFree() bool {
 	return s.getStart(s.upstreamFaults) == infinity && s.hasElapsed(s.upstreamFaults.findLastEnd(s.now), s.longSettleTime)
 }
 
-// isFinalMajority reports whether most upstreams serve only root, from a head after the boundary.
-func (s *sweep) isFinalMajority(root duty.Root, mustBeFaultFree bool) bool {
+// isFinalMajority reports whether most upstreams serve only root as R(boundary), from a head after that boundary.
+func (s *sweep) isFinalMajority(boundary duty.Epoch, root duty.Root, mustBeFaultFree bool) bool {
 	return s.upstreams.isMajority(func(index int) bool {
-		v := &s.voters[index]
-		return v.servesOnly(root) && v.state.getLowestSlot() >= s.firstSlot && (!mustBeFaultFree || len(v.state.Faults) == 0)
+		state := s.voters[index].state
+		return s.upstreams.members[index].listRoots(state, boundary).servesOnly(root) && s.truth.GetEpoch(state.getLowestSlot()) >= boundary && (!mustBeFaultFree || len(state.Faults) == 0)
 	})
 }
 
-func (v *voter) servesOnly(root duty.Root) bool {
-	return len(v.roots.served) > 0 && !slices.ContainsFunc(v.roots.served, func(served duty.Root) bool { return served != root })
+func (r *boundaryRoots) servesOnly(root duty.Root) bool {
+	return len(r.served) > 0 && !slices.ContainsFunc(r.served, func(served duty.Root) bool { return served != root })
 }
 
 // getReportedSlot returns the head slot of which an upstream has certainly informed the operator. Until an event or a
@@ -217,9 +226,9 @@ func (s *sweep) updateVoters() {
 			v.state = getSpan(u.states, s.now)
 		}
 		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.hasOtherBlocks {
-			highestSlot = max(highestSlot, v.state.ImportedHead.Slot)
+			highestSlot, rivalSlot = max(highestSlot, v.state.getHighestSlot()), max(rivalSlot, v.state.forkSlot)
 			for position, head := range v.state.Heads {
-				if highestSlot = max(highestSlot, head.Slot); v.roots.served[position] != s.root.root {
+				if v.roots.served[position] != s.root.root {
 					rivalSlot = max(rivalSlot, head.Slot)
 				}
 			}
@@ -235,39 +244,47 @@ func (s *sweep) updateVoters() {
 			reportedSlot = min(slot, s.getReportedSlot(u))
 		}
 		isLagging := slot+lagLimit <= highestSlot || reportedSlot+lagLimit <= rivalSlot
-		isSupporting := v.state.isFit && v.servesOnly(s.root.root) && v.roots.imported == s.root.root &&
-			(!isLagging || reportedSlot >= s.firstSlot && s.isFinalMajority(s.root.root, true))
+		// A node serves the duties of an epoch only from the boundary on its own clock.
+		isServing := v.state.forkSlot == 0 && !v.state.hasFaultAt(s.key.endpoint) && (v.state.ClockError >= -probeTimeout || s.hasElapsed(s.getEpochStart(s.key.boundary), -v.state.ClockError))
+		isSupporting := v.state.isFit && isServing && v.roots.servesOnly(s.root.root) && v.roots.imported == s.root.root &&
+			(!isLagging || reportedSlot >= s.firstSlot && s.isFinalMajority(s.key.boundary, s.root.root, true))
 		s.updateSince(&v.supportSince, isSupporting)
 		s.updateSince(&v.finalSince, isSupporting && slot >= s.firstSlot)
-		s.updateSince(&v.justifiedSince, isSupporting && u.servesFinality && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
+		s.updateSince(&v.justifiedSince, isSupporting && u.servesFinality && !v.state.hasFaultAt(beacontest.EndpointFinality) && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
 		if s.hasElapsed(v.supportSince, s.longSettleTime) {
 			hasSupporter, supportedSlot = true, max(supportedSlot, slot)
 		}
 	}
-	for index := range s.voters {
+	for index, u := range s.upstreams.members {
 		v := &s.voters[index]
-		isOpposing := func(headSlot duty.Slot, root duty.Root) bool {
-			// A provisional root replaces a final one only by a chain_reorg, which an upstream that is merely behind does not send.
-			isBehind := s.final.isHeld && headSlot < s.firstSlot && !v.state.isOnFork()
-			if root == s.root.root || root.IsZero() || isBehind {
+		isOpposing := func(head beacontest.Block, root duty.Root) bool {
+			if root == s.root.root || root.IsZero() {
 				return false
 			}
-			isLagging := max(headSlot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(root, false)
-			return !hasSupporter || !isLagging && !v.state.isOptimistic
+			// A head that holds another previous root as final is not merely behind: it orphans the set with its ancestor.
+			previous := max(s.key.boundary, 1) - 1
+			ancestor := s.truth.GetBoundaryRoot(head, previous)
+			isOrphaning := s.truth.GetEpoch(head.Slot) >= previous && ancestor != getSpan(s.truth.listBoundaryRoots(previous), s.now).root
+			// A provisional root replaces a final one only by a chain_reorg, which an upstream that is merely behind does not send.
+			isBehind := s.final.isHeld && head.Slot < s.firstSlot && !v.state.isOnFork() && !isOrphaning &&
+				!slices.ContainsFunc(s.voters, func(other voter) bool {
+					return other.roots.servesOnly(root) && other.state.getLowestSlot() >= s.firstSlot
+				})
+			isLagging := max(head.Slot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(s.key.boundary, root, false) &&
+				(!isOrphaning || !s.isFinalMajority(previous, ancestor, false))
+			return !isBehind && (!hasSupporter || !isLagging && !v.state.isOptimistic)
 		}
 		if v.isOpposing {
 			v.opposedUntil = s.now
 		}
-		v.isOpposing = false
-		for position, root := range v.roots.served {
-			v.isOpposing = v.isOpposing || isOpposing(v.state.Heads[position].Slot, root)
-		}
 		// A misnamed root is a probe's only evidence until an event has named the head.
-		if announcement := (interval{v.state.headSince - s.longSettleTime, s.now}); !v.roots.misnamed.IsZero() &&
-			(!s.upstreams.members[index].announcing.covers(announcement) || !s.active.covers(announcement)) {
-			v.isOpposing = v.isOpposing || isOpposing(v.state.ImportedHead.Slot, v.roots.misnamed)
+		announcement := interval{v.state.headSince - s.longSettleTime, s.now}
+		isMisleading := len(v.roots.misnamed) > 0 && (!u.announcing.covers(announcement) || !s.active.covers(announcement))
+		v.isOpposing = v.isOpposing && v.state.forkSlot > 0
+		for position, head := range v.state.Heads {
+			v.isOpposing = v.isOpposing || isOpposing(head, v.roots.served[position]) || isMisleading && isOpposing(head, v.roots.misnamed[position])
 		}
-		if v.state.start == s.now && v.state.announcedUntil > v.opposedUntil && isOpposing(v.state.ImportedHead.Slot, v.roots.imported) {
+		if v.state.start == s.now && v.state.announcedUntil > v.opposedUntil && isOpposing(v.state.ImportedHead, v.roots.imported) {
 			v.opposedUntil = v.state.announcedUntil
 		}
 	}
@@ -319,7 +336,7 @@ func (s *sweep) updateKnowledge() {
 	if s.settled.isHeld && s.hasElapsed(max(activeSince, firstFinal), settleTime) {
 		s.final.isHeld = true
 	}
-	if s.settled.isHeld && s.hasElapsed(max(s.getStart(s.storing), firstJustified), settleTime) {
+	if s.settled.isHeld && s.hasElapsed(max(s.getStart(s.storing), firstJustified), settleTime+s.getStoreTime()) {
 		s.result.lockedAt = min(s.result.lockedAt, s.now)
 	}
 }

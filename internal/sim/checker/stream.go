@@ -72,7 +72,9 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscriber, event *history.Event) {
 	operator, slot, t := subscriber.Operator, event.Slot, c.timelines[subscriber.Operator]
 	if period := c.getSlotInterval(slot); event.ReceivedAt < c.getPermittedPeriod(slot).start-c.tolerance {
-		hasWrongClock := t.clock.wrong.overlaps(interval{event.ReceivedAt - c.delays.delivery, event.ReceivedAt}) || t.otherChain.contains(event.ReceivedAt)
+		// A slow subscriber can receive the event after the clock was corrected.
+		hasWrongClock := t.clock.wrong.overlaps(interval{event.ReceivedAt - c.delays.delivery, event.ReceivedAt}) ||
+			subscriber.Delay > 0 && c.canCursorLead(t, period) || t.otherChain.contains(event.ReceivedAt)
 		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
 			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
 		} else {
@@ -113,6 +115,14 @@ func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscri
 	})
 }
 
+// canCursorLead reports whether a fast clock can have moved the slot cursor into period, by at most maxCursorLead epochs.
+func (m *model) canCursorLead(t *timeline, period interval) bool {
+	return slices.ContainsFunc(t.clock.segments, func(segment clockSegment) bool {
+		lead := min(max(segment.startError, segment.endError), m.getEpochStart(maxCursorLead))
+		return lead > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{segment.start, segment.end + lead + m.scenario.Daemon.MaxDrift})
+	})
+}
+
 // losesRecords reports whether a fault in period deletes records, or serves the subscribers from another disk.
 func (t *timeline) losesRecords(period interval) bool {
 	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
@@ -129,7 +139,7 @@ func (c *checker) checkStreamEnds() {
 		for endSlot := stream.lastSlot + 1; endSlot > nextSlot && (subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
 			period := c.getSlotInterval(endSlot - 1)
 			period.start -= c.delays.start
-			if t.active.covers(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && len(c.getUnacceptedPeriods(t, endSlot-1, period).selectOverlapping(period)) == 0 {
+			if t.active.covers(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && !c.getUnacceptedPeriods(t, endSlot-1, period).overlaps(period) && !c.canCursorLead(t, period) {
 				c.addViolation(ruleStreamEnded, subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
 				break
 			}

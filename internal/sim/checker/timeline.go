@@ -71,7 +71,7 @@ func (m *model) buildTimelines(operators []operatorHistory) {
 	for index, operator := range m.plan.Operators {
 		key := fmt.Sprint(operator.Upstreams)
 		if lists[key] == nil {
-			lists[key] = m.truth.newUpstreamList(operator.Upstreams)
+			lists[key] = m.newUpstreamList(operator.Upstreams)
 		}
 		base := timeline{operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].listRuns()}
 		t := m.newTimeline(base, func(*plan.Fault) bool { return false })
@@ -93,10 +93,15 @@ func (m *model) getTimeline(operator int, validator duty.ValidatorIndex) *timeli
 func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *timeline {
 	t := &base
 	t.settlements = map[settlementKey]*settlement{}
+	// Release 0.1.0 runs until the first terminate fault, and stores neither sets nor locks.
+	upgrade := slices.IndexFunc(t.faults, func(fault appliedFault) bool { return fault.Kind == plan.FaultTerminate })
 	for _, run := range t.runs {
 		// A process that starts at the instant at which another ends does not continue it.
 		t.running.extend(interval{run.start + max(m.delays.start, 1), run.end})
 		t.losses = append(t.losses, loss{at: run.end, keptUntil: run.end})
+		if m.isUpgrade && (upgrade < 0 || run.start < t.faults[upgrade].Start) {
+			t.losses[len(t.losses)-1].keptUntil = -infinity
+		}
 	}
 	for _, fault := range t.faults {
 		m.addFault(t, fault)
@@ -120,7 +125,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	m.buildClockTimeline(t)
 	m.findOtherChainPeriods(t)
 	t.active = t.responsive.subtract(mergeIntervals(t.unlisted, t.partitioned, t.clock.wrong, t.otherChain))
-	t.storing = t.active.subtract(mergeIntervals(t.diskBlocked, t.slowDisk))
+	t.storing = t.active.subtract(t.diskBlocked)
 	m.buildFences(t)
 	return t
 }
@@ -166,8 +171,8 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	}
 }
 
-// addInterruptedRemovals covers a process that ends before it can have stored a removal. Its successor cannot tell the
-// store from one in which any validator was removed, served by another node, and added again.
+// addInterruptedRemovals covers a process that ends before it can have stored a removal. The removal has emptied the
+// marker, so the next start cannot tell its store from a restored copy.
 func (m *model) addInterruptedRemovals(t *timeline) {
 	for _, fault := range t.faults {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
@@ -175,7 +180,7 @@ func (m *model) addInterruptedRemovals(t *timeline) {
 		}
 		stored, _ := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk)).findFirstFit(fault.startedBy, m.delays.start+minActionTime)
 		if end := t.runs[findSpan(t.runs, fault.Start)].end; end <= stored.start {
-			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
+			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: end})
 		}
 	}
 }
@@ -233,7 +238,7 @@ func (m *model) findSettledAt(t *timeline, evidence intervalSet, earliest time.D
 
 // findOtherChainPeriods covers each start without a stored chain at which no majority of the upstreams answers in time.
 // If one of them is on another chain before a majority does, no operator can tell which chain is right.
-// If most of them are, that chain stays for as long as the disk.
+// If most of them have another genesis, that chain stays for as long as the disk.
 func (m *model) findOtherChainPeriods(t *timeline) {
 	if len(t.upstreams.foreign) == 0 {
 		return
@@ -241,9 +246,9 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 	reachable := t.responsive.subtract(t.partitioned)
 	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
 		start, _ := reachable.findFirstFit(event.at, 0)
-		evidence := t.upstreams.majority.intersect(reachable.subtract(t.diskBlocked))
+		evidence := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit })).intersect(reachable.subtract(t.diskBlocked))
 		// Without a majority the earliest URL decides, so a fit first upstream suffices unless most are foreign.
-		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !t.upstreams.isMostlyForeign(interval{start.start, infinity}) {
+		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !t.upstreams.hasMajority(interval{start.start, infinity}, func(state *upstreamState) bool { return state.isForeign }) {
 			evidence = mergeIntervals(evidence, intervalSet{selection}.intersect(reachable.subtract(t.diskBlocked)))
 		}
 		if !event.isNewDisk || evidence.covers(interval{start.start + max(probeTimeout-2*m.plan.RequestBound, 0), start.start + probeTimeout + maxFiringDelay}) &&
@@ -251,10 +256,11 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 			continue
 		}
 		undecided := interval{start.start, m.findSettledAt(t, evidence, start.start)}
-		if t.upstreams.isMostlyForeign(undecided) {
+		if t.upstreams.hasMajority(undecided, func(state *upstreamState) bool { return state.isForeign && state.hasOtherBlocks }) {
 			undecided.end = infinity
 			for _, later := range t.losses {
-				if later.at > event.at && later.keptUntil <= event.at {
+				isStandby := slices.ContainsFunc(t.losses, func(back loss) bool { return back.at > later.at && back.keptUntil == later.at })
+				if later.at > event.at && later.keptUntil <= event.at && !isStandby {
 					undecided.end = min(undecided.end, later.at)
 				}
 			}

@@ -17,11 +17,14 @@ type upstreamState struct {
 	interval
 	// headSince is when the upstream imported ImportedHead.
 	headSince time.Duration
-	// isFit says that it serves every request of this chain in time and is not optimistic. If it also has the canonical
-	// root and does not lag, it is healthy.
+	// isFit says that it serves this chain's probes, proposers and attesters in time and is not optimistic. If it also
+	// has the canonical root and does not lag, it is healthy.
 	isFit bool
 	// isOptimistic excludes a flag that lasts for less than probeTimeout.
 	isOptimistic bool
+	// forkSlot is the head slot of a fork that it has left, unannounced, for an older head, and zero from its next block
+	// on. Until then it cannot be told from a node that has restarted behind on that fork.
+	forkSlot duty.Slot
 	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
 	hasOtherBlocks, isForeign bool
 	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
@@ -36,8 +39,8 @@ type boundaryRoots struct {
 	// served has the root of each element of State.Heads.
 	served   []duty.Root
 	imported duty.Root
-	// misnamed is the root of another boundary that duty responses name instead, or zero.
-	misnamed duty.Root
+	// misnamed has the roots of another boundary that duty responses name instead.
+	misnamed []duty.Root
 }
 
 // upstreamTimeline is the ground truth of one upstream.
@@ -46,33 +49,28 @@ type upstreamTimeline struct {
 	chain          *beacontest.Chain
 	states         []*upstreamState
 	servesFinality bool
-	// current is when the upstream is fit and serves a head that accepts every clock within max-drift.
-	faulty, fit, current intervalSet
-	// announcing is when a stream gets each head at once, and otherGenesis when the upstream has another genesis.
-	announcing, otherGenesis intervalSet
-	// foreign is when it is on another chain, and misdated when its Date header contradicts a correct clock.
-	foreign, misdated intervalSet
+	faulty, fit    intervalSet
+	// announcing is when a stream gets each head at once.
+	announcing intervalSet
 }
 
 func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *groundTruth) *upstreamTimeline {
 	u := &upstreamTimeline{name: p.Upstreams[index].Name, chain: truth.Chain}
 	u.servesFinality = !slices.Contains(p.NewNodeConfig(index).MissingEndpoints, beacontest.EndpointFinality)
-	clockMargin, operatorCount := 2*p.Scenario.Daemon.MaxDrift, 0
-	maxHeadAge := 2*p.Scenario.Chain.SlotDuration + probeTimeout - clockMargin
-	for _, operator := range p.Operators {
-		if slices.Contains(operator.Upstreams, index) {
-			operatorCount++
-		}
-	}
-	for at := truth.period.start; at <= truth.period.end; at = u.states[len(u.states)-1].end {
+	for at, previous := truth.period.start, new(upstreamState); at <= truth.period.end; at = previous.end {
 		state := &upstreamState{State: node.GetState(at), headSince: at, announcedUntil: -infinity}
 		state.interval = interval{at, min(state.Until, infinity)}
-		if last := len(u.states) - 1; last >= 0 && u.states[last].ImportedHead.Root == state.ImportedHead.Root {
-			state.headSince = u.states[last].headSince
+		isSameHead := previous.ImportedHead.Root == state.ImportedHead.Root
+		if previous.isOnFork() && state.getHighestSlot() < previous.getHighestSlot() && (isSameHead || !state.AnnouncesAll) {
+			state.forkSlot = previous.getHighestSlot()
+		}
+		if isSameHead {
+			state.forkSlot = max(state.forkSlot, previous.forkSlot)
+			state.headSince = previous.headSince
 		} else if state.AnnouncesAll {
 			state.announcedUntil = at
 		} else if !state.isStreamSilent() {
-			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+clockMargin)
+			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+2*p.Scenario.Daemon.MaxDrift)
 		}
 		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.
 		state.hasOtherBlocks = state.HasFault(beacontest.FaultOtherChain)
@@ -81,16 +79,11 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		}
 		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
 		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
-		state.isFit = state.AnswersAll && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout &&
-			state.ClockError >= -probeTimeout && !state.isOverloaded(operatorCount, p.RequestBound)
-		u.states = append(u.states, state)
+		state.isFit = (state.AnswersAll || !slices.ContainsFunc(state.Faults, affectsVote)) && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout
+		u.states, previous = append(u.states, state), state
 		u.faulty.addIf(len(state.Faults) > 0, state.interval)
 		u.announcing.addIf(state.AnnouncesAll, state.interval)
-		u.otherGenesis.addIf(state.hasOtherBlocks, state.interval)
-		u.foreign.addIf(state.isForeign, state.interval)
-		u.misdated.addIf(state.ClockError.Abs() > maxHeadAge, state.interval)
 		u.fit.addIf(state.isFit, state.interval)
-		u.current.addIf(state.isFit, interval{at, min(state.end, truth.GetSlotStart(state.getLowestSlot())+maxHeadAge)})
 	}
 	return u
 }
@@ -106,13 +99,14 @@ func (s *upstreamState) isStreamSilent() bool {
 	})
 }
 
-// isOverloaded reports whether a rate limit cannot serve the requests of a start, which are a probe and the sets of two
-// epochs, to every operator within requestBound.
-func (s *upstreamState) isOverloaded(operatorCount int, requestBound time.Duration) bool {
-	const startRequestCount = 5
-	return slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
-		return fault.Kind == beacontest.FaultRateLimited && fault.Rate*requestBound.Seconds() < float64(startRequestCount*operatorCount)
-	})
+// affectsVote reports whether a fault can reach a request that a probe or a set of proposers or attesters needs.
+func affectsVote(fault *beacontest.Fault) bool {
+	return !slices.Contains([]beacontest.Endpoint{beacontest.EndpointVersion, beacontest.EndpointFinality, beacontest.EndpointSync, beacontest.EndpointPTC}, fault.Endpoint)
+}
+
+// hasFaultAt reports whether a fault is restricted to endpoint.
+func (s *upstreamState) hasFaultAt(endpoint beacontest.Endpoint) bool {
+	return endpoint != "" && slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool { return fault.Endpoint == endpoint })
 }
 
 // getLowestSlot returns the slot of the oldest head that the upstream has on any backend or endpoint.
@@ -120,6 +114,14 @@ func (s *upstreamState) getLowestSlot() duty.Slot {
 	slot := s.ImportedHead.Slot
 	for _, head := range s.Heads {
 		slot = min(slot, head.Slot)
+	}
+	return slot
+}
+
+func (s *upstreamState) getHighestSlot() duty.Slot {
+	slot := s.ImportedHead.Slot
+	for _, head := range s.Heads {
+		slot = max(slot, head.Slot)
 	}
 	return slot
 }
@@ -132,11 +134,11 @@ func (u *upstreamTimeline) listRoots(state *upstreamState, boundary duty.Epoch) 
 		if !state.hasOtherBlocks {
 			roots.imported = u.chain.GetBoundaryRoot(state.ImportedHead, boundary)
 		}
-		if state.HasFault(beacontest.FaultWrongDependentRoot) {
-			roots.misnamed = u.chain.GetBoundaryRoot(state.ImportedHead, max(boundary, 1)-1)
-		}
 		for _, head := range state.Heads {
 			roots.served = append(roots.served, u.chain.GetBoundaryRoot(head, boundary))
+			if state.HasFault(beacontest.FaultWrongDependentRoot) {
+				roots.misnamed = append(roots.misnamed, u.chain.GetBoundaryRoot(head, max(boundary, 1)-1))
+			}
 		}
 	}
 	return roots
@@ -151,7 +153,7 @@ func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.R
 			break
 		}
 		roots := u.listRoots(state, boundary)
-		if slices.Contains(roots.served, root) || roots.misnamed == root {
+		if slices.Contains(roots.served, root) || slices.Contains(roots.misnamed, root) {
 			last = max(last, state.end)
 		}
 		if roots.imported == root {
@@ -164,31 +166,34 @@ func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.R
 // upstreamList is the upstreams of an operator, in its order of preference.
 type upstreamList struct {
 	members []*upstreamTimeline
-	// Each set is the union of the members' sets.
+	// Each set is when any member has the property. A current one is fit and serves a head that accepts every clock
+	// within max-drift, a foreign one is on another chain, and the Date of a misdated one contradicts a correct clock.
 	faulty, fit, current, foreign, misdated intervalSet
-	// majority is when most members are fit.
-	majority intervalSet
 }
 
-func (g *groundTruth) newUpstreamList(indices []int) *upstreamList {
-	l := &upstreamList{}
+func (m *model) newUpstreamList(indices []int) *upstreamList {
+	l, maxHeadAge := &upstreamList{}, 2*m.scenario.Chain.SlotDuration+probeTimeout-2*m.scenario.Daemon.MaxDrift
 	for _, index := range indices {
-		u := g.upstreams[index]
-		l.members = append(l.members, u)
-		l.faulty, l.fit, l.current = mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, u.current)
-		l.foreign, l.misdated = mergeIntervals(l.foreign, u.foreign), mergeIntervals(l.misdated, u.misdated)
-	}
-	for at := g.period.start; at < infinity; {
-		next := infinity
-		for _, u := range l.members {
-			next = min(next, u.fit.findNextEdge(at))
+		u, current := m.truth.upstreams[index], intervalSet{}
+		for _, state := range u.states {
+			current.addIf(state.isFit, interval{state.start, min(state.end, m.truth.GetSlotStart(state.getLowestSlot())+maxHeadAge)})
 		}
-		if l.isMajority(func(index int) bool { return l.members[index].fit.contains(at) }) {
-			l.majority.extend(interval{at, next})
-		}
-		at = next
+		l.members, l.faulty, l.fit, l.current = append(l.members, u), mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, current)
 	}
+	l.foreign = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.isForeign })...))
+	l.misdated = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.ClockError.Abs() > maxHeadAge })...))
 	return l
+}
+
+// selectPeriods returns, for each member, when its state satisfies predicate.
+func (l *upstreamList) selectPeriods(predicate func(*upstreamState) bool) []intervalSet {
+	sets := make([]intervalSet, len(l.members))
+	for index, u := range l.members {
+		for _, state := range u.states {
+			sets[index].addIf(predicate(state), state.interval)
+		}
+	}
+	return sets
 }
 
 // isMajority reports whether most members' indices satisfy predicate.
@@ -202,8 +207,11 @@ func (l *upstreamList) isMajority(predicate func(index int) bool) bool {
 	return 2*count > len(l.members)
 }
 
-func (l *upstreamList) isMostlyForeign(period interval) bool {
-	return l.isMajority(func(index int) bool { return l.members[index].foreign.overlaps(period) })
+// hasMajority reports whether most members have a state in period that satisfies predicate.
+func (l *upstreamList) hasMajority(period interval, predicate func(*upstreamState) bool) bool {
+	return l.isMajority(func(index int) bool {
+		return slices.ContainsFunc(selectSpans(l.members[index].states, period), predicate)
+	})
 }
 
 func (l *upstreamList) findLastConfirmation(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
@@ -220,7 +228,7 @@ func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period 
 	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
 		return slices.ContainsFunc(selectSpans(u.states, period), func(state *upstreamState) bool {
 			roots := u.listRoots(state, boundary)
-			return state.isOnFork() || roots.imported != root || !roots.misnamed.IsZero() || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root })
+			return state.isOnFork() || roots.imported != root || len(roots.misnamed) > 0 || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root })
 		})
 	})
 }
@@ -228,8 +236,8 @@ func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period 
 // isMisnamed reports whether a member's responses have named root for the rows of R(boundary) by instant.
 func (l *upstreamList) isMisnamed(boundary duty.Epoch, root duty.Root, instant time.Duration) bool {
 	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		return !root.IsZero() && slices.ContainsFunc(selectSpans(u.states, interval{-infinity, instant}), func(state *upstreamState) bool {
-			return state.HasFault(beacontest.FaultWrongDependentRoot) && u.listRoots(state, boundary).misnamed == root
+		return slices.ContainsFunc(selectSpans(u.states, interval{-infinity, instant}), func(state *upstreamState) bool {
+			return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(u.listRoots(state, boundary).misnamed, root)
 		})
 	})
 }

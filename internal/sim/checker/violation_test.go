@@ -168,7 +168,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{ruleCrash}},
 		{"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart, []rule{ruleCrash}},
 		{"exit after a start beside another chain only", "{kind: kill, targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}",
-			(*syntheticRun).addFailedStart, nil},
+			(*syntheticRun).addFailedStart, []rule{ruleCrash}},
 		{"fault not applied", "{kind: pause, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Fault) bool { return true })
 		}, []rule{ruleIncompleteHistory}},

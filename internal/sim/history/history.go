@@ -24,6 +24,8 @@ type History struct {
 	// IsVirtualTime says that every fault was applied at its planned time, and that signals, process starts and
 	// deliveries took no time.
 	IsVirtualTime bool
+	// IsUpgrade says that each operator ran release 0.1.0 until its first terminate fault.
+	IsUpgrade bool
 	// Sources is ordered by the time at which each started to record.
 	Sources []Source
 }
@@ -61,7 +63,7 @@ func Load(directories ...string) (*History, Manifest, error) {
 		return nil, Manifest{}, err
 	}
 	first := files[0]
-	loaded := &History{GenesisTime: first.Manifest.GenesisTime}
+	loaded := &History{GenesisTime: first.Manifest.GenesisTime, IsUpgrade: first.Manifest.IsUpgrade}
 	for index, file := range files {
 		manifest := file.Manifest
 		if manifest.Scenario != first.Manifest.Scenario || manifest.Seed != first.Manifest.Seed || !manifest.GenesisTime.Equal(loaded.GenesisTime) {

@@ -18,6 +18,7 @@ type Manifest struct {
 	Seed        uint64
 	GenesisTime time.Time
 	Shard       string
+	IsUpgrade   bool
 	// StartedAt orders the files of a shard that was restarted.
 	StartedAt time.Duration
 }
