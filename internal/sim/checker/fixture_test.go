@@ -307,7 +307,7 @@ func (r *syntheticRun) checkInMemory(options ...Option) *report.Report {
 	for _, record := range r.records {
 		memory.Append(record)
 	}
-	result, err := Check(r.plan, &history.History{GenesisTime: r.manifest.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&memory}}, options...)
+	result, err := Check(r.plan, &history.History{GenesisTime: r.manifest.GenesisTime, IsVirtualTime: true, IsUpgrade: r.config.Name == "upgrade", Sources: []history.Source{&memory}}, options...)
 	require.NoError(r.tb, err)
 	return result
 }

@@ -70,9 +70,11 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 	for _, fault := range p.Faults {
 		if !slices.Contains(judgedFaultKinds, fault.Kind) {
 			return nil, fmt.Errorf("the checker has no rule for fault kind %q", fault.Kind)
-		} else if fault.Endpoint == beacontest.EndpointSync {
+		}
+		switch fault.Endpoint {
+		case beacontest.EndpointSync:
 			m.faultyEndpoints[duty.SyncMessage], m.faultyEndpoints[duty.SyncContribution] = fault.Endpoint, fault.Endpoint
-		} else if fault.Endpoint == beacontest.EndpointPTC {
+		case beacontest.EndpointPTC:
 			m.faultyEndpoints[duty.PayloadAttester] = fault.Endpoint
 		}
 	}

@@ -116,10 +116,10 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longSettleTime, before.end})
 	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to maxFiringDelay while the upstreams cannot confirm its root. Until a fault interrupts
-	// that wait or slows the sync after it, the run equals one without the fault, in which the wait is no loss.
+	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.
 	recent := interval{first.start - m.longSettleTime, first.end}
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
-	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime > 0) {
+	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = classInterrupted
 	}
 	return result

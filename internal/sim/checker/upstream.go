@@ -64,12 +64,12 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		if previous.isOnFork() && state.getHighestSlot() < previous.getHighestSlot() && (isSameHead || !state.AnnouncesAll) {
 			state.forkSlot = previous.getHighestSlot()
 		}
-		if isSameHead {
-			state.forkSlot = max(state.forkSlot, previous.forkSlot)
-			state.headSince = previous.headSince
-		} else if state.AnnouncesAll {
+		switch {
+		case isSameHead:
+			state.headSince, state.forkSlot = previous.headSince, max(state.forkSlot, previous.forkSlot)
+		case state.AnnouncesAll:
 			state.announcedUntil = at
-		} else if !state.isStreamSilent() {
+		case !state.isStreamSilent():
 			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+2*p.Scenario.Daemon.MaxDrift)
 		}
 		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.

@@ -129,6 +129,7 @@ func (r *runner) recordRun(ctx context.Context) error {
 		return err
 	}
 	manifest := history.Manifest{Scenario: string(document), Seed: r.Plan.Scenario.Seed, GenesisTime: genesisTime, Shard: r.options.getShardName(), StartedAt: r.StartedAt}
+	manifest.IsUpgrade = r.PreviousDaemonPath != r.DaemonPath
 	writer, err := history.Create(r.options.GetHistoryDirectory(), manifest)
 	if err != nil {
 		return err
