@@ -50,7 +50,7 @@ func (f *fixture) recordFaults(content string) {
 		slot := f.getChain().GetSlot(f.getElapsed())
 		f.run.clockOffset += step
 		f.run.clockSteps = append(f.run.clockSteps, plan.FaultConfig{
-			Kind: plan.FaultClockStep, Targets: []int{0}, Slot: uint64(slot), Offset: f.getElapsed() - f.getChain().GetSlotStart(slot), Parameters: plan.Parameters{Step: step},
+			Kind: plan.FaultClockStep, Targets: []int{0}, Slot: uint64(slot), Offset: max(f.getElapsed(), 0) - f.getChain().GetSlotStart(slot), Parameters: plan.Parameters{Step: step},
 		})
 	}
 }

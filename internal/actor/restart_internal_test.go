@@ -273,6 +273,25 @@ func TestStalledDiskCostsABoundedBacklog(t *testing.T) {
 	}
 }
 
+func TestLongStallQueuesABoundedNumberOfOutcomes(t *testing.T) {
+	const slotCount, maxOutcomeCount = 6000, 5000
+	h := newHost(t)
+	h.script.isIncomplete = true
+	h.runUntil(tick)
+	h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
+	h.runUntil(slotCount * slotDuration) // Each slot has unresolved duties.
+	var outcomeCount int
+	h.interceptCommit = func(task Task) bool {
+		outcomeCount = max(outcomeCount, len(task.Operation.Commit.Outcomes))
+		return false
+	}
+	h.isHeld = [QueueCount]bool{}
+	h.runUntil(h.now + 2*slotDuration)
+	if h.assertNotReadyReason(""); outcomeCount == 0 || outcomeCount > maxOutcomeCount {
+		t.Errorf("a commit has %d outcomes, expected 1 to %d", outcomeCount, maxOutcomeCount)
+	}
+}
+
 func TestFailedReadOfTheHistoryIsRepeatedWithoutAFence(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 1
