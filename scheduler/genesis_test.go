@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +34,8 @@ func TestLaunchBeforeGenesisFiresFromSlotZero(t *testing.T) {
 						}
 						f.sleepUntil(4, 0)
 						f.assertFired(0, 3, defaultTypes...)
-						if first := f.listDeliveries()[0]; first.Slot != 0 || first.Status != duty.OnTime {
+						// A start uses its clock only once it has seen a head, so without headers slot 0 can be late.
+						if first := f.listDeliveries()[0]; first.Slot != 0 || first.Status != duty.OnTime && !slices.Contains(refusedPaths, "/headers/") {
 							t.Errorf("the first event is slot %d %s, expected slot 0 on_time", first.Slot, first.Status)
 						}
 					})

@@ -6,12 +6,14 @@ import "slices"
 type mutant struct {
 	name         string
 	replacements []replacement
-	// simulationTest is scriptsTest, or a test of package deterministic, that must fail.
+	// simulationTest is scriptsTest, one of its scripts, or a test of package deterministic, that must fail.
 	simulationTest string
 	// scenario is a file in testdata on which dutysim must report a violation of rule, given as promise and name.
 	scenario, rule string
 	// test is a test of package scheduler that must fail.
 	test string
+	// actorTest is a test of package actor that must fail.
+	actorTest string
 }
 
 // replacement substitutes modified for original, which must occur exactly once in the file at path.
@@ -35,7 +37,7 @@ const waitForFetch = `
 	}`
 
 func listMutants() []mutant {
-	return slices.Concat(listVoteMutants(), listPromiseMutants(), listAllowanceMutants())
+	return slices.Concat(listVoteMutants(), listOutcomeMutants(), listPromiseMutants(), listAllowanceMutants())
 }
 
 func listPromiseMutants() []mutant {

@@ -3,10 +3,11 @@ package mutation
 // listVoteMutants disables each rule by which dutyd chooses a dependent root, and the failover.
 func listVoteMutants() []mutant {
 	const (
-		evidence = "internal/core/chainview/evidence.go"
-		ballots  = "internal/core/quorum/ballots.go"
-		quorum   = "internal/core/quorum/quorum.go"
-		cases    = "TestVoteFollowsTheCanonicalRoot"
+		evidence  = "internal/core/chainview/evidence.go"
+		chainData = "internal/core/chain_data.go"
+		ballots   = "internal/core/quorum/ballots.go"
+		quorum    = "internal/core/quorum/quorum.go"
+		cases     = "TestVoteFollowsTheCanonicalRoot"
 	)
 	newMutant := func(name, simulationTest, path, original, modified string) mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
@@ -14,6 +15,17 @@ func listVoteMutants() []mutant {
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
 		newMutant("response with another root ends no lease", scriptsTest, evidence, "if e.leaseEnd > s.now {\n\t\t\ts.endLeases(", "if false {\n\t\t\ts.endLeases("),
+		newMutant("held response ends no lease", scriptsTest, chainData, "m.views.ApplyHeldRoot(upstream, boundary, sentAt)", ""),
+		{
+			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no final root.
+			name: "probe is served although its hedge names another root", simulationTest: scriptsTest + "/evidence/hedge_that_answers_during_the_proof_of_the_chain_overrides_its_probe",
+			replacements: []replacement{{evidence, "isRival := isFinal &&", "isRival := false &&"}, {
+				chainData, "input.attempt = attempt\n", "input.attempt = attempt\n" +
+					"for _, h := range m.heldInputs { if h.attempt != nil && h.attempt.Kind == attempt.Kind && h.attempt.Epoch == attempt.Epoch { return } }\n",
+			}},
+		},
+		newMutant("responses count in the order of arrival", scriptsTest, evidence, "from != fromEvent && observedAt < e.observedAt;", "false;"),
+		newMutant("old root votes with a newer header", scriptsTest, "internal/core/chainview/views.go", "HeadSlot: e.headSlot", "HeadSlot: v.head.Slot"),
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
 		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),

@@ -35,10 +35,13 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		}
 	}
 	for _, defect := range listMutants() {
-		if defect.simulationTest == scriptsTest {
-			addSubtests(defect, "./internal/core", scriptsTest)
+		if strings.HasPrefix(defect.simulationTest, scriptsTest) {
+			addSubtests(defect, "./internal/core", defect.simulationTest)
 		} else if defect.simulationTest != "" {
 			addSubtests(defect, "./internal/sim/deterministic", defect.simulationTest)
+		}
+		if defect.actorTest != "" {
+			addSubtests(defect, "./internal/actor", defect.actorTest)
 		}
 		if defect.test != "" {
 			addSubtests(defect, "./scheduler", defect.test)
