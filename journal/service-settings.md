@@ -25,3 +25,21 @@ nothing under a finite limit that applies to it.
 
 **Reloads.** Each request used to run its own reload, also after its client had gone: one behind 50 abandoned requests took 29 s at
 400,000 validators. Sharing the reload in progress would miss an edit made after it began, so waiting requests share the next one.
+
+## The units under systemd
+
+The manual's steps ran under systemd 252 as PID 1 of a `systemd-nspawn` container, on a virtual machine with cgroup v1. Neither unit needed a change.
+
+| Check | Result |
+|-|-|
+| `systemctl start` | Returns after the list is loaded. The wait for time synchronization took 0.16 s if the host was synchronized, 4.5 s beside a starting chrony, and 30 s without one. |
+| `systemctl reload` | Applies a removal. With an invalid list it fails, and the service stays active. |
+| An unknown key or network, a negative drift, a missing token file, an invalid list | The start fails with status 78 and is not repeated. A port in use fails it too, and is retried. |
+| Restart (130 ms), SIGKILL, stop | The marker stays, and the next process is ready without a fence. |
+| `kernel` in the unit's sandbox | Selected under chrony |
+| `CPUWeight` | `cpu.shares` is 10,240, against 1,024 |
+| `LimitMEMLOCK=infinity` | **Not shown.** The machine's hard limit is 8 MiB, so systemd set that, and dutyd logged that it does not lock. It locked with a drop-in that sets `AmbientCapabilities` and `CapabilityBoundingSet` to `CAP_IPC_LOCK`. |
+
+Three results first looked like faults of the unit, and are defaults of `systemd-nspawn`. It filters `adjtimex`, so `kernel` is unavailable without
+`--system-call-filter`. It mounts the cgroup v1 controllers read-only, so no weight applies. And it replaces the boot ID, while a unit with
+`ProtectKernelTunables` sees the host's: the first start then takes `dutyd init` for an earlier boot, and sets a fence.
