@@ -55,3 +55,10 @@ Bold times miss the target, which is no slower than 0.1.0, or at most 20% slower
 
 The next epoch's request waits for the current epoch's set for at most 2 s. Without that limit the current epoch gains
 (3.25 at 100%, 10.10 at a constant 3 s), but the next one takes 3.75 to 3.80, over 20% more than in 0.1.0.
+
+## A lossy upstream
+
+With 2,000 processes on 8 upstreams, one of which loses 5% of its packets, 99% have both epochs 3.55 s after a reorg. The last has
+them after 5.45 s; under the fitted rules of 0.1.0 it was 3.15 to 3.45 s. The last one has spent its hedges and waits for a timeout.
+A budget of 8 tokens that a success refills by 1 gave 4.05 s, a timeout of twice the median 4.95 s, and no priority for the current
+epoch 4.95 s with a fifth more requests. None reached the old figure, so none was kept, and the test bounds the 99th percentile.

@@ -41,9 +41,26 @@ Each was found by seeds, by the [scripts](core-test-scripts.md) or by a review.
 | A known block never counts as a final root in a probe, since a backend that is behind names its head. | With silent streams, the canonical root could never replace that of a reverted reorg. | It counts if it is in the last slot before the boundary. |
 | A chain's proof is requested until the upstream matches. | While the spec request was rejected, genesis was requested in a loop. | It is requested until its own time is late enough. |
 
-Tried and dropped: a root that a probe shows counts as final only in a second probe. It fixed one of four seeds in which a
-balancer has a backend that is behind, and let an orphan's descendant fire during the second round trip. Nor does it pay to
-refuse finality for one lease after any head before the boundary: that fixed one of nine.
+## What 12,000 seeds added
+
+About 2% of seeds failed. Shrinking 110 of them gave a few causes, each with a script that fails without its change.
+
+| Cause | Change |
+|-|-|
+| With no stream and a node two epochs behind, a first start read one header and never another: 1,740 losses in one seed. | Probes go on until a clock is in use. |
+| A probe's header and its duty request straddle a restart, or reach two backends, and an old head counts as a final root. | Two probes in a row must name a root that replaces a final one. |
+| A backend that catches up, or a buffering proxy, delivers an old `chain_reorg`. It was measured from the probe's newer head and dated now. | Its reach is measured from its own old head, and it only ends leases if a probe has overtaken it. |
+| Without the header endpoint, a fork's block in the same slot made a healthy view count as stalled. | Heads without a block are equal only if the roots are. |
+| v1 proposers were keyed by two roots of different heads. | Not if the earlier root is provisional, or either has had another partner. |
+| That rule refused the refetch after a silent reorg of the later root. | A set outlives that root once an event has confirmed the pair. |
+
+The middle four together took 6,000 other seeds from 124 failures to 108. Their gains were not measured one by one.
+
+The second probe took four attempts. Keeping the new root provisional let an orphan's descendant fire, because the other
+boundary's request held up the next header. Counting the view as pending in the vote needed a state in two packages, and failed
+six scripts. Treating the first answer like any contradicting response did not restart the probe of a view without a lease.
+Ending the leases explicitly does, in six lines. With it in place, dropping the rule that a known block is no final root raised the
+failures to 126, so that stays. Refusing finality for one lease after any head before the boundary had fixed one seed of nine.
 
 ## Size
 
@@ -55,19 +72,11 @@ reload of upstreams and the warnings are new.
 
 The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `seeds run`.
 
-- A balancer can answer a probe's header from a current backend and its duty request from one that is behind. If no event has
-  named the head, that backend's head then counts as a final root.
-- A balancer whose backends are on different branches can answer the two requests of one probe from both. A v1 proposer set
-  can then carry the other branch's R(e−1), and the PTC set of the fork epoch can come from a frozen backend.
-- Two of three upstreams that stand still on an orphaned final root keep the vote, also while they refuse duty requests.
-- A buffered stream delivers an old `chain_reorg` as if it were new.
-- A store that is created while most upstreams report a wrong slot length stays bound to it.
+- A balancer can answer the headers of two probes in a row from a current backend, and their duty requests from one that is
+  behind. If no event has named the head, that backend's head then counts as a final root.
+- A balancer whose backends are on different branches can answer the two requests of one probe from both. Without an event, a v1
+  proposer set can then carry the other branch's R(e−1), and the PTC set of the fork epoch can come from a frozen backend. Waiting
+  for an event would end that, and would also end all proposals on a v1 node behind a proxy that buffers its stream.
+- A buffered stream's old head event cannot be told from a new one if its slot is still open.
 - After a silent return from a fork to an older provisional head, nothing fires until the next block.
 - If the canonical majority has no block for a whole epoch, a dense fork wins the next boundary.
-- Without a stream, a probe's header and its duty request can straddle an instant restart behind. The old head then counts as a
-  final root, and proposals of the wrong set fire until the node has caught up.
-- A clock that is less than two epochs fast at a reboot looks like an old head, so it moves the cursor. Once it is corrected,
-  nothing is published until the true time reaches that cursor.
-
-Tried for the straddled probe: a second probe before an unknown block replaces a final root. It fixes that plan but not the
-balancer's, delays every silent reorg by two round trips, and fails three scripts of paired roots. It was not kept.

@@ -133,6 +133,9 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 // head, or R(e-1) itself.
 func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
 	own, next := s.chain.GetChoice(duties.Boundary), s.chain.GetChoice(duties.Boundary+1)
+	if own != nil && s.chain.FindAncestor(duties.Boundary, k.descendant) == k.DependentRoot {
+		k.descendant = duty.Root{} // An event has confirmed the pair, so the set outlives a reorg of the later root.
+	}
 	if !k.isUnkeyed || own == nil {
 		return
 	}

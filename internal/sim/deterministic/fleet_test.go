@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ type resolveCost struct {
 }
 
 func (c resolveCost) getPercentile(epochOffset, percent int) time.Duration {
-	return c.times[epochOffset][(fleetProcessCount-1)*percent/100]
+	return c.times[epochOffset][(len(c.times[epochOffset])-1)*percent/100]
 }
 
 func (c resolveCost) String() string {
@@ -106,7 +107,7 @@ func (s *simulation) measureResolveCost(t *testing.T) (cost resolveCost) {
 			})
 		}
 	}
-	cost.requestsPerProcess = float64(s.countRequests()) / fleetProcessCount
+	cost.requestsPerProcess = float64(s.countRequests()) / float64(len(s.operators))
 	return cost
 }
 
@@ -161,6 +162,35 @@ func TestReorgReachesFreshAnswersWithinASecondAtATailLatencyOfThree(t *testing.T
 		err = fmt.Errorf("%s; expected a p99 of at most 1 s for the current epoch", reorg)
 	}
 	require.NoError(t, err)
+}
+
+// Upstream 0 loses 5% of its packets. Every request pays for a handshake, with Linux's retransmission timeouts.
+func TestFleetRefetchesInTimeBesideALossyUpstream(t *testing.T) {
+	t.Parallel()
+	const upstreamCount, processesPerUpstream, lossProbability = 8, 250, 0.05
+	const synTimeout, dataTimeout = time.Second, 280 * time.Millisecond
+	scenario := parseScenario(t, `{first_slot: 166, slot_count: 28, warmup: 2s, queries: {rate: 0},
+		chain: {sync_committee_size: 16, empty_slot_probability: 0.03, late_block_probability: 0.05},
+		topology: {layout: per_seat, cluster_size_skew: 0, validator_count: %d, cluster_count: %d},
+		upstreams: {count: %d, per_operator: 2, latency_p50: 150ms, latency_p99: 3s}, faults: [{kind: reorg, slot: 176, offset: 1900ms, depth: 54}]}`,
+		upstreamCount*processesPerUpstream, upstreamCount*processesPerUpstream/4, upstreamCount)
+	capacity := beacontest.Capacity{RequestsPerSecond: processesPerUpstream / fleetRoundTime.Seconds(), QueueLength: 1024 * processesPerUpstream / 1250}
+	scenario.Upstreams.Nodes = slices.Repeat([]beacontest.NodeConfig{{Capacity: capacity}}, upstreamCount)
+	s, random := startSimulation(t, scenario), rand.New(rand.NewPCG(1, 0))
+	s.drawSendDelay = func(node *beacontest.Node) (delay time.Duration) {
+		for _, timeout := range [...]time.Duration{synTimeout, synTimeout, dataTimeout, dataTimeout} {
+			for ; node == s.nodes[0] && random.Float64() < lossProbability; timeout *= 2 {
+				delay += timeout
+			}
+		}
+		return delay
+	}
+	require.NoError(t, s.runUntil(s.plan.Faults[0].Start))
+	reorg, limit := s.measureResolveCost(t), reorgRequestCount*fleetRoundTime*3/2
+	t.Logf("%s; the last process after %s and %s", reorg, reorg.getPercentile(0, 100), reorg.getPercentile(1, 100))
+	if resolveTime := max(reorg.getPercentile(0, 99), reorg.getPercentile(1, 99)); resolveTime > limit {
+		t.Errorf("1%% of the processes are unresolved after %s, expected at most %s", resolveTime, limit)
+	}
 }
 
 func TestFleetSweep(t *testing.T) {

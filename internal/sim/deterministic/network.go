@@ -50,8 +50,12 @@ func (n *network) closeConnections() {
 func (p *process) SendRequest(request exchange.Request) {
 	p.traceRequest(&request)
 	p.requestCounts[requestKey{request.Upstream, request.Kind}]++
-	p.network.requests[request.ID] = p.startCall(0, p.getNode(request.Upstream), func(c *call, client upstream.Client) {
-		c.deadline = p.now + exchange.RequestTimeout
+	node, sentAt, delay := p.getNode(request.Upstream), p.now, time.Duration(0)
+	if p.drawSendDelay != nil {
+		delay = p.drawSendDelay(node)
+	}
+	p.network.requests[request.ID] = p.startCall(delay, node, func(c *call, client upstream.Client) {
+		c.deadline = sentAt + exchange.RequestTimeout
 		response := adapter.Execute(p.ctx, client, request, func() {
 			c.deadline = p.now + exchange.RequestTimeout
 			p.sendInput(p.now, core.ResponseStarted{RequestID: request.ID})

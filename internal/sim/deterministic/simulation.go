@@ -40,6 +40,8 @@ type simulation struct {
 	history       history.Memory
 	trace         Trace
 	requestCounts map[requestKey]int
+	// drawSendDelay, if set, returns the time that a request spends in the network before it reaches a node.
+	drawSendDelay func(*beacontest.Node) time.Duration
 	// idleCoroutines is a subset of coroutines.
 	coroutines, idleCoroutines []*coroutine
 	// err is a failed white-box assertion. It ends the run.
