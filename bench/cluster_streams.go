@@ -33,11 +33,11 @@ type clusterStreams struct {
 }
 
 // followClusters connects every subscriber at once, and disconnects them at once shortly before a due time.
-// A replaying subscriber starts maxReplayLag slots behind, and is live from its first slot event that is not missed.
+// A replaying subscriber starts replayLag slots behind, and is live from its first slot event that is not missed.
 func (w *worker) followClusters(config *loadConfig) {
 	s := &clusterStreams{worker: w, validators: w.listValidators(), fromSlot: config.FirstSlot}
 	if config.Kind == replayLoad {
-		s.fromSlot = max(config.StoredSlot, config.FirstSlot-maxReplayLag)
+		s.fromSlot = max(config.StoredSlot, config.FirstSlot-replayLag)
 		w.addValues("replayed_slots", float64(config.FirstSlot-min(config.FirstSlot, s.fromSlot)))
 	}
 	s.attestationCounts = make([]atomic.Int64, config.LastSlot+1-s.fromSlot)

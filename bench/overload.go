@@ -19,8 +19,8 @@ import (
 const (
 	// probeQueriesPerSecond is the rate of the single-validator queries whose latency is measured beside each load.
 	probeQueriesPerSecond = 500
-	// maxReplayLag is how far behind subscribers reconnect, if the daemon has run for that long.
-	maxReplayLag = 100
+	// replayLag is how many slots behind subscribers reconnect, except in a smoke run.
+	replayLag = 100
 )
 
 // loadKind selects what a load process does.
@@ -75,6 +75,9 @@ func measureOverload(w *worker) {
 	} {
 		if !pattern.MatchString(phase.name) {
 			continue
+		}
+		if slices.Contains(phase.loads, replayLoad) {
+			time.Sleep(time.Until(w.chain.GetSpec().SlotStart(storedSlot + duty.Slot(replayLag/w.Divisor))))
 		}
 		measured := &worker{instance: w.instance, chain: w.chain}
 		measured.SlotCount = max(2, w.SlotCount/4)

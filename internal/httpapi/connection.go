@@ -23,14 +23,12 @@ type connection struct {
 type limitingListener struct {
 	net.Listener
 	server *server
-	pipe   pollerPipe
 }
 
-func (l *limitingListener) Accept() (net.Conn, error) {
+func (l limitingListener) Accept() (net.Conn, error) {
 	for {
-		// Serving a connection takes ten times as long as accepting it. The loop yields after each one, so that a
-		// reconnect storm waits in the kernel's queue instead of the run queue.
-		_ = l.pipe.waitForPoll() // Without free descriptors, the loop only loses its lower priority.
+		// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
+		l.server.acceptWork.yieldProcessor()
 		accepted, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err

@@ -59,9 +59,9 @@ type server struct {
 	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
 	connectionCount, refusalCount atomic.Int64
 	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
-	// that a health check or a replay does not wait behind those.
-	bulkWork, statusWork, metricsWork, replayWork lowPriorityQueue
-	pages                                         pageCache
+	// that a health check, a replay or a new connection does not wait behind those.
+	bulkWork, statusWork, metricsWork, replayWork, acceptWork lowPriorityQueue
+	pages                                                     pageCache
 	// eventLog is nil until the first stream opens.
 	eventLog atomic.Pointer[eventlog.Log]
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
@@ -99,7 +99,7 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), metricsWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1),
+		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), metricsWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1), acceptWork: newLowPriorityQueue(1),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
@@ -136,7 +136,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 		defer close(closed)
 		httpServer.Close()
 	})
-	err := httpServer.Serve(&limitingListener{Listener: listener, server: s})
+	err := httpServer.Serve(limitingListener{listener, s})
 	cancel()
 	<-closed
 	s.streams.closeStreams()
