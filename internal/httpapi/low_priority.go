@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// pollInterval is how long consecutive tasks run before they yield, which costs up to 40 µs.
-const pollInterval = 250 * time.Microsecond
-
 // lowPriorityQueue runs tasks at a lower priority than all other goroutines, a bounded number at a time, in FIFO order.
 //
 // The Go scheduler has no priorities. But a processor polls the network only when it has no goroutine to run, so a
@@ -21,12 +18,14 @@ type pollerPipe struct {
 	reader, writer *os.File
 	buffer         [1]byte
 	polledAt       time.Time
+	// timeSlice is how long consecutive tasks run before they yield, which costs up to 40 µs.
+	timeSlice time.Duration
 }
 
-func newLowPriorityQueue(concurrency int) lowPriorityQueue {
+func newLowPriorityQueue(concurrency int, timeSlice time.Duration) lowPriorityQueue {
 	queue := make(lowPriorityQueue, concurrency)
 	for range concurrency {
-		queue <- &pollerPipe{}
+		queue <- &pollerPipe{timeSlice: timeSlice}
 	}
 	return queue
 }
@@ -35,7 +34,7 @@ func newLowPriorityQueue(concurrency int) lowPriorityQueue {
 func (q lowPriorityQueue) runTask(task func()) {
 	pipe := <-q
 	defer func() { q <- pipe }()
-	if time.Since(pipe.polledAt) >= pollInterval {
+	if time.Since(pipe.polledAt) >= pipe.timeSlice {
 		_ = pipe.waitForPoll() // Without free descriptors, the task only loses its lower priority.
 		pipe.polledAt = time.Now()
 	}

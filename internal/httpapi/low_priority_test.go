@@ -17,7 +17,7 @@ func TestBackgroundTaskRunsAfterRunnableGoroutines(t *testing.T) {
 		for range goroutineCount {
 			go finishedCount.Add(1)
 		}
-		newLowPriorityQueue(1).runTask(func() {
+		newLowPriorityQueue(1, timeSlice).runTask(func() {
 			if finishedCount.Load() < goroutineCount {
 				earlyCount++
 			}

@@ -29,6 +29,14 @@ const (
 	idleTimeout  = 2 * time.Minute
 )
 
+// Time slices of low-priority work, which add to the latency of a query.
+const (
+	timeSlice = 250 * time.Microsecond
+	// replayTimeSlice is longer, because a subscriber that is behind loses duties, and gets one slice for each round of
+	// bulkWork's tasks. See journal/idle-streams.md.
+	replayTimeSlice = 2 * time.Millisecond
+)
+
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
 type Scheduler interface {
 	QueryDuty(duty.Type, duty.Slot, duty.ValidatorIndex) duty.Result
@@ -99,7 +107,8 @@ func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
-		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0)), statusWork: newLowPriorityQueue(1), metricsWork: newLowPriorityQueue(1), replayWork: newLowPriorityQueue(1), acceptWork: newLowPriorityQueue(1),
+		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0), timeSlice), statusWork: newLowPriorityQueue(1, timeSlice), metricsWork: newLowPriorityQueue(1, timeSlice),
+		replayWork: newLowPriorityQueue(1, replayTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
