@@ -1,11 +1,20 @@
 base: demo
-description: Seeded random faults of processes, disks, clocks, upstreams and the chain, on operators with one to four upstreams.
+description: Seeded random faults of processes, disks, clocks, upstreams and the chain, with reloads, whole-slot queries and reconnect storms, on operators with one to four upstreams.
 slot_count: 32
 daemon: {commit_leads: [500ms, 0s, 0s, 0s]}
 upstreams:
   count: 8
   lists: [[0], [1, 2], [3, 4, 5], [6, 7, 0, 1], [2], [3, 4], [5, 6, 7], [0, 1, 2, 3], [4], [5, 6], [7, 0, 1], [2, 3, 4, 5], [6], [7, 0], [1, 2, 3], [4, 5, 6, 7]]
   nodes: [{}, {zero_sync_distance: true}, {v1_only: true, sends_head_first: true}, {import_delay: 300ms, zero_sync_distance: true}, {missing_endpoints: [header, finality]}, {omits_date: true}]
+subscribers:
+  groups:
+    - {behavior: slow, count: 1, delay: 1s}
+    - {behavior: stalling, count: 1, period: 4s, delay: 9s}
+    - {behavior: reconnecting, count: 2, period: 3s, delay: 2500ms}
+    - {behavior: per_cluster, count: 16}
+    # A reconnect storm: all disconnect together, and return five slots behind.
+    - {behavior: per_cluster, count: 1000, period: 6s, delay: 10s}
+queries: {slot_fraction: 0.01}
 faults: []
 random_faults:
   - {kinds: [kill], trigger: firing, mean_interval: 2s, min_duration: 10ms, max_duration: 1s}

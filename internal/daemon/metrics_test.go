@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestMetricReference(t *testing.T) {
+func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
 	created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, Validators: []duty.Validator{{Index: 1, Cluster: "alpha"}}})
 	require.NoError(t, err)

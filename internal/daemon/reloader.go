@@ -20,6 +20,7 @@ type reloader struct {
 	hasFailed atomic.Bool
 }
 
+// reloadFiles also logs its error, because a SIGHUP has no caller to return it to and several requests can share it.
 func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	current, err := r.scheduler.waitForStart()
 	if err != nil {

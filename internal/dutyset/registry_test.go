@@ -146,7 +146,7 @@ func TestLookupIsPendingOnlyForNewValidators(t *testing.T) {
 	}
 }
 
-func TestListChanges(t *testing.T) {
+func TestListChangesNamesAddedRemovedAndPendingValidators(t *testing.T) {
 	previous := confirmIndices(t, newRegistry(t), 1, 2)
 	next, err := previous.ReplaceValidators([]duty.Validator{{PublicKey: getPublicKey(2)}, {Index: 3}})
 	require.NoError(t, err)

@@ -24,7 +24,7 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 		f.node.readRowCount.Store(0)
 		f.startServer()
 		for range 3 {
-			if actual := f.readText(f.sendRequest(http.MethodGet, "/v1/duties/attester/5").body); actual != expected {
+			if actual := f.readText(f.sendRequest(http.MethodGet, "/v1/duties/attester/5").Body); actual != expected {
 				t.Fatalf("%d rows: the body of %d bytes differs from the expected %d bytes", rowCount, len(actual), len(expected))
 			}
 		}
@@ -37,7 +37,7 @@ func TestLargeSetsAreEncodedOnceAndEqualTheirJSON(t *testing.T) {
 // Each response exceeds the socket buffers, and there are more clients than the bulk queue admits.
 func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	f := newFixture(t)
-	f.node.rowCount, f.bulkWork = 2*largeRowCount, newLowPriorityQueue(2)
+	f.node.rowCount, f.bulkWork = 2*largeRowCount, newLowPriorityQueue(2, timeSlice)
 	f.startServer()
 	for slot := range 4 {
 		connection := f.openConnection(fmt.Sprintf("GET /v1/duties/attester/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", slot))
@@ -49,7 +49,7 @@ func TestClientsThatDoNotReadSetsHoldNeitherTheQueueNorTheCache(t *testing.T) {
 	for slot := duty.Slot(4); slot < 7; slot++ { // These evict and reuse each other's pages.
 		readers.Go(func() {
 			result := f.node.QueryDuties(duty.Attester, slot)
-			if actual := f.readText(f.sendRequest(http.MethodGet, fmt.Sprint("/v1/duties/attester/", slot)).body); actual != string(result.AppendJSON(nil))+"\n" {
+			if actual := f.readText(f.sendRequest(http.MethodGet, fmt.Sprint("/v1/duties/attester/", slot)).Body); actual != string(result.AppendJSON(nil))+"\n" {
 				t.Errorf("the body of slot %d differs from the set's JSON", slot)
 			}
 		})
@@ -83,7 +83,7 @@ func TestClientThatDoesNotReadKeepsNoPageInMemory(t *testing.T) {
 	if index := slices.IndexFunc(pages, func(page weak.Pointer[byte]) bool { return page.Value() != nil }); index >= 0 {
 		t.Errorf("page %d is reachable after its eviction", index)
 	}
-	if actual := f.readText(response.body); actual != string(result.AppendJSON(nil))+"\n" {
+	if actual := f.readText(response.Body); actual != string(result.AppendJSON(nil))+"\n" {
 		t.Errorf("the body of %d bytes differs from the set's JSON", len(actual))
 	}
 }

@@ -129,25 +129,9 @@ func (f *fixture) newClient() *client.Client {
 	return apiClient
 }
 
-type testResponse struct {
-	code   int
-	header http.Header
-	body   io.Reader
-}
-
-// sendRequest takes headers as alternating names and values. The body stays open until the test ends.
-func (f *fixture) sendRequest(method, target string, headers ...string) testResponse {
+func (f *fixture) sendRequest(method, target string, headers ...string) harness.Response {
 	f.t.Helper()
-	request, err := http.NewRequest(method, "http://"+f.address+target, nil)
-	require.NoError(f.t, err)
-	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
-	}
-	request.Host = request.Header.Get("Host")
-	response, err := f.httpClient.Do(request)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { response.Body.Close() })
-	return testResponse{response.StatusCode, response.Header, response.Body}
+	return harness.SendRequest(f.t, f.httpClient, method, "http://"+f.address+target, headers...)
 }
 
 func (f *fixture) readText(reader io.Reader) string {

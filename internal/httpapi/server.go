@@ -66,7 +66,7 @@ type server struct {
 	limits limits
 	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
 	connectionCount, refusalCount atomic.Int64
-	// bulkWork writes large sets and closes streams. Each other kind of work has its own queue of concurrency 1, so
+	// bulkWork writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
 	bulkWork, statusWork, metricsWork, replayWork, acceptWork lowPriorityQueue
 	pages                                                     pageCache
@@ -127,7 +127,7 @@ func (s *server) runBulkTask(task func()) {
 }
 
 func (s *server) serveListener(ctx context.Context, listener net.Listener) error {
-	if err := s.streams.startWatcher(s.runBulkTask); err != nil {
+	if err := s.streams.startWatcher(); err != nil {
 		return fmt.Errorf("watch event streams: %w", err)
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -18,14 +18,14 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func (f *fixture) expectError(response testResponse, code int, messagePart string) {
+func (f *fixture) expectError(response harness.Response, code int, messagePart string) {
 	f.t.Helper()
 	var body apiError
-	require.NoError(f.t, json.NewDecoder(response.body).Decode(&body))
-	if response.code != code || body.Code != code || !strings.Contains(body.Message, messagePart) {
-		f.t.Errorf("response %d %+v, expected %d with %q", response.code, body, code, messagePart)
+	require.NoError(f.t, json.NewDecoder(response.Body).Decode(&body))
+	if response.Code != code || body.Code != code || !strings.Contains(body.Message, messagePart) {
+		f.t.Errorf("response %d %+v, expected %d with %q", response.Code, body, code, messagePart)
 	}
-	if contentType := response.header.Get("Content-Type"); contentType != "application/json" {
+	if contentType := response.Header.Get("Content-Type"); contentType != "application/json" {
 		f.t.Errorf("Content-Type = %q, expected application/json", contentType)
 	}
 }
@@ -33,8 +33,8 @@ func (f *fixture) expectError(response testResponse, code int, messagePart strin
 func (f *fixture) expectSuccess(target string, headers ...string) {
 	f.t.Helper()
 	response := f.sendRequest(http.MethodGet, target, headers...)
-	if body := f.readText(response.body); response.code != http.StatusOK {
-		f.t.Errorf("GET %s with headers %q = %d %s, expected 200", target, headers, response.code, body)
+	if body := f.readText(response.Body); response.Code != http.StatusOK {
+		f.t.Errorf("GET %s with headers %q = %d %s, expected 200", target, headers, response.Code, body)
 	}
 }
 

@@ -25,15 +25,16 @@ type streamGroup struct {
 	isClosed bool
 }
 
-// startWatcher closes each stream whose subscriber disconnects, through runTask: thousands can do so at once.
-func (g *streamGroup) startWatcher(runTask func(func())) (err error) {
+// startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
+func (g *streamGroup) startWatcher() (err error) {
 	if g.disconnects, err = openDisconnectPoller(); g.disconnects == nil {
 		return err
 	}
+	queue := newLowPriorityQueue(1, timeSlice)
 	g.watcher.Go(func() {
 		g.disconnects.reportDisconnects(func(id uint64) {
 			if disconnected := g.findStream(id); disconnected != nil {
-				runTask(func() { disconnected.closeOnError(errDisconnected) })
+				queue.runTask(func() { disconnected.closeOnError(errDisconnected) })
 			}
 		})
 	})

@@ -160,7 +160,7 @@ func TestStreamResumesAfterTheParameterUnlessTheHeaderIsSet(t *testing.T) {
 	f := newFixture(t).startServer()
 	const target = "/v1/events?from_slot=0&to_slot=99&lastEventId=97-1-0"
 	for header, expected := range map[string]string{"": "id: 98-1-0\n", "98-1-0": "id: 99-1-0\n"} {
-		if body := f.readText(f.sendRequest(http.MethodGet, target, "Last-Event-ID", header).body); !strings.HasPrefix(body, retryField+expected) {
+		if body := f.readText(f.sendRequest(http.MethodGet, target, "Last-Event-ID", header).Body); !strings.HasPrefix(body, retryField+expected) {
 			t.Errorf("header %q: body %.60q, expected it to start with %q", header, body, expected)
 		}
 	}
@@ -172,7 +172,7 @@ func TestFinishedRangeIsAnsweredWithNoContent(t *testing.T) {
 	aggregatorID := f.node.PublishDuty(duty.Aggregator, eventlogtest.NewRows(100, 1, 1))
 	expectCode := func(expected int, query string, cursor duty.EventID) {
 		t.Helper()
-		if code := f.sendRequest(http.MethodGet, "/v1/events?"+query, "Last-Event-ID", cursor.String()).code; code != expected {
+		if code := f.sendRequest(http.MethodGet, "/v1/events?"+query, "Last-Event-ID", cursor.String()).Code; code != expected {
 			t.Errorf("head slot %d, query %s, cursor %s: status %d, expected %d", f.node.HeadSlot, query, cursor, code, expected)
 		}
 	}

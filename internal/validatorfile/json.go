@@ -85,12 +85,13 @@ func (p *jsonParser) decodeTopLevelObject() error {
 		isKeyshares = true
 		return p.decodeArray(p.decodeShare)
 	}
-	switch err := p.decodeObject(decoders); {
-	case err != nil:
+	if err := p.decodeObject(decoders); err != nil {
 		return err
-	case single.line != 0 && !isLock && !isKeyshares && !isKeyList:
+	}
+	switch isOtherList := isKeyshares || isKeyList; {
+	case single.line != 0 && !isLock && !isOtherList:
 		return p.addShare(&single)
-	case isLock == (isKeyshares || isKeyList):
+	case isLock == isOtherList: // The document has neither format, or both.
 		return errors.New(`unknown JSON format, expected a cluster lock ("distributed_validators"), keyshares ("shares" or "payload"), a key list ("data"), or an array of keys or deposit data`)
 	case !isLock:
 		return nil

@@ -55,7 +55,7 @@ func assertError(t *testing.T, path string, expectedParts ...string) {
 	}
 }
 
-func TestLoadText(t *testing.T) {
+func TestTextListsLoadAsPeopleSaveThem(t *testing.T) {
 	for name, test := range map[string]struct{ content, expected string }{
 		"only comments":         {"# none yet\n\n", ""},
 		"only a header":         {"validator,cluster\n", ""},
@@ -93,7 +93,7 @@ func TestLoadText(t *testing.T) {
 	}
 }
 
-func TestLoadSamples(t *testing.T) {
+func TestSampleFilesOfOtherToolsLoad(t *testing.T) {
 	lockHash, owner := "0x"+strings.Repeat("d4", 32), "0x"+strings.Repeat("ef", 20)
 	assertValidators(t, "testdata/list.txt", "12=alpha|1048576=alpha|0x$a=beta|99=")
 	assertValidators(t, "testdata/spreadsheet.csv", "12=alpha|1048576=Zürich 2|0x$a=beta|4321=beta")
@@ -154,7 +154,7 @@ func TestErrorNamesFileAndLine(t *testing.T) {
 	}
 }
 
-func TestLoadDirectory(t *testing.T) {
+func TestDirectoryLoadsEveryListInIt(t *testing.T) {
 	directory := t.TempDir()
 	assertValidators(t, directory, "")
 	for _, name := range []string{".hidden", "c.txt~", "c.txt.bak", "old/c.txt"} {
@@ -178,7 +178,7 @@ func TestPipeIsRefused(t *testing.T) {
 	assertError(t, fmt.Sprintf("/dev/fd/%d", reader.Fd()), "not a regular file")
 }
 
-func TestLimits(t *testing.T) {
+func TestInputOverALimitIsRefused(t *testing.T) {
 	path := writeFile(t, t.TempDir(), "list", "")
 	require.NoError(t, os.Truncate(path, maxFileSize+1))
 	assertError(t, path, "limit of 256 MiB")

@@ -108,7 +108,7 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 		return len(line) + 1, nil
 	}
 	delimiter := p.delimiter
-	if delimiter == 0 || (p.layout.columnCount <= 2 && (strings.IndexByte(line, delimiter) < 0 || strings.Contains(line, `"`))) { // A plain list can change its delimiter.
+	if delimiter == 0 || p.canChangeDelimiter(line) {
 		delimiter = findDelimiter(cutComment(line, 0, func(int) bool { return true }), delimiter)
 	}
 	row := text
@@ -131,6 +131,11 @@ func (p *textParser) parseRecord(text string) (length int, err error) {
 		}
 	}
 	return p.parseHeading(text, line, hasCommentPrefix, err)
+}
+
+// canChangeDelimiter is true for a line of a plain list in which the previous record's delimiter is absent or can be quoted.
+func (p *textParser) canChangeDelimiter(line string) bool {
+	return p.layout.columnCount <= 2 && (strings.IndexByte(line, p.delimiter) < 0 || strings.Contains(line, `"`))
 }
 
 // canBeRecord reports whether a line that starts like a comment can be a row whose ignored first column starts with #,

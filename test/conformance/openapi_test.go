@@ -21,6 +21,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -46,7 +47,7 @@ func (f *fixture) expectSchema(schema *openapi3.SchemaRef, text string) {
 	}
 }
 
-func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Operation, headers ...string) testResponse {
+func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Operation, headers ...string) harness.Response {
 	query := url.Values{}
 	for _, parameter := range operation.Parameters {
 		name, example := parameter.Value.Name, strings.Trim(fmt.Sprint(parameter.Value.Example), "[]")
@@ -62,12 +63,12 @@ func (f *fixture) sendExampleRequest(method, path string, operation *openapi3.Op
 	return f.sendRequest(method, path+"?"+query.Encode(), headers...)
 }
 
-func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, response testResponse, expectedCode int) {
-	documented := cmp.Or(operation.Responses.Status(response.code), operation.Responses.Default())
-	contentType := response.header.Get("Content-Type")
-	content, body := documented.Value.Content.Get(contentType), f.readText(response.body)
-	if response.code != expectedCode || content == nil {
-		f.t.Errorf("%s returned %d %s %s, expected %d with a documented type", operation.OperationID, response.code, contentType, body, expectedCode)
+func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, response harness.Response, expectedCode int) {
+	documented := cmp.Or(operation.Responses.Status(response.Code), operation.Responses.Default())
+	contentType := response.Header.Get("Content-Type")
+	content, body := documented.Value.Content.Get(contentType), f.readText(response.Body)
+	if response.Code != expectedCode || content == nil {
+		f.t.Errorf("%s returned %d %s %s, expected %d with a documented type", operation.OperationID, response.Code, contentType, body, expectedCode)
 	} else if contentType == "application/json" {
 		f.expectSchema(content.Schema, body)
 	}
@@ -98,7 +99,7 @@ func TestOpenAPIDescribesEvents(t *testing.T) {
 	f.node.PublishDuty(duty.Proposer, nil)
 	lastID := f.node.PublishDuty(duty.Attester, eventlogtest.NewRows(101, 2, 1))
 	var ids []string
-	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100").body, nil) {
+	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100").Body, nil) {
 		require.NoError(f.t, err)
 		f.expectStreamEvent(document, event)
 		if ids = append(ids, event.LastEventID); event.LastEventID == lastID.String() {
@@ -120,7 +121,7 @@ func TestOpenAPIDescribesNotices(t *testing.T) {
 		{Kind: duty.UpcomingNotice, Slot: 101, Type: duty.Attester},
 	}, f.node.QueryClusterDuties)
 	var received []string
-	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").body, nil) {
+	for event, err := range sse.Read(f.sendRequest(http.MethodGet, "/v1/events?from_slot=100&notices=epoch,upcoming,head,batch_end").Body, nil) {
 		require.NoError(t, err)
 		f.expectStreamEvent(document, event)
 		if received = append(received, event.Type+" "+event.LastEventID); event.Type == "upcoming" {
@@ -145,7 +146,7 @@ func TestCursorInTheFutureIsReportedByHeartbeatStatusAndLog(t *testing.T) {
 	var logs bytes.Buffer
 	f.Logger = slog.New(slog.NewTextHandler(&logs, nil))
 	response := f.startServer().sendRequest(http.MethodGet, "/v1/events?notices=heartbeat&subscriber=signer&lastEventId=5100-1-0")
-	for event, err := range sse.Read(response.body, nil) {
+	for event, err := range sse.Read(response.Body, nil) {
 		require.NoError(t, err)
 		f.expectStreamEvent(f.loadDocument(), event)
 		if event.Type != "heartbeat" || event.LastEventID != "" || !strings.Contains(event.Data, `"ahead_slots":5000`) {

@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -102,23 +103,8 @@ func (f *fixture) newClient() *client.Client {
 	return apiClient
 }
 
-type testResponse struct {
-	code   int
-	header http.Header
-	body   io.Reader
-}
-
-// sendRequest takes headers as alternating names and values. The body stays open until the test ends.
-func (f *fixture) sendRequest(method, target string, headers ...string) testResponse {
-	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+target, nil)
-	require.NoError(f.t, err)
-	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
-	}
-	response, err := (&http.Client{Timeout: time.Minute}).Do(request)
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { response.Body.Close() })
-	return testResponse{response.StatusCode, response.Header, response.Body}
+func (f *fixture) sendRequest(method, target string, headers ...string) harness.Response {
+	return harness.SendRequest(f.t, &http.Client{Timeout: time.Minute}, method, f.url+target, headers...)
 }
 
 func (f *fixture) readText(reader io.Reader) string {

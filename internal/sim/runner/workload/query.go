@@ -77,6 +77,9 @@ func sendQuery(ctx context.Context, localShard *shard.Shard, transport http.Roun
 
 func buildQueryURL(localShard *shard.Shard, query *history.Query) string {
 	plan, baseURL := localShard.Plan, localShard.Placement.Operators[query.Operator].Address.GetURL()
+	if query.IsSlotQuery {
+		return fmt.Sprintf("%s/v1/duties/%s/%d", baseURL, query.Type, query.Slot)
+	}
 	if query.IsClusterQuery {
 		return fmt.Sprintf("%s/v1/duties/%s/%d?cluster=%s", baseURL, query.Type, query.Slot, plan.Clusters[plan.GetClusterIndex(query.Validator)].Name)
 	}

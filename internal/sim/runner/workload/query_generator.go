@@ -49,6 +49,7 @@ func (g *queryGenerator) drawQuery() (history.Query, bool) {
 		IsClusterQuery: g.random.Float64() < config.Queries.ClusterFraction,
 		ScheduledAt:    g.scheduledAt,
 	}
+	query.IsSlotQuery = g.random.Float64() < config.Queries.SlotFraction
 	if g.random.IntN(4) == 0 {
 		query.Slot += duty.Slot(1 + g.random.Uint64N(config.Chain.SlotsPerEpoch))
 	}
