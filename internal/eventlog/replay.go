@@ -5,7 +5,6 @@ import (
 	"container/list"
 	"context"
 	"math"
-	"slices"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
@@ -17,9 +16,6 @@ const (
 	// resumeSlotCount is the lag up to which a cursor precedes the other replays. After a restart every subscriber
 	// resumes in the archive, and still needs the duties of the slot in progress.
 	resumeSlotCount = 8
-	// maxRepeatCount is how often in a row a range is served. Subscribers keep arriving during a reconnect storm, and
-	// each change of the range rereads the archive.
-	maxRepeatCount = 16
 	// resumeGroup is the key of those cursors' group.
 	resumeGroup duty.Slot = math.MaxUint64
 )
@@ -37,9 +33,6 @@ type replayQueue struct {
 	// activeGroup is being served. It accepts only its own cursors, which return for the rest of its range while that
 	// is cached. So a large cluster causes no further read, and one range cannot starve the others.
 	activeGroup *list.List
-	activeKey   duty.Slot
-	// repeatCount counts the consecutive groups of activeKey's range.
-	repeatCount int
 }
 
 // replayState is a cursor's part of the replay queue. The queue's mutex guards it.
@@ -155,16 +148,9 @@ func (q *replayQueue) selectGroup() *list.List {
 		if len(q.groupOrder) == 0 {
 			return nil
 		}
-		index := 0
-		if q.repeatCount < maxRepeatCount {
-			index = max(slices.Index(q.groupOrder, q.activeKey), 0)
-		}
-		if key := q.groupOrder[index]; key != q.activeKey {
-			q.activeKey, q.repeatCount = key, 0
-		}
-		q.activeGroup, q.groupOrder = q.groups[q.activeKey], slices.Delete(q.groupOrder, index, index+1)
-		q.repeatCount++
-		delete(q.groups, q.activeKey)
+		q.activeGroup = q.groups[q.groupOrder[0]]
+		delete(q.groups, q.groupOrder[0])
+		q.groupOrder = q.groupOrder[1:]
 	}
 	return q.activeGroup
 }

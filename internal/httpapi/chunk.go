@@ -13,7 +13,7 @@ const (
 	// sizeLineBytes is the space reserved for a chunk's size line: 16 hex digits and CRLF.
 	sizeLineBytes = 18
 	// targetChunkBytes is the size at which a batch of replayed events is written.
-	targetChunkBytes = 64 << 10
+	targetChunkBytes = 32 << 10
 )
 
 // chunk is the content of one write: the subscriber's own bytes, then optionally an encoding that all share.
