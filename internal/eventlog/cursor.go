@@ -97,7 +97,7 @@ func (c *Cursor) Close() {
 		}
 		c.log.notifier.removeCursor(c)
 		if c.resume != nil {
-			c.log.replays.dequeueCursor(c)
+			c.log.replays.dequeueCursor(c) // It leaves either queue.
 		}
 	})
 }
@@ -187,16 +187,17 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
-	if !c.replay.holdsLock {
+	if c.replay.heldQueue == nil {
 		c.applyChainChange(current)
 		if current == nil || c.position.slot >= current.getOldestSlot() {
 			return c.readBatch(current, math.MaxUint64, consume)
 		}
-		if err := c.log.replays.acquireLock(ctx, c, getReplayGroup(c.position.slot, current.headSlot)); err != nil {
+		queue, group := c.log.selectReplayQueue(c.position.slot, current.headSlot)
+		if err := queue.acquireLock(ctx, c, group); err != nil {
 			return err
 		}
 	}
-	defer c.log.replays.releaseLock(c)
+	defer c.replay.heldQueue.releaseLock(c)
 	if c.replay.groupEnd != resumeGroup {
 		c.log.WaitForLiveDeliveries()
 	}

@@ -34,8 +34,8 @@ type Log struct {
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
 	notices  atomic.Pointer[noticeList]
 
-	notifier notifier
-	replays  replayQueue
+	notifier         notifier
+	replays, resumes *replayQueue
 	// batches holds idle *batch values. A goroutine that allocates during a garbage collection must assist it,
 	// which delays every subscriber behind it.
 	batches sync.Pool
@@ -55,9 +55,11 @@ type chain struct {
 
 // New returns an empty log. readClock must be safe for concurrent use, and is not called before the first Publish.
 func New(readClock func() clock.Reading) *Log {
+	var replayMutex sync.Mutex
 	l := &Log{
 		readClock: readClock,
-		replays:   replayQueue{groups: map[duty.Slot]*list.List{}},
+		replays:   newReplayQueue(&replayMutex),
+		resumes:   newReplayQueue(&replayMutex),
 		batches:   sync.Pool{New: func() any { return &batch{} }},
 		closed:    make(chan struct{}),
 	}

@@ -13,19 +13,20 @@ import (
 const (
 	// groupSlotCount is the length of the aligned slot ranges by which waiting cursors are grouped.
 	groupSlotCount = 32
-	// resumeSlotCount is the lag up to which a cursor precedes the other replays. After a restart every subscriber
-	// resumes in the archive, and still needs the duties of the slot in progress.
+	// resumeSlotCount is the lag up to which a cursor uses a queue of its own. After a restart every subscriber
+	// resumes in the archive, and still needs the duties of the slot in progress, even if the read of an older slot hangs.
 	resumeSlotCount = 8
 	// resumeGroup is the key of those cursors' group.
 	resumeGroup duty.Slot = math.MaxUint64
 )
 
-// replayQueue is the lock that a cursor holds while it reads slots from the archive, so all replays together use one
+// replayQueue is the lock that a cursor holds while it reads slots from the archive, so all its cursors together use one
 // core. The cursors that wait for one slot range acquire it consecutively, and the ranges are served in FIFO order.
 // The first cursor of a group therefore fills the cache for the others, however small the cache is compared with the
 // lag, and every cursor advances once per round. See journal/cursor-log.md.
 type replayQueue struct {
-	mutex  sync.Mutex
+	// mutex is shared by a log's queues, because it also guards each cursor's replayState.
+	mutex  *sync.Mutex
 	isHeld bool
 	// groups holds the lists of *Cursor that a cursor can join, by the last slot of their range.
 	groups     map[duty.Slot]*list.List
@@ -39,19 +40,23 @@ type replayQueue struct {
 type replayState struct {
 	// groupEnd is the key of the group for which the cursor requested the lock.
 	groupEnd duty.Slot
-	// holdsLock is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
-	holdsLock bool
+	// heldQueue is written only while the cursor waits or by its own goroutine, which reads it without the mutex.
+	heldQueue *replayQueue
 	// group is the list that the cursor joined last. element is set while it waits there.
 	group   *list.List
 	element *list.Element
 }
 
-// getReplayGroup returns the last slot that a cursor at slot may read under one acquisition of the queue.
-func getReplayGroup(slot, headSlot duty.Slot) duty.Slot {
+func newReplayQueue(mutex *sync.Mutex) *replayQueue {
+	return &replayQueue{mutex: mutex, groups: map[duty.Slot]*list.List{}}
+}
+
+// selectReplayQueue also returns the last slot that a cursor at slot may read under one acquisition of the queue.
+func (l *Log) selectReplayQueue(slot, headSlot duty.Slot) (*replayQueue, duty.Slot) {
 	if headSlot-slot <= resumeSlotCount {
-		return resumeGroup
+		return l.resumes, resumeGroup
 	}
-	return slot - slot%groupSlotCount + groupSlotCount - 1
+	return l.replays, slot - slot%groupSlotCount + groupSlotCount - 1
 }
 
 // acquireLock returns nil once cursor holds the lock. After ErrParked, the cursor is resumed when it does.
@@ -84,7 +89,7 @@ func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 	isContinuing := state.groupEnd == group && state.group == q.activeGroup
 	state.groupEnd = group
 	if !q.isHeld {
-		q.isHeld, state.holdsLock = true, true
+		q.isHeld, state.heldQueue = true, q
 		return true
 	}
 	if !isContinuing || state.group == nil {
@@ -98,9 +103,7 @@ func (q *replayQueue) enqueueCursor(cursor *Cursor, group duty.Slot) bool {
 func (q *replayQueue) openGroup(group duty.Slot) *list.List {
 	if q.groups[group] == nil {
 		q.groups[group] = list.New()
-		if group != resumeGroup {
-			q.groupOrder = append(q.groupOrder, group)
-		}
+		q.groupOrder = append(q.groupOrder, group)
 	}
 	return q.groups[group]
 }
@@ -124,14 +127,14 @@ func (s *replayState) leaveGroup() bool {
 func (q *replayQueue) releaseLock(holder *Cursor) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	holder.replay.holdsLock = false
+	holder.replay.heldQueue = nil
 	group := q.selectGroup()
 	if q.isHeld = group != nil; !q.isHeld {
 		return
 	}
 	next := group.Front().Value.(*Cursor)
 	next.replay.leaveGroup()
-	next.replay.holdsLock = true
+	next.replay.heldQueue = q
 	if next.resume != nil {
 		go next.resume()
 	} else {
@@ -141,9 +144,6 @@ func (q *replayQueue) releaseLock(holder *Cursor) {
 
 // selectGroup returns the group whose first cursor is next, or nil if no cursor waits.
 func (q *replayQueue) selectGroup() *list.List {
-	if resuming := q.groups[resumeGroup]; resuming != nil && resuming.Len() > 0 {
-		return resuming
-	}
 	for q.activeGroup == nil || q.activeGroup.Len() == 0 {
 		if len(q.groupOrder) == 0 {
 			return nil

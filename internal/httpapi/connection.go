@@ -44,7 +44,9 @@ func (l limitingListener) Accept() (net.Conn, error) {
 // admitConnection must not be called concurrently with itself.
 func (s *server) admitConnection(accepted net.Conn) *connection {
 	admitted := &connection{Conn: accepted, server: s, isRefused: s.connectionCount.Load() >= s.limits.maxConnections}
-	admitted.getCounter().Add(1)
+	if admitted.getCounter().Add(1) == reservedDescriptorCount/2 {
+		s.tableGrowth.Do(func() { go growDescriptorTable(int(s.limits.maxConnections)) })
+	}
 	return admitted
 }
 

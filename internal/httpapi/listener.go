@@ -20,8 +20,8 @@ func setBacklog(listener *net.TCPListener) error {
 }
 
 // growDescriptorTable blocks for about 20 ms. It has no effect if RLIMIT_NOFILE keeps the table small anyway.
-func growDescriptorTable() {
-	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, reservedDescriptorCount-1); err == nil {
+func growDescriptorTable(count int) {
+	if duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, count-1); err == nil {
 		unix.Close(duplicate)
 	}
 }

@@ -70,6 +70,8 @@ type server struct {
 	// that a health check, a replay or a new connection does not wait behind those.
 	bulkWork, statusWork, metricsWork, replayWork, acceptWork lowPriorityQueue
 	pages                                                     pageCache
+	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
+	tableGrowth sync.Once
 	// eventLog is nil until the first stream opens.
 	eventLog atomic.Pointer[eventlog.Log]
 	// aheadWarning limits the warnings about cursors that are ahead of the node.
@@ -98,7 +100,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		return err
 	}
 	var growth sync.WaitGroup
-	growth.Go(growDescriptorTable)
+	growth.Go(func() { growDescriptorTable(reservedDescriptorCount) })
 	defer growth.Wait()
 	return newServer(options, processLimits).serveListener(ctx, listener)
 }
