@@ -56,12 +56,15 @@ func (l *idList) appendID(buffer []byte, position int) []byte {
 	return append(buffer, l.separator...)
 }
 
+// release frees the IDs, which the request would keep in memory while its response is decoded. Readers have a copy of l.
+func (l *idList) release() { l.getID = nil }
+
 func (l *idList) newReader() io.Reader {
-	return &idReader{list: l, unread: bytes.NewBufferString(l.prefix)}
+	return &idReader{list: *l, unread: bytes.NewBufferString(l.prefix)}
 }
 
 type idReader struct {
-	list *idList
+	list idList
 	// position is that of the first ID that has not been encoded.
 	position int
 	unread   *bytes.Buffer
@@ -70,6 +73,9 @@ type idReader struct {
 func (r *idReader) Read(buffer []byte) (int, error) {
 	for ; r.unread.Len() < len(buffer) && r.position < r.list.count; r.position++ {
 		r.unread.Write(r.list.appendID(r.unread.AvailableBuffer(), r.position))
+	}
+	if r.position == r.list.count {
+		r.list.release()
 	}
 	return r.unread.Read(buffer)
 }

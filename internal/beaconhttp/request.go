@@ -52,6 +52,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))
 	}
 	defer response.Body.Close()
+	if call.body != nil {
+		call.body.release()
+	}
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s: %w", call.path, c.readStatusError(response))
 	}
