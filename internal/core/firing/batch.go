@@ -145,7 +145,11 @@ func (f *Firer) prepareBatches() {
 // listSlots returns the slots that can have batches.
 func (f *Firer) listSlots() [2]duty.Slot { return [...]duty.Slot{f.cursor.slot, f.cursor.slot + 1} }
 
+// getPrepareDelay is zero once the previous slot has closed, which saves a wake-up where that is the earlier time.
 func (f *Firer) getPrepareDelay(slot duty.Slot) time.Duration {
+	if slot == f.cursor.slot {
+		return 0
+	}
 	return f.getStartDelay(slot) - f.config.CommitLead - min(f.spec.SlotDuration/7, time.Second)
 }
 
