@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock/host"
@@ -15,6 +16,6 @@ func newShippedWait() waitFunc {
 	fatal.ExitOnError(err)
 	return func(deadline time.Time) {
 		timer.Reset(time.Until(deadline))
-		<-timer.GetWakeupChannel()
+		host.ReceiveInput[struct{}](context.Background(), timer, nil)
 	}
 }
