@@ -159,5 +159,8 @@ func (a *Actor) ReadClock() clock.Reading {
 // IsFiringStep reports whether a step commits or publishes duties. The store's next result follows such a step at
 // once, so work that can wait for that result does not delay the firing.
 func IsFiringStep(effects *core.Effects) bool {
-	return effects.Store != nil && (len(effects.Publish) > 0 || effects.Store.Kind == record.CommitRecords && len(effects.Store.Commit.Records) > 0)
+	if len(effects.Publish) > 0 {
+		return effects.Store != nil || effects.Background != nil
+	}
+	return effects.Store != nil && len(effects.Store.Commit.Records) > 0
 }
