@@ -18,6 +18,10 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if effects.Snapshot != nil {
 		a.installSnapshot(effects.Snapshot)
 	}
+	// A processor runs the goroutine that was woken last first, so these three are in increasing urgency.
+	if effects.Background != nil {
+		a.submitBackgroundOperation(effects.Background)
+	}
 	if len(effects.Publish) > 0 {
 		if a.downtime != nil {
 			a.beginDowntimeReport(effects.Publish[0].Header.ID)
@@ -26,9 +30,6 @@ func (a *Actor) stepMachine(input core.Input) error {
 	}
 	if effects.Store != nil {
 		a.submitCommit(effects.Store)
-	}
-	if effects.Background != nil {
-		a.submitBackgroundOperation(effects.Background)
 	}
 	for _, rows := range effects.Prepare {
 		a.encodeRows(rows)

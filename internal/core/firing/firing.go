@@ -72,7 +72,7 @@ type Config struct {
 	Random       *rand.Rand
 }
 
-// Effects lists what the caller must do after a step, in the order of the fields.
+// Effects lists what the caller must do after a step.
 type Effects struct {
 	// Publish is appended to the event log.
 	Publish []record.Record
