@@ -67,3 +67,9 @@ The pure package went from 1,483 to about 1,060 lines, comments included. The ai
 one, which removed the constructors, and dropped the ranking of clocks; the rules above took most of that back. Dropping the timed probes
 was considered: routine requests keep their phase within the second, so they can miss an error of 1.2 s for good. The rate bounds of NTP sources (about 60 lines)
 stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.
+
+## Which conditions the tests need
+
+Each operand of `&&` and `||` in the package was disabled by itself. The package's tests missed 35 of 105. Two were redundant and are gone, and
+new tests catch all but six of the rest: five in the pruning and the two contradiction tests of an NTP source's history, and the exclusion of a
+provisional clock from the selection after a step.

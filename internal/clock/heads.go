@@ -104,7 +104,7 @@ func (s *headSet) addDate(u *upstreamHead, report HeadReport, now *Reading, cloc
 		return
 	}
 	delay := time.Second - (time.Duration(now.Counter)+outside.getMidpoint()+latency/2)%time.Second
-	if u.dateProbeCount++; u.dateProbeCount > dateProbeBurst || !allowed.overlaps(bounds) {
+	if u.dateProbeCount++; u.dateProbeCount > dateProbeBurst {
 		delay += (time.Duration(s.spec.SlotsPerEpoch) * s.spec.SlotDuration).Round(time.Second)
 	}
 	u.probeAt = now.Elapsed.Add(delay)
@@ -117,7 +117,7 @@ func (s *headSet) getLead(u *upstreamHead, clockBounds interval) time.Duration {
 
 // isEarly is false for the genesis block, which upstreams also report before genesis.
 func (s *headSet) isEarly(u *upstreamHead, clockBounds interval) bool {
-	return u.isAnswering && u.slot > 0 && s.getLead(u, clockBounds) > earlyTolerance
+	return u.slot > 0 && s.getLead(u, clockBounds) > earlyTolerance
 }
 
 func (s *headSet) getMaxHeadAge() time.Duration { return 2*s.spec.SlotDuration + maxHeadDelay }

@@ -113,3 +113,31 @@ func TestDisagreeingDateIsCheckedOncePerEpochUntilItAgrees(t *testing.T) {
 		t.Errorf("%d probes of a correct upstream, expected 0", probeCount)
 	}
 }
+
+func TestHeadEventOnAnAcceptedClockNeitherCausesNorReplacesAProbe(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	if f.addHead(clock.HeadReport{Slot: f.getHead(0)}); f.NeedsProbe(0) {
+		t.Error("a current head event causes a probe")
+	}
+	f.ResetUpstreams(1)
+	if f.addHead(clock.HeadReport{Slot: f.getHead(0)}); !f.NeedsProbe(0) {
+		t.Error("a head event replaces the first probe of a new upstream")
+	}
+}
+
+func TestDisagreeingDateDoesNotPostponeTheProbeOfAnEarlyHead(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	sentAt := f.reading.Elapsed
+	f.run(latency)
+	f.addHead(clock.HeadReport{Slot: startSlot + 1})
+	if f.addHead(clock.HeadReport{Slot: startSlot, SentAt: sentAt, Date: f.trueTime.Add(time.Minute)}); !f.NeedsProbe(0) {
+		t.Error("no probe is needed, expected one that is sent after the early head")
+	}
+}
+
+func TestDisagreeingDateIsCheckedAgainHoweverNarrowItsBoundsAre(t *testing.T) {
+	f := newFixture(t, 2*time.Second, 1, 0)
+	f.serveProbes(time.Hour, time.Minute)
+	f.serveProbes(2*time.Minute, 0)
+	f.assertSuspect("")
+}

@@ -209,3 +209,42 @@ func TestReadDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations, expected 0", allocationCount)
 	}
 }
+
+func TestNoProblemIsReportedWithoutSourcesOrBeforeTheirFirstPoll(t *testing.T) {
+	for _, names := range [][]string{nil, threeSources} {
+		if status := newAcceptedFixture(t, mainnetSlot, 1, 0, names...).GetStatus(); status.Problem != "" {
+			t.Errorf("sources %v: problem %q, expected none", names, status.Problem)
+		}
+	}
+}
+
+func TestFailedPollKeepsTheEarlierMeasurements(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, "ntp://a")
+	f.measure()
+	f.AddMeasurement(clock.Measurement{Sample: f.sample, Err: errors.New("timeout")})
+	f.read()
+	f.assertNear("the margin", f.getMargin(), 0, millisecond)
+}
+
+func TestKernelIsUsedSoonAfterABootAndAnHourAfterAnyStep(t *testing.T) {
+	const rootDistance = 15 * millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift, clock.KernelSourceName)
+	f.sample.Counter, f.sample.Kernel = clock.Counter(time.Minute), &clock.KernelState{MaxError: rootDistance}
+	f.restart(clock.Record{}, 0, time.Time{})
+	f.assertNear("the margin after the boot", f.getMargin(), rootDistance, 0)
+	f.stepWall(2 * maxDrift)
+	f.assertNear("the margin after the step", f.getMargin(), maxDrift, 0)
+	f.advance(time.Hour + time.Second)
+	f.read()
+	f.assertNear("the margin an hour later", f.getMargin(), rootDistance, 0)
+}
+
+func TestPayloadAttestationsLetSourcesMoveTheDeadlineOnlyFromTheirFork(t *testing.T) {
+	for forkEpoch, expectedLatest := range map[duty.Epoch]time.Duration{duty.FarFutureEpoch: maxDrift, 0: 0} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0, "ntp://a")
+		f.spec.GloasForkEpoch, f.spec.GloasOffsets = forkEpoch, f.spec.Offsets
+		f.spec.Offsets[duty.PayloadAttester], f.spec.GloasOffsets[duty.PayloadAttester] = 11*time.Second, 11*time.Second
+		f.measure()
+		f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), expectedLatest, millisecond)
+	}
+}

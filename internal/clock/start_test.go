@@ -162,3 +162,36 @@ func TestAbsurdHeadsAndDatesAreEarlyAndAcceptNothing(t *testing.T) {
 		f.assertState("provisional", false)
 	}
 }
+
+func TestClockThatStartsAtTheUnixEpochHasAnIdentityAndIsNotUsed(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.sample.Wall = time.Unix(0, int64(f.sample.Counter))
+	f.restart(clock.Record{}, 0, time.Time{})
+	f.run(2 * maxDrift)
+	f.assertState("provisional", false)
+	f.assertSuspect("")
+	first := f.reading.Record
+	if f.setWallError(0); first.ID == 0 || !f.reading.Record.Supersedes(first) {
+		t.Errorf("records %+v and %+v, expected an ID, and that the second supersedes the first", first, f.reading.Record)
+	}
+}
+
+func TestCommitWithoutAHeadAdmitsAClockInTheFirstEpochs(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.spec.GenesisTime = f.trueTime.Add(-time.Minute)
+	f.restart(clock.Record{}, 0, f.spec.GenesisTime)
+	f.run(2 * maxDrift)
+	f.assertState("provisional", true)
+}
+
+func TestOnlyTheGenesisTimeAndTheSlotDurationOfANewSpecDiscardTheHeads(t *testing.T) {
+	for slotDuration, expected := range map[time.Duration]bool{mainnetSlot: true, mainnetSlot + time.Microsecond: false} {
+		f := newFixture(t, mainnetSlot, 1, 0)
+		f.probe(0, 10*mainnetSlot, 0)
+		other := f.spec
+		other.SlotDuration, other.GloasForkEpoch = slotDuration, 1_000_000
+		f.SetChain(&other, 0, time.Time{})
+		f.read()
+		f.assertState("provisional", expected)
+	}
+}

@@ -246,3 +246,82 @@ func TestGetInstantIsWhenEachTimeOfALaterReadingShowsTheTarget(t *testing.T) {
 	f.assertNear("Earliest", f.reading.Earliest.Sub(target), 0, 0)
 	f.assertNear("a past instant", f.reading.GetInstant(f.reading.Estimate, target).Sub(f.reading.Elapsed), -maxDrift, 0)
 }
+
+func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheKeptOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.advance(2 * time.Hour)
+	f.read()
+	f.assertState("kept_selected", true)
+}
+
+func TestKeptClockStaysInUseWhileTheDateHeadersFitBothClocks(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.slew = -0.05
+	f.run(84 * time.Second)
+	f.probe(0, 0, 0)
+	f.assertState("kept_selected", true)
+}
+
+func TestDateHeadersSelectTheKeptClockOnlyWithTheNewestHead(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(time.Hour)
+	f.probe(0, time.Minute, 0)
+	f.assertState("spanning", false)
+
+	const pause = 5 * time.Minute
+	f = newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.pauseMachine(pause)
+	f.probe(0, pause, -pause)
+	f.probe(1, pause, -pause)
+	f.probe(2, 0, 0)
+	f.assertState("wall_selected", true)
+}
+
+func TestDateOfARequestFromBeforeAPauseDoesNotSelectTheKeptClock(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	report := clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed, Date: f.trueTime}
+	f.run(latency)
+	f.pauseMachine(4 * time.Second)
+	f.addHead(report)
+	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed})
+	f.assertState("wall_selected", true)
+}
+
+func TestLatestFollowsAnotherClockAtOnceAtShortSlots(t *testing.T) {
+	const slotDuration = 2 * time.Second
+	assertLatest := func(f *fixture) {
+		t.Helper()
+		f.assertNear("Latest", f.reading.Latest.Sub(f.reading.Accepted.Latest), 0, 0)
+	}
+	f := newFixture(t, slotDuration, 1, -time.Minute)
+	f.stepWall(time.Minute)
+	assertLatest(f)
+
+	f = newAcceptedFixture(t, slotDuration, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.stepWall(5 * time.Second)
+	assertLatest(f)
+
+	f = newAcceptedFixture(t, slotDuration, 1, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.slew = -0.05
+	f.run(111 * time.Second)
+	f.assertState("kept_selected", true)
+	assertLatest(f)
+}
+
+func TestSmallStepTowardsAFormerClockKeepsTheAcceptedOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.pauseMachine(1200 * time.Millisecond)
+	f.probe(0, 0, 0)
+	f.run(3 * time.Second)
+	id := f.reading.Accepted.ID
+	if f.stepWall(-400 * time.Millisecond); f.reading.Accepted.ID != id {
+		t.Errorf("clock ID %d, expected %d", f.reading.Accepted.ID, id)
+	}
+}
