@@ -45,7 +45,8 @@ type checker struct {
 // sourceState is one source of records and the stalls of the runner that wrote it.
 type sourceState struct {
 	history.Source
-	stalls intervalSet
+	stalls     intervalSet
+	truncation error
 }
 
 // operatorHistory is what the checker keeps about one operator for the whole run.
@@ -60,7 +61,6 @@ type operatorHistory struct {
 	// earlySlots are the periods of the slots that a wrong clock made the process pass before their start.
 	earlySlots  intervalSet
 	samples     []history.Resources
-	firingRow   *report.FiringRow
 	firingTimes []time.Duration
 	misses      []miss
 }
@@ -93,11 +93,11 @@ func Check(p *plan.Plan, observed *history.History, options ...Option) (*report.
 	if err != nil {
 		return nil, err
 	}
-	if err := c.scanSources(); err != nil {
+	if err := c.readSources(c.scanRecord); err != nil {
 		return nil, err
 	}
+	c.checkCompleteness()
 	c.buildTimelines(c.operators)
-	c.assignFiringRows()
 	c.checkProcesses()
 	if err := c.readSources(c.checkClientRecord); err != nil {
 		return nil, err
@@ -135,7 +135,7 @@ func CheckFiles(directories ...string) (*report.Report, error) {
 	}
 	reject := func(isVacuous bool, message string) {
 		if isVacuous {
-			addFinding(&r.Findings, ruleVacuous, "", scenario.GetLastSlot(), message)
+			addFinding(r, "run vacuous", "", scenario.GetLastSlot(), message)
 		}
 	}
 	reject(r.DutyCount == r.DutiesWithoutQuorumIncludingExempt, fmt.Sprintf("none of %d duties reached a quorum", r.DutyCount))
@@ -156,6 +156,9 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 	}
 	if c.model, err = newModel(p, observed, c.nodes); err != nil {
 		return nil, err
+	}
+	for _, operator := range p.Operators[:min(len(p.Operators), maxFiringRowCount)] {
+		c.report.FiringRows = append(c.report.FiringRows, report.FiringRow{Operator: operator.Name, ClockErrorMS: report.ConvertToMilliseconds(operator.Clock.Error)})
 	}
 	for _, source := range observed.Sources {
 		c.sources = append(c.sources, &sourceState{Source: source})
@@ -182,7 +185,7 @@ func newReport(p *plan.Plan) *report.Report {
 		FirstSlot: config.FirstSlot, SlotCount: config.SlotCount, SlotsPerEpoch: config.Chain.SlotsPerEpoch,
 		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration), AvoidableLossBudget: config.AvoidableLossBudget,
 		OperatorCount: len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
-		Findings: report.Findings{ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}}, Faults: []report.Fault{},
+		ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}, Faults: []report.Fault{},
 		AvoidableLoss: map[string]int{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
 		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
@@ -199,25 +202,23 @@ func (c *checker) summarizeSamples() {
 	unresolved.SecondsPerOperator = computeRatio(float64(unresolved.UnresolvedCount)*c.getRunSeconds(c.scenario.GetEndTime()), float64(unresolved.QueryCount))
 }
 
-// readSources calls visit with every readable record.
-func (c *checker) readSources(visit func(*sourceState, history.Record)) error {
+// readSources calls visit with every readable record, and stops at its first error.
+func (c *checker) readSources(visit func(*sourceState, history.Record) error) error {
 	for _, source := range c.sources {
-		err := source.ReadRecords(func(record history.Record) error {
-			visit(source, record)
-			return nil
-		})
-		if err != nil && !errors.Is(err, history.ErrTruncated) {
+		err := source.ReadRecords(func(record history.Record) error { return visit(source, record) })
+		if source.truncation = err; err != nil && !errors.Is(err, history.ErrTruncated) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *checker) checkClientRecord(source *sourceState, record history.Record) {
+func (c *checker) checkClientRecord(source *sourceState, record history.Record) error {
 	switch record := record.(type) {
 	case *history.Event:
 		c.checkStreamEvent(source, record)
 	case *history.Query:
 		c.checkQuery(source, record)
 	}
+	return nil
 }

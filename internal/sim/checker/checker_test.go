@@ -93,7 +93,7 @@ func TestRestartedRunnerNeedsAnExternalFault(t *testing.T) {
 		require.NoError(t, err)
 		return result
 	}
-	requireRules(t, checkRestart(), ruleIncompleteHistory)
+	requireRules(t, checkRestart(), "run incomplete_history")
 	requireRules(t, checkRestart("faults=[{kind: reboot, targets: [0], slot: 127, duration: 2s, external: true}]"))
 }
 

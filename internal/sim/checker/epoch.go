@@ -63,20 +63,17 @@ func (c *checker) checkEpochs() error {
 
 func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey][]*observation, error) {
 	observations := map[setKey][]*observation{}
-	add := func(loaded observation) {
-		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); key.epoch >= firstEpoch && key.epoch <= lastEpoch {
+	return observations, c.readSources(func(source *sourceState, record history.Record) error {
+		var loaded observation
+		if event, isEvent := record.(*history.Event); isEvent && event.Kind == duty.DutyEvent {
+			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false}
+		} else if stored, isStored := record.(*history.Stored); isStored {
+			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, source, false}
+		}
+		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); loaded.source != nil && key.epoch >= firstEpoch && key.epoch <= lastEpoch {
 			observations[key] = append(observations[key], new(loaded))
 		}
-	}
-	return observations, c.readSources(func(source *sourceState, record history.Record) {
-		switch record := record.(type) {
-		case *history.Event:
-			if record.Kind == duty.DutyEvent {
-				add(observation{record.Outcome, c.plan.Subscribers[record.Subscriber].Operator, record.Subscriber, record.ReceivedAt, source, false})
-			}
-		case *history.Stored:
-			add(observation{record.Outcome, record.Operator, fromStore, record.ReadAt, source, false})
-		}
+		return nil
 	})
 }
 

@@ -135,7 +135,7 @@ func (t *timeline) listOtherRoots(boundary duty.Epoch, root duty.Root, period in
 	for _, u := range t.upstreams.members {
 		for _, state := range selectSpans(u.states, period) {
 			shown := interval{max(state.start, period.start), min(state.end, period.end)}
-			for _, served := range u.listRoots(state, boundary).served {
+			for _, served := range state.listRoots(boundary).served {
 				if served != root && !slices.Contains(roots, served) && t.running.overlaps(shown) && filter(state, served, shown) {
 					roots = append(roots, served)
 				}

@@ -2,11 +2,9 @@ package checker
 
 import (
 	"fmt"
-	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
-	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // isFired reports whether the node states that the event's duties fired.
@@ -57,7 +55,7 @@ func (c *checker) checkFiring(event *observation) {
 	// The loss is counted with the quorums, once for the store and all subscribers.
 	if event.isOverruled = c.isOverruled(use); event.isFired() && !event.isOverruled {
 		if problem := c.describeOrphanedFiring(use); problem != "" {
-			c.addViolation(ruleOrphanedDefinition, event.operator, event.Slot, "%s: fired at %s, but %s", c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
+			c.addViolation("P2 orphaned_definition", event.operator, event.Slot, "%s: fired at %s, but %s", c.describeEvent(event), c.formatOffset(event.Slot, use.period.start), problem)
 		}
 	}
 }
@@ -69,45 +67,32 @@ func (c *checker) checkFiringTime(event *observation, firedAt interval) {
 	}
 	switch dueTime := c.getDueBounds(c.timelines[operator], event.Type, event.Slot).start; {
 	case firedAt.end < slot.start-c.tolerance:
-		add(ruleFiredBeforeSlot, "before the slot's start")
+		add("P5 fired_before_slot", "before the slot's start")
 	case firedAt.end < dueTime-c.tolerance:
-		add(ruleFiredEarly, "due at "+c.formatOffset(event.Slot, dueTime))
+		add("P2 fired_before_due", "due at "+c.formatOffset(event.Slot, dueTime))
 	case firedAt.start >= slot.end+c.tolerance:
-		add(ruleFiredAfterDeadline, "after the slot's end")
+		add("P2 fired_after_deadline", "after the slot's end")
 	case event.Status == duty.Fired && event.subscriber != fromStore && c.isDeliveredAfter(event.source, &c.plan.Subscribers[event.subscriber], interval{firedAt.start, slot.end}, event.at):
-		add(ruleFiredAfterDeadline, "but delivered as fired after the slot's end")
+		add("P2 fired_after_deadline", "but delivered as fired after the slot's end")
 	}
 	if c.operators[operator].cancellations.covers(firedAt) {
-		add(ruleFiredAfterCancel, "after SIGTERM")
+		add("P4 fired_after_cancellation", "after SIGTERM")
 	}
 }
 
 // checkListing rejects the firing of a duty that another operator node may have served, because its validator was not
 // listed: at the duty's ideal time or, for an attestation, at any time of its epoch before that.
 func (c *checker) checkListing(event *observation, firedAt interval) {
-	t, idealTime := c.timelines[event.operator], c.truth.GetDueTime(event.Type, event.Slot)
-	for _, fault := range t.faults {
-		if fault.Kind != plan.FaultRemoveValidators || !slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool { return slices.Contains(event.Validators, v) }) {
-			continue
-		}
-		removed, epochStart := c.getRemovedPeriod(t, fault), c.getEpochStart(c.truth.GetEpoch(event.Slot))
-		isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
-		if isForeign || event.Type == duty.Attester && removed.start <= epochStart && epochStart < removed.end {
-			c.addViolation(ruleUnlistedValidator, event.operator, event.Slot, "%s: validators %v were not listed from %s until %s",
-				c.describeEvent(event), fault.Validators, c.formatTime(removed.start), c.formatTime(removed.end))
+	idealTime, epochStart := c.truth.GetDueTime(event.Type, event.Slot), c.getEpochStart(c.truth.GetEpoch(event.Slot))
+	for _, validator := range event.Validators {
+		for _, removed := range c.getTimeline(event.operator, validator).removed {
+			isForeign := removed.start <= firedAt.start && min(idealTime, firedAt.end) < removed.end
+			if isForeign || event.Type == duty.Attester && removed.start <= epochStart && epochStart < removed.end {
+				c.addViolation("P2 unlisted_validator", event.operator, event.Slot, "%s: validator %d was not listed from %s until %s",
+					c.describeEvent(event), validator, c.formatTime(removed.start), c.formatTime(removed.end))
+			}
 		}
 	}
-}
-
-// getRemovedPeriod returns when the validators of fault are certainly not listed.
-func (m *model) getRemovedPeriod(t *timeline, fault appliedFault) interval {
-	reload, _ := t.responsive.findFirstFit(fault.startedBy, m.delays.start+minActionTime)
-	if reload.start+m.delays.start+minActionTime >= fault.End {
-		return interval{infinity, -infinity}
-	} else if !t.running.contains(fault.Start) {
-		return interval{fault.startedBy + m.delays.start, fault.End}
-	}
-	return interval{reload.start + m.delays.start + minActionTime, fault.End}
 }
 
 // checkDefinitions compares an event with the duties that follow from the dependent root that it names.
@@ -122,7 +107,7 @@ func (c *checker) checkDefinitions(event *observation) {
 			}
 		}
 		if !isAssigned || c.findSeat(operator, validator) < 0 || event.subscriber != fromStore && !c.isSubscribed(event.subscriber, validator) {
-			c.addViolation(ruleWrongDefinition, operator, event.Slot, "%s: validator %d has no such duty, or belongs to another operator or cluster",
+			c.addViolation("P2 wrong_definition", operator, event.Slot, "%s: validator %d has no such duty, or belongs to another operator or cluster",
 				c.describeEvent(event), validator)
 			return
 		}
@@ -130,7 +115,7 @@ func (c *checker) checkDefinitions(event *observation) {
 	}
 	needsDefinitions := event.Status == duty.Fired && event.subscriber != fromStore && c.scenario.Subscribers.Definitions
 	if (needsDefinitions || event.Digest != 0) && event.Digest != expected {
-		c.addViolation(ruleWrongDefinition, operator, event.Slot, "%s: the definitions have digest %08x, expected %08x", c.describeEvent(event), event.Digest, expected)
+		c.addViolation("P2 wrong_definition", operator, event.Slot, "%s: the definitions have digest %08x, expected %08x", c.describeEvent(event), event.Digest, expected)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		}
 		for _, event := range bySubscriber[fromStore] {
 			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) {
-				c.addViolation(ruleNotDelivered, operator, event.Slot, "%s: %s never received validator %d",
+				c.addViolation("P1 stored_not_delivered", operator, event.Slot, "%s: %s never received validator %d",
 					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
 			}
 		}
@@ -70,7 +70,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 				continue
 			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event, validator) && !c.isHiddenByTrust(earlier) {
 				isReported = true
-				c.addViolation(ruleFiredTwice, operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
+				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
 			index[key] = event
 		}
@@ -87,7 +87,7 @@ func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delive
 		fired := delivered[getIdentity(missed, validator)]
 		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot && missed.at > fired.at &&
 			!c.isHiddenByTrust(fired) && !c.isServedByStandby(fired) {
-			c.addViolation(ruleTwoOutcomes, missed.operator, missed.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(fired), c.describeEvent(missed))
+			c.addViolation("P2 fired_and_missed", missed.operator, missed.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(fired), c.describeEvent(missed))
 			return
 		}
 	}
@@ -151,9 +151,9 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 	case slices.ContainsFunc(c.operators[operator].storeReads, func(read history.StoreRead) bool {
 		return read.FirstSlot <= event.Slot && read.ReadAt >= min(event.at, slot.end)
 	}):
-		c.addViolation(ruleNotStored, operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
+		c.addViolation("P2 delivered_not_stored", operator, event.Slot, "%s: the store has no durable record of validator %d", c.describeEvent(event), validator)
 	default:
-		c.addViolation(ruleIncompleteHistory, operator, event.Slot, "no listing of the store covers the slot")
+		c.addViolation("run incomplete_history", operator, event.Slot, "no listing of the store covers the slot")
 	}
 }
 

@@ -103,11 +103,6 @@ func (m *model) getEpochStart(epoch duty.Epoch) time.Duration {
 	return m.scenario.GetSlotStart(m.truth.GetFirstSlot(epoch))
 }
 
-// getCheckedSlots returns the checked slots of epoch as the range [first, end).
-func (m *model) getCheckedSlots(epoch duty.Epoch) (first, end duty.Slot) {
-	return max(m.truth.GetFirstSlot(epoch), duty.Slot(m.scenario.FirstSlot)), min(m.truth.GetFirstSlot(epoch+1), m.scenario.GetLastSlot()+1)
-}
-
 // findSeat returns the operator's seat in the validator's cluster, or -1 if it does not manage the validator.
 func (m *model) findSeat(operator int, validator duty.ValidatorIndex) int {
 	if uint64(validator) >= uint64(len(m.clusterIndices)) {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,8 +16,9 @@ type processRecord struct {
 	source *sourceState
 }
 
-// listRuns returns the period of each process. One whose end a stopped runner could not record ends at the next start.
-func (o *operatorHistory) listRuns() (runs []interval) {
+// buildRuns sorts the records and returns the period of each process. One whose end is not recorded ends at the next start.
+func (o *operatorHistory) buildRuns() (runs []interval) {
+	slices.SortStableFunc(o.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
 	for _, record := range o.processes {
 		if last := len(runs) - 1; last >= 0 {
 			runs[last].end = min(runs[last].end, record.At)
@@ -42,7 +44,7 @@ func (c *checker) checkProcesses() {
 			case history.ProcessExited:
 				t := c.timelines[index]
 				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !c.isRefusedStart(t, record.At) && !t.external.contains(record.At) {
-					c.addViolation(ruleCrash, index, slot, "the process exited with code %d at %s without a signal", record.ExitCode, c.formatOffset(slot, record.At))
+					c.addViolation("run unexpected_exit", index, slot, "the process exited with code %d at %s without a signal", record.ExitCode, c.formatOffset(slot, record.At))
 				}
 			}
 			isSignalled = record.Action != history.ProcessStarted
@@ -69,7 +71,7 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	}
 	position := slices.IndexFunc(later, func(record processRecord) bool { return record.Action == history.ProcessExited })
 	if position < 0 {
-		c.addViolation(ruleExitSlow, operator, slot, "the process never exited after SIGTERM at %s", c.formatOffset(slot, signal.At))
+		c.addViolation("P4 exit_slow", operator, slot, "the process never exited after SIGTERM at %s", c.formatOffset(slot, signal.At))
 		return
 	}
 	exit := later[position]
@@ -77,12 +79,12 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	c.exitTimes.addDuration(period.getLength())
 	stall := signal.source.stalls.measureOverlap(period)
 	if period.getLength()-stall > maxExitTime {
-		c.addViolation(ruleExitSlow, operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
+		c.addViolation("P4 exit_slow", operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
 	}
 	// A SIGKILL that follows within the limit decides the exit code.
 	isKilled := slices.ContainsFunc(later[:position], func(record processRecord) bool { return record.Action == history.ProcessKilled })
 	if exit.ExitCode != 0 && !isKilled {
-		c.addViolation(ruleExitCode, operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
+		c.addViolation("P4 exit_code", operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
 	}
 	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {
 		c.operators[operator].cancellations = append(c.operators[operator].cancellations, period)

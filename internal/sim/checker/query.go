@@ -29,7 +29,7 @@ func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 	use := rootUse{t, c.truth.getSetKey(query.Type, query.Slot), query.Slot, query.DependentRoot, period, source}
 	c.checkResolution(use, query)
 	if query.Status != duty.Assigned && query.Status != duty.NotAssigned && query.Status != duty.Unresolved {
-		c.addQueryViolation(ruleWrongAnswer, query, "the status is none of the three results")
+		c.addQueryViolation("P3 wrong_answer", query, "the status is none of the three results")
 	} else if query.Status != duty.Unresolved && !t.otherChain.overlaps(period) {
 		c.checkAnswer(use, query)
 	}
@@ -41,9 +41,9 @@ func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 	c.queryLatency.addDuration(period.getLength())
 	c.openLoopLatency.addDuration(query.ReceivedAt - query.ScheduledAt)
 	if query.Error != "" {
-		c.addQueryViolation(ruleQueryFailed, query, "%.200s", query.Error)
+		c.addQueryViolation("P3 query_failed", query, "%.200s", query.Error)
 	} else if stall := source.stalls.measureOverlap(period); period.getLength()-stall > maxQueryLatency {
-		c.addQueryViolation(ruleQuerySlow, query, "the answer took %s, of which the runner was stalled for %s", period.getLength(), stall)
+		c.addQueryViolation("P3 query_slow", query, "the answer took %s, of which the runner was stalled for %s", period.getLength(), stall)
 	}
 }
 
@@ -61,7 +61,7 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	}
 	summary.UnresolvedCount++
 	if !c.hasUnresolvedCause(use, query, period) {
-		c.addQueryViolation(ruleUnresolvedCause, query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
+		c.addQueryViolation("P3 unresolved_without_cause", query, "no start, reorg or fault explains it; %s", c.describeSettlement(use.timeline, query.Type, query.Slot, period.start))
 	}
 }
 
@@ -100,7 +100,7 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	if c.findSeat(query.Operator, query.Validator) < 0 || !c.truth.IsEnabled(query.Type, use.key.epoch) {
 		if query.Status == duty.Assigned {
-			c.addQueryViolation(ruleWrongAnswer, query, "the operator does not manage the validator, or the fork has no such duty")
+			c.addQueryViolation("P3 wrong_answer", query, "the operator does not manage the validator, or the fork has no such duty")
 		}
 		return
 	}
@@ -110,7 +110,7 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	status, sum := duty.NotAssigned, history.Digest(0)
 	for validator := range c.listQueriedValidators(query) {
 		if t := c.getTimeline(query.Operator, validator); t.unlisted.overlaps(c.widenPeriod(use.period)) {
-			if !c.isRemoved(t, validator, use.period) {
+			if !t.removed.covers(use.period) {
 				return
 			}
 		} else if digest, isAssigned := computeDigest(duties, query.Slot, validator); isAssigned {
@@ -122,9 +122,9 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 		}
 	}
 	if problem := c.describeStaleAnswer(use); problem != "" {
-		c.addQueryViolation(ruleStaleAnswer, query, "%s", problem)
+		c.addQueryViolation("P3 stale_answer", query, "%s", problem)
 	} else if (query.Status != status || query.Digest != sum) && !c.isMisnamed(use) {
-		c.addQueryViolation(ruleWrongAnswer, query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
+		c.addQueryViolation("P3 wrong_answer", query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
 	}
 }
 
@@ -143,13 +143,6 @@ func (c *checker) listQueriedValidators(query *history.Query) iter.Seq[duty.Vali
 			}
 		}
 	}
-}
-
-// isRemoved reports whether a validator is certainly not listed throughout period.
-func (m *model) isRemoved(t *timeline, validator duty.ValidatorIndex, period interval) bool {
-	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-		return slices.Contains(fault.Validators, validator) && intervalSet{m.getRemovedPeriod(t, fault)}.covers(period)
-	})
 }
 
 func (c *checker) addQueryViolation(violated rule, query *history.Query, format string, arguments ...any) {

@@ -66,7 +66,7 @@ func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) 
 	if key.dutyType == duty.Attester {
 		q.attestations = make([]attestation, len(c.clusterIndices))
 	}
-	first, end := c.getCheckedSlots(key.epoch)
+	first, end := max(c.truth.GetFirstSlot(key.epoch), duty.Slot(c.scenario.FirstSlot)), min(c.truth.GetFirstSlot(key.epoch+1), c.scenario.GetLastSlot()+1)
 	for q.slot = c.truth.GetFirstSlot(key.epoch); q.slot < end; q.slot++ {
 		q.observations = bySlot[q.slot]
 		if q.collectEvents(); q.slot >= first {
@@ -130,7 +130,7 @@ func (q *quorumCheck) checkSlot() {
 		q.reportTallies()
 	}
 	if noQuorumCount = q.report.DutiesWithoutQuorum - noQuorumCount; noQuorumCount > 0 {
-		q.addViolation(ruleNoQuorum, noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize)
+		q.addViolation("P5 no_quorum", noOperator, q.slot, "%d %s duties were fired by fewer than %d operators", noQuorumCount, q.key.dutyType, quorumSize)
 	}
 }
 
@@ -149,7 +149,7 @@ func (q *quorumCheck) countWrongFirings() {
 		if !event.isOverruled {
 			q.report.UnsettledWrongFiringCount += count
 		} else if firedAt := q.getFiringTime(event).start; count > 0 {
-			q.addLoss(ruleWrongRoot, q.timelines[event.operator], q.key.dutyType, q.slot, count, firedAt,
+			q.addLoss("P5 wrong_root", q.timelines[event.operator], q.key.dutyType, q.slot, count, firedAt,
 				fmt.Sprintf("fired at %s under root %.10s", q.formatOffset(q.slot, firedAt), event.DependentRoot))
 		}
 	}
@@ -191,8 +191,8 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 	case isRequired:
 		counts.lostCount++
 	}
-	q.report.MissedFirings[string(cmp.Or(result.exemption, classAvoidable))]++
-	if !slices.Contains([]missClass{classMovedAttestation, classMovedAfterLock, classNoWindow}, result.exemption) {
+	q.report.MissedFirings[string(cmp.Or(result.exemption, "avoidable"))]++
+	if !slices.Contains([]missClass{"moved_attestation", "moved_after_lock", "no_window"}, result.exemption) {
 		counts.missCount++
 	}
 	return result
@@ -203,17 +203,17 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	event, period := q.events[validator][seat], q.getSlotInterval(q.slot)
 	switch {
 	case q.attestations != nil && q.attestations[validator].hasRecord[seat]:
-		return classMovedAttestation
+		return "moved_attestation"
 	case q.operators[counts.operator].earlySlots.contains(period.start), event != nil && event.Status == duty.Fired && q.getPermittedPeriod(q.slot) != period:
-		return classClock
+		return "clock_fault"
 	case event != nil && event.isOverruled:
 		return ""
 	case event != nil && event.DependentRoot != q.root.root:
-		return classRecorded
+		return "already_recorded"
 	case event != nil && event.isFired() && q.isDeliveryInterrupted(counts.timeline, event):
-		return classUndelivered
+		return "fired_not_delivered"
 	case event != nil && !event.isFired() && counts.mayHaveRecord:
-		return classRecorded
+		return "already_recorded"
 	case q.attestations != nil && counts.lockableRoots == nil:
 		counts.lockableRoots = new(q.listLockableRoots(counts.timeline, q.key, q.root.root, counts.requiredAt))
 	}
@@ -221,10 +221,10 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	if q.attestations != nil && slices.ContainsFunc(*counts.lockableRoots, func(root duty.Root) bool {
 		return !q.truth.GetDuties(duty.Attester, q.key.epoch, root).IsAssigned(q.slot, validator)
 	}) {
-		return classMovedAfterLock
+		return "moved_after_lock"
 	}
 	if q.attestations != nil && q.isMovedFromDowntime(counts.timeline, q.slot, q.root.root, validator) {
-		return classMovedFromDowntime
+		return "moved_from_downtime"
 	}
 	return ""
 }
@@ -276,7 +276,7 @@ func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.Seat
 			runningCount++
 		}
 	}
-	if runningCount >= quorumSize && exemption != classNoWindow {
+	if runningCount >= quorumSize && exemption != "no_window" {
 		q.report.DutiesWithoutQuorumWithThreeProcesses++
 	}
 }
@@ -291,10 +291,10 @@ func (q *quorumCheck) reportTallies() {
 				fmt.Sprintf("were due at %s and required from %s, but %s", q.formatOffset(q.slot, counts.dueTime), q.formatOffset(q.slot, counts.requiredAt), outcome))
 		}
 		if counts.lostCount > 0 {
-			addLoss(ruleNotFired, counts.lostCount, "did not fire ("+q.describeEvidence(counts.operator)+")")
+			addLoss("P5 not_fired", counts.lostCount, "did not fire ("+q.describeEvidence(counts.operator)+")")
 		}
 		if counts.lateCount > 0 {
-			addLoss(ruleFiredLate, counts.lateCount, "fired at "+q.formatOffset(q.slot, counts.firedAt))
+			addLoss("P5 fired_late", counts.lateCount, "fired at "+q.formatOffset(q.slot, counts.firedAt))
 		}
 	}
 }

@@ -12,31 +12,6 @@ import (
 // missClass says why a firing did not happen. docs/checker.md defines each.
 type missClass string
 
-const (
-	classAvoidable missClass = "avoidable"
-
-	classNoWindow       missClass = "no_window"
-	classDown           missClass = "operator_down"
-	classPaused         missClass = "operator_paused"
-	classUnlisted       missClass = "validator_unlisted"
-	classDisk           missClass = "disk_fault"
-	classClock          missClass = "clock_fault"
-	classOtherChain     missClass = "chain_unknown"
-	classHistoryUnknown missClass = "history_unknown"
-	classBeforePrefetch missClass = "before_prefetch"
-	classReorg          missClass = "unsettled_after_reorg"
-	classUpstream       missClass = "unsettled_upstream_fault"
-	classStart          missClass = "unsettled_after_start"
-	classNoLookahead    missClass = "unsettled_no_lookahead"
-	classInterrupted    missClass = "interrupted"
-
-	classMovedAttestation  missClass = "moved_attestation"
-	classMovedAfterLock    missClass = "moved_after_lock"
-	classMovedFromDowntime missClass = "moved_from_downtime"
-	classRecorded          missClass = "already_recorded"
-	classUndelivered       missClass = "fired_not_delivered"
-)
-
 // requirement says whether the validators of one timeline must fire the duties of one type, slot and root, unless their
 // identities have a record.
 type requirement struct {
@@ -65,7 +40,7 @@ func (m *model) getRequirement(t *timeline, dutyType duty.Type, slot duty.Slot, 
 	}
 	// The process before a restart can have a window that has not begun, and the one after it a window that has ended.
 	if result.exemption == "" && len(windows) > 1 && !t.running.covers(mergeIntervals(slices.Concat(windows...)).getBounds()) {
-		result.exemption = classDown
+		result.exemption = "operator_down"
 	}
 	return result
 }
@@ -88,23 +63,23 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return !hasFit
 	}
 	if m.getWallWindow(dutyType, slot).getLength() < minActionTime && (len(window) == 0 || !m.timeSources.canBeAligned) {
-		result.exemption = classNoWindow
+		result.exemption = "no_window"
 		return result
 	}
-	if fails(classClock, usable) || fails(classDown, usable.intersect(t.running)) || fails(classPaused, usable.subtract(t.paused)) ||
-		fails(classUnlisted, usable.subtract(t.unlisted)) || fails(classClock, usable.subtract(t.clock.wrong)) ||
-		fails(classOtherChain, usable.subtract(t.otherChain)) {
+	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
+		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong)) ||
+		fails("chain_unknown", usable.subtract(t.otherChain)) {
 		return result
 	}
 	// A batch waits for the sync in progress and for its own.
 	syncTime := 2 * t.getSyncLatency(usable.getBounds())
-	if length += syncTime; fails(classDisk, usable.subtract(t.diskBlocked)) || fails(classHistoryUnknown, usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
+	if length += syncTime; fails("disk_fault", usable.subtract(t.diskBlocked)) || fails("history_unknown", usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
 		return result
 	}
 	able, settled := usable, m.getSettlement(t, m.getSettlementKey(dutyType, slot)).getPeriods(key)
-	if fails(classReorg, usable.intersect(intervalSet{root.interval})) || fails(classUpstream, usable.intersect(settled)) ||
-		fails(classClock, usable.subtract(m.getUnacceptedPeriods(t, slot, period))) {
-		if result.exemption == classUpstream {
+	if fails("unsettled_after_reorg", usable.intersect(intervalSet{root.interval})) || fails("unsettled_upstream_fault", usable.intersect(settled)) ||
+		fails("clock_fault", usable.subtract(m.getUnacceptedPeriods(t, slot, period))) {
+		if result.exemption == "unsettled_upstream_fault" {
 			result.exemption = m.classifyUnsettled(t, key, slot, root, able)
 		}
 		return result
@@ -120,7 +95,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	recent := interval{first.start - m.longSettleTime, first.end}
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
-		result.exemption = classInterrupted
+		result.exemption = "interrupted"
 	}
 	return result
 }
@@ -145,15 +120,15 @@ func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root 
 	_, settlesWithoutPrefetch := able.intersect(prompt).findFirstFit(-infinity, minActionTime)
 	switch {
 	case settlesWithoutPrefetch:
-		return classBeforePrefetch
+		return "before_prefetch"
 	case root.start > max(recent.start, m.getEpochStart(boundary+1)):
-		return classReorg
+		return "unsettled_after_reorg"
 	case !t.active.covers(recent):
-		return classStart
+		return "unsettled_after_start"
 	case m.getEpochStart(boundary) > recent.start || root.start > recent.start:
-		return classNoLookahead
+		return "unsettled_no_lookahead"
 	}
-	return classUpstream
+	return "unsettled_upstream_fault"
 }
 
 // describeSettlement states why the operator had to hold a set at instant.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 )
@@ -31,15 +32,20 @@ func (c *checker) isOverruled(use rootUse) bool {
 
 // isMisnamed reports whether an upstream has served other duties under the root, so that it does not determine them.
 func (c *checker) isMisnamed(use rootUse) bool {
-	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.isMisnamed(c.truth.getBoundary(use.key), use.root, use.period.end)
+	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.hasState(interval{-infinity, use.period.end}, func(state *upstreamState) bool {
+		return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(state.listRoots(c.truth.getBoundary(use.key)).misnamed, use.root)
+	})
 }
 
 // findLastConfirmation returns the last time from which an upstream can have confirmed the root, or -infinity if that
 // precedes since.
 func (c *checker) findLastConfirmation(use rootUse, since time.Duration) time.Duration {
 	// An event can be delivered until the end of its slot.
-	since -= c.scenario.Chain.SlotDuration + 2*c.scenario.Daemon.MaxDrift
-	return use.upstreams.findLastConfirmation(c.truth.getBoundary(use.key), use.root, interval{since, use.period.end + c.tolerance})
+	period, last := interval{since - c.scenario.Chain.SlotDuration - 2*c.scenario.Daemon.MaxDrift, use.period.end + c.tolerance}, -infinity
+	for index := 0; index < len(use.upstreams.members) && last < period.end; index++ {
+		last = max(last, use.upstreams.members[index].findLastConfirmation(c.truth.getBoundary(use.key), use.root, period))
+	}
+	return last
 }
 
 // describeStaleAnswer returns why P3 forbids an answer under the root, or "" if it does not.
@@ -115,7 +121,7 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 		}
 		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}
 		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
-			min(getSpan(u.states, since.start).getLowestSlot(), getSpan(u.states, notice.ReceivedAt).getLowestSlot()) >= c.truth.GetFirstSlot(boundary)
+			min(getSpan(u.states, since.start).lowestSlot, getSpan(u.states, notice.ReceivedAt).lowestSlot) >= c.truth.GetFirstSlot(boundary)
 	})
 	if position >= 0 && notices[position].IsEvent {
 		toldAt = min(toldAt, notices[position].ReceivedAt)

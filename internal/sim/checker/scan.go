@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -17,23 +16,14 @@ import (
 // baseTolerance covers rounding, and the time between the runner's and a daemon's reading of the process start.
 const baseTolerance = 100 * time.Microsecond
 
-// scanSources is the first pass. It validates every record and collects what the rules of the later passes depend on.
-func (c *checker) scanSources() error {
+// checkCompleteness follows the first pass. It rejects a history that lacks records, and sets the tolerance.
+func (c *checker) checkCompleteness() {
 	canStopRunner := slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool { return fault.External && fault.Kind.GetTraits().StopsProcess })
 	for _, source := range c.sources {
-		err := source.ReadRecords(func(record history.Record) error {
-			if err := c.validateRecord(record); err != nil {
-				return err
-			}
-			c.scanRecord(source, record)
-			return nil
-		})
-		if errors.Is(err, history.ErrTruncated) {
+		if source.truncation != nil {
 			if c.report.Harness.TruncatedFileCount++; !canStopRunner {
-				c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetLastSlot(), "%v", err)
+				c.addViolation("run incomplete_history", noOperator, c.scenario.GetLastSlot(), "%v", source.truncation)
 			}
-		} else if err != nil {
-			return err
 		}
 		source.stalls = mergeIntervals(source.stalls)
 	}
@@ -42,20 +32,20 @@ func (c *checker) scanSources() error {
 	for index, fault := range c.plan.Faults {
 		isDue := fault.Start > c.scenario.GetLaunchTime() && fault.Start < c.scenario.GetEndTime()
 		if fault.Kind.GetTargetClass() == plan.TargetOperator && c.delays.signal > 0 && isDue && !fault.External && !c.appliedFaults[index] {
-			c.addViolation(ruleIncompleteHistory, noOperator, c.scenario.GetSlotAt(fault.Start), "no shard applied the fault %q", fault)
+			c.addViolation("run incomplete_history", noOperator, c.scenario.GetSlotAt(fault.Start), "no shard applied the fault %q", fault)
 		}
 		// A slew that starts late leaves the clock behind its plan.
 		if fault.Kind == plan.FaultClockSlew {
 			c.tolerance += time.Duration(float64(fault.Step.Abs()) * float64(c.delays.signal) / float64(fault.End-fault.Start))
 		}
 	}
-	for _, operator := range c.operators {
-		slices.SortStableFunc(operator.processes, func(a, b processRecord) int { return cmp.Compare(a.At, b.At) })
-	}
-	return nil
 }
 
-func (c *checker) scanRecord(source *sourceState, record history.Record) {
+// scanRecord is the first pass. It collects what the rules of the later passes depend on.
+func (c *checker) scanRecord(source *sourceState, record history.Record) error {
+	if err := c.validateRecord(record); err != nil {
+		return err
+	}
 	switch record := record.(type) {
 	case *history.Event:
 		if record.Kind == duty.DutyEvent {
@@ -85,6 +75,7 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) {
 		c.tolerance = max(c.tolerance, record.Uncertainty)
 		c.report.Harness.MaxClockOffsetMS = max(c.report.Harness.MaxClockOffsetMS, report.ConvertToMilliseconds(record.Offset.Abs()))
 	}
+	return nil
 }
 
 func (c *checker) recordTransition(record *history.Fault) {

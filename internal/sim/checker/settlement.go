@@ -195,10 +195,13 @@ func (s *sweep) isFaultFree() bool {
 
 // isFinalMajority reports whether most upstreams serve only root as R(boundary), from a head after that boundary.
 func (s *sweep) isFinalMajority(boundary duty.Epoch, root duty.Root, mustBeFaultFree bool) bool {
-	return s.upstreams.isMajority(func(index int) bool {
-		state := s.voters[index].state
-		return s.upstreams.members[index].listRoots(state, boundary).servesOnly(root) && s.truth.GetEpoch(state.getLowestSlot()) >= boundary && (!mustBeFaultFree || len(state.Faults) == 0)
-	})
+	count := 0
+	for _, v := range s.voters {
+		if v.state.listRoots(boundary).servesOnly(root) && s.truth.GetEpoch(v.state.lowestSlot) >= boundary && (!mustBeFaultFree || len(v.state.Faults) == 0) {
+			count++
+		}
+	}
+	return 2*count > len(s.voters)
 }
 
 func (r *boundaryRoots) servesOnly(root duty.Root) bool {
@@ -214,7 +217,7 @@ func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
 	}
 	state := getSpan(u.states, s.now-delay)
 	s.scheduleStep(state.end + delay)
-	return state.getLowestSlot()
+	return state.lowestSlot
 }
 
 func (s *sweep) updateVoters() {
@@ -225,8 +228,8 @@ func (s *sweep) updateVoters() {
 		if v.state == nil || v.state.end <= s.now {
 			v.state = getSpan(u.states, s.now)
 		}
-		if v.roots = u.listRoots(v.state, s.key.boundary); !v.state.hasOtherBlocks {
-			highestSlot, rivalSlot = max(highestSlot, v.state.getHighestSlot()), max(rivalSlot, v.state.forkSlot)
+		if v.roots = v.state.listRoots(s.key.boundary); !v.state.hasOtherBlocks {
+			highestSlot, rivalSlot = max(highestSlot, v.state.highestSlot), max(rivalSlot, v.state.forkSlot)
 			for position, head := range v.state.Heads {
 				if v.roots.served[position] != s.root.root {
 					rivalSlot = max(rivalSlot, head.Slot)
@@ -238,7 +241,7 @@ func (s *sweep) updateVoters() {
 	hasSupporter := false
 	for index, u := range s.upstreams.members {
 		v := &s.voters[index]
-		slot := v.state.getLowestSlot()
+		slot := v.state.lowestSlot
 		reportedSlot := slot
 		if rivalSlot > 0 {
 			reportedSlot = min(slot, s.getReportedSlot(u))
@@ -266,9 +269,9 @@ func (s *sweep) updateVoters() {
 			ancestor := s.truth.GetBoundaryRoot(head, previous)
 			isOrphaning := s.truth.GetEpoch(head.Slot) >= previous && ancestor != getSpan(s.truth.listBoundaryRoots(previous), s.now).root
 			// A provisional root replaces a final one only by a chain_reorg, which an upstream that is merely behind does not send.
-			isBehind := s.final.isHeld && head.Slot < s.firstSlot && !v.state.isOnFork() && !isOrphaning &&
+			isBehind := s.final.isHeld && head.Slot < s.firstSlot && !v.state.isOnFork && !isOrphaning &&
 				!slices.ContainsFunc(s.voters, func(other voter) bool {
-					return other.roots.servesOnly(root) && other.state.getLowestSlot() >= s.firstSlot
+					return other.roots.servesOnly(root) && other.state.lowestSlot >= s.firstSlot
 				})
 			isLagging := max(head.Slot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(s.key.boundary, root, false) &&
 				(!isOrphaning || !s.isFinalMajority(previous, ancestor, false))

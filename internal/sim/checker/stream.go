@@ -43,26 +43,22 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	if event.Kind != duty.SlotEvent {
 		c.report.DutyEvents[formatStatus(event.Status, event.Reason)]++
 		if event.Slot >= stream.nextSlot {
-			c.addViolation(ruleDutyBeforeSlot, subscriber.Operator, event.Slot, "%s received a %s event before the slot event", subscriber.Name, event.Type)
+			c.addViolation("P1 duty_before_slot_event", subscriber.Operator, event.Slot, "%s received a %s event before the slot event", subscriber.Name, event.Type)
 		}
 		return
 	}
 	c.report.SlotEvents[formatStatus(event.Status, event.Reason)]++
-	if event.Slot != stream.nextSlot {
-		violated := ruleSlotSkipped
-		if event.Slot < stream.nextSlot {
-			violated = ruleSlotRepeated
-		}
-		c.addViolation(violated, subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
+	if event.Slot < stream.nextSlot {
+		c.addViolation("P1 slot_repeated", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
+	} else if event.Slot > stream.nextSlot {
+		c.addViolation("P1 slot_skipped", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
 	unread := interval{c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration, event.ReceivedAt}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
 	t := c.timelines[subscriber.Operator]
-	isPassedBeforeRestart := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-		return fault.Kind.GetTraits().StopsProcess && event.ReceivedAt <= fault.Start && fault.End < c.scenario.GetSlotStart(event.Slot)
-	})
+	isPassedBeforeRestart := c.canCursorLead(t, c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
 	if isPassedBeforeRestart || t.losesRecords(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
@@ -78,7 +74,7 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
 			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
 		} else {
-			c.addViolation(ruleSlotEarly, operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
+			c.addViolation("P1 slot_early", operator, slot, "%s received the slot event at %s", subscriber.Name, c.formatOffset(slot, event.ReceivedAt))
 		}
 	}
 	// A slot event is due when a proposal is.
@@ -90,10 +86,10 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		limit = c.getPermittedPeriod(slot).end
 	case duty.Missed:
 	default:
-		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)
+		c.addViolation("P1 slot_status", operator, slot, "%s received the slot event with status %q", subscriber.Name, event.Status)
 	}
 	if c.isDeliveredAfter(source, subscriber, interval{due.start, limit}, event.ReceivedAt) {
-		c.addViolation(ruleSlotStatus, operator, slot, "%s received the slot event at %s with status %s, which ends at %s",
+		c.addViolation("P1 slot_status", operator, slot, "%s received the slot event at %s with status %s, which ends at %s",
 			subscriber.Name, c.formatOffset(slot, event.ReceivedAt), event.Status, c.formatOffset(slot, limit))
 	}
 }
@@ -140,7 +136,7 @@ func (c *checker) checkStreamEnds() {
 			period := c.getSlotInterval(endSlot - 1)
 			period.start -= c.delays.start
 			if t.active.covers(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && !c.getUnacceptedPeriods(t, endSlot-1, period).overlaps(period) && !c.canCursorLead(t, period) {
-				c.addViolation(ruleStreamEnded, subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
+				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
 				break
 			}
 		}

@@ -45,7 +45,9 @@ type timeline struct {
 	variants map[duty.ValidatorIndex]*timeline
 
 	// running excludes the time in which a process reads its files.
-	running, paused, unlisted, diskBlocked, slowDisk intervalSet
+	running, paused, diskBlocked intervalSet
+	// unlisted is when the validators may be absent from the list, and removed when they certainly are.
+	unlisted, removed intervalSet
 	// upstreamFaults includes the operator's partitions. external covers the faults that another tool applies, which
 	// can also stop the runner and destroy its records.
 	upstreamFaults, partitioned, external intervalSet
@@ -73,7 +75,7 @@ func (m *model) buildTimelines(operators []operatorHistory) {
 		if lists[key] == nil {
 			lists[key] = m.newUpstreamList(operator.Upstreams)
 		}
-		base := timeline{operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].listRuns()}
+		base := timeline{operator: index, upstreams: lists[key], faults: operators[index].faults, runs: operators[index].buildRuns()}
 		t := m.newTimeline(base, func(*plan.Fault) bool { return false })
 		t.variants = map[duty.ValidatorIndex]*timeline{}
 		for _, fault := range t.faults {
@@ -112,13 +114,14 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
 			// A reload takes effect when the process has had the time to read the list.
-			// It follows the reload that removed the validator, which waits for a blocked disk for up to maxFiringDelay.
-			if t.diskBlocked.overlaps(interval{fault.Start, fault.startedBy}) {
-				fault.endedBy = max(fault.endedBy, fault.startedBy+maxFiringDelay)
-			}
 			reload, _ := t.responsive.findFirstFit(fault.endedBy, m.delays.start)
 			t.unlisted = mergeIntervals(t.unlisted, []interval{{fault.Start, reload.start + m.delays.start}})
 			t.losses = append(t.losses, loss{at: fault.Start, keptUntil: -infinity})
+			removal, _ := t.responsive.findFirstFit(fault.startedBy, m.delays.start+minActionTime)
+			if removal.start += m.delays.start + minActionTime; removal.start < fault.End && !t.running.contains(fault.Start) {
+				removal.start = fault.startedBy + m.delays.start
+			}
+			t.removed.addIf(removal.start < fault.End, interval{removal.start, fault.End})
 		}
 	}
 	t.upstreamFaults = mergeIntervals(t.upstreams.faulty, t.partitioned)
@@ -136,7 +139,6 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	t.paused.addIf(traits.PausesProcess, period)
 	t.diskBlocked.addIf(traits.BlocksSync, period)
 	t.partitioned.addIf(fault.Kind == plan.FaultPartition, period)
-	t.slowDisk.addIf(fault.Kind == plan.FaultSlowDisk, interval{period.start, period.end + fault.Latency})
 	if fault.External && traits.StopsProcess {
 		t.running = t.running.subtract(intervalSet{{period.start, period.end + m.delays.start}})
 		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
@@ -160,12 +162,6 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	case fault.Kind == plan.FaultStandby:
 		replaceDisk(stoppedAt, -infinity)
 		t.losses = append(t.losses, loss{at: fault.End, keptUntil: fault.Start})
-	case fault.Kind == plan.FaultReadError:
-		for _, run := range t.runs {
-			if period.overlaps(interval{run.start, run.start + m.delays.start}) {
-				t.losses = append(t.losses, loss{at: run.start, keptUntil: -infinity})
-			}
-		}
 	case traits.LosesMarker:
 		t.historyLosses = append(t.historyLosses, loss{at: fault.Start, keptUntil: infinity})
 	}
@@ -178,8 +174,8 @@ func (m *model) addInterruptedRemovals(t *timeline) {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
 			continue
 		}
-		stored, _ := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.slowDisk)).findFirstFit(fault.startedBy, m.delays.start+minActionTime)
-		if end := t.runs[findSpan(t.runs, fault.Start)].end; end <= stored.start {
+		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy, m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
+		if end := getSpan(t.runs, fault.Start).end; end <= stored.start {
 			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: end})
 		}
 	}
@@ -200,11 +196,9 @@ func (m *model) deferLossesToPrimary(t *timeline) {
 
 // getSyncLatency returns the injected latency of the syncs that overlap period.
 func (t *timeline) getSyncLatency(period interval) (latency time.Duration) {
-	if t.slowDisk.overlaps(period) {
-		for _, fault := range t.faults {
-			if fault.Kind == plan.FaultSlowDisk && period.overlaps(interval{fault.Start, fault.endedBy + fault.Latency}) {
-				latency += fault.Latency
-			}
+	for _, fault := range t.faults {
+		if fault.Latency > 0 && period.overlaps(interval{fault.Start, fault.endedBy + fault.Latency}) {
+			latency += fault.Latency
 		}
 	}
 	return latency
@@ -244,11 +238,13 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 		return
 	}
 	reachable := t.responsive.subtract(t.partitioned)
+	mostlyForeign := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isForeign }))
+	otherGenesis := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isForeign && state.hasOtherBlocks }))
 	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
 		start, _ := reachable.findFirstFit(event.at, 0)
 		evidence := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit })).intersect(reachable.subtract(t.diskBlocked))
 		// Without a majority the earliest URL decides, so a fit first upstream suffices unless most are foreign.
-		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !t.upstreams.hasMajority(interval{start.start, infinity}, func(state *upstreamState) bool { return state.isForeign }) {
+		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !mostlyForeign.overlaps(interval{start.start, infinity}) {
 			evidence = mergeIntervals(evidence, intervalSet{selection}.intersect(reachable.subtract(t.diskBlocked)))
 		}
 		if !event.isNewDisk || evidence.covers(interval{start.start + max(probeTimeout-2*m.plan.RequestBound, 0), start.start + probeTimeout + maxFiringDelay}) &&
@@ -256,18 +252,16 @@ func (m *model) findOtherChainPeriods(t *timeline) {
 			continue
 		}
 		undecided := interval{start.start, m.findSettledAt(t, evidence, start.start)}
-		if t.upstreams.hasMajority(undecided, func(state *upstreamState) bool { return state.isForeign && state.hasOtherBlocks }) {
+		if otherGenesis.overlaps(undecided) {
 			undecided.end = infinity
-			for _, later := range t.losses {
-				isStandby := slices.ContainsFunc(t.losses, func(back loss) bool { return back.at > later.at && back.keptUntil == later.at })
-				if later.at > event.at && later.keptUntil <= event.at && !isStandby {
-					undecided.end = min(undecided.end, later.at)
+			for _, fault := range t.faults {
+				if fault.Start > event.at && (fault.Kind == plan.FaultWipe || fault.Kind == plan.FaultRestore && fault.Start-fault.BackupAge <= event.at) {
+					undecided.end = min(undecided.end, fault.Start)
+				} else if fault.Kind == plan.FaultStandby && fault.IsActive(event.at) {
+					undecided.end = min(undecided.end, fault.End)
 				}
 			}
 		}
 		t.otherChain.addIf(t.upstreams.foreign.overlaps(undecided), interval{event.at, undecided.end})
-	}
-	for _, period := range t.otherChain {
-		t.losses = append(t.losses, loss{at: period.start, keptUntil: -infinity})
 	}
 }

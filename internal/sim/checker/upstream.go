@@ -15,6 +15,9 @@ import (
 type upstreamState struct {
 	beacontest.State
 	interval
+	chain *beacontest.Chain
+	// lowestSlot and highestSlot bound the heads that it has on any backend or endpoint.
+	lowestSlot, highestSlot duty.Slot
 	// headSince is when the upstream imported ImportedHead.
 	headSince time.Duration
 	// isFit says that it serves this chain's probes, proposers and attesters in time and is not optimistic. If it also
@@ -26,7 +29,7 @@ type upstreamState struct {
 	// on. Until then it cannot be told from a node that has restarted behind on that fork.
 	forkSlot duty.Slot
 	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
-	hasOtherBlocks, isForeign bool
+	hasOtherBlocks, isForeign, isOnFork bool
 	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
 	// no such event. A stream that delays events can deliver it until its slot ends.
 	announcedUntil time.Duration
@@ -46,7 +49,6 @@ type boundaryRoots struct {
 // upstreamTimeline is the ground truth of one upstream.
 type upstreamTimeline struct {
 	name           string
-	chain          *beacontest.Chain
 	states         []*upstreamState
 	servesFinality bool
 	faulty, fit    intervalSet
@@ -55,14 +57,19 @@ type upstreamTimeline struct {
 }
 
 func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *groundTruth) *upstreamTimeline {
-	u := &upstreamTimeline{name: p.Upstreams[index].Name, chain: truth.Chain}
+	u := &upstreamTimeline{name: p.Upstreams[index].Name}
 	u.servesFinality = !slices.Contains(p.NewNodeConfig(index).MissingEndpoints, beacontest.EndpointFinality)
 	for at, previous := truth.period.start, new(upstreamState); at <= truth.period.end; at = previous.end {
-		state := &upstreamState{State: node.GetState(at), headSince: at, announcedUntil: -infinity}
+		state := &upstreamState{State: node.GetState(at), chain: truth.Chain, headSince: at, announcedUntil: -infinity}
 		state.interval = interval{at, min(state.Until, infinity)}
+		state.lowestSlot, state.highestSlot = state.ImportedHead.Slot, state.ImportedHead.Slot
+		for _, head := range state.Heads {
+			state.lowestSlot, state.highestSlot = min(state.lowestSlot, head.Slot), max(state.highestSlot, head.Slot)
+		}
+		state.isOnFork = state.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
 		isSameHead := previous.ImportedHead.Root == state.ImportedHead.Root
-		if previous.isOnFork() && state.getHighestSlot() < previous.getHighestSlot() && (isSameHead || !state.AnnouncesAll) {
-			state.forkSlot = previous.getHighestSlot()
+		if previous.isOnFork && state.highestSlot < previous.highestSlot && (isSameHead || !state.AnnouncesAll) {
+			state.forkSlot = previous.highestSlot
 		}
 		switch {
 		case isSameHead:
@@ -88,10 +95,6 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 	return u
 }
 
-func (s *upstreamState) isOnFork() bool {
-	return s.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
-}
-
 func (s *upstreamState) isStreamSilent() bool {
 	return slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
 		isSilent := fault.Kind == beacontest.FaultHang || fault.Kind == beacontest.FaultCutOff || fault.Kind == beacontest.FaultStreamStalled
@@ -109,35 +112,18 @@ func (s *upstreamState) hasFaultAt(endpoint beacontest.Endpoint) bool {
 	return endpoint != "" && slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool { return fault.Endpoint == endpoint })
 }
 
-// getLowestSlot returns the slot of the oldest head that the upstream has on any backend or endpoint.
-func (s *upstreamState) getLowestSlot() duty.Slot {
-	slot := s.ImportedHead.Slot
-	for _, head := range s.Heads {
-		slot = min(slot, head.Slot)
-	}
-	return slot
-}
-
-func (s *upstreamState) getHighestSlot() duty.Slot {
-	slot := s.ImportedHead.Slot
-	for _, head := range s.Heads {
-		slot = max(slot, head.Slot)
-	}
-	return slot
-}
-
-// listRoots returns R(boundary) of each head of state.
-func (u *upstreamTimeline) listRoots(state *upstreamState, boundary duty.Epoch) *boundaryRoots {
-	roots := &state.rootCache[boundary%2]
+// listRoots returns R(boundary) of each head.
+func (s *upstreamState) listRoots(boundary duty.Epoch) *boundaryRoots {
+	roots := &s.rootCache[boundary%2]
 	if roots.boundary != boundary || roots.imported.IsZero() {
 		*roots = boundaryRoots{boundary: boundary, served: roots.served[:0]}
-		if !state.hasOtherBlocks {
-			roots.imported = u.chain.GetBoundaryRoot(state.ImportedHead, boundary)
+		if !s.hasOtherBlocks {
+			roots.imported = s.chain.GetBoundaryRoot(s.ImportedHead, boundary)
 		}
-		for _, head := range state.Heads {
-			roots.served = append(roots.served, u.chain.GetBoundaryRoot(head, boundary))
-			if state.HasFault(beacontest.FaultWrongDependentRoot) {
-				roots.misnamed = append(roots.misnamed, u.chain.GetBoundaryRoot(head, max(boundary, 1)-1))
+		for _, head := range s.Heads {
+			roots.served = append(roots.served, s.chain.GetBoundaryRoot(head, boundary))
+			if s.HasFault(beacontest.FaultWrongDependentRoot) {
+				roots.misnamed = append(roots.misnamed, s.chain.GetBoundaryRoot(head, max(boundary, 1)-1))
 			}
 		}
 	}
@@ -152,7 +138,7 @@ func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.R
 		if last >= period.end {
 			break
 		}
-		roots := u.listRoots(state, boundary)
+		roots := state.listRoots(boundary)
 		if slices.Contains(roots.served, root) || slices.Contains(roots.misnamed, root) {
 			last = max(last, state.end)
 		}
@@ -176,7 +162,7 @@ func (m *model) newUpstreamList(indices []int) *upstreamList {
 	for _, index := range indices {
 		u, current := m.truth.upstreams[index], intervalSet{}
 		for _, state := range u.states {
-			current.addIf(state.isFit, interval{state.start, min(state.end, m.truth.GetSlotStart(state.getLowestSlot())+maxHeadAge)})
+			current.addIf(state.isFit, interval{state.start, min(state.end, m.truth.GetSlotStart(state.lowestSlot)+maxHeadAge)})
 		}
 		l.members, l.faulty, l.fit, l.current = append(l.members, u), mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, current)
 	}
@@ -196,49 +182,17 @@ func (l *upstreamList) selectPeriods(predicate func(*upstreamState) bool) []inte
 	return sets
 }
 
-// isMajority reports whether most members' indices satisfy predicate.
-func (l *upstreamList) isMajority(predicate func(index int) bool) bool {
-	count := 0
-	for index := range l.members {
-		if predicate(index) {
-			count++
-		}
-	}
-	return 2*count > len(l.members)
-}
-
-// hasMajority reports whether most members have a state in period that satisfies predicate.
-func (l *upstreamList) hasMajority(period interval, predicate func(*upstreamState) bool) bool {
-	return l.isMajority(func(index int) bool {
-		return slices.ContainsFunc(selectSpans(l.members[index].states, period), predicate)
-	})
-}
-
-func (l *upstreamList) findLastConfirmation(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
-	last := -infinity
-	for index := 0; index < len(l.members) && last < period.end; index++ {
-		last = max(last, l.members[index].findLastConfirmation(boundary, root, period))
-	}
-	return last
+// hasState reports whether a member has a state in period that satisfies predicate.
+func (l *upstreamList) hasState(period interval, predicate func(*upstreamState) bool) bool {
+	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool { return slices.ContainsFunc(selectSpans(u.states, period), predicate) })
 }
 
 // hasOtherRoot reports whether a member has shown another root than root as R(boundary) during period, or has
 // followed a fork, whose chain_reorg can reach that boundary.
 func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period interval) bool {
-	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		return slices.ContainsFunc(selectSpans(u.states, period), func(state *upstreamState) bool {
-			roots := u.listRoots(state, boundary)
-			return state.isOnFork() || roots.imported != root || len(roots.misnamed) > 0 || slices.ContainsFunc(roots.served, func(served duty.Root) bool { return served != root })
-		})
-	})
-}
-
-// isMisnamed reports whether a member's responses have named root for the rows of R(boundary) by instant.
-func (l *upstreamList) isMisnamed(boundary duty.Epoch, root duty.Root, instant time.Duration) bool {
-	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
-		return slices.ContainsFunc(selectSpans(u.states, interval{-infinity, instant}), func(state *upstreamState) bool {
-			return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(u.listRoots(state, boundary).misnamed, root)
-		})
+	return l.hasState(period, func(state *upstreamState) bool {
+		roots := state.listRoots(boundary)
+		return state.isOnFork || roots.imported != root || len(roots.misnamed) > 0 || len(roots.served) > 0 && !roots.servesOnly(root)
 	})
 }
 
@@ -247,9 +201,9 @@ func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration
 	var descriptions []string
 	for _, u := range l.members {
 		state := getSpan(u.states, instant)
-		description := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, u.listRoots(state, boundary).imported)
+		description := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, state.listRoots(boundary).imported)
 		for _, fault := range state.Faults {
-			description += fmt.Sprintf(" [%s since slot %d]", strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint)), u.chain.GetSlot(fault.Start))
+			description += fmt.Sprintf(" [%s since slot %d]", strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint)), state.chain.GetSlot(fault.Start))
 		}
 		descriptions = append(descriptions, description)
 	}

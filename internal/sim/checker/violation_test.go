@@ -34,42 +34,42 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"correct run", "", func(*syntheticRun) {}, nil},
 		{"correct run with a reorg", deepReorg, func(*syntheticRun) {}, nil},
 
-		{"skipped slot", "", func(r *syntheticRun) { r.removeRecord(r.findSlotEvent(126)) }, []rule{ruleSlotSkipped, ruleDutyBeforeSlot}},
+		{"skipped slot", "", func(r *syntheticRun) { r.removeRecord(r.findSlotEvent(126)) }, []rule{"P1 slot_skipped", "P1 duty_before_slot_event"}},
 		{"skipped first slot", "", func(r *syntheticRun) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 124 })
-		}, []rule{ruleSlotSkipped, ruleNotDelivered, ruleNotFired}},
-		{"repeated slot", "", func(r *syntheticRun) { r.records = append(r.records, r.findSlotEvent(131)) }, []rule{ruleSlotRepeated}},
-		{"slot 1 ms before its start", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt = r.getTime(126, -1) }, []rule{ruleSlotEarly}},
-		{"late slot marked on_time", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt += 160 * millisecond }, []rule{ruleSlotStatus}},
+		}, []rule{"P1 slot_skipped", "P1 stored_not_delivered", "P5 not_fired"}},
+		{"repeated slot", "", func(r *syntheticRun) { r.records = append(r.records, r.findSlotEvent(131)) }, []rule{"P1 slot_repeated"}},
+		{"slot 1 ms before its start", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt = r.getTime(126, -1) }, []rule{"P1 slot_early"}},
+		{"late slot marked on_time", "", func(r *syntheticRun) { r.findSlotEvent(126).ReceivedAt += 160 * millisecond }, []rule{"P1 slot_status"}},
 		{"slot marked on_time after a pause", "{kind: pause, targets: [0], slot: 126, duration: 1500ms}", func(r *syntheticRun) {
 			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
-		}, []rule{ruleSlotStatus}},
+		}, []rule{"P1 slot_status"}},
 		{"pause between encoding and writing a slot event", "{kind: pause, targets: [0], slot: 126, offset: 1001ms, duration: 499ms}", func(r *syntheticRun) {
 			r.findSlotEvent(126).ReceivedAt = r.getTime(126, 1501)
 		}, nil},
-		{"unknown slot status", "", func(r *syntheticRun) { r.findSlotEvent(126).Status = "" }, []rule{ruleSlotStatus}},
+		{"unknown slot status", "", func(r *syntheticRun) { r.findSlotEvent(126).Status = "" }, []rule{"P1 slot_status"}},
 		{"dropped subscriber", "", func(r *syntheticRun) {
 			removeRecords(r, func(e *history.Event) bool { return e.Subscriber == 0 && e.Slot == 131 })
-		}, []rule{ruleStreamEnded, ruleNotFired}},
-		{"stored but not delivered", "", func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{ruleNotDelivered, ruleNotFired}},
-		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{ruleNotDelivered}},
+		}, []rule{"P1 stream_ended", "P5 not_fired"}},
+		{"stored but not delivered", "", func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered", "P5 not_fired"}},
+		{"gap in a read error", readError, func(r *syntheticRun) { r.removeRecord(r.findDutyEvent(0, duty.Attester, 126)) }, []rule{"P1 stored_not_delivered"}},
 		{"announced gap in a read error", readError, func(r *syntheticRun) {
 			*r.findDutyEvent(0, duty.Attester, 126) = history.Event{ReceivedAt: r.getTime(126, 1200), Kind: history.ReadErrorKind}
 		}, nil},
 
-		{"delivered twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findDutyEvent(0, duty.Proposer, 126)) }, []rule{ruleFiredTwice}},
-		{"stored twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findStored(0, duty.Aggregator, 126)) }, []rule{ruleFiredTwice}},
+		{"delivered twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findDutyEvent(0, duty.Proposer, 126)) }, []rule{"P2 fired_twice"}},
+		{"stored twice", "", func(r *syntheticRun) { r.records = append(r.records, r.findStored(0, duty.Aggregator, 126)) }, []rule{"P2 fired_twice"}},
 		{"listed twice", "", func(r *syntheticRun) { r.addEarlierListing(0) }, nil},
-		{"stored again after a wipe", "", func(r *syntheticRun) { r.addEarlierListing(millisecond) }, []rule{ruleFiredTwice}},
-		{"moved attestation fired again", deepReorg, (*syntheticRun).refireMovedAttestations, []rule{ruleFiredTwice}},
-		{"fired 1 ms before due", "", func(r *syntheticRun) { r.shiftFiring(2, duty.Attester, -2*millisecond) }, []rule{ruleFiredEarly}},
-		{"fired 1 ms after the slot", "", func(r *syntheticRun) { r.shiftFiring(0, duty.Aggregator, 167*millisecond) }, []rule{ruleFiredAfterDeadline, ruleNotFired}},
+		{"stored again after a wipe", "", func(r *syntheticRun) { r.addEarlierListing(millisecond) }, []rule{"P2 fired_twice"}},
+		{"moved attestation fired again", deepReorg, (*syntheticRun).refireMovedAttestations, []rule{"P2 fired_twice"}},
+		{"fired 1 ms before due", "", func(r *syntheticRun) { r.shiftFiring(2, duty.Attester, -2*millisecond) }, []rule{"P2 fired_before_due"}},
+		{"fired 1 ms after the slot", "", func(r *syntheticRun) { r.shiftFiring(0, duty.Aggregator, 167*millisecond) }, []rule{"P2 fired_after_deadline", "P5 not_fired"}},
 		{"delivered as fired after the slot", "", func(r *syntheticRun) {
 			r.findDutyEvent(0, duty.Attester, 126).ReceivedAt = r.getTime(127, 60)
-		}, []rule{ruleFiredAfterDeadline, ruleNotFired}},
-		{"delivered but not stored", "", func(r *syntheticRun) { r.removeRecord(r.findStored(0, duty.SyncMessage, 126)) }, []rule{ruleNotStored}},
-		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{ruleNotStored, ruleTwoOutcomes}},
-		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{ruleTwoOutcomes}},
+		}, []rule{"P2 fired_after_deadline", "P5 not_fired"}},
+		{"delivered but not stored", "", func(r *syntheticRun) { r.removeRecord(r.findStored(0, duty.SyncMessage, 126)) }, []rule{"P2 delivered_not_stored"}},
+		{"delivered but stored as missed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Missed }, []rule{"P2 delivered_not_stored", "P2 fired_and_missed"}},
+		{"delivered as fired and then as missed", "", func(r *syntheticRun) { r.repeatEvent(duty.Missed) }, []rule{"P2 fired_and_missed"}},
 		{"delivered as fired and then as unconfirmed", "", func(r *syntheticRun) { r.repeatEvent(duty.Unconfirmed) }, nil},
 		{"unconfirmed on one disk and unknown to the next", "", func(r *syntheticRun) {
 			stored := r.findStored(0, duty.Attester, 126)
@@ -78,13 +78,13 @@ func TestEachViolationIsCaught(t *testing.T) {
 			r.records = append(r.records, &later)
 		}, nil},
 		{"delivered and stored as unconfirmed", "", func(r *syntheticRun) { r.findStored(0, duty.Attester, 126).Status = duty.Unconfirmed }, nil},
-		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{ruleWrongDefinition}},
-		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{ruleWrongDefinition}},
+		{"wrong definition", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest++ }, []rule{"P2 wrong_definition"}},
+		{"missing definitions", "", func(r *syntheticRun) { r.findDutyEvent(0, duty.Attester, 126).Digest = 0 }, []rule{"P2 wrong_definition"}},
 		{"unknown validator", "", func(r *syntheticRun) {
 			event := r.findDutyEvent(0, duty.Attester, 126)
 			event.Validators = append(slices.Clone(event.Validators), 1<<63)
-		}, []rule{ruleWrongDefinition, ruleNotStored}},
-		{"orphaned definition", deepReorg, (*syntheticRun).addOrphanedFiring, []rule{ruleOrphanedDefinition}},
+		}, []rule{"P2 wrong_definition", "P2 delivered_not_stored"}},
+		{"orphaned definition", deepReorg, (*syntheticRun).addOrphanedFiring, []rule{"P2 orphaned_definition"}},
 		{"orphaned definition without upstreams", deepReorg + "," + upstreamCutOff, func(r *syntheticRun) {
 			r.replaceQueries(124, 0)
 			r.addOrphanedFiring()
@@ -96,93 +96,93 @@ func TestEachViolationIsCaught(t *testing.T) {
 		{"orphaned definition after an event", deepReorg + "," + streamStalled, func(r *syntheticRun) {
 			r.addNotice(r.getTime(126, 700), true)
 			r.addOrphanedFiring()
-		}, []rule{ruleOrphanedDefinition}},
+		}, []rule{"P2 orphaned_definition"}},
 		{"orphaned definition two requests after a response", deepReorg + "," + streamStalled, func(r *syntheticRun) {
 			r.addNotice(r.getTime(126, 0), false)
 			r.addFiring(duty.Aggregator, 127, r.getRoot(duty.Aggregator, 127, r.getTime(125, 0)))
-		}, []rule{ruleOrphanedDefinition}},
+		}, []rule{"P2 orphaned_definition"}},
 		{"firing of a removed validator", "{kind: remove_validators, targets: [0], slot: 126, validators: [0, 1, 2, 3]}", func(r *syntheticRun) {
 			removeRecords(r, func(q *history.Query) bool { return q.Operator == 0 })
-		}, []rule{ruleUnlistedValidator}},
+		}, []rule{"P2 unlisted_validator"}},
 
 		{"query of 50 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 50) }, nil},
-		{"query of 51 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 51) }, []rule{ruleQuerySlow}},
+		{"query of 51 ms", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 51) }, []rule{"P3 query_slow"}},
 		{"query during a stall of the runner", "", func(r *syntheticRun) {
 			r.addCurrentQuery(126, 0).ReceivedAt = r.getTime(126, 90)
 			r.records = append(r.records, &history.Lateness{At: r.getTime(126, 10), Delay: 40 * millisecond})
 		}, nil},
-		{"failed query", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Error = "refused" }, []rule{ruleQueryFailed}},
+		{"failed query", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Error = "refused" }, []rule{"P3 query_failed"}},
 		{"failed query to a dead operator", "{kind: kill, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) { r.addCurrentQuery(126, 5).Error = "refused" }, nil},
-		{"fourth result", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Status = "unknown" }, []rule{ruleWrongAnswer}},
+		{"fourth result", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).Status = "unknown" }, []rule{"P3 wrong_answer"}},
 		{"guessed not_assigned", "", func(r *syntheticRun) {
 			query := findRecord(r, func(q *history.Query) bool { return q.Status == duty.Assigned })
 			query.Status, query.Digest = duty.NotAssigned, 0
-		}, []rule{ruleWrongAnswer}},
+		}, []rule{"P3 wrong_answer"}},
 		{"incomplete cluster answer", "", func(r *syntheticRun) {
 			findRecord(r, func(q *history.Query) bool { return q.Type == duty.SyncMessage }).IsClusterQuery = true
-		}, []rule{ruleWrongAnswer}},
+		}, []rule{"P3 wrong_answer"}},
 		{"incomplete slot answer", "", func(r *syntheticRun) {
 			findRecord(r, func(q *history.Query) bool { return q.Type == duty.SyncMessage }).IsSlotQuery = true
-		}, []rule{ruleWrongAnswer}},
+		}, []rule{"P3 wrong_answer"}},
 		{"complete slot answer", "", func(r *syntheticRun) {
 			query := r.addCurrentQuery(126, 0)
 			query.IsSlotQuery, query.Status, query.Digest = true, duty.Assigned, r.findDutyEvent(0, duty.Attester, 126).Digest
 		}, nil},
 		{"old root 90 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 40), r.getTime(125, 0)) }, nil},
-		{"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 60), r.getTime(125, 0)) }, []rule{ruleStaleAnswer}},
+		{"old root 110 ms after a reorg", deepReorg, func(r *syntheticRun) { r.addQuery(r.getTime(126, 60), r.getTime(125, 0)) }, []rule{"P3 stale_answer"}},
 		{"old root inside the lease", deepReorg + "," + streamStalled, func(r *syntheticRun) { r.addQuery(r.getTime(127, 1990), r.getTime(125, 0)) }, nil},
 		{"old root after a response", deepReorg + "," + streamStalled, func(r *syntheticRun) {
 			r.addNotice(r.getTime(126, 700), false)
 			r.addQuery(r.getTime(126, 701), r.getTime(125, 0))
-		}, []rule{ruleStaleAnswer}},
+		}, []rule{"P3 stale_answer"}},
 		{"answer at the end of the lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1090) }, nil},
-		{"answer without a lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1110) }, []rule{ruleStaleAnswer}},
-		{"root of no canonical block", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).DependentRoot[0]++ }, []rule{ruleStaleAnswer}},
-		{"unresolved without cause", "", func(r *syntheticRun) { r.addCurrentQuery(128, 0).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
+		{"answer without a lease", upstreamCutOff, func(r *syntheticRun) { r.replaceQueries(127, 1110) }, []rule{"P3 stale_answer"}},
+		{"root of no canonical block", "", func(r *syntheticRun) { r.addCurrentQuery(126, 0).DependentRoot[0]++ }, []rule{"P3 stale_answer"}},
+		{"unresolved without cause", "", func(r *syntheticRun) { r.addCurrentQuery(128, 0).Status = duty.Unresolved }, []rule{"P3 unresolved_without_cause"}},
 		{"unresolved during a refetch", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(126, 400).Status = duty.Unresolved }, nil},
-		{"unresolved after the settling time", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(128, 100).Status = duty.Unresolved }, []rule{ruleUnresolvedCause}},
+		{"unresolved after the settling time", deepReorg, func(r *syntheticRun) { r.addCurrentQuery(128, 100).Status = duty.Unresolved }, []rule{"P3 unresolved_without_cause"}},
 		{"unresolved without upstreams", upstreamCutOff, func(r *syntheticRun) {
 			r.replaceQueries(124, 0)
 			r.addCurrentQuery(130, 0).Status = duty.Unresolved
 		}, nil},
 
 		{"exit after 100 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 100) }, nil},
-		{"exit after 101 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 101) }, []rule{ruleExitSlow}},
-		{"no exit", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessExited)) }, []rule{ruleExitSlow}},
-		{"exit code 1", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).ExitCode = 1 }, []rule{ruleExitCode}},
+		{"exit after 101 ms", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).At = r.getTime(132, 101) }, []rule{"P4 exit_slow"}},
+		{"no exit", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessExited)) }, []rule{"P4 exit_slow"}},
+		{"exit code 1", "", func(r *syntheticRun) { r.findProcess(history.ProcessExited).ExitCode = 1 }, []rule{"P4 exit_code"}},
 		{"SIGKILL 1 ms after SIGTERM", "", func(r *syntheticRun) {
 			r.findProcess(history.ProcessExited).ExitCode = -1
 			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
 		}, nil},
 		{"fired 34 ms after SIGTERM", "", func(r *syntheticRun) {
 			r.findProcess(history.ProcessTerminated).At, r.findProcess(history.ProcessExited).At = r.getTime(131, 1800), r.getTime(131, 1850)
-		}, []rule{ruleFiredAfterCancel}},
+		}, []rule{"P4 fired_after_cancellation"}},
 
-		{"proposal 1 ms before its slot", "", func(r *syntheticRun) { r.shiftFiring(1, duty.Proposer, -2*millisecond) }, []rule{ruleFiredBeforeSlot}},
-		{"one operator misses", "", func(r *syntheticRun) { r.removeFirings(duty.SyncContribution, 131, 3) }, []rule{ruleNotFired}},
-		{"two operators miss", "", func(r *syntheticRun) { r.removeFirings(duty.Proposer, 124, 2, 3) }, []rule{ruleNotFired, ruleNoQuorum}},
+		{"proposal 1 ms before its slot", "", func(r *syntheticRun) { r.shiftFiring(1, duty.Proposer, -2*millisecond) }, []rule{"P5 fired_before_slot"}},
+		{"one operator misses", "", func(r *syntheticRun) { r.removeFirings(duty.SyncContribution, 131, 3) }, []rule{"P5 not_fired"}},
+		{"two operators miss", "", func(r *syntheticRun) { r.removeFirings(duty.Proposer, 124, 2, 3) }, []rule{"P5 not_fired", "P5 no_quorum"}},
 		{"one operator is dead and another misses", "{kind: kill, targets: [2], slot: 124}", func(r *syntheticRun) {
 			r.removeFirings(duty.Proposer, 126, 2, 3)
-		}, []rule{ruleNotFired, ruleNoQuorum}},
+		}, []rule{"P5 not_fired", "P5 no_quorum"}},
 
-		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{ruleCrash}},
-		{"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart, []rule{ruleCrash}},
+		{"crash", "", func(r *syntheticRun) { r.removeRecord(r.findProcess(history.ProcessTerminated)) }, []rule{"run unexpected_exit"}},
+		{"exit after a start beside this chain", "{kind: kill, targets: [0], slot: 131}", (*syntheticRun).addFailedStart, []rule{"run unexpected_exit"}},
 		{"exit after a start beside another chain only", "{kind: kill, targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}",
-			(*syntheticRun).addFailedStart, []rule{ruleCrash}},
+			(*syntheticRun).addFailedStart, []rule{"run unexpected_exit"}},
 		{"fault not applied", "{kind: pause, targets: [0], slot: 126, duration: 1s}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Fault) bool { return true })
-		}, []rule{ruleIncompleteHistory}},
+		}, []rule{"run incomplete_history"}},
 		{"store not listed", "", func(r *syntheticRun) {
 			removeRecords(r, func(s *history.Stored) bool { return s.Operator == 1 })
 			removeRecords(r, func(s *history.StoreRead) bool { return s.Operator == 1 })
-		}, []rule{ruleIncompleteHistory}},
-		{"no query", "", func(r *syntheticRun) { removeRecords(r, func(*history.Query) bool { return true }) }, []rule{ruleVacuous}},
+		}, []rule{"run incomplete_history"}},
+		{"no query", "", func(r *syntheticRun) { removeRecords(r, func(*history.Query) bool { return true }) }, []rule{"run vacuous"}},
 		{"no cancellation", "", func(r *syntheticRun) {
 			removeRecords(r, func(p *history.Process) bool { return p.Action != history.ProcessStarted })
-		}, []rule{ruleVacuous}},
+		}, []rule{"run vacuous"}},
 		{"every duty exempt", "{kind: kill, targets: [0, 1, 2, 3], slot: 124}", func(r *syntheticRun) {
 			removeRecords(r, func(*history.Event) bool { return true })
-		}, []rule{ruleVacuous}},
+		}, []rule{"run vacuous"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			r := generateRun(t, "faults=["+test.faults+"]")
@@ -194,7 +194,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 
 func TestBudgetAdmitsThatMuchAvoidableLoss(t *testing.T) {
 	const attesterCount = 640 / 32
-	for budget, expected := range map[int][]rule{2*attesterCount - 1: {ruleNotFired, ruleNoQuorum}, 2 * attesterCount: nil} {
+	for budget, expected := range map[int][]rule{2*attesterCount - 1: {"P5 not_fired", "P5 no_quorum"}, 2 * attesterCount: nil} {
 		r := generateRun(t, fmt.Sprint("avoidable_loss_budget=", budget))
 		r.removeFirings(duty.Attester, 126, 0, 1)
 		result := r.checkRecords()
@@ -213,7 +213,7 @@ func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
 	r.removeFirings(duty.Proposer, 130, 3)
 	r.addFiring(duty.Proposer, 127, r.getRoot(duty.Proposer, 127, r.getTime(125, 0)))
 	result := r.checkRecords()
-	requireRules(t, result, ruleNotFired, ruleFiredLate, ruleWrongRoot)
+	requireRules(t, result, "P5 not_fired", "P5 fired_late", "P5 wrong_root")
 	if expected := map[string]int{"late": 20, "missed": 2, "wrong_root": 1}; !maps.Equal(result.AvoidableLoss, expected) {
 		t.Errorf("avoidable loss is %v, expected %v", result.AvoidableLoss, expected)
 	}
@@ -237,10 +237,10 @@ func TestRecordUnderAnOverruledRootExcusesNothing(t *testing.T) {
 		}
 		return r.checkInMemory().MissedFirings
 	}
-	if classes := countClasses("upstreams={count: 3, per_operator: 3}"); !maps.Equal(classes, map[string]int{string(classAvoidable): 60}) {
+	if classes := countClasses("upstreams={count: 3, per_operator: 3}"); !maps.Equal(classes, map[string]int{"avoidable": 60}) {
 		t.Errorf("beside a canonical majority the misses are %v, expected 60 avoidable ones", classes)
 	}
-	if classes := countClasses("upstreams={count: 1}"); classes[string(classAvoidable)] > 0 {
+	if classes := countClasses("upstreams={count: 1}"); classes["avoidable"] > 0 {
 		t.Errorf("with the fork as the only upstream the misses are %v, expected no avoidable one", classes)
 	}
 }
@@ -254,8 +254,8 @@ func TestMissesAndRecoveryAreReported(t *testing.T) {
 	requireRules(t, result)
 	const attesterCount = 640 / 32
 	actual := []int{
-		result.DutiesWithoutQuorum, result.DutiesWithoutQuorumWithThreeProcesses, result.ExemptDuties[string(classPaused)],
-		result.MissedFirings[string(classPaused)], result.Faults[0].MissedFiringCount, result.UnresolvedWhileSettled.UnresolvedCount,
+		result.DutiesWithoutQuorum, result.DutiesWithoutQuorumWithThreeProcesses, result.ExemptDuties["operator_paused"],
+		result.MissedFirings["operator_paused"], result.Faults[0].MissedFiringCount, result.UnresolvedWhileSettled.UnresolvedCount,
 	}
 	if expected := []int{0, 0, attesterCount, 2*attesterCount + 1, 2*attesterCount + 1, 1}; !slices.Equal(actual, expected) {
 		t.Errorf("figures are %v, expected %v", actual, expected)

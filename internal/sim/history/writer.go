@@ -25,12 +25,12 @@ type Writer struct {
 	mutex sync.Mutex
 	block *block
 
-	// The flushing goroutine owns the other fields until it closes stopped.
-	file             *os.File
-	compressor       *zstd.Encoder
-	encoder          *gob.Encoder
-	err              error
-	closing, stopped chan struct{}
+	// The flushing goroutine owns the other fields until it has received from closing.
+	file       *os.File
+	compressor *zstd.Encoder
+	encoder    *gob.Encoder
+	err        error
+	closing    chan struct{}
 }
 
 // Create starts a history file with a new name in directory, so a restarted shard keeps its earlier files.
@@ -43,7 +43,7 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
-	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{}), stopped: make(chan struct{})}
+	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{})}
 	w.writeValue(formatSignature)
 	w.writeValue(manifest)
 	go w.flushPeriodically()
@@ -59,8 +59,7 @@ func (w *Writer) Append(record Record) {
 
 // Close writes the remaining records, marks the file complete and returns the first write error. Call it once.
 func (w *Writer) Close() error {
-	close(w.closing)
-	<-w.stopped
+	w.closing <- struct{}{}
 	w.flushRecords(true)
 	if err := cmp.Or(w.err, w.file.Sync(), w.file.Close()); err != nil {
 		return fmt.Errorf("write history file: %w", err)
@@ -70,7 +69,6 @@ func (w *Writer) Close() error {
 
 // flushPeriodically does not sync the file, because a sync would delay the syncs of the operators under test.
 func (w *Writer) flushPeriodically() {
-	defer close(w.stopped)
 	for ticks := time.Tick(FlushInterval); ; {
 		select {
 		case <-ticks:

@@ -8,11 +8,15 @@ import (
 	"errors"
 	"fmt"
 	htmltemplate "html/template"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"text/template"
+
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -49,7 +53,7 @@ func (r *Report) FormatSummary() string {
 
 func (r *Report) listFunctions() template.FuncMap {
 	return template.FuncMap{
-		"formatNumber": formatNumber, "formatCount": formatCount, "formatCounts": formatCounts, "sumCounts": sumCounts,
+		"formatNumber": formatNumber, "formatCount": formatCount, "sumCounts": sumCounts,
 		"listVerdicts": r.listVerdicts, "listSlowestRecoveries": r.listSlowestRecoveries, "listExamples": r.listExamples,
 		"newLinearAxis": newLinearAxis, "plotSlotLags": r.plotSlotLags, "plotSeries": plotSeries, "plotDistributions": plotDistributions,
 		"groupFaults": r.groupFaults, "computePercent": computePercent[int],
@@ -78,6 +82,26 @@ func (r *Report) listSlowestRecoveries() []Fault {
 func (r *Report) listExamples(rule string) []Violation {
 	examples := slices.DeleteFunc(slices.Clone(r.Violations), func(violation Violation) bool { return violation.Rule != rule })
 	return examples[:min(len(examples), 3)]
+}
+
+// formatNumber formats a value with thousands separators and about three significant digits, or more for a large one.
+func formatNumber(value float64) string {
+	format := "%.2f"
+	if magnitude := math.Abs(value); magnitude >= 100 || value == math.Trunc(value) {
+		format = "%.0f"
+	} else if magnitude >= 10 {
+		format = "%.1f"
+	}
+	return message.NewPrinter(language.English).Sprintf(format, value)
+}
+
+func formatCount(count int) string { return formatNumber(float64(count)) }
+
+func sumCounts(counts map[string]int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
 }
 
 // verdict is the result for one promise.

@@ -24,7 +24,10 @@ type Report struct {
 	Faults                                []Fault                `json:"faults"`
 	// AvoidableLosses describes the first few losses of each rule, also within the budget.
 	AvoidableLosses []Violation `json:"avoidable_losses"`
-	Findings
+	ViolationCount  int         `json:"violation_count"`
+	// ViolationCounts is keyed by promise and then by rule. Violations holds the first few of each rule.
+	ViolationCounts map[Promise]map[string]int `json:"violation_counts"`
+	Violations      []Violation                `json:"violations"`
 
 	Scenario       string  `json:"scenario"`
 	Description    string  `json:"description"`
@@ -63,14 +66,6 @@ type Report struct {
 	// Slots and FiringRows are plotted in report.html only.
 	Slots      []SlotSummary `json:"-"`
 	FiringRows []FiringRow   `json:"-"`
-}
-
-// Findings holds violations.
-type Findings struct {
-	ViolationCount int `json:"violation_count"`
-	// ViolationCounts is keyed by promise and then by rule. Violations holds the first few of each rule.
-	ViolationCounts map[Promise]map[string]int `json:"violation_counts"`
-	Violations      []Violation                `json:"violations"`
 }
 
 // UnresolvedWhileSettled describes the queries for sets that their operator had to hold.
@@ -180,12 +175,11 @@ type SlotSummary struct {
 // FiringBinCount is the number of equal parts into which a FiringRow divides the slot.
 const FiringBinCount = 400
 
-// FiringRow counts the firings of operators with adjacent clock errors by their true time inside the slot.
+// FiringRow counts the firings of an operator by their true time inside the slot.
 type FiringRow struct {
-	FirstOperator                    string
-	OperatorCount                    int
-	MinClockErrorMS, MaxClockErrorMS float64
-	Bins                             [duty.TypeCount][FiringBinCount]int
+	Operator     string
+	ClockErrorMS float64
+	Bins         [duty.TypeCount][FiringBinCount]int
 }
 
 // ConvertToMilliseconds converts a duration to the unit of the report's _ms fields.

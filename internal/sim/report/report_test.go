@@ -15,16 +15,14 @@ const markup = `<script>alert("x")</script>`
 
 func newSampleReport() *Report {
 	lags := ByType{duty.Attester: {Count: 3, Min: -4, P50: 1.5, P99: 1234.5, Max: 1234.5, Curve: []Point{{-4, 0}, {1.5, 50}, {1234.5, 100}}}}
-	row := FiringRow{FirstOperator: markup, OperatorCount: 1}
+	row := FiringRow{Operator: markup}
 	row.Bins[duty.Attester][FiringBinCount/2] = 1
 	return &Report{
 		Scenario: markup, Description: markup, SlotCount: 2, SlotsPerEpoch: 32, SlotDurationMS: 2000, ValidatorCount: 40000,
 		AvoidableLossCount: 5, AvoidableLossBudget: 9, AvoidableLoss: map[string]int{"late": 5}, MissedFirings: map[string]int{markup: 3},
 		AvoidableLosses: []Violation{{Message: markup}},
-		Findings: Findings{
-			ViolationCount: 7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
-			Violations: []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
-		},
+		ViolationCount:  7, ViolationCounts: map[Promise]map[string]int{P2: {"fired_twice": 7}},
+		Violations:  []Violation{{Promise: P2, Rule: "fired_twice", Operator: "operator-3", Slot: 9, Message: markup}},
 		ExcessLagMS: lags, QuorumLagMS: lags, ExemptDuties: map[string]int{markup: 2},
 		Faults: []Fault{{Kind: "kill", Description: markup, FullFiringMS: new(12.0)}},
 		Slots:  []SlotSummary{{QuorumCount: 1, NoQuorumCount: 1}, {}}, FiringRows: []FiringRow{row},
