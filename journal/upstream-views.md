@@ -52,15 +52,17 @@ About 2% of seeds failed. Shrinking 110 of them gave a few causes, each with a s
 | A backend that catches up, or a buffering proxy, delivers an old `chain_reorg`. It was measured from the probe's newer head and dated now. | Its reach is measured from its own old head, and it only ends leases if a probe has overtaken it. |
 | Without the header endpoint, a fork's block in the same slot made a healthy view count as stalled. | Heads without a block are equal only if the roots are. |
 | v1 proposers were keyed by two roots of different heads. | Not if the earlier root is provisional, or either has had another partner. |
-| That rule refused the refetch after a silent reorg of the later root. | A set outlives that root once an event has confirmed the pair. |
+| An answer from a frozen backend restarted the probe at its header, so each attempt needed two right answers. | Only the duty request is repeated. Before Fulu, an epoch's first proposal is lost in 1 of 30 runs instead of 8. |
+| The rule for v1 refused the refetch after a silent reorg of the later root. | A set outlives that root once an event has confirmed the pair. |
 
-The middle four together took 6,000 other seeds from 124 failures to 108. Their gains were not measured one by one.
+The second to fifth together took 6,000 other seeds from 124 failures to 108. Their gains were not measured one by one.
 
 The second probe took four attempts. Keeping the new root provisional let an orphan's descendant fire, because the other
 boundary's request held up the next header. Counting the view as pending in the vote needed a state in two packages, and failed
 six scripts. Treating the first answer like any contradicting response did not restart the probe of a view without a lease.
 Ending the leases explicitly does, in six lines. With it in place, dropping the rule that a known block is no final root raised the
-failures to 126, so that stays. Refusing finality for one lease after any head before the boundary had fixed one seed of nine.
+failures to 126, so that stays. The second probe has a price: after a restart across a reorg, late in a 2 s slot, an orphaned
+proposal fires at the end of its window in 7 of 30 runs instead of 3. Refusing finality for one lease after any head before the boundary had fixed one seed of nine.
 
 ## Size
 

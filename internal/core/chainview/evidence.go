@@ -145,15 +145,12 @@ func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool 
 func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRoot duty.Root, sentAt clock.Instant, isProbe bool) {
 	v := &s.views[upstream]
 	e := v.findEvidence(boundary)
-	if e == nil {
-		return
+	if e == nil || v.isDistrusted(boundary, root, sentAt) {
+		return // A probe repeats only this request, which another backend may answer.
 	}
 	from := fromDuties
 	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
 		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
-	}
-	if v.isDistrusted(boundary, root, sentAt) {
-		return
 	}
 	// The header and the duties can come from different backends. One that is behind names an old head as the root.
 	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && !s.mayBeOldHead(boundary, root)
