@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -83,8 +84,17 @@ func (c Config) applyDefaults() Config {
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.MaxDrift = cmp.Or(c.MaxDrift, DefaultMaxDrift)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.DutyOffsets = maps.Clone(c.DutyOffsets)
+	c.DutyOffsets, c.BeaconNodes, c.BeaconHeaders = maps.Clone(c.DutyOffsets), slices.Clone(c.BeaconNodes), cloneHeaders(c.BeaconHeaders)
 	return c
+}
+
+// cloneHeaders returns a deep copy, so that SetBeaconNodes detects a header that the host has changed in place.
+func cloneHeaders(headers map[string]http.Header) map[string]http.Header {
+	cloned := make(map[string]http.Header, len(headers))
+	for url, header := range headers {
+		cloned[url] = header.Clone()
+	}
+	return cloned
 }
 
 func (c Config) validate() error {

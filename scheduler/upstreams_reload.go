@@ -28,10 +28,7 @@ func (s *Scheduler) SetBeaconNodes(urls []string, headers map[string]http.Header
 	if slices.Equal(urls, s.config.BeaconNodes) && maps.EqualFunc(headers, s.config.BeaconHeaders, func(a, b http.Header) bool { return reflect.DeepEqual(a, b) }) {
 		return nil
 	}
-	config := Config{Upstreams: s.config.Upstreams, BeaconNodes: slices.Clone(urls), BeaconHeaders: map[string]http.Header{}, HTTPClient: s.upstreams.httpClient}
-	for url, header := range headers {
-		config.BeaconHeaders[url] = header.Clone()
-	}
+	config := Config{Upstreams: s.config.Upstreams, BeaconNodes: slices.Clone(urls), BeaconHeaders: cloneHeaders(headers), HTTPClient: s.upstreams.httpClient}
 	if err := config.validate(); err != nil {
 		return err
 	}

@@ -106,3 +106,16 @@ func TestInvalidOrUnchangedBeaconNodesHaveNoEffect(t *testing.T) {
 		f.assertVotingUpstreams(url)
 	})
 }
+
+func TestSetBeaconNodesAppliesAURLThatTheHostChangedInPlace(t *testing.T) {
+	runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
+		urls := slices.Clone(f.config.BeaconNodes)
+		f.config.BeaconNodes = f.config.BeaconNodes[:1]
+		f.startScheduler()
+		f.sleepUntil(startSlot+1, 0)
+		f.config.BeaconNodes[0] = urls[1]
+		require.NoError(t, f.scheduler.SetBeaconNodes(f.config.BeaconNodes, nil))
+		f.sleepUntil(startSlot+3, 0)
+		f.assertVotingUpstreams(urls[1])
+	})
+}

@@ -42,6 +42,7 @@ type Config struct {
 type machine interface {
 	Step(clock.Sample, core.Input) *core.Effects
 	GetStatus() duty.NodeStatus
+	GetFiringStatus() firing.Status
 	CheckInvariants() error
 }
 
@@ -54,8 +55,8 @@ type Actor struct {
 	snapshot   atomic.Pointer[Snapshot]
 	reading    atomic.Pointer[clock.Reading]
 
-	// hasList is false until Open has called Config.LoadValidators.
-	hasList atomic.Bool
+	// isListLoaded is false until Open has called Config.LoadValidators.
+	isListLoaded atomic.Bool
 
 	// Open sets these.
 	ctx         context.Context
@@ -70,9 +71,9 @@ type Actor struct {
 	// logChain is the chain of the event log.
 	logChain record.ChainID
 	// hasStoredList is false until the first list of an initialized store is committed.
-	hasStoredList atomic.Bool
-	reloads       []Reload
-	storingReload *storingReload
+	hasStoredList        atomic.Bool
+	reloads              []Reload
+	reloadAwaitingCommit *reloadAwaitingCommit
 	// committedGeneration is that of the list that the store has.
 	committedGeneration uint64
 	stateWriter         stateWriter
@@ -99,7 +100,7 @@ func New(config Config) (*Actor, error) {
 	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
-	a.hasList.Store(config.LoadValidators == nil)
+	a.isListLoaded.Store(config.LoadValidators == nil)
 	a.publishSnapshot(core.NewSnapshot(registry))
 	return a, nil
 }
@@ -121,7 +122,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.storingReload = nil
+	a.reloadAwaitingCommit = nil
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
@@ -135,13 +136,6 @@ func (a *Actor) Stop() {
 			return nil
 		})
 	}
-}
-
-// GetStatus describes the machine and the store as of the last step.
-func (a *Actor) GetStatus() duty.NodeStatus {
-	status := a.machine.GetStatus()
-	a.store.FillStatus(&status.Store)
-	return status
 }
 
 // CheckInvariants returns an error if the last step has left the machine in an invalid state.

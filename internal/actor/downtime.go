@@ -59,7 +59,7 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 	if slot < r.firstSlot || slot >= r.endSlot {
 		return nil
 	}
-	epoch, slotEnd := r.spec.EpochOf(slot), r.spec.SlotStart(slot+1)
+	epoch := r.spec.EpochOf(slot)
 	reason := duty.ReasonDowntime
 	if r.isHistoryUnknown || r.spec.SlotStart(slot).Before(r.fencedUntil) {
 		reason = duty.ReasonHistoryUnknown
@@ -67,15 +67,15 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 	for dutyType := range duty.TypeCount {
 		set := r.findSet(dutyType, slot)
 		isRecorded := slices.ContainsFunc(recorded, func(other record.Record) bool { return other.Header.Type == dutyType })
-		if set == nil || isRecorded || !dutytable.ExistsInSlot(r.spec, dutyType, slot) || !dutytable.HasWindow(r.spec, dutyType, epoch, r.maxDrift) {
+		if set == nil || isRecorded || !dutytable.CanFire(r.spec, dutyType, slot, r.maxDrift) {
 			continue
 		}
 		if rows := set.GetView(r.registry, slot).BuildRows(r.registry); rows != nil {
-			missed = append(missed, record.Record{Rows: rows.StripDefinitions(), Header: duty.Event{
-				ID:   duty.EventID{Slot: slot, Incarnation: r.incarnation, Sequence: 1 + uint32(dutyType)},
-				Kind: duty.DutyEvent, Slot: slot, Epoch: epoch, Type: dutyType, Status: duty.Missed, Reason: reason, DependentRoot: set.DependentRoot,
-				SlotStart: r.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: slotEnd.Add(-r.maxDrift), DueAt: r.spec.SlotStart(slot).Add(r.spec.Offset(dutyType, epoch)),
-			}})
+			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.incarnation, Sequence: 1 + uint32(dutyType)})
+			header.Type, header.DependentRoot = dutyType, set.DependentRoot
+			header.Status, header.Reason = duty.Missed, reason
+			header.Deadline, header.DueAt = header.SlotEnd.Add(-r.maxDrift), header.SlotStart.Add(r.spec.Offset(dutyType, epoch))
+			missed = append(missed, record.Record{Header: header, Rows: rows.StripDefinitions()})
 		}
 	}
 	return missed

@@ -85,8 +85,8 @@ func (a *Actor) runTask(queue Queue, run func() continuation) {
 	}})
 }
 
-// runOptionalTask runs a task without a result, unless queue holds limit such tasks. It reports whether it does.
-func (a *Actor) runOptionalTask(queue Queue, limit int32, run func()) bool {
+// tryRunTask runs a task without a result. It returns false, and does not run it, if queue holds limit such tasks.
+func (a *Actor) tryRunTask(queue Queue, limit int32, run func()) bool {
 	count := &a.optionalTaskCounts[queue]
 	if count.Load() >= limit {
 		return false

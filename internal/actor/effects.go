@@ -46,7 +46,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.saveState(effects.Reading.Elapsed)
 		a.saveDowntime(effects.Reading.Elapsed)
 	}
-	a.finishStoringReload(effects.Reading.Elapsed)
+	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
 	return effects.Fatal
@@ -96,7 +96,7 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 			a.hasStoredList.Store(true)
 		}
 		return continuation(func() error {
-			if a.markStored(operation.Commit.Outcomes, result.Err); result.Err == nil {
+			if a.releaseStoredEvents(operation.Commit.Outcomes, result.Err); result.Err == nil {
 				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
 			}
 			return a.stepMachine(result)
@@ -111,14 +111,14 @@ func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
 			a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
 		}
 		return continuation(func() error {
-			a.markStored(operation.Outcomes, err)
+			a.releaseStoredEvents(operation.Outcomes, err)
 			return a.stepMachine(firing.BackgroundResult{Err: err})
 		})
 	}})
 }
 
-// markStored lets the event log free the events up to the last of outcomes.
-func (a *Actor) markStored(outcomes []record.Record, err error) {
+// releaseStoredEvents lets the event log free the events up to the last of outcomes.
+func (a *Actor) releaseStoredEvents(outcomes []record.Record, err error) {
 	if len(outcomes) > 0 && err == nil {
 		a.log.MarkStored(outcomes[len(outcomes)-1].Header.ID)
 	}
@@ -127,7 +127,7 @@ func (a *Actor) markStored(outcomes []record.Record, err error) {
 // encodeRows builds the stored and the JSON form of a batch ahead of its due time. Beyond two slots' batches, the rows
 // are encoded when they are first needed.
 func (a *Actor) encodeRows(rows *record.Rows) {
-	a.runOptionalTask(EncodeQueue, 2*int32(duty.TypeCount), func() {
+	a.tryRunTask(EncodeQueue, 2*int32(duty.TypeCount), func() {
 		if a.ctx.Err() == nil {
 			a.store.PrepareRows(rows)
 			a.log.PrepareRows(rows)
@@ -136,14 +136,14 @@ func (a *Actor) encodeRows(rows *record.Rows) {
 }
 
 func (a *Actor) refreshMarker(uptime time.Duration) {
-	a.runOptionalTask(RuntimeQueue, maxRuntimeTaskCount, func() {
+	a.tryRunTask(RuntimeQueue, maxRuntimeTaskCount, func() {
 		a.logError(&a.markerErrorLog, "rollback marker is outdated; the next start may be fenced", a.store.RefreshMarker(uptime))
 	})
 }
 
 func (a *Actor) saveClockRecord(effects *core.Effects) {
 	next := effects.Reading.Record
-	isQueued := next.Supersedes(a.writtenClockRecord) && a.runOptionalTask(RuntimeQueue, maxRuntimeTaskCount, func() {
+	isQueued := next.Supersedes(a.writtenClockRecord) && a.tryRunTask(RuntimeQueue, maxRuntimeTaskCount, func() {
 		a.logError(&a.clockErrorLog, "clock record is outdated; the next start may need a recent head", a.store.WriteClockRecord(next))
 	})
 	if isQueued {

@@ -47,6 +47,7 @@ type scriptedMachine struct {
 func newScriptedMachine(h *host, config core.Config) machine {
 	m := &scriptedMachine{host: h, spec: h.spec, registry: config.Registry, knownSets: config.Start.Sets}
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = maxDrift, time.Hour, rand.New(rand.NewPCG(h.random.Uint64(), 0))
+	config.Firing.Start = config.Start
 	m.firer = firing.New(config.Firing, m)
 	return m
 }
@@ -63,7 +64,7 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		m.firer.ApplySavedState(input)
 	case core.ReplaceValidators:
 		m.registry = lookUpValidators(input.Registry)
-		m.firer.ChangeList(input.Change)
+		m.firer.ApplyListChange(input.Change)
 	case core.Cancel:
 		m.firer.Cancel()
 		effects.Effects = m.firer.GetEffects()
@@ -78,7 +79,7 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		effects.State, effects.Snapshot = &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: m.sets}, core.NewSnapshot(m.registry)
 		effects.Snapshot.Spec, effects.Snapshot.Version = &m.spec, m.version
 	}
-	m.firer.Advance()
+	m.firer.ProcessDueWork()
 	m.knownSets = m.sets
 	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
 	return effects
@@ -125,11 +126,9 @@ func (m *scriptedMachine) buildSets() {
 	}
 }
 
-func (m *scriptedMachine) GetStatus() (status duty.NodeStatus) {
-	status.Store, status.NotReadyReasons = m.firer.GetStatus()
-	status.Ready = len(status.NotReadyReasons) == 0
-	return status
-}
+func (m *scriptedMachine) GetStatus() duty.NodeStatus { return duty.NodeStatus{Chain: &m.spec} }
+
+func (m *scriptedMachine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
 func (m *scriptedMachine) CheckInvariants() error { return m.firer.CheckInvariants() }
 

@@ -16,8 +16,8 @@ import (
 // removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, a restart is fenced.
 const removalTimeout = time.Second
 
-// storingReload is a reload whose list is in use, and whose marker is empty.
-type storingReload struct {
+// reloadAwaitingCommit is a reload whose list is in use, and whose marker is empty.
+type reloadAwaitingCommit struct {
 	changes    duty.ValidatorChanges
 	generation uint64
 	deadline   clock.Instant
@@ -61,7 +61,7 @@ func (a *Actor) SetInitialValidators(validators []duty.Validator) (duty.Validato
 	}
 	a.config.Validators, a.config.LoadValidators = slices.Clone(validators), nil
 	a.publishSnapshot(core.NewSnapshot(change.registry))
-	a.hasList.Store(true)
+	a.isListLoaded.Store(true)
 	return change.changes, nil
 }
 
@@ -71,7 +71,8 @@ func (a *Actor) enqueueReload(reload Reload) {
 	}
 }
 
-// buildListChange empties the marker for a removal, because the validator may attest on another node as soon as the
+// buildListChange builds the registry of the first reload in a task, and then installs it.
+// It empties the marker for a removal, because the validator may attest on another node as soon as the
 // reload has returned, and return before this node has stored that it left. The same holds for an addition while the
 // store has no list, since a start then counts no validator as added.
 func (a *Actor) buildListChange() {
@@ -84,7 +85,7 @@ func (a *Actor) buildListChange() {
 				set.Duties.Prepare(change.registry)
 			}
 			if isEmptied = len(change.changes.Removed) > 0 || change.added != nil && !a.hasStoredList.Load(); isEmptied {
-				err = a.emptyMarker(generation)
+				err = a.invalidateMarker(generation)
 			}
 		}
 		return func() error {
@@ -96,7 +97,7 @@ func (a *Actor) buildListChange() {
 				a.buildListChange()
 				return nil
 			case isEmptied:
-				a.storingReload = &storingReload{change.changes, generation, a.ReadClock().Elapsed.Add(removalTimeout)}
+				a.reloadAwaitingCommit = &reloadAwaitingCommit{change.changes, generation, a.ReadClock().Elapsed.Add(removalTimeout)}
 			default:
 				defer a.finishReload(change.changes, nil)
 			}
@@ -105,10 +106,10 @@ func (a *Actor) buildListChange() {
 	})
 }
 
-// finishStoringReload ends the wait once the removals are stored, or at the first step after removalTimeout.
-func (a *Actor) finishStoringReload(now clock.Instant) {
-	if r := a.storingReload; r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
-		a.storingReload = nil
+// finishReloadAwaitingCommit ends the wait once the removals are stored, or at the first step after removalTimeout.
+func (a *Actor) finishReloadAwaitingCommit(now clock.Instant) {
+	if r := a.reloadAwaitingCommit; r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
+		a.reloadAwaitingCommit = nil
 		a.finishReload(r.changes, nil)
 	}
 }

@@ -30,12 +30,12 @@ func (a *Actor) publishSnapshot(snapshot *core.Snapshot) {
 
 // IsClusterUnlisted is false while the list is still being loaded. It is safe for concurrent use.
 func (a *Actor) IsClusterUnlisted(clusterID string) bool {
-	return a.hasList.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
+	return a.isListLoaded.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
 }
 
 // QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
 func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
-	if !a.hasList.Load() {
+	if !a.isListLoaded.Load() {
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
 	return a.GetSnapshot().QueryDuty(a.ReadClock().Elapsed, dutyType, slot, validator)
@@ -43,7 +43,7 @@ func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Val
 
 // QueryDuties is QueryDuty for the validators of one cluster, or for all if clusterID is empty.
 func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string) duty.SetResult {
-	if !a.hasList.Load() {
+	if !a.isListLoaded.Load() {
 		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
 	return a.GetSnapshot().QueryDuties(a.ReadClock().Elapsed, dutyType, slot, clusterID)

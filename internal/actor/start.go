@@ -67,10 +67,9 @@ func (a *Actor) loadMachine() error {
 	a.writtenClockRecord = a.store.ReadClockRecord()
 	config := a.config.Machine
 	config.Registry, config.Start, config.ClockRecord = list.Registry, start, a.writtenClockRecord
-	config.Firing.Start, config.Firing.IsFirstStart, config.Firing.TrustsStore = start, start.ListOrigin == stored.ListNeverUsed, a.config.Store.TrustStore
 	a.machine = a.newMachine(config)
 	a.publishSnapshot(core.NewSnapshot(list.Registry))
-	a.hasList.Store(true)
+	a.isListLoaded.Store(true)
 	return nil
 }
 
@@ -118,7 +117,7 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 		a.firstChange.Generation = 1
 	}
 	if hasRemovals {
-		err = a.emptyMarker(a.firstChange.Generation)
+		err = a.invalidateMarker(a.firstChange.Generation)
 	}
 	return list, err
 }
@@ -145,8 +144,8 @@ func newStartChange(base *dutyset.Registry, validators []duty.Validator) (*listC
 	return change, err
 }
 
-// emptyMarker makes a start fence every validator, until a commit names the list of generation or a later one.
-func (a *Actor) emptyMarker(generation uint64) error {
+// invalidateMarker makes a start fence every validator, until a commit names the list of generation or a later one.
+func (a *Actor) invalidateMarker(generation uint64) error {
 	if err := a.store.EmptyMarker(generation); err != nil {
 		return fmt.Errorf("record the change of the validator list: %w", err)
 	}

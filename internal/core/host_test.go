@@ -74,7 +74,7 @@ type call struct {
 }
 
 func (h *host) startMachine(config core.Config) {
-	config.MaxDrift, config.Retention, config.Seed, config.Firing.Start = 500*time.Millisecond, time.Hour, h.seed, config.Start
+	config.MaxDrift, config.Retention, config.Seed = 500*time.Millisecond, time.Hour, h.seed
 	config.UpstreamNames = h.resetStreams()
 	h.machine, h.snapshot, h.state = core.New(config), core.NewSnapshot(config.Registry), config.Start.State
 	if len(h.published) > 0 {

@@ -48,7 +48,7 @@ type Config struct {
 	// Start is what the store holds. Its list is not used.
 	Start       stored.Start
 	ClockRecord clock.Record
-	// Firing holds the stored state that firing starts with. New adds the settings above.
+	// Firing holds the commit lead. New adds the settings above and Start.
 	Firing firing.Config
 	// Seed determines all jitter.
 	Seed uint64
@@ -88,6 +88,7 @@ type Machine struct {
 
 // New returns a machine whose first step starts its requests.
 func New(config Config) *Machine {
+	config.Firing.Start = config.Start
 	m := &Machine{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), snapshot: NewSnapshot(config.Registry)}
 	// The machine must not keep the first registry and the stored sets alive.
 	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
@@ -142,7 +143,7 @@ func (m *Machine) handlePause() {
 	for index := range m.upstreams {
 		m.upstreams[index].chainUnverifiedUntil = m.now.Elapsed
 	}
-	m.firer.NotePause()
+	m.firer.HandlePause()
 	if m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())
 		m.views.NotePause()
@@ -168,7 +169,7 @@ func (m *Machine) applyInput(input Input) {
 		m.clock.AddMeasurement(input)
 		m.rereadClock()
 	case ReplaceValidators:
-		m.firer.ChangeList(input.Change)
+		m.firer.ApplyListChange(input.Change)
 		m.schedule.ReplaceRegistry(input.Registry, m.now.Elapsed)
 	case ReplaceUpstreams:
 		m.replaceUpstreams(input.Names)
@@ -191,7 +192,7 @@ func (m *Machine) reconcileState() {
 	}
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
-	m.firer.Advance()
+	m.firer.ProcessDueWork()
 	m.maintainStreams()
 	m.dispatcher.Dispatch(m.now.Elapsed, m.listNeeds(), &m.effects.Changes)
 	m.saveState()

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -15,10 +16,9 @@ import (
 )
 
 // GetStatus describes the machine as of its last step. The caller adds what the machine does not know: the
-// subscribers, the store's size and the validator counts.
+// subscribers, the store and the validator counts.
 func (m *Machine) GetStatus() duty.NodeStatus {
-	storeStatus, storeReasons := m.firer.GetStatus()
-	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus(), Store: storeStatus}
+	status := duty.NodeStatus{Chain: m.spec, Clock: m.clock.GetStatus()}
 	for index := range m.upstreams {
 		status.Upstreams = append(status.Upstreams, m.getUpstreamStatus(index))
 	}
@@ -36,11 +36,14 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 		}
 	}
 	if status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}; m.spec != nil {
-		status.NotReadyReasons = append(m.listNotReadyReasons(), storeReasons...)
+		status.NotReadyReasons = m.listNotReadyReasons()
 	}
 	status.Ready = len(status.NotReadyReasons) == 0
 	return status
 }
+
+// GetFiringStatus returns the state of the store, the fences and the lock.
+func (m *Machine) GetFiringStatus() firing.Status { return m.firer.GetStatus() }
 
 func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	u := &m.upstreams[index]

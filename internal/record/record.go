@@ -21,6 +21,22 @@ type Record struct {
 	SavedAs duty.EventID
 }
 
+// NewHeader returns the header of an event with the fields that follow from the slot of id.
+func NewHeader(spec *duty.ChainSpec, kind duty.EventKind, id duty.EventID) duty.Event {
+	return duty.Event{ID: id, Kind: kind, Slot: id.Slot, Epoch: spec.EpochOf(id.Slot), SlotStart: spec.SlotStart(id.Slot), SlotEnd: spec.SlotStart(id.Slot + 1)}
+}
+
+// NewVoidHeader returns header as that of a record that was written and does not fire.
+func NewVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
+	header.Status, header.Reason, header.Voided = duty.Missed, reason, true
+	return header
+}
+
+// IsUndecided reports whether the record has no outcome yet.
+func (r *Record) IsUndecided() bool {
+	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
+}
+
 // Rows holds the duties of one event in parallel slices, in increasing validator index. It is immutable, and is
 // shared by events with equal duties, such as a slot's attester and aggregator events.
 type Rows struct {

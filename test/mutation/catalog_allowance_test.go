@@ -13,7 +13,7 @@ func listAllowanceMutants() []mutant {
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",
 			"internal/core/query.go", "isConfirmed && !entry.set.CoversValidator(s.Registry, index):", "false:"),
 		newMutant("late record is voided", "TestSeeds",
-			"internal/core/firing/write.go", "!= RootInUse {", "!= RootInUse || header.Late {"),
+			"internal/core/firing/publish.go", "!= RootInUse {", "!= RootInUse || header.Late {"),
 		newMutant("lock bars an attestation that has not moved", "TestSeeds",
 			"internal/core/firing/locks.go", "isNamed := l.isUsable(f.spec)", "isNamed := l.isUsable(f.spec) && (set == nil || l.set.DependentRoot == set.DependentRoot)"),
 		newMutant("failing upstream leaves queries unresolved", "TestSeeds",

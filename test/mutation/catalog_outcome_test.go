@@ -14,7 +14,7 @@ func listOutcomeMutants() []mutant {
 		},
 		{
 			name: "recovered firing is also reported as unresolved", actorTest: "TestRestartBeforeTheDeadlineGivesAFiredDutyNoSecondOutcome",
-			replacements: []replacement{{recovery, "hasRecoveredRecord[p.Header.Type] = true", "hasRecoveredRecord[p.Header.Type] = false"}},
+			replacements: []replacement{{recovery, "r.Header.Type == dutyType && r.Header.Slot == slot", "false"}},
 		},
 	}
 }

@@ -109,7 +109,7 @@ func listPromiseMutants() []mutant {
 		},
 		{
 			name: "record is published before its sync", simulationTest: seeds,
-			replacements: []replacement{{"internal/core/firing/write.go", "case p.durability != saved:", "case false:"}},
+			replacements: []replacement{{"internal/core/firing/publish.go", "case !f.isDurable(p.commit):", "case false:"}},
 			scenario:     "restart", rule: "P2 delivered_not_stored",
 		},
 		{
@@ -189,7 +189,7 @@ func listPromiseMutants() []mutant {
 		{
 			name: "unverified set does not fire", simulationTest: seeds,
 			replacements: []replacement{{
-				"internal/core/firing/write.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
+				"internal/core/firing/publish.go", "!= RootInUse", "!= RootInUse || !f.schedule.GetDuties(header.Type, header.Slot).IsVerified",
 			}},
 			scenario: "outage", rule: "P5 no_quorum",
 		},

@@ -39,6 +39,6 @@ func listVoteMutants() []mutant {
 		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),
 		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(ballots, &next, supportedSlot):", "case false:"),
-		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/write.go", "if pendingSince == 0 {", "if true {"),
+		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/publish.go", "if pendingSince == 0 {", "if true {"),
 	}
 }

@@ -11,7 +11,7 @@ type restartMutant struct {
 
 func listRestartMutants() []restartMutant {
 	const fences, locks, storage = "internal/core/firing/fences.go", "internal/core/firing/locks.go", "internal/core/firing/storage.go"
-	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.SlotStart(f.spec.FirstSlot(epoch)))"
+	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))"
 	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
 	const standbyTest = "TestAttestationOfAStandbyIsNotRepeatedAfterAReorg"
 	ignoreEpochStart := replacement{locks, epochHasBegun, "true"}
@@ -28,7 +28,7 @@ func listRestartMutants() []restartMutant {
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},
 		{"any later commit confirms the lock", "TestLockIsNotConfirmedOutsideItsEpoch", []replacement{
-			ignoreEpochStart, {locks, "l.Epoch == epoch && l.durability == saved", "l.durability == saved"},
+			ignoreEpochStart, {locks, "l.Epoch == epoch && f.isDurable(l.commit)", "f.isDurable(l.commit)"},
 		}},
 		{"lock does not bind a complete history", "TestLockBindsAProcessWithACompleteHistory", []replacement{
 			{fences, "f.markLocked(slot, set, exclusions)", `if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`},
@@ -38,10 +38,10 @@ func listRestartMutants() []restartMutant {
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
 		}},
 		{"unconfirmed lock does not bind", "TestUnconfirmedLockBinds", []replacement{
-			{locks, "durability := unsaved", "if !loaded.IsConfirmed { continue }\ndurability := unsaved"},
+			{locks, "l.commit = f.storage.getNextCommit()", "continue"},
 		}},
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
-			{fences, "	if fence.IsDueOnly || isExempt", "if isExempt { return time.Time{} }\nif fence.IsDueOnly || isExempt"},
+			{fences, "	barsEpoch := ", "if isExempt { return time.Time{} }\nbarsEpoch := "},
 		}},
 		{"fence's instant is the estimate", dueTest, []replacement{
 			{fences, "GetLatestAt(requestedAt)", "GetLatestAt(requestedAt).Add(-f.config.MaxDrift)"},
@@ -54,7 +54,7 @@ func listRestartMutants() []restartMutant {
 			{"internal/actor/reload.go", "len(change.changes.Removed) > 0 || ", ""},
 		}},
 		{"list is stored before its fence", "TestAdditionIsStoredWithItsFence", []replacement{
-			{storage, "fence.durability.startSaving() {", "fence.durability.startSaving() && fence.IsGlobal() {"},
+			{storage, "!f.isDurable(fence.commit) {", "!f.isDurable(fence.commit) && fence.IsGlobal() {"},
 		}},
 		{"publishing precedes the marker", "TestMarkerIsWrittenBeforeAFiringIsPublished", []replacement{
 			{"internal/store/commit.go", "if !s.state.NeedsFence {", "if !s.state.NeedsFence && len(commit.Records) == 0 {"},
@@ -63,7 +63,7 @@ func listRestartMutants() []restartMutant {
 			{"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])", "!slices.Equal(d.ReadSlice(sha256.Size), nil)"},
 		}},
 		{"moved attestation of a standby is not fenced", standbyTest, []replacement{{fences, "len(moved.Indices) > 0", "false"}}},
-		{"fence of a moved attestation is not stored", standbyTest, []replacement{{fences, "fence{Fence: moved}", "fence{Fence: moved, durability: saved}"}}},
+		{"fence of a moved attestation is not stored", standbyTest, []replacement{{fences, "moved, commit: f.storage.requestCommit()}", "moved}"}}},
 		{"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored", []replacement{{locks, " && f.list.isCurrent()", ""}}},
 	}
 }

@@ -64,10 +64,11 @@ func GetDependency(spec *duty.ChainSpec, endpoint dutyset.Endpoint, epoch duty.E
 	return result
 }
 
-// ExistsInSlot reports whether the chain can assign a duty of dutyType in slot. Slot 0 holds the genesis block, although
-// beacon nodes list a proposer for it.
-func ExistsInSlot(spec *duty.ChainSpec, dutyType duty.Type, slot duty.Slot) bool {
-	return GetDependency(spec, GetEndpoint(dutyType), spec.EpochOf(slot)).Exists && (slot > 0 || dutyType != duty.Proposer)
+// CanFire reports whether the chain can assign a duty of dutyType in slot, and that duty has a window. Slot 0 holds the
+// genesis block, although beacon nodes list a proposer for it.
+func CanFire(spec *duty.ChainSpec, dutyType duty.Type, slot duty.Slot, maxDrift time.Duration) bool {
+	exists := GetDependency(spec, GetEndpoint(dutyType), spec.EpochOf(slot)).Exists && (slot > 0 || dutyType != duty.Proposer)
+	return exists && HasWindow(spec, dutyType, spec.EpochOf(slot), maxDrift)
 }
 
 // GetSetEpoch returns the epoch whose set holds the duties of slot. A sync committee member signs in slot s if it

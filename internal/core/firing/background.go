@@ -102,9 +102,9 @@ func (f *Firer) submitBackgroundWork() {
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
 		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
 		if f.needsCommitForOutcomes() {
-			f.storage.emptyCommit = unsaved
+			f.storage.requestCommit()
 		}
-	case f.now.Elapsed >= b.retryAt && !f.storage.rebinds:
+	case f.now.Elapsed >= b.retryAt && !f.storage.needsRebind:
 		f.effects.Background = f.storage.outcomes.startAppend()
 	}
 	b.isBusy = f.effects.Background != nil
@@ -132,7 +132,7 @@ func (f *Firer) scheduleMaintenance() {
 	}
 	var delay time.Duration
 	for dutyType := range duty.TypeCount {
-		if f.isEnabled(dutyType, f.cursor.slot) {
+		if dutytable.CanFire(f.spec, dutyType, f.cursor.slot, f.config.MaxDrift) {
 			delay = max(delay, min(f.getDueDelay(dutyType, f.cursor.slot), f.spec.SlotDuration))
 		}
 	}
@@ -145,7 +145,8 @@ func (f *Firer) scheduleMaintenance() {
 func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 	f.background.isBusy = false
 	if r.Err != nil {
-		f.background.retryAt, f.storage.outcomes.appendedCount, f.storage.emptyCommit = f.now.Elapsed.Add(idleRetryDelay), 0, unsaved
+		f.background.retryAt, f.storage.outcomes.appendedCount = f.now.Elapsed.Add(idleRetryDelay), 0
+		f.storage.requestCommit()
 	}
 }
 

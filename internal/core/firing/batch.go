@@ -64,7 +64,7 @@ type rowsKey struct {
 // batchKey holds everything that a batch was computed from. A batch with another key is computed again.
 type batchKey struct {
 	rowsKey
-	identityVersion, barVersion int
+	identityVersion, restrictionVersion int
 }
 
 // batch holds the duties of one type and slot that have no record or event yet.
@@ -85,10 +85,10 @@ type slotBatches struct {
 	}
 }
 
-// getBatch returns the current batch of a type and slot for which hasDuties is true.
-func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
+// ensureBatch returns the current batch of a type and slot for which hasDuties is true.
+func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	set, registry, cache := f.schedule.GetSet(dutyType, slot), f.schedule.GetRegistry(), &f.batches[slot%2]
-	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.barVersion}
+	key := batchKey{rowsKey{slot, set, registry}, f.identities.versions[dutyType], f.restrictionVersion}
 	b := &cache.byType[dutyType]
 	if b.key == key {
 		return b
@@ -100,7 +100,7 @@ func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	exclusions := exclusionList{rows: shared.rows}
 	if shared.rows != nil {
 		f.identities.markRecorded(f.spec, dutyType, key.rowsKey, &exclusions)
-		f.markBarred(dutyType, slot, set, &exclusions)
+		f.markFencedAndLocked(dutyType, slot, set, &exclusions)
 	}
 	*b = batch{key, exclusions.partitionRows()}
 	if rows := b.parts[notExcluded]; rows != nil {
@@ -109,8 +109,8 @@ func (f *Firer) getBatch(dutyType duty.Type, slot duty.Slot) *batch {
 	return b
 }
 
-// takeRows moves one part of a batch into the identity index, and returns it. The result can be nil.
-func (f *Firer) takeRows(dutyType duty.Type, b *batch, part exclusion, isReserved bool) *record.Rows {
+// indexRows moves one part of a batch into the identity index, and returns it. The result can be nil.
+func (f *Firer) indexRows(dutyType duty.Type, b *batch, part exclusion, isReserved bool) *record.Rows {
 	rows := b.parts[part]
 	if rows != nil {
 		f.identities.addEntry(dutyType, identityEntry{b.key.slot, rows.Validators, isReserved, b.key.set})
@@ -122,7 +122,7 @@ func (f *Firer) takeRows(dutyType duty.Type, b *batch, part exclusion, isReserve
 // reportExcluded publishes the excluded duties of a batch of the cursor's slot as missed.
 func (f *Firer) reportExcluded(dutyType duty.Type, b *batch) {
 	for part := notExcluded + 1; part < excludedAsReported; part++ {
-		if rows := f.takeRows(dutyType, b, part, false); rows != nil {
+		if rows := f.indexRows(dutyType, b, part, false); rows != nil {
 			f.publishMissed(dutyType, exclusionReasons[part], rows)
 		}
 	}
@@ -136,7 +136,7 @@ func (f *Firer) prepareBatches() {
 		}
 		for dutyType := range duty.TypeCount {
 			if f.hasDuties(dutyType, slot) {
-				f.getBatch(dutyType, slot)
+				f.ensureBatch(dutyType, slot)
 			}
 		}
 	}
@@ -153,15 +153,10 @@ func (f *Firer) getPrepareDelay(slot duty.Slot) time.Duration {
 	return f.getStartDelay(slot) - f.config.CommitLead - min(f.spec.SlotDuration/7, time.Second)
 }
 
-// isEnabled reports whether the type can have a duty in slot, and has a window.
-func (f *Firer) isEnabled(dutyType duty.Type, slot duty.Slot) bool {
-	return dutytable.ExistsInSlot(f.spec, dutyType, slot) && dutytable.HasWindow(f.spec, dutyType, f.spec.EpochOf(slot), f.config.MaxDrift)
-}
-
 // hasDuties reports whether the type is enabled and its usable set has a duty in slot.
 func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
 	set := f.schedule.GetSet(dutyType, slot)
-	return set != nil && set.HasDuties(slot) && f.isEnabled(dutyType, slot)
+	return set != nil && set.HasDuties(slot) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift)
 }
 
 // getIdealTime returns the true time at which a duty is due.

@@ -21,21 +21,21 @@ const (
 // fence bars duties whose history is unknown. It has no times until a clock is in use.
 type fence struct {
 	record.Fence
-	durability durability
-	// cause completes the status's "history_unknown: ".
+	commit commitNumber
+	// cause says why this process has requested the fence.
 	cause string
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
 }
 
-// isDated is true for a fence of format 1, which has times but no clock.
-func (f *fence) isDated() bool { return !f.DueBefore.IsZero() }
+// hasTimes is true for a fence of format 1, which has times but no clock.
+func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 
 // loadFences takes over the stored fences, and requests that of this start.
 func (f *Firer) loadFences() {
 	start := &f.config.Start
 	for _, stored := range start.Fences {
-		f.fences = append(f.fences, fence{Fence: stored, durability: saved, cause: "an earlier process lost its history"})
+		f.fences = append(f.fences, fence{Fence: stored})
 	}
 	switch {
 	case start.Marker.IsEmptied:
@@ -47,7 +47,8 @@ func (f *Firer) loadFences() {
 		f.requestStandbyFence(start.LastEarliest)
 	default:
 		// The time between an init and the first start counts too.
-		if age := start.Marker.GetAge(time.Duration(f.startedAt), f.startWall); age > maxMarkerAgeSlots*f.spec.SlotDuration {
+		age := start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall) - f.now.Counter.Sub(f.startedAt)
+		if age > maxMarkerAgeSlots*f.spec.SlotDuration {
 			f.requestStandbyFence(f.now.GetLatestAt(f.startedAt).Add(-age - 2*f.config.MaxDrift))
 		}
 	}
@@ -79,8 +80,8 @@ func (f *Firer) fenceMovedAttestations() {
 				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
 			}
 			if len(moved.Indices) > 0 && !slices.ContainsFunc(f.fences, isEqual) {
-				f.fences = append(f.fences, fence{Fence: moved})
-				f.barVersion++
+				f.fences = append(f.fences, fence{Fence: moved, commit: f.storage.requestCommit()})
+				f.restrictionVersion++
 			}
 		}
 	}
@@ -89,27 +90,27 @@ func (f *Firer) fenceMovedAttestations() {
 // requestFence adds a fence that covers whatever another process could have fired until requestedAt.
 func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, cause string) {
 	requested.Clock = record.FenceClock{BootID: f.config.Start.BootID, Counter: time.Duration(requestedAt)}
-	f.fences = append(f.fences, fence{Fence: requested, cause: cause})
+	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause})
 }
 
-// dateFences dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
+// assignFenceTimes dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
 // a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected.
-func (f *Firer) dateFences() {
+func (f *Firer) assignFenceTimes() {
 	for index := range f.fences {
 		fence, clockID := &f.fences[index], int64(f.now.Accepted.ID)
-		if fence.isDated() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == clockID) {
+		if fence.hasTimes() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == clockID) {
 			continue
 		}
 		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
 			latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
-			fence.DueBefore, fence.LastEpoch, fence.durability = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), unsaved
+			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), f.storage.requestCommit()
 			fence.checkedSets = nil
-			f.barVersion++
+			f.restrictionVersion++
 		}
 		fence.Clock.ClockID = clockID
 	}
 	f.fences = slices.DeleteFunc(f.fences, func(fence fence) bool {
-		return fence.durability == saved && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
+		return f.isDurable(fence.commit) && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
 	})
 }
 
@@ -119,22 +120,22 @@ func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
 	return f.now.GetLatestAt(requestedAt).Add(f.config.MaxDrift + time.Nanosecond)
 }
 
-func (f *Firer) hasUndatedFence() bool {
-	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.isDated() })
+func (f *Firer) hasFenceWithoutTimes() bool {
+	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.hasTimes() })
 }
 
 // getFenceEnd returns the due time from which the fence bars no attestation. A fence from before genesis has no epoch.
 func (f *Firer) getFenceEnd(fence *fence) time.Time {
-	isExempt := fence.Exemption.Epoch == fence.LastEpoch && f.findLock(fence.Exemption) != nil
-	epochEnd := f.spec.SlotStart(f.spec.FirstSlot(fence.LastEpoch + 1))
-	if fence.IsDueOnly || isExempt || !fence.DueBefore.After(f.spec.GenesisTime) || epochEnd.Before(fence.DueBefore) {
-		return fence.DueBefore
+	isExempt := fence.Exemption.Epoch == fence.LastEpoch && slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
+	barsEpoch := !fence.IsDueOnly && !isExempt && fence.DueBefore.After(f.spec.GenesisTime)
+	if epochEnd := f.spec.EpochStart(fence.LastEpoch + 1); barsEpoch && epochEnd.After(fence.DueBefore) {
+		return epochEnd
 	}
-	return epochEnd
+	return fence.DueBefore
 }
 
-// markBarred excludes the rows that a fence or a lock bars. set is their source, or nil.
-func (f *Firer) markBarred(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
+// markFencedAndLocked excludes the rows that a fence or a lock bars. set is their source, or nil.
+func (f *Firer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows
 	dueTime := f.getIdealTime(dutyType, slot)
 	if dutytable.IsFencedFromSlotStart(dutyType) {

@@ -5,7 +5,6 @@
 package firing
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -64,12 +63,8 @@ type Config struct {
 	Retention time.Duration
 	// CommitLead is how long before its due time a record is saved.
 	CommitLead time.Duration
-	// TrustsStore is true if a reboot causes no history loss.
-	TrustsStore bool
-	Start       stored.Start
-	// IsFirstStart is true if the store was initialized and no process has used it.
-	IsFirstStart bool
-	Random       *rand.Rand
+	Start      stored.Start
+	Random     *rand.Rand
 }
 
 // Effects lists what the caller must do after a step.
@@ -108,12 +103,12 @@ type StateSaved struct {
 // ApplySavedState lets the next commit name the saved list, and a lock name the saved sets.
 func (f *Firer) ApplySavedState(s StateSaved) {
 	if s.ListID != f.list.id || s.Generation != f.list.savedGeneration {
-		f.list.id, f.list.savedGeneration, f.list.durability = s.ListID, s.Generation, unsaved
+		f.list.id, f.list.savedGeneration, f.list.commit = s.ListID, s.Generation, f.storage.requestCommit()
 	}
 	f.applySavedSets(s.Sets)
 }
 
-// Firer holds the package's state. A step is BeginStep, at most one input, Advance and GetEffects.
+// Firer holds the package's state. A step is BeginStep, at most one input, ProcessDueWork and GetEffects.
 type Firer struct {
 	config   Config
 	schedule Schedule
@@ -121,9 +116,8 @@ type Firer struct {
 	spec    *duty.ChainSpec
 	now     clock.Reading
 	effects Effects
-	// startedAt and startWall are the times of the first step.
+	// startedAt is the time of the first step.
 	startedAt clock.Counter
-	startWall time.Time
 
 	storage    storageState
 	background backgroundState
@@ -143,13 +137,13 @@ type chainState struct {
 	locks   []lock
 	// savedSets holds the durable attester sets.
 	savedSets []stored.Set
-	// barVersion changes whenever a fence or a lock bars other duties.
-	barVersion int
+	// restrictionVersion changes whenever a fence or a lock bars other duties.
+	restrictionVersion int
 }
 
 // New returns a Firer whose cursor has not started.
 func New(config Config, schedule Schedule) *Firer {
-	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID, durability: saved}}
+	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID}}
 	f.applySavedSets(config.Start.Sets)
 	f.config.Start.State = stored.State{}
 	return f
@@ -157,11 +151,11 @@ func New(config Config, schedule Schedule) *Firer {
 
 // BeginStep discards the effects of the last step.
 func (f *Firer) BeginStep(now clock.Reading) {
+	if f.now.Wall.IsZero() {
+		f.startedAt = now.Counter
+	}
 	clear(f.effects.Publish)
 	f.effects, f.now = Effects{Publish: f.effects.Publish[:0]}, now
-	if f.startWall.IsZero() {
-		f.startedAt, f.startWall = now.Counter, now.Wall
-	}
 }
 
 // ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
@@ -171,47 +165,44 @@ func (f *Firer) ReplaceChain() {
 		f.chainState, f.startedAt = chainState{}, f.now.Counter
 	}
 	f.history.isLoaded, f.savedSets, f.effects.Publish = true, nil, nil
-	f.storage.outcomes, f.storage.emptyCommit, f.storage.rebinds = outcomeQueue{}, unsaved, true
+	f.storage.outcomes, f.storage.needsRebind = outcomeQueue{}, true
 	f.background.maintenanceAt, f.background.maintenanceSlot = 0, 0
-	f.list.id, f.list.durability = 0, saved
+	f.list.id, f.list.commit = 0, 0
 	f.config.Start = stored.Start{BootID: f.config.Start.BootID, HistoryLoss: "the beacon nodes' majority has replaced the store's chain"}
-	f.config.IsFirstStart = false
 }
 
 // SetReading replaces the reading of the current step.
 func (f *Firer) SetReading(now clock.Reading) { f.now = now }
 
-// ChangeList fences the added validators. Schedule.GetRegistry returns the old list until it has returned.
-func (f *Firer) ChangeList(change ListChange) {
-	if f.list.generation = change.Generation; change.Added != nil {
+// ApplyListChange fences the added validators. Schedule.GetRegistry returns the old list until it has returned.
+func (f *Firer) ApplyListChange(change ListChange) {
+	f.list.generation = change.Generation
+	if change.Added != nil {
 		f.requestFence(*change.Added, f.now.Counter, "validators were added")
 		if f.cursor.state != cursorUnset {
-			f.noteAddition()
+			f.keepDutiesBeforeAddition()
 		}
 	}
 }
 
-// Cancel is the last input. Its effects can hold one more operation for each lane, to run after the one in flight.
+// Cancel is the last input. Its effects can hold one more operation for each queue, to run after the one in flight.
 func (f *Firer) Cancel() {
 	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)
-	if f.cursor.state == cursorUnset || f.storage.rebinds {
+	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
 	}
 	f.effects.Background, f.effects.RefreshesMarker = f.storage.outcomes.startAppend(), f.storage.hasCommitted
-	if f.history.isLoaded && f.hasUnsavedState() && !f.hasUndatedFence() {
-		// The commit in flight can fail, so the last one repeats its content.
-		f.completeCommit(&record.Commit{}, errCancelled)
-		f.effects.Store = f.newCommit()
+	if f.history.isLoaded && f.hasUnsavedState() && !f.hasFenceWithoutTimes() {
+		f.effects.Store = f.newCommit() // The commit in flight can fail, so this one repeats its content.
 	}
 }
 
-var errCancelled = errors.New("the process is stopping")
-
-// Advance does whatever is due. It closes at most one slot, and NextDeadline is then the present.
-func (f *Firer) Advance() {
-	if f.spec = f.schedule.GetSpec(); f.spec != nil && f.now.Confirmed {
+// ProcessDueWork does whatever is due. It closes at most one slot, and NextDeadline is then the present.
+func (f *Firer) ProcessDueWork() {
+	f.spec = f.schedule.GetSpec()
+	if f.spec != nil && f.now.Confirmed {
 		f.startCursor()
-		f.dateFences()
+		f.assignFenceTimes()
 	}
 	if f.cursor.state != cursorUnset {
 		f.fenceMovedAttestations()
@@ -224,7 +215,7 @@ func (f *Firer) Advance() {
 // GetEffects returns the effects of the current step. They are valid until the next one.
 func (f *Firer) GetEffects() Effects { return f.effects }
 
-// NextDeadline returns the time at which Advance next has work without an input.
+// NextDeadline returns the time at which ProcessDueWork next has work without an input.
 func (f *Firer) NextDeadline() clock.Instant {
 	next := clock.Never
 	if b := &f.background; f.cursor.state != cursorUnset {
@@ -236,7 +227,7 @@ func (f *Firer) NextDeadline() clock.Instant {
 // CheckInvariants returns an error if the current step has broken the package's invariant.
 func (f *Firer) CheckInvariants() error {
 	for _, p := range f.pending {
-		if isUndecided(&p.Record) && !f.identities.isReserved(p.Record) {
+		if p.IsUndecided() && !f.identities.isReserved(p.Record) {
 			return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved", p.Header.Type, p.Header.ID)
 		}
 	}

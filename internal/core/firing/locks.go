@@ -14,8 +14,8 @@ import (
 // a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
 type lock struct {
 	record.Lock
-	// durability is that of the entry with the current IsConfirmed.
-	durability durability
+	// commit is that of the entry with the current IsConfirmed.
+	commit commitNumber
 	// set is nil while no stored set has the digest. The lock then bars every attestation of its epoch.
 	set *dutyset.Set
 }
@@ -23,11 +23,11 @@ type lock struct {
 // loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
 func (f *Firer) loadLocks() {
 	for _, loaded := range f.config.Start.Locks {
-		durability := unsaved
-		if loaded.IsConfirmed {
-			durability = saved
+		l := lock{Lock: loaded.Lock, set: loaded.Duties}
+		if !l.IsConfirmed {
+			l.commit = f.storage.getNextCommit()
 		}
-		f.locks = append(f.locks, lock{loaded.Lock, durability, loaded.Duties})
+		f.locks = append(f.locks, l)
 	}
 }
 
@@ -41,20 +41,18 @@ func (f *Firer) findExemption() (newest record.LockID) {
 	return newest
 }
 
-func (f *Firer) findLock(id record.LockID) *lock {
-	if index := slices.IndexFunc(f.locks, func(l lock) bool { return l.LockID == id }); index >= 0 {
+// findLock returns a lock of epoch, or nil.
+func (f *Firer) findLock(epoch duty.Epoch) *lock {
+	if index := slices.IndexFunc(f.locks, func(l lock) bool { return l.Epoch == epoch }); index >= 0 {
 		return &f.locks[index]
 	}
 	return nil
 }
 
-func (f *Firer) hasLock(epoch duty.Epoch) bool {
-	return slices.ContainsFunc(f.locks, func(l lock) bool { return l.Epoch == epoch })
-}
-
 // NeedsJustification reports whether Schedule.IsPreviousEpochJustified(epoch) is awaited.
 func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
-	return f.cursor.state != cursorUnset && epoch == f.getEpoch() && !f.hasLock(epoch) && len(f.schedule.GetRegistry().GetIndices()) > 0
+	isCurrentEpoch := f.cursor.state != cursorUnset && epoch == f.getEpoch()
+	return isCurrentEpoch && f.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
 }
 
 // applySavedSets notes the attester sets that a lock can name.
@@ -64,7 +62,7 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 		for _, set := range f.savedSets {
 			if l := &f.locks[index]; l.set == nil && l.Set == set.Digest {
 				l.set = set.Duties
-				f.barVersion++
+				f.restrictionVersion++
 			}
 		}
 	}
@@ -74,7 +72,7 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 // previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
 // for another node before the epoch may attest there.
 func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
-	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.SlotStart(f.spec.FirstSlot(epoch))) && f.list.isCurrent()
+	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent()
 }
 
 // updateLocks creates the lock of the cursor's epoch, and confirms a lock whose first entry is durable.
@@ -85,20 +83,20 @@ func (f *Firer) updateLocks() {
 		return
 	}
 	for index := range f.locks {
-		if l := &f.locks[index]; l.Epoch == epoch && l.durability == saved && !l.IsConfirmed {
-			l.IsConfirmed, l.durability = true, unsaved
+		if l := &f.locks[index]; l.Epoch == epoch && f.isDurable(l.commit) && !l.IsConfirmed {
+			l.IsConfirmed, l.commit = true, f.storage.getNextCommit()
 		}
 	}
 	// An assignment that changes after the lock costs all operators the same attestations, so a lock requires justification.
-	if f.hasLock(epoch) || !f.schedule.IsPreviousEpochJustified(epoch) {
+	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
 	duties := f.schedule.GetDuties(duty.Attester, f.cursor.slot)
 	index := slices.IndexFunc(f.savedSets, func(set stored.Set) bool { return set.Duties == duties.Set })
 	if index >= 0 && duties.IsComplete && duties.IsVerified {
 		id := record.LockID{Epoch: epoch, Set: f.savedSets[index].Digest, Offset: f.spec.Offset(duty.Attester, epoch)}
-		f.locks = append(f.locks, lock{record.Lock{LockID: id}, unsaved, duties.Set})
-		f.barVersion++
+		f.locks = append(f.locks, lock{record.Lock{LockID: id}, f.storage.getNextCommit(), duties.Set})
+		f.restrictionVersion++
 	}
 }
 

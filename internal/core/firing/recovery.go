@@ -14,7 +14,7 @@ type historyState struct {
 	isLoaded bool
 	// lastIncarnation is the highest one among the loaded records.
 	lastIncarnation uint64
-	// recovered holds the stored records of slots that have yet to open.
+	// recovered holds the stored records of the cursor's slot and of later ones.
 	recovered []record.Record
 }
 
@@ -44,9 +44,9 @@ func (f *Firer) applyHistory(result record.Result) error {
 	return nil
 }
 
-// getIncarnationDelay returns the time until the process can have an incarnation. Each one is below the true time of
-// its first use. After a lost history the next is above the true time of the start, so it exceeds those that the store
-// has lost. That takes at most 2 × MaxDrift, during which the fence bars every duty.
+// getIncarnationDelay returns the time until the process can have an incarnation. That is Earliest in Unix
+// nanoseconds at its first event, and so below true time. After a lost history it must be above the true time of the start,
+// to exceed those that the store has lost. That takes at most 2 × MaxDrift, during which the fence bars every duty.
 func (f *Firer) getIncarnationDelay() (delay time.Duration) {
 	for index := range f.fences {
 		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.incarnation == 0 {
@@ -68,15 +68,21 @@ func (f *Firer) assignIncarnation() {
 // ahead: the earlier process may have delivered it under an ID that the store lacks.
 func (f *Firer) resumeRecoveredRecords() {
 	var resumed []pendingRecord
-	for len(f.history.recovered) > 0 && f.history.recovered[0].Header.Slot == f.cursor.slot {
-		p := pendingRecord{Record: f.history.recovered[0], durability: saved, isRecovered: true, reservedAt: f.now.Elapsed}
-		if isUndecided(&p.Record) && p.IsAhead {
-			p.Header.Reason = duty.ReasonHistoryUnknown
-		} else if isUndecided(&p.Record) {
-			p.durability = unsaved
+	for _, r := range f.history.recovered {
+		if r.Header.Slot != f.cursor.slot {
+			continue
 		}
-		resumed, f.history.recovered = append(resumed, p), f.history.recovered[1:]
-		f.cursor.hasRecoveredRecord[p.Header.Type] = true
+		p := pendingRecord{Record: r, isRecovered: true, reservedAt: f.now.Elapsed}
+		if p.IsUndecided() && p.IsAhead {
+			p.Header.Reason = duty.ReasonHistoryUnknown
+		} else if p.IsUndecided() {
+			p.commit = f.storage.getNextCommit()
+		}
+		resumed = append(resumed, p)
 	}
 	f.pending = slices.Insert(f.pending, 0, resumed...)
+}
+
+func (f *Firer) hasRecoveredRecord(dutyType duty.Type, slot duty.Slot) bool {
+	return slices.ContainsFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Type == dutyType && r.Header.Slot == slot })
 }

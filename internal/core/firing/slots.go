@@ -2,10 +2,12 @@ package firing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -32,8 +34,6 @@ type slotCursor struct {
 	sequences [2]uint32
 	// publishedSequence is that of the slot's last event of this process.
 	publishedSequence uint32
-	// hasRecoveredRecord is true for each type that an earlier process has a record of in the slot.
-	hasRecoveredRecord [duty.TypeCount]bool
 	// beforeAddition holds each type's duties from before the slot's last addition whose fence bars that type.
 	beforeAddition [duty.TypeCount]Duties
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
@@ -47,8 +47,8 @@ func (f *Firer) GetSlot() (slot duty.Slot, ok bool) {
 	return f.cursor.slot, f.cursor.state != cursorUnset
 }
 
-// NotePause tells the cursor that the process has not run for a while.
-func (f *Firer) NotePause() {
+// HandlePause tells the cursor that the process has not run for a while.
+func (f *Firer) HandlePause() {
 	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.now.Elapsed.Add(bufferedEventDelay))
 }
 
@@ -57,6 +57,7 @@ func (f *Firer) NotePause() {
 func (f *Firer) startCursor() {
 	if f.cursor.state == cursorUnset {
 		f.cursor = slotCursor{state: cursorBeforeSlot, slot: f.spec.SlotAt(f.now.Latest)}
+		f.storage.requestCommit() // It tests the disk, binds the chain and advances the marker.
 		f.loadLocks()
 		f.loadFences()
 		f.config.Start.Locks = nil
@@ -75,11 +76,12 @@ func (f *Firer) getDeadlineDelay(slot duty.Slot) time.Duration {
 	return f.spec.SlotStart(slot + 1).Sub(f.now.Latest)
 }
 
-func (f *Firer) canAdvance() bool { return f.now.Confirmed && f.history.isLoaded }
+func (f *Firer) canAdvanceCursor() bool { return f.now.Confirmed && f.history.isLoaded }
 
 // advanceCursor opens the slot, fires what is due and closes the slot at its deadline.
 func (f *Firer) advanceCursor() {
-	if f.cursor.closedAt = 0; !f.canAdvance() || f.now.Elapsed < f.cursor.resumeAt {
+	f.cursor.closedAt = 0
+	if !f.canAdvanceCursor() || f.now.Elapsed < f.cursor.resumeAt {
 		return
 	}
 	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
@@ -87,16 +89,16 @@ func (f *Firer) advanceCursor() {
 	}
 	isInWindow := f.getDeadlineDelay(f.cursor.slot) > 0
 	// An ambiguous interval can narrow again, which reopens the window.
-	if f.cursor.state == cursorInSlot && !isInWindow && (!f.now.Ambiguous || f.getStartDelay(f.cursor.slot+1) <= 0) {
+	hasSlotEnded := !isInWindow && (!f.now.Ambiguous || f.getStartDelay(f.cursor.slot+1) <= 0)
+	if f.cursor.state == cursorInSlot && hasSlotEnded {
 		f.closeSlot()
 		return
 	}
 	f.cursor.resumeAt = 0
 	f.updateLocks()
 	if f.cursor.state == cursorInSlot && isInWindow {
-		if f.publishRecords(); f.canPublishNewEvent() {
-			f.reportDueExclusions()
-		}
+		f.publishRecords()
+		f.reportDueExclusions()
 	}
 	if f.cursor.incarnation != 0 && isInWindow {
 		f.reserveRecords()
@@ -106,7 +108,7 @@ func (f *Firer) advanceCursor() {
 
 // getCursorDeadline returns the next time at which a condition of advanceCursor changes.
 func (f *Firer) getCursorDeadline() clock.Instant {
-	if f.cursor.closedAt != 0 || !f.canAdvance() {
+	if f.cursor.closedAt != 0 || !f.canAdvanceCursor() {
 		return cmp.Or(f.cursor.closedAt, clock.Never)
 	}
 	now := f.now.Elapsed
@@ -148,27 +150,28 @@ func (f *Firer) closeSlot() {
 		duties := f.schedule.GetDuties(dutyType, slot)
 		awaitsVote := f.cursor.resumeAt != 0 && duties.IsDisputed
 		if f.hasDuties(dutyType, slot) && !awaitsVote {
-			b := f.getBatch(dutyType, slot)
+			b := f.ensureBatch(dutyType, slot)
 			f.reportExcluded(dutyType, b)
-			if rows := f.takeRows(dutyType, b, notExcluded, false); rows != nil {
+			if rows := f.indexRows(dutyType, b, notExcluded, false); rows != nil {
 				f.publishMissed(dutyType, reason, rows)
 			}
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
-		if f.isEnabled(dutyType, slot) && !f.cursor.hasRecoveredRecord[dutyType] && (awaitsVote || f.hasUnknownDuties(dutyType, duties)) {
+		isUnresolved := awaitsVote || f.hasUnknownDuties(dutyType, duties)
+		if isUnresolved && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) && !f.hasRecoveredRecord(dutyType, slot) {
 			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
 	f.cursor.sequences, f.cursor.publishedSequence = [2]uint32{f.cursor.sequences[1]}, 0
-	clear(f.cursor.hasRecoveredRecord[:])
+	f.history.recovered = slices.DeleteFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Slot <= slot })
 	clear(f.cursor.beforeAddition[:])
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
 }
 
-// noteAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
-func (f *Firer) noteAddition() {
+// keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
+func (f *Firer) keepDutiesBeforeAddition() {
 	dueBefore := f.getDueBefore(f.now.Counter)
 	for dutyType := range duty.TypeCount {
 		if duties := f.schedule.GetDuties(dutyType, f.cursor.slot); duties.IsComplete && f.getIdealTime(dutyType, f.cursor.slot).Before(dueBefore) {
@@ -185,8 +188,8 @@ func (f *Firer) hasUnknownDuties(dutyType duty.Type, duties Duties) bool {
 	return !duties.IsComplete && (!before.IsComplete || hasLostSet)
 }
 
-// takeEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
-func (f *Firer) takeEventID(slot duty.Slot) duty.EventID {
+// allocateEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
+func (f *Firer) allocateEventID(slot duty.Slot) duty.EventID {
 	sequence := &f.cursor.sequences[slot-f.cursor.slot]
 	*sequence++
 	return duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: *sequence}
@@ -194,10 +197,7 @@ func (f *Firer) takeEventID(slot duty.Slot) duty.EventID {
 
 // newHeader returns the header of an event of slot, with sequence number 0.
 func (f *Firer) newHeader(kind duty.EventKind, slot duty.Slot) duty.Event {
-	slotEnd := f.spec.SlotStart(slot + 1)
-	return duty.Event{
-		ID:   duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation},
-		Kind: kind, Slot: slot, Epoch: f.spec.EpochOf(slot),
-		SlotStart: f.spec.SlotStart(slot), SlotEnd: slotEnd, Deadline: f.now.GetDeadline(slotEnd),
-	}
+	header := record.NewHeader(f.spec, kind, duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation})
+	header.Deadline = f.now.GetDeadline(header.SlotEnd)
+	return header
 }

@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 const (
@@ -15,99 +16,83 @@ const (
 	idleRetryDelay  = 500 * time.Millisecond
 )
 
-// durability is the state of a record, fence, lock or list. Each commit carries everything that is unsaved.
-type durability uint8
-
-const (
-	unsaved durability = iota
-	// saving is in the commit that is in flight.
-	saving
-	saved
-)
-
-// startSaving reports whether the commit that is being built must carry the value.
-func (d *durability) startSaving() bool {
-	if *d != unsaved {
-		return false
-	}
-	*d = saving
-	return true
-}
-
-// finishSaving reports whether the commit that has ended with err made the value durable.
-func (d *durability) finishSaving(err error) bool {
-	if *d != saving {
-		return false
-	}
-	if *d = saved; err != nil {
-		*d = unsaved
-	}
-	return err == nil
-}
+// commitNumber numbers the commits of a process from 1. Each record, fence, lock and list holds the number of the first
+// commit that carries it, or 0 if it came from the store. A commit carries everything that is not durable, so a value is
+// durable once that commit or a later one has succeeded.
+type commitNumber uint64
 
 // listState follows the validator list into the store. The state writer makes a list durable, and a commit names it.
 type listState struct {
 	// generation counts the changes of the list, and savedGeneration is that of the list that id names.
 	generation, savedGeneration uint64
 	id                          record.ListID
-	durability                  durability
+	commit                      commitNumber
 }
 
 // isCurrent reports whether the next commit leaves the store with the list in use.
 func (l *listState) isCurrent() bool { return l.savedGeneration == l.generation }
 
-// storageState tracks the store's commit lane, which runs one operation at a time.
+// storageState tracks the store's commit queue, which runs one operation at a time.
 type storageState struct {
 	inFlight    *record.Operation
 	submittedAt clock.Instant
+	// started is the last commit that has started, durable the last that has succeeded, and requested the last that
+	// is needed even without a record or a lock.
+	started, durable, requested commitNumber
 	// lastDuration is that of the last commit.
 	lastDuration time.Duration
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
-	// emptyCommit is unsaved while a commit is needed for its own sake: at the start, after an error, and for idle outcomes.
-	emptyCommit durability
 	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
 	hasCommitted bool
-	// rebinds is true from ReplaceChain until a commit has bound the store to the new chain.
-	rebinds   bool
-	lastError error
-	retryAt   clock.Instant
-	outcomes  outcomeQueue
+	// needsRebind is true from ReplaceChain until a commit has bound the store to the new chain.
+	needsRebind bool
+	lastError   error
+	retryAt     clock.Instant
+	outcomes    outcomeQueue
 }
 
-// submitCommit starts the next operation of the commit lane, if that is idle.
+func (s *storageState) getNextCommit() commitNumber { return s.started + 1 }
+
+// requestCommit makes the next commit happen, and returns its number.
+func (s *storageState) requestCommit() commitNumber {
+	s.requested = s.getNextCommit()
+	return s.requested
+}
+
+func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage.durable }
+
+// submitCommit starts the next operation of the commit queue, if that is idle.
 func (f *Firer) submitCommit() {
 	s := &f.storage
 	switch {
 	case s.inFlight != nil || f.now.Elapsed < s.retryAt:
 		return
 	case f.cursor.state != cursorUnset && !f.history.isLoaded:
-		epoch := f.getEpoch()
-		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(epoch), DefinitionsFromSlot: f.cursor.slot}
+		request := record.HistoryRequest{FromSlot: f.spec.FirstSlot(f.getEpoch()), DefinitionsFromSlot: f.cursor.slot}
 		s.inFlight = &record.Operation{Kind: record.LoadHistory, History: request}
-	case f.hasUndatedFence():
-		return
-	case f.cursor.state == cursorUnset:
-		// A first start records its list at once, so that the next start fences additions even if no upstream answers.
-		if !f.config.IsFirstStart || f.list.durability != unsaved {
-			return
-		}
-		s.inFlight = f.newCommit()
-	case slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.durability == unsaved }),
-		(s.emptyCommit == unsaved || f.hasUnsavedState()) && !f.isCommitImminent():
+	case f.needsCommit() && !f.hasFenceWithoutTimes():
 		s.inFlight = f.newCommit()
 	}
 	f.effects.Store, s.submittedAt = s.inFlight, f.now.Elapsed
 }
 
-// hasUnsavedState reports whether a fence, a lock or the list waits for a commit.
+func (f *Firer) needsCommit() bool {
+	if f.cursor.state == cursorUnset {
+		// A first start records its list at once, so that the next start fences additions even if no upstream answers.
+		return f.config.Start.ListOrigin == stored.ListNeverUsed && !f.isDurable(f.list.commit)
+	}
+	hasUnsavedRecord := slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !f.isDurable(p.commit) })
+	return hasUnsavedRecord || (f.hasUnsavedState() && !f.isCommitImminent())
+}
+
+// hasUnsavedState reports whether anything but a record waits for a commit.
 func (f *Firer) hasUnsavedState() bool {
-	return f.list.durability == unsaved || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.durability == unsaved }) ||
-		slices.ContainsFunc(f.locks, func(l lock) bool { return l.durability == unsaved && f.canWriteLock(l.Epoch) })
+	return !f.isDurable(f.storage.requested) || slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
 }
 
 // isCommitImminent reports whether a commit without records would probably still be in flight when duties need the
-// disk. Their commit then carries its content.
+// disk. Their commit then carries its content. Due times are a third of a slot apart, so half of each gap stays free.
 func (f *Firer) isCommitImminent() bool {
 	horizon := min(2*f.storage.lastDuration, f.spec.SlotDuration/6)
 	for _, slot := range f.listSlots() {
@@ -120,50 +105,55 @@ func (f *Firer) isCommitImminent() bool {
 	return false
 }
 
-// newCommit returns a commit of everything that is unsaved. No fence may be undated.
+// newCommit returns a commit of everything that is not durable. Each fence must have its times.
 func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
+	s.started++
 	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit()}
 	if f.cursor.state != cursorUnset {
-		s.emptyCommit.startSaving()
-		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.rebinds, time.Duration(f.now.Counter)
+		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, time.Duration(f.now.Counter)
 		if f.now.Confirmed {
 			commit.Earliest = f.now.Accepted.Earliest
 		}
-		for index := range f.locks {
-			if l := &f.locks[index]; f.canWriteLock(l.Epoch) && l.durability.startSaving() {
-				commit.Locks = append(commit.Locks, l.Lock)
-			}
-		}
 	}
-	if f.list.durability.startSaving() {
+	if !f.isDurable(f.list.commit) {
 		commit.List = f.list.id
 	}
+	for index := range f.locks {
+		switch l := &f.locks[index]; {
+		case f.isDurable(l.commit):
+		case f.canWriteLock(l.Epoch):
+			commit.Locks = append(commit.Locks, l.Lock)
+		default:
+			l.commit = s.getNextCommit()
+		}
+	}
 	for index := range f.fences {
-		if fence := &f.fences[index]; fence.durability.startSaving() {
+		if fence := &f.fences[index]; !f.isDurable(fence.commit) {
 			commit.Fences = append(commit.Fences, fence.Fence)
 		}
 	}
 	for index := range f.pending {
-		if p := &f.pending[index]; p.durability.startSaving() {
+		if p := &f.pending[index]; !f.isDurable(p.commit) {
 			commit.Records = append(commit.Records, p.Record)
 		}
 	}
 	return &record.Operation{Kind: record.CommitRecords, Commit: commit}
 }
 
-// CompleteOperation applies the result of Effects.Store.
+// CompleteOperation applies the result of Effects.Store. After an error a commit tests the disk.
 func (f *Firer) CompleteOperation(result record.Result) {
-	s, err := &f.storage, result.Err
+	s := &f.storage
 	operation := s.inFlight
-	s.inFlight, s.hasBlockedWrite = nil, false
+	s.inFlight, s.hasBlockedWrite, s.lastError = nil, false, result.Err
 	if operation.Kind == record.LoadHistory {
-		err = f.applyHistory(result)
+		s.lastError = f.applyHistory(result)
 	} else {
-		f.completeCommit(&operation.Commit, err)
+		f.completeCommit(&operation.Commit, result.Err)
 	}
-	if s.lastError = err; err != nil {
-		s.emptyCommit, s.retryAt = unsaved, f.now.Elapsed.Add(idleRetryDelay)
+	if s.lastError != nil {
+		s.requestCommit()
+		s.retryAt = f.now.Elapsed.Add(idleRetryDelay)
 		if len(f.pending) > 0 {
 			s.retryAt = f.now.Elapsed.Add(writeRetryDelay)
 		}
@@ -174,20 +164,22 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s := &f.storage
 	s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
 	s.outcomes.finishCommit(err)
-	if s.emptyCommit.finishSaving(err); err == nil && commit.Chain != (record.ChainID{}) {
-		s.hasCommitted, s.rebinds = true, s.rebinds && !commit.Rebinds
-		f.background.markedAt = s.submittedAt // A slow commit overwrites the time of a later refresh.
-	}
-	f.list.durability.finishSaving(err)
-	for index := range f.fences {
-		f.fences[index].durability.finishSaving(err)
-	}
-	for index := range f.locks {
-		f.locks[index].durability.finishSaving(err)
+	if err != nil {
+		return
 	}
 	for index := range f.pending {
-		if p := &f.pending[index]; p.durability.finishSaving(err) {
-			p.Header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
-		}
+		f.updateSyncDuration(&f.pending[index])
+	}
+	s.durable = s.started
+	if commit.Chain != (record.ChainID{}) {
+		s.hasCommitted, s.needsRebind = true, s.needsRebind && !commit.Rebinds
+		f.background.markedAt = s.submittedAt // A slow commit overwrites the time of a later refresh.
+	}
+}
+
+// updateSyncDuration sets how long p has waited for its sync, unless that has ended.
+func (f *Firer) updateSyncDuration(p *pendingRecord) {
+	if !f.isDurable(p.commit) {
+		p.Header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
 	}
 }

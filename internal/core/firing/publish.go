@@ -19,7 +19,7 @@ const (
 // pendingRecord is a record that has been reserved or recovered, and not published.
 type pendingRecord struct {
 	record.Record
-	durability durability
+	commit commitNumber
 	// isRecovered is true if an earlier process created the record. It may have published it.
 	isRecovered bool
 	// key is that of the batch whose exclusions the record has passed. It is zero in a recovered record.
@@ -27,15 +27,13 @@ type pendingRecord struct {
 	reservedAt clock.Instant
 }
 
-// isUndecided reports whether a record has no outcome yet.
-func isUndecided(r *record.Record) bool {
-	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
-}
+// hasFinalID is false for a record that this process has saved ahead.
+func (p *pendingRecord) hasFinalID() bool { return p.isRecovered || !p.IsAhead }
 
 // canPublishNewEvent is false while a pending record has its final ID, because events are published in the order of
 // their IDs.
 func (f *Firer) canPublishNewEvent() bool {
-	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.isRecovered || !p.IsAhead })
+	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.hasFinalID() })
 }
 
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
@@ -60,9 +58,12 @@ func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 
 // reportDueExclusions publishes the excluded duties that are due as missed.
 func (f *Firer) reportDueExclusions() {
+	if !f.canPublishNewEvent() {
+		return
+	}
 	for dutyType := range duty.TypeCount {
 		if slot := f.cursor.slot; f.hasDuties(dutyType, slot) && f.getFiringDelay(dutyType, slot) <= 0 {
-			f.reportExcluded(dutyType, f.getBatch(dutyType, slot))
+			f.reportExcluded(dutyType, f.ensureBatch(dutyType, slot))
 		}
 	}
 }
@@ -80,7 +81,7 @@ func (f *Firer) reserveRecords() {
 			if !f.hasDuties(dutyType, slot) || f.getCommitDelay(dutyType, slot) > 0 {
 				continue
 			}
-			switch b := f.getBatch(dutyType, slot); {
+			switch b := f.ensureBatch(dutyType, slot); {
 			case b.parts[notExcluded] == nil, !isAhead && slot != f.cursor.slot:
 			case !canReserve:
 				f.storage.hasBlockedWrite = true
@@ -92,18 +93,17 @@ func (f *Firer) reserveRecords() {
 }
 
 func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
-	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.takeRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
-	r.Header.ID, r.Header.Status = f.takeEventID(b.key.slot), duty.Unconfirmed
-	f.pending, f.storage.retryAt = append(f.pending, pendingRecord{Record: r, key: b.key, reservedAt: f.now.Elapsed}), 0
+	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.indexRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
+	f.pending, f.storage.retryAt = append(f.pending, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed}), 0
 }
 
-// canDecide reports whether a pending record of the cursor's slot can be published now.
-func (f *Firer) canDecide(p *pendingRecord) bool {
+// canPublishRecord reports whether a pending record of the cursor's slot can be published now.
+func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 	header := &p.Header
 	switch {
-	case !isUndecided(&p.Record):
+	case !p.IsUndecided():
 		return true
-	case p.durability != saved:
+	case !f.isDurable(p.commit):
 		return false
 	case p.isRecovered:
 		registry := f.schedule.GetRegistry()
@@ -112,26 +112,28 @@ func (f *Firer) canDecide(p *pendingRecord) bool {
 			return false
 		}
 	}
-	return !p.isRecovered && !p.IsAhead || f.getFiringDelay(header.Type, header.Slot) <= 0
+	wasDueWhenReserved := !p.isRecovered && !p.IsAhead
+	return wasDueWhenReserved || f.getFiringDelay(header.Type, header.Slot) <= 0
 }
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
 func (f *Firer) publishRecords() {
 	var voided []record.Record
-	isInOrder := true
-	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool {
-		if p.Header.Slot != f.cursor.slot || !isInOrder {
-			return false
+	for index := 0; index < len(f.pending); {
+		switch p := &f.pending[index]; {
+		case p.Header.Slot != f.cursor.slot:
+			index++
+		case f.canPublishRecord(p):
+			voided = append(voided, f.decideRecord(p)...)
+			f.pending = slices.Delete(f.pending, index, index+1)
+		case p.hasFinalID():
+			index = len(f.pending) // Events are published in the order of their IDs.
+		default:
+			index++
 		}
-		if !f.canDecide(&p) {
-			isInOrder = p.IsAhead && !p.isRecovered
-			return false
-		}
-		voided = append(voided, f.decideRecord(&p)...)
-		return true
-	})
+	}
 	for _, r := range voided {
-		r.Header.ID = f.takeEventID(f.cursor.slot)
+		r.Header.ID = f.allocateEventID(f.cursor.slot)
 		f.publishOutcome(r, r.Rows)
 	}
 }
@@ -139,7 +141,7 @@ func (f *Firer) publishRecords() {
 // decideRecord publishes p. If only some of its duties can fire, it returns voided records of the others, without IDs.
 func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	header := &p.Header
-	if !isUndecided(&p.Record) || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
+	if !p.IsUndecided() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
 		f.voidRecord(p, duty.ReasonReorg)
 		return nil
 	}
@@ -153,14 +155,14 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	if parts[firstPart] != p.Rows {
 		p.Rows, outcomeRows = parts[firstPart], parts[firstPart]
 	}
-	f.stampOutcome(p)
+	f.setDecisionTimes(p)
 	for part := firstPart + 1; part < len(parts); part++ {
 		if parts[part] != nil {
-			voided = append(voided, record.Record{Header: newVoidHeader(*header, exclusionReasons[part]), Rows: parts[part]})
+			voided = append(voided, record.Record{Header: record.NewVoidHeader(*header, exclusionReasons[part]), Rows: parts[part]})
 		}
 	}
 	if exclusion(firstPart) != notExcluded {
-		*header = newVoidHeader(*header, exclusionReasons[firstPart])
+		*header = record.NewVoidHeader(*header, exclusionReasons[firstPart])
 	} else {
 		header.Status, header.FiredAt, header.Verified = duty.Fired, f.now.Wall, f.schedule.GetDuties(header.Type, header.Slot).IsVerified
 		header.Late = header.Late || f.getDueDelay(header.Type, header.Slot) < -duty.LateThreshold
@@ -172,8 +174,8 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 // recheckRows applies the removals, fences and locks that have appeared since p was reserved.
 func (f *Firer) recheckRows(p *pendingRecord) partition {
 	exclusions, registry := exclusionList{rows: p.Rows}, f.schedule.GetRegistry()
-	if p.key.registry != registry || p.key.barVersion != f.barVersion {
-		f.markBarred(p.Header.Type, p.Header.Slot, p.key.set, &exclusions)
+	if p.key.registry != registry || p.key.restrictionVersion != f.restrictionVersion {
+		f.markFencedAndLocked(p.Header.Type, p.Header.Slot, p.key.set, &exclusions)
 		for rowIndex, index := range p.Rows.Validators {
 			if _, isListed := registry.FindIndex(duty.Validator{Index: index}); !isListed {
 				exclusions.markRow(rowIndex, excludedAsRemoved)
@@ -185,60 +187,55 @@ func (f *Firer) recheckRows(p *pendingRecord) partition {
 
 // voidRecords voids the pending records up to lastSlot. Their identities stay reserved, since they may become durable.
 func (f *Firer) voidRecords(lastSlot duty.Slot, reason duty.Reason) {
-	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool {
-		if p.Header.Slot <= lastSlot {
-			f.voidRecord(&p, reason)
+	for index := range f.pending {
+		if p := &f.pending[index]; p.Header.Slot <= lastSlot {
+			f.voidRecord(p, reason)
 		}
-		return p.Header.Slot <= lastSlot
-	})
+	}
+	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool { return p.Header.Slot <= lastSlot })
 }
 
 // voidRecord publishes p without firing it. A recovered record stays unconfirmed, or keeps its stored outcome.
 func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
-	if !isUndecided(&p.Record) {
+	if !p.IsUndecided() {
 		f.effects.Publish = append(f.effects.Publish, p.Record)
 		return
 	}
 	var outcomeRows *record.Rows
-	f.stampOutcome(p)
-	if p.Header.Reason = reason; !p.isRecovered {
-		if p.Header = newVoidHeader(p.Header, reason); p.durability != saved {
+	f.setDecisionTimes(p)
+	p.Header.Reason = reason
+	if !p.isRecovered {
+		p.Header = record.NewVoidHeader(p.Header, reason)
+		if !f.isDurable(p.commit) {
 			outcomeRows = p.Rows.StripDefinitions()
 		}
 	}
 	f.publishOutcome(p.Record, outcomeRows)
 }
 
-func newVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
-	header.Status, header.Reason, header.Voided = duty.Missed, reason, true
-	return header
-}
-
-// isOpen reports whether slot's event is the last slot event that was published.
-func (f *Firer) isOpen(slot duty.Slot) bool {
+// isSlotOpen reports whether slot's event is the last slot event that was published.
+func (f *Firer) isSlotOpen(slot duty.Slot) bool {
 	return f.cursor.state == cursorInSlot && slot == f.cursor.slot
 }
 
-// stampOutcome sets the times of the decision. A record that was saved ahead gets a new ID if a later one has been
+// setDecisionTimes sets the times of the decision. A record that was saved ahead gets a new ID if a later one has been
 // published meanwhile. Its stored ID is never the higher one: after a crash the record reads as unconfirmed under that
 // ID, and a subscriber that has received the firing must be past it.
-func (f *Firer) stampOutcome(p *pendingRecord) {
+func (f *Firer) setDecisionTimes(p *pendingRecord) {
 	header := &p.Header
-	if p.durability != saved {
-		header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
-	}
+	f.updateSyncDuration(p)
 	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
-	if p.IsAhead && !p.isRecovered && f.isOpen(header.Slot) {
+	if !p.hasFinalID() && f.isSlotOpen(header.Slot) {
 		p.IsAhead, header.DueAt = false, f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
 		if header.ID.Sequence < f.cursor.publishedSequence {
-			p.SavedAs, header.ID = header.ID, f.takeEventID(header.Slot)
+			p.SavedAs, header.ID = header.ID, f.allocateEventID(header.Slot)
 		}
 	}
 }
 
 // publishOutcome publishes r and stores its outcome. Nil outcomeRows keep the rows that were committed.
 func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
-	if f.isOpen(r.Header.Slot) {
+	if f.isSlotOpen(r.Header.Slot) {
 		f.effects.Publish = append(f.effects.Publish, r)
 		if id := r.Header.ID; id.Incarnation == f.cursor.incarnation {
 			f.cursor.publishedSequence = id.Sequence
@@ -250,14 +247,15 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
 	missed := record.Record{Header: f.newDutyHeader(dutyType, f.cursor.slot), Rows: rows.StripDefinitions()}
-	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.takeEventID(f.cursor.slot), duty.Missed, reason, false
+	missed.Header.Status, missed.Header.Reason, missed.Header.Late = duty.Missed, reason, false
 	f.publishOutcome(missed, missed.Rows)
 }
 
-// newDutyHeader returns a header without a status and a sequence number.
+// newDutyHeader returns an undecided header with the next ID of slot.
 func (f *Firer) newDutyHeader(dutyType duty.Type, slot duty.Slot) duty.Event {
 	header, dueDelay := f.newHeader(duty.DutyEvent, slot), f.getDueDelay(dutyType, slot)
-	header.Type, header.DueAt = dutyType, f.now.Wall.Add(dueDelay)
+	header.ID, header.Type = f.allocateEventID(slot), dutyType
+	header.Status, header.DueAt = duty.Unconfirmed, f.now.Wall.Add(dueDelay)
 	header.ClockEarliest, header.ClockLatest = f.now.Earliest, f.now.Latest
 	if duties := f.schedule.GetDuties(dutyType, slot); duties.Set != nil {
 		header.DependentRoot, header.Late = duties.Set.DependentRoot, duties.UsableSince > f.now.Elapsed.Add(dueDelay)

@@ -1,0 +1,83 @@
+package actor
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/firing"
+)
+
+// stalledOperationThreshold is the duration from which a store operation is reported as stalled.
+const stalledOperationThreshold = time.Second
+
+// GetStatus describes the machine and the store as of the last step.
+func (a *Actor) GetStatus() duty.NodeStatus {
+	status, firingStatus := a.machine.GetStatus(), a.machine.GetFiringStatus()
+	a.store.FillStatus(&status.Store)
+	status.Store.Error, status.Store.RebootCost = describeStoreError(&firingStatus), a.describeRebootCost(&firingStatus)
+	for _, fence := range firingStatus.Fences {
+		if fence.End.After(status.Store.FencedUntil) {
+			status.Store.FencedUntil = fence.End
+		}
+	}
+	if spec := status.Chain; spec != nil {
+		epochEnd := spec.EpochStart(firingStatus.Epoch + 1)
+		if status.Store.RebootCost == "" && !a.config.Store.TrustStore {
+			status.Store.RebootSafeUntil = a.reading.Load().GetDeadline(epochEnd)
+		}
+		status.NotReadyReasons = append(status.NotReadyReasons, listNotReadyReasons(&firingStatus, epochEnd)...)
+	}
+	status.Ready = len(status.NotReadyReasons) == 0
+	return status
+}
+
+func describeStoreError(status *firing.Status) string {
+	switch {
+	case status.StoreError != nil:
+		return status.StoreError.Error()
+	case status.OperationAge >= stalledOperationThreshold:
+		return fmt.Sprintf("a write or sync has been stalled for more than %s", stalledOperationThreshold)
+	}
+	return ""
+}
+
+// describeRebootCost says why a reboot would cost the rest of the epoch's attestations, or returns "".
+func (a *Actor) describeRebootCost(status *firing.Status) string {
+	switch {
+	case !status.HasStarted:
+		return "the node has not started"
+	case a.config.Store.TrustStore, status.IsLockConfirmed, len(a.GetSnapshot().Registry.GetIndices()) == 0:
+		return ""
+	case !status.IsLocked && !status.IsJustified:
+		return fmt.Sprintf("epoch %d is not locked, because no beacon node has shown the previous epoch as justified", status.Epoch)
+	}
+	return fmt.Sprintf("epoch %d is not locked yet", status.Epoch)
+}
+
+// listNotReadyReasons lists why the store keeps duties from firing. A fence that names validators is no such reason:
+// the others fire.
+func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []string) {
+	if message := describeStoreError(status); message != "" {
+		reasons = append(reasons, "store_error: "+message)
+	} else if status.HasStarted && !status.HasCommitted {
+		reasons = append(reasons, "starting: the store's first sync has not finished")
+	}
+	var last firing.FenceStatus
+	for _, fence := range status.Fences {
+		if fence.IsGlobal && !fence.End.Before(last.End) {
+			last = fence
+		}
+	}
+	if last.IsGlobal {
+		reasons = append(reasons, fmt.Sprintf("history_unknown: %s; all firing resumes at %s", cmp.Or(last.Cause, "an earlier process lost its history"), formatTime(last.End)))
+	}
+	if status.IsLockUnusable {
+		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a damaged duty set or another attester offset; attestations resume at %s",
+			status.Epoch, formatTime(epochEnd)))
+	}
+	return reasons
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
