@@ -38,13 +38,13 @@ test-unit:
 test-real-time:
 	go test -p 1 -parallel 8 $(addprefix ./,$(REAL_TIME_PACKAGES))
 
-# Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race. TestRun of dutysim only
+# Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race. The end-to-end test of dutysim only
 # starts binaries that it builds without the race detector.
 test-race: test-unit-race test-real-time-race
 test-unit-race:
 	go test -race -timeout 40m $(filter-out %/sim/deterministic %/sim/seeds,$(UNIT_PACKAGES))
 test-real-time-race:
-	go test -race -p 1 -parallel 4 -skip '^TestRun$$' $(addprefix ./,$(REAL_TIME_PACKAGES))
+	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
 	set -e; for name in fallback restarts chaos; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done

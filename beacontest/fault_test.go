@@ -86,7 +86,7 @@ func TestOldBranchIsServedForDelayAfterReorg(t *testing.T) {
 }
 
 // The stream is open for slots 100 to 102. The fault covers slot 101, which has a block and then a reorg.
-func TestStreamFaults(t *testing.T) {
+func TestStreamLosesOrClosesAsItsFaultSays(t *testing.T) {
 	topicPattern := regexp.MustCompile(`event: (\w+)\ndata: .*\n\n`)
 	for kind, expected := range map[beacontest.FaultKind]string{
 		beacontest.FaultOldBranch:        "head head chain_reorg head head",

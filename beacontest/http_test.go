@@ -16,7 +16,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestResponses(t *testing.T) {
+func TestRoutesAnswerValidRequestsAndNameWhatIsInvalid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newConfig()
 		config.V1Only = true
@@ -79,7 +79,7 @@ func TestClockErrorDelaysTheEpochBoundary(t *testing.T) {
 	})
 }
 
-func TestLatencyQuantiles(t *testing.T) {
+func TestLatencyHasTheConfiguredQuantiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		config := newConfig()
 		config.LatencyP50, config.LatencyP99 = 150*time.Millisecond, 3*time.Second

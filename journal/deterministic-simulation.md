@@ -140,7 +140,7 @@ Their tests are in `internal/core/{orphans,resume}_test.go`, `internal/clock/slo
 
 ### Errors in the oracle and the fault model
 
-Each allowance is in [the manual](../docs/deterministic-simulation.md).
+Each allowance is in [the manual](../docs/checker.md).
 
 | Seeds | Finding |
 |-|-|

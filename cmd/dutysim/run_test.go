@@ -30,7 +30,7 @@ faults:
   - {kind: reorg, slot: 129, offset: 1900ms, depth: 36}
 `
 
-func TestRun(t *testing.T) {
+func TestRunReportsUpgradesAndLeavesNoProcess(t *testing.T) {
 	directory := t.TempDir()
 	harness.RunCommand(t, "", "go", "build", "-o", directory, "../...")
 	scenarioPath := harness.WriteFile(t, directory, "scenario.yaml", endToEndScenario)
