@@ -28,10 +28,8 @@ func (c *Chain) selectBranch(reorg Reorg) (*branch, error) {
 	switch {
 	case reorg.At < 0:
 		return nil, errors.New("time is before genesis_time")
-	case reorg.Revert && (reorg.Depth != 0 || reorg.LowerHead):
-		return nil, errors.New("revert excludes depth and lower_head")
-	case reorg.Revert && reorgCount == 0:
-		return nil, errors.New("revert requires an earlier reorg")
+	case reorg.Revert && (reorg.Depth != 0 || reorg.LowerHead || reorgCount == 0):
+		return nil, errors.New("revert requires an earlier reorg, and excludes depth and lower_head")
 	case reorg.Revert:
 		return c.canonical[reorgCount-1], nil
 	case reorg.Depth == 0:

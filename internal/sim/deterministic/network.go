@@ -19,14 +19,6 @@ import (
 
 const maxEventDelay = 50 * time.Millisecond
 
-// network holds a process's connections. Upstreams are positions in its own list.
-type network struct {
-	requests map[uint64]*call
-	streams  map[int]*call
-	// notices holds the last recorded root by upstream, boundary and channel.
-	notices map[history.Notice]duty.Root
-}
-
 type requestKey struct {
 	upstream int
 	kind     exchange.RequestKind
@@ -36,13 +28,13 @@ func (p *process) getNode(upstream int) *beacontest.Node {
 	return p.nodes[p.plan.Operators[p.index].Upstreams[upstream]]
 }
 
-// closeConnections ends every coroutine.
-func (n *network) closeConnections() {
-	for _, requestID := range slices.Sorted(maps.Keys(n.requests)) {
-		n.requests[requestID].cancel()
+// closeConnections ends every call.
+func (p *process) closeConnections() {
+	for _, requestID := range slices.Sorted(maps.Keys(p.requests)) {
+		p.requests[requestID].cancel()
 	}
-	for _, upstream := range slices.Sorted(maps.Keys(n.streams)) {
-		n.streams[upstream].cancel()
+	for _, upstream := range slices.Sorted(maps.Keys(p.streams)) {
+		p.streams[upstream].cancel()
 	}
 }
 
@@ -54,15 +46,15 @@ func (p *process) SendRequest(request exchange.Request) {
 	if p.drawSendDelay != nil {
 		delay = p.drawSendDelay(node)
 	}
-	p.network.requests[request.ID] = p.startCall(delay, node, func(c *call, client upstream.Client) {
+	p.requests[request.ID] = p.startCall(delay, node, func(c *call, client upstream.Client) {
 		c.deadline = sentAt + exchange.RequestTimeout
 		response := adapter.Execute(p.ctx, client, request, func() {
 			c.deadline = p.now + exchange.RequestTimeout
 			p.sendInput(p.now, core.ResponseStarted{RequestID: request.ID})
 		})
 		p.scheduleAction(p.now+maxSchedulingDelay, func() {
-			if p.network.requests[request.ID] != nil {
-				delete(p.network.requests, request.ID)
+			if p.requests[request.ID] != nil {
+				delete(p.requests, request.ID)
 				p.stepActor(response)
 				p.recordResponseRoot(&request, &response)
 			}
@@ -73,8 +65,8 @@ func (p *process) SendRequest(request exchange.Request) {
 // CancelRequest implements actor.Driver.
 func (p *process) CancelRequest(requestID uint64) {
 	p.writeTrace("  cancel #%d", requestID)
-	if c := p.network.requests[requestID]; c != nil {
-		delete(p.network.requests, requestID)
+	if c := p.requests[requestID]; c != nil {
+		delete(p.requests, requestID)
 		c.cancel()
 	}
 }
@@ -95,8 +87,8 @@ func (p *process) recordResponseRoot(request *exchange.Request, response *exchan
 // recordNotice records that an upstream has named root as R(boundary), if that is news, and then queries the process.
 func (p *process) recordNotice(upstream int, boundary duty.Epoch, root duty.Root, isEvent bool) {
 	notice := history.Notice{Operator: p.index, Upstream: p.plan.Operators[p.index].Upstreams[upstream], Boundary: boundary, IsEvent: isEvent}
-	if previous := p.network.notices[notice]; previous != root && !root.IsZero() && p.ctx.Err() == nil {
-		p.network.notices[notice] = root
+	if previous := p.notices[notice]; previous != root && !root.IsZero() && p.ctx.Err() == nil {
+		p.notices[notice] = root
 		notice.ReceivedAt, notice.Root = p.now, root
 		p.history.Append(&notice)
 		if !previous.IsZero() {
@@ -119,7 +111,7 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 		}
 	}
 	node := p.getNode(subscription.Upstream)
-	p.network.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client upstream.Client) {
+	p.streams[subscription.Upstream] = p.startCall(p.drawDuration(0, maxEventDelay), node, func(_ *call, client upstream.Client) {
 		adapter.FollowEvents(p.ctx, client, subscription, func(event exchange.Event) {
 			queue = append(queue, event)
 			p.scheduleAction(p.now+p.drawDuration(0, maxEventDelay), deliverEvent)
@@ -128,7 +120,7 @@ func (p *process) OpenStream(subscription exchange.Subscription) {
 }
 
 // CloseStream implements actor.Driver.
-func (p *process) CloseStream(upstream int) { p.network.streams[upstream].cancel() }
+func (p *process) CloseStream(upstream int) { p.streams[upstream].cancel() }
 
 const (
 	minPollInterval = 4 * time.Second

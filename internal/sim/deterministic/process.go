@@ -32,7 +32,11 @@ type process struct {
 	cancel context.CancelFunc
 	// exitCode applies once ctx is cancelled.
 	exitCode int
-	network  network
+	// requests and streams are the connections, by request ID and by position in the operator's list of upstreams.
+	requests map[uint64]*call
+	streams  map[int]*call
+	// notices holds the last recorded root by upstream, boundary and channel.
+	notices map[history.Notice]duty.Root
 	// taskQueues holds the waiting tasks. The first of each queue is in progress, and takes effect when it completes.
 	taskQueues [actor.QueueCount][]actor.Task
 	// blockedActions became runnable during a pause or on a stalled disk.
@@ -47,7 +51,7 @@ type process struct {
 }
 
 func (o *operator) startProcess() {
-	p := &process{operator: o, network: network{map[uint64]*call{}, map[int]*call{}, map[history.Notice]duty.Root{}}}
+	p := &process{operator: o, requests: map[uint64]*call{}, streams: map[int]*call{}, notices: map[history.Notice]duty.Root{}}
 	o.process = p
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.recordAction(history.ProcessStarted, 0)
@@ -93,7 +97,7 @@ func (p *process) exitProcess(exitCode int) {
 		}
 	})
 	p.cancel()
-	p.network.closeConnections()
+	p.closeConnections()
 	p.recordAction(history.ProcessExited, exitCode)
 	for _, s := range p.subscribers {
 		s.cursor = nil
