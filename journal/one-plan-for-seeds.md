@@ -114,3 +114,22 @@ Requests per process and steady epoch of 12 s slots, with 1% empty slots:
 Seed 500843 with `--slots 1000` puts every upstream on another chain for good. Each start then exits, the driver restarts the
 process every second, and each start leaves files that the next one lists. The cost is quadratic: a batch with this seed was
 stopped after 40 minutes. Neither the restart delay nor the store's cleanup has been changed for it.
+
+## A second reduction
+
+The node, the plan, both drivers and the seeds command went from 8,645 lines to 7,821, with identical totals for 300 seeds. About 80 of those
+lines are the headers of small files that were merged.
+
+| Change | Lines |
+|-|-|
+| One declaration per fault kind, limits as tags beside their fields (`bounds`), one chain configuration, one selection for all committees, a stream as a plain loop | −400 |
+| One way to report a component's error in the runner, and `plan.Faults` for the rules that both drivers had | −305 |
+| Buffered responses, merged files and smaller changes | −180 |
+| Reused coroutines, whole-slot queries, reconnect storms, a lossy network | +60 |
+
+Decoding requests with `encoding/json` would save 12 more, but took the node from 17 to 28 ms for the attesters of 40,000 validators, and from
+31 to 75 ms for their lookup.
+
+Planting defects showed that scripts can pass for another reason than their name says. A response with an unknown root waits for a genesis
+request, which the scripts answered at once, so removing what happens meanwhile failed none of them. Nothing tested that an old root votes
+with its own head's slot, or the limit on queued outcomes.
