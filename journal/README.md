@@ -38,6 +38,8 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | Daemon | [Firing path](firing-path.md) | Where a firing's lag and the idle CPU time go, and what reduced them |
 | | [Latency under load](latency-under-load.md) | Why the slowest queries and subscribers are slow, and pooled buffers |
 | | [Expensive requests](expensive-requests.md) | Whole slots, replays and new connections run at a lower priority |
+| | [Idle streams](idle-streams.md) | A stream has a goroutine only while it writes; who runs first under load |
+| | [Call survey](call-survey.md) | The slowest calls at 1,000,000 validators |
 | | [List changes](list-changes.md) | A reload costs the change, not the list |
 | | [Simultaneous firing](simultaneous-firing.md) | The quorum lag by stage, and a timer slack on the monitor thread alone |
 | | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |

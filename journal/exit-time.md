@@ -47,3 +47,14 @@ would shorten the measured time and not the work. Where that collector does not 
 
 - That a reset is cheaper than a graceful close. On a busy machine it gained a quarter, with clients that kept their sockets open.
 - That the streams close one at a time. Stopping the event log wakes each stream, which closes itself, so both processors were already busy.
+
+## Later
+
+`exit-subscribers` now runs the best design of the floor beside the daemon, both pinned to two cores of a slower machine. Medians of five:
+
+| Variant | Exit | Floor |
+|-|-|-|
+| Two goroutines per stream; the process exits after 30 ms and the kernel closes the rest | 250 | |
+| [No goroutine per stream](idle-streams.md); sockets are closed on every processor | 229, 202, 190 | 145, 146 |
+
+`tcp_close` is 84% of closing a stream. On loopback it includes the peer's receipt of the FIN. The floor itself misses the limit.

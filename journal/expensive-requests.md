@@ -80,3 +80,8 @@ It used 5.4 to 6.2 s per epoch in `bifrost`, against 0.22 in the single-node ben
 at 1,000 queries per second one query costs 210 to 270 µs with 4, 8 or 32 of them. `perf` puts 61% in system calls, mostly futexes and
 context switches, since each query wakes sleeping threads. That operator holds up to a quarter of the seats, so it answers up to 500 of the
 scenario's 2,000 queries per second, which is up to 7 s per epoch of 64 s. This is an estimate: the scenario itself was not profiled.
+
+## Later: the header in the first page's write
+
+A small set's header was a write, a packet and a wake-up of the client of its own. The connection now holds it until the first page is written.
+At 40,000 validators, alternating, the medians were 79.5 and 87.3% of the floor, against 78.5 and 75.9. [Storms and replays](idle-streams.md) changed too.

@@ -27,3 +27,14 @@ The first table spent 70% of its time on two dependent cache misses per key. Sep
 
 The whole reload still takes 1.6 to 2.0 times the parse, against a target of 1.5. In a profile of the daemon, parsing is 34%, this join and the
 new columns 16%, and writing the list to the store 10%.
+
+## Later: hashing once, and cluster IDs in columns
+
+A profile of one reload at 400,000 public keys, in ms of CPU: parsing 500, two digests 90, the new registry 270, storing it 290.
+
+- The digest was computed before and after parsing, to notice an edit in between. It now covers the bytes that the parser reads: 90 to 25.
+- Cluster IDs were a map, which each reload built, each save sorted, each start rebuilt and each garbage collection traversed. They are now the sorted
+  columns that the store already had. Writing the list went from 200 to 55, and the new registry from 270 to about 190.
+
+Together, adding a validator went from 2.2 to 1.2 and 1.3 times the parse. A removal takes 1.8 and 1.9 times, because it also waits until the list
+is stored. A bare write and sync of that size takes 60 to 150 ms. Storing only the change would need a log of list changes, and was not built.
