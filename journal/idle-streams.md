@@ -33,7 +33,6 @@ would exceed the limit of subscribers and be refused. Other platforms keep a rea
 | The dispatcher releases its mutex after it has woken the unfiltered subscribers | 40,000: lag p50 | 3.1, 2.8 | 2.8, 2.1 |
 | A replay runs for 2 ms between polls instead of 0.25 | 1,000,000, all loads: seconds until live, p50, maximum | 11.2, 13.1 | 9.2, 11.1 |
 | At 1,024 connections the descriptor table grows to the limit at once | 1,000,000: slowest query | 91, 61 | 60, 44 |
-BROADCAST
 
 A lone whole-slot query does not wait for a delivery, which can take longer than its 50 ms. The descriptor table's row is within the noise
 of the queries' other causes; a trace showed `accept` blocked for 12 and 36 ms at its doublings. The table does not start at full size,
@@ -56,6 +55,8 @@ Cursors within 8 slots of the head have their own queue again. Sharing one had l
   only about 1,000 connections were accepted per second, TCP's SYN backoff grew, and 43 streams were still behind after 52 s.
 - **Serving a cached range up to 16 times in a row, with writes of 64 KiB.** The guess was that late arrivals cause most rereads. The median
   went from 7.6 to 7.5 s, and under all loads the last stream took 15.7 s instead of 11.1.
+- **Polling the network between the batches of a broadcast, and pausing a fetch's decoder during deliveries.** At 1,000,000 validators the slowest query
+  took 61, 45 and 68, against 46, 49 and 96, and the largest cluster lag was 154, 163 and 118, against 138, 177 and 118.
 - Not built: a cache of encoded event headers, for at most 1.5 s of the replay. With a time source, each delivery has another deadline.
 - Not built: reusing a slot's 8 MB encoding. It would remove two collections of three at 1,000,000 validators, but blocked writes share that
   buffer, so a wrong reference count would be a wrong event.
