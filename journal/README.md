@@ -45,6 +45,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Restart time](restart-time.md) | A cache of the validator lookup, a radix sort, and a port that opens first |
 | | [A busy host](busy-host.md) | What the commit lead, the memory lock and the CPU weight gain, and what the lead costs |
 | | [Restarts on machines](restarts-on-machines.md) | Real power loss, a restart without upstreams, and the upgrade from 0.1.0 |
+| | [Crash loops](crash-loops.md) | A failed start leaves nothing that grows, and a stored chain outlasts upstreams of another one |
 | | [Exit time](exit-time.md) | Why closing 10,000 streams takes more than 100 ms |
 | | [Earlier benchmarks](earlier-benchmarks.md) | The figures of release 0.1.0 and before |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |

@@ -34,8 +34,9 @@ No run of this version violated P1, P2 or P4.
 ## What the runs found
 
 **An upgrade cost more than a restart of 0.1.0.** It deleted that release's lookup cache unread, so the first start looked up every validator
-before it could fetch. It now imports the cache. What remains is the fetch: 0.1.0 stored no duties. The checker does not know of the upgrade,
-expects stored sets, and reports that wait as a violation of P5.
+before it could fetch. It now imports the cache. What remains is the fetch: 0.1.0 stored no duties. The checker then expected stored sets, and
+reported that wait as a violation of P5; with `--upgrade-from` it now expects none. No scheduler can avoid it: two chains that differ only in
+the next attester leave the same disk of 0.1.0, so a duty that is due within the first response's latency is unknown.
 
 **Slow queries.** Half of the 18 final runs of each version had 1 to 6 queries over 50 ms, which violates P3: up to 88 ms, and 250 ms in 0.1.0. Eight
 daemons shared two cores, and the slowest query often took equally long in both versions. A first attempt at 12 s slots put 24 daemons on

@@ -12,6 +12,10 @@ import (
 	"bifrost.internal/dutyd/internal/store/keytable"
 )
 
+// maxSummaryCount bounds the segments with records that a checkpoint lists. Each start adds a segment, so a crash loop
+// would otherwise use quadratic space. A start finds the older ones in the checkpoint of the newest that is not listed.
+const maxSummaryCount = 256
+
 // ErrOtherChain means that a commit names another chain than the one that the store is bound to.
 var ErrOtherChain = errors.New("the store belongs to another chain")
 
@@ -141,8 +145,10 @@ func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.R
 func (s *Store) newCheckpoint(chain record.ChainID) *frame.Checkpoint {
 	c := &frame.Checkpoint{State: s.state, PrunedBefore: s.catalog.prunedBefore}
 	c.Chain = chain
-	for _, earlier := range s.catalog.segments {
-		if earlier.Number < s.active.segment.Number {
+	for index, earlier := range s.catalog.segments {
+		// Only its summary shows that a segment of a replaced chain is empty.
+		isListed := index+maxSummaryCount >= len(s.catalog.segments) || earlier.Slots.IsEmpty()
+		if isListed && earlier.Number < s.active.segment.Number {
 			c.EarlierSegments = append(c.EarlierSegments, earlier.SegmentSummary)
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"testing"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // Each start saves a changed list, commits it and prepares a log. In one loop, every start is killed at the same file
@@ -49,4 +51,34 @@ func TestCrashLoopDoesNotGrowTheDataDirectory(t *testing.T) {
 			requireEqual(t, "history", actual, events)
 		}
 	}
+}
+
+// Each start fires once, so its segment stays for the retention.
+func TestCrashLoopWithFiringsUsesLinearSpace(t *testing.T) {
+	const batchCount = maxSummaryCount + 10
+	n := newMemoryNode(t, 1)
+	var events []duty.Event
+	var sizes [3]int64
+	for batch := range sizes {
+		for range batchCount {
+			slot := duty.Slot(len(events) + 1)
+			events = append(events, n.fireSlots(slot, slot)...)
+			n.reopenStore()
+		}
+		sizes[batch] = n.getSize()
+	}
+	if second, third := sizes[1]-sizes[0], sizes[2]-sizes[1]; third > second {
+		t.Errorf("the second %d starts added %d bytes, and the third %d", batchCount, second, third)
+	}
+	n.requireCompleteHistory(events)
+
+	const pruneBefore = 100
+	for range pruneBefore/maxPruneCount + 1 {
+		require.NoError(t, n.Maintain(pruneBefore))
+	}
+	events = append(events, n.fireSlots(3*batchCount+1, 3*batchCount+1)...)
+	n.reopenStore()
+	actual, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records after the pruning", actual, events[pruneBefore-1:])
 }

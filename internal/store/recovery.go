@@ -55,12 +55,19 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 		if isSummarized[s] {
 			continue
 		}
-		if commits[s], err = r.readSegment(s); err != nil {
+		hasCheckpoint := r.checkpointSegment != nil
+		segmentCommits, err := r.readSegment(s)
+		if err != nil {
 			return nil, err
 		}
-		if s == r.checkpointSegment {
-			for _, summary := range commits[s][0].Checkpoint.EarlierSegments {
-				earlier := c.ensureSegment(summary.Number)
+		if !hasCheckpoint {
+			commits[s] = segmentCommits
+		}
+		if r.checkpointSegment == nil || len(segmentCommits) == 0 {
+			continue
+		}
+		for _, summary := range selectSummaries(segmentCommits[0].Checkpoint, commits[r.checkpointSegment][0].Checkpoint) {
+			if earlier := c.ensureSegment(summary.Number); !isSummarized[earlier] {
 				earlier.SegmentSummary, isSummarized[earlier] = summary, true
 			}
 		}
@@ -97,8 +104,19 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	return r, nil
 }
 
-// readSegment summarizes a segment that no checkpoint lists. Unless a newer segment has a checkpoint, it returns the
-// valid metadata in its log.
+// selectSummaries returns the earlier segments of checkpoint, which can be nil. An older checkpoint than newest also
+// lists segments that have been deleted since: empty ones, pruned ones, and those of a replaced chain.
+func selectSummaries(checkpoint, newest *frame.Checkpoint) []frame.SegmentSummary {
+	switch {
+	case checkpoint == newest:
+		return checkpoint.EarlierSegments
+	case checkpoint == nil || checkpoint.StoreID != newest.StoreID:
+		return nil
+	}
+	return slices.DeleteFunc(checkpoint.EarlierSegments, func(s frame.SegmentSummary) bool { return s.Slots.IsEmpty() || s.Slots.Last < newest.PrunedBefore })
+}
+
+// readSegment summarizes a segment that no checkpoint lists, and returns the valid metadata in its log.
 func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error) {
 	_, index, err := r.catalog.loadIndex(s)
 	if err != nil {
@@ -130,7 +148,7 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		return nil
 	})
 	if err != nil || r.checkpointSegment != nil {
-		return nil, ignoreMissing(err)
+		return commits, ignoreMissing(err)
 	}
 	if intactLength > 0 && commits[0].Checkpoint != nil {
 		r.checkpointSegment = s
