@@ -70,6 +70,6 @@ stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.
 
 ## Which conditions the tests need
 
-Each operand of `&&` and `||` in the package was disabled by itself. The package's tests missed 35 of 105. Two were redundant and are gone, and
+Each operand of `&&` and `||` in the package was disabled by itself. The package's tests missed 35 of 105. Three were redundant and are gone, and
 new tests catch all but six of the rest: five in the pruning and the two contradiction tests of an NTP source's history, and the exclusion of a
 provisional clock from the selection after a step.

@@ -35,7 +35,7 @@ type upstreamHead struct {
 	slot        duty.Slot
 	// arrivedAt and reportedAt are the first and the last report of slot.
 	arrivedAt, reportedAt Counter
-	// date bounds the clock that writes the Date headers. It is empty if no probe since the last large step had one.
+	// date bounds the clock that writes the Date headers. It is empty if no response since the last large step had one.
 	date           timedBounds
 	dateProbeCount int
 	// probedAt is when the last answered probe was sent, and probeAt when the next one is needed.
@@ -75,7 +75,7 @@ func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interva
 	if report.SentAt != 0 && report.SentAt >= u.probeAt {
 		u.probeAt = Never
 	}
-	if report.SentAt >= max(s.steppedAt, 1) && !report.Date.IsZero() {
+	if !report.Date.IsZero() {
 		s.addDate(u, report, now, clockBounds)
 	}
 	if isEarly = s.isEarly(u, clockBounds); !isEarly {
