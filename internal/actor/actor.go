@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/record"
@@ -68,8 +69,8 @@ type Actor struct {
 
 	driver  Driver
 	archive archive
-	// logChain is the chain of the event log.
-	logChain record.ChainID
+	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
+	logChain identity.Chain
 	// hasStoredList is false until the first list of an initialized store is committed.
 	hasStoredList        atomic.Bool
 	reloads              []Reload

@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
+	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -62,12 +63,12 @@ func (a *Actor) sampleClock() clock.Sample {
 }
 
 func (a *Actor) installSnapshot(snapshot *core.Snapshot) {
-	if spec := snapshot.Spec; spec != nil && record.NewChainID(spec) != a.logChain {
-		if a.logChain != (record.ChainID{}) {
+	if spec := snapshot.Spec; spec != nil && identity.NewChain(spec) != a.logChain {
+		if a.logChain != (identity.Chain{}) {
 			a.downtime = nil
 			a.archive.downtime.Store(nil)
 		}
-		a.logChain = record.NewChainID(spec)
+		a.logChain = identity.NewChain(spec)
 		a.log.Start(spec, &a.archive)
 	}
 	a.stateWriter.setRegistry(snapshot.Registry)
