@@ -58,3 +58,6 @@ would shorten the measured time and not the work. Where that collector does not 
 | [No goroutine per stream](idle-streams.md); sockets are closed on every processor | 229, 202, 190 | 145, 146 |
 
 `tcp_close` is 84% of closing a stream. On loopback it includes the peer's receipt of the FIN. The floor itself misses the limit.
+
+A mistake on the way: with the streams closed directly, the 30 ms timeout looked unnecessary. But `net/http` closes one connection at a time, and each
+waits for its queued page. With 64 whole-slot clients at 1,000,000 validators, on a busy machine, the exit took 183 and 248 without it, and 105 to 123 with it.

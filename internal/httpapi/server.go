@@ -29,6 +29,10 @@ const (
 	idleTimeout  = 2 * time.Minute
 )
 
+// shutdownTimeout bounds the wait for net/http, which closes one connection at a time and waits for each one's
+// queued page. The process exits next, which closes the rest.
+const shutdownTimeout = 30 * time.Millisecond
+
 // Time slices of low-priority work, which add to the latency of a query.
 const (
 	timeSlice = 250 * time.Microsecond
@@ -149,8 +153,12 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 	})
 	err := httpServer.Serve(limitingListener{listener, s})
 	cancel()
-	<-closed
+	timeout := time.After(shutdownTimeout)
 	s.streams.closeStreams()
+	select {
+	case <-closed:
+	case <-timeout:
+	}
 	s.pages.clearPages()
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

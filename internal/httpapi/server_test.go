@@ -204,3 +204,16 @@ func TestLivenessProbeOverTheConnectionLimitIsAnsweredAndClosed(t *testing.T) {
 		t.Errorf("the second connection received %q, expected status 200 and Connection: close", response)
 	}
 }
+
+func TestSlowScrapeDelaysNoReadinessCheck(t *testing.T) {
+	f := newFixture(t)
+	started, release := make(chan struct{}), make(chan struct{})
+	defer close(release)
+	f.Metrics = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		close(started)
+		<-release
+	})
+	f.startServer().openConnection("GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	<-started
+	f.expectSuccess("/readyz")
+}
