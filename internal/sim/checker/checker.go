@@ -36,6 +36,8 @@ type checker struct {
 	// digests is a cache for one type and slot. The store and the subscribers of four operators repeat each definition.
 	digests       map[duty.ValidatorIndex]rootDigest
 	appliedFaults map[int]bool
+	// notices is keyed by a notice without ReceivedAt and IsEvent.
+	notices map[history.Notice][]history.Notice
 
 	lateness, queryLatency, openLoopLatency, exitTimes histogram
 	excessLags, undisturbedLags, quorumLags, spreads   histogramsByType
@@ -55,7 +57,6 @@ type operatorHistory struct {
 	faults      []appliedFault
 	processes   []processRecord
 	storeReads  []history.StoreRead
-	notices     []history.Notice
 	// cancellations are the periods in which a cancelled process must not fire.
 	cancellations intervalSet
 	// earlySlots are the periods of the slots that a wrong clock made the process pass before their start.
@@ -149,7 +150,8 @@ func newChecker(p *plan.Plan, observed *history.History, options []Option) (c *c
 	c = &checker{
 		report: newReport(p), batchBytes: defaultBatchBytes,
 		streams: make([]streamState, len(p.Subscribers)), operators: make([]operatorHistory, len(p.Operators)),
-		epochBytes: map[duty.Epoch]int{}, digests: map[duty.ValidatorIndex]rootDigest{}, appliedFaults: map[int]bool{}, requests: map[time.Duration]int64{},
+		epochBytes: map[duty.Epoch]int{}, digests: map[duty.ValidatorIndex]rootDigest{}, appliedFaults: map[int]bool{},
+		requests: map[time.Duration]int64{}, notices: map[history.Notice][]history.Notice{},
 	}
 	for _, option := range options {
 		option(c)

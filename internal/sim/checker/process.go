@@ -35,6 +35,11 @@ func (c *checker) checkProcesses() {
 	for index := range c.operators {
 		operator := &c.operators[index]
 		isSignalled := false
+		if len(operator.processes) == 0 && c.delays.signal > 0 && !slices.ContainsFunc(operator.faults, func(fault appliedFault) bool {
+			return fault.Kind.GetTraits().StopsProcess && (fault.External || fault.Start <= c.scenario.GetLaunchTime())
+		}) {
+			c.addViolation("run incomplete_history", index, c.scenario.GetLastSlot(), "no shard recorded a process of the operator")
+		}
 		for position, record := range operator.processes {
 			switch record.Action {
 			case history.ProcessTerminated:

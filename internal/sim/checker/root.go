@@ -32,8 +32,10 @@ func (c *checker) isOverruled(use rootUse) bool {
 
 // isMisnamed reports whether an upstream has served other duties under the root, so that it does not determine them.
 func (c *checker) isMisnamed(use rootUse) bool {
-	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.hasState(interval{-infinity, use.period.end}, func(state *upstreamState) bool {
-		return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(state.listRoots(c.truth.getBoundary(use.key)).misnamed, use.root)
+	boundary := c.truth.getBoundary(use.key)
+	requested := interval{c.getEpochStart(boundary) - c.getEpochStart(maxCursorLead), use.period.end}
+	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.hasState(requested, func(state *upstreamState) bool {
+		return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(state.listRoots(boundary).misnamed, use.root)
 	})
 }
 
@@ -114,9 +116,9 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 	canonical := c.truth.getRootPeriod(use.key, use.period.start)
 	// A root that returns, or whose boundary no head has passed, can equally come from a backend that is behind.
 	isConclusive := !c.truth.isCanonicalDuring(use.key, canonical.root, interval{-infinity, canonical.start - 1})
-	notices := c.operators[use.operator].notices
+	notices := c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: canonical.root}]
 	position := slices.IndexFunc(notices, func(notice history.Notice) bool {
-		if notice.Upstream != upstream || notice.Boundary != boundary || notice.Root != canonical.root || notice.ReceivedAt <= max(confirmedAt, canonical.start) {
+		if notice.ReceivedAt <= max(confirmedAt, canonical.start) {
 			return false
 		}
 		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}

@@ -58,7 +58,8 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) error {
 	case *history.Process:
 		c.operators[record.Operator].processes = append(c.operators[record.Operator].processes, processRecord{*record, source})
 	case *history.Notice:
-		c.operators[record.Operator].notices = append(c.operators[record.Operator].notices, *record)
+		key := history.Notice{Operator: record.Operator, Upstream: record.Upstream, Boundary: record.Boundary, Root: record.Root}
+		c.notices[key] = append(c.notices[key], *record)
 	case *history.Resources:
 		c.operators[record.Operator].samples = append(c.operators[record.Operator].samples, *record)
 	case *history.Fault:
@@ -103,7 +104,7 @@ func (c *checker) validateRecord(record history.Record) error {
 		operator, dutyType = record.Operator, record.Type
 	case *history.Query:
 		operator, dutyType = record.Operator, record.Type
-	case *history.StoreRead, *history.Process, *history.Resources, *history.Notice:
+	case *history.StoreRead, *history.Process, *history.Resources:
 		operator = int(reflect.ValueOf(record).Elem().FieldByName("Operator").Int())
 	}
 	return cmp.Or(validateIndex("operator", operator, len(c.operators)), validateIndex("subscriber", subscriber, len(c.streams)),

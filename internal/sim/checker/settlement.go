@@ -175,9 +175,8 @@ func (s *sweep) applyLosses(facts []*knowledge) {
 }
 
 func (s *sweep) updateRoot() {
-	root := getSpan(s.truth.listBoundaryRoots(s.key.boundary), s.now)
-	if root != s.root {
-		s.root = root
+	if s.now >= s.root.end {
+		s.root = getSpan(s.truth.listBoundaryRoots(s.key.boundary), s.now)
 		s.settled.forget()
 		s.final.forget()
 	}
@@ -229,7 +228,7 @@ func (s *sweep) updateVoters() {
 			v.state = getSpan(u.states, s.now)
 		}
 		if v.roots = v.state.listRoots(s.key.boundary); !v.state.hasOtherBlocks {
-			highestSlot, rivalSlot = max(highestSlot, v.state.highestSlot), max(rivalSlot, v.state.forkSlot)
+			highestSlot, rivalSlot = max(highestSlot, v.state.highestSlot), max(rivalSlot, v.state.abandonedSlot)
 			for position, head := range v.state.Heads {
 				if v.roots.served[position] != s.root.root {
 					rivalSlot = max(rivalSlot, head.Slot)
@@ -248,7 +247,7 @@ func (s *sweep) updateVoters() {
 		}
 		isLagging := slot+lagLimit <= highestSlot || reportedSlot+lagLimit <= rivalSlot
 		// A node serves the duties of an epoch only from the boundary on its own clock.
-		isServing := v.state.forkSlot == 0 && !v.state.hasFaultAt(s.key.endpoint) && (v.state.ClockError >= -probeTimeout || s.hasElapsed(s.getEpochStart(s.key.boundary), -v.state.ClockError))
+		isServing := v.state.abandonedSlot == 0 && !v.state.hasFaultAt(s.key.endpoint) && (v.state.ClockError >= -probeTimeout || s.hasElapsed(s.getEpochStart(s.key.boundary), -v.state.ClockError))
 		isSupporting := v.state.isFit && isServing && v.roots.servesOnly(s.root.root) && v.roots.imported == s.root.root &&
 			(!isLagging || reportedSlot >= s.firstSlot && s.isFinalMajority(s.key.boundary, s.root.root, true))
 		s.updateSince(&v.supportSince, isSupporting)
@@ -283,7 +282,7 @@ func (s *sweep) updateVoters() {
 		// A misnamed root is a probe's only evidence until an event has named the head.
 		announcement := interval{v.state.headSince - s.longSettleTime, s.now}
 		isMisleading := len(v.roots.misnamed) > 0 && (!u.announcing.covers(announcement) || !s.active.covers(announcement))
-		v.isOpposing = v.isOpposing && v.state.forkSlot > 0
+		v.isOpposing = v.isOpposing && v.state.abandonedSlot > 0
 		for position, head := range v.state.Heads {
 			v.isOpposing = v.isOpposing || isOpposing(head, v.roots.served[position]) || isMisleading && isOpposing(head, v.roots.misnamed[position])
 		}

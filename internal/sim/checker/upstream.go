@@ -25,9 +25,9 @@ type upstreamState struct {
 	isFit bool
 	// isOptimistic excludes a flag that lasts for less than probeTimeout.
 	isOptimistic bool
-	// forkSlot is the head slot of a fork that it has left, unannounced, for an older head, and zero from its next block
-	// on. Until then it cannot be told from a node that has restarted behind on that fork.
-	forkSlot duty.Slot
+	// abandonedSlot is the slot of a head that it has left, unannounced, for an older head, and zero from its next block
+	// on. Until then it cannot be told from a node that has restarted behind on that branch.
+	abandonedSlot duty.Slot
 	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
 	hasOtherBlocks, isForeign, isOnFork bool
 	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
@@ -68,12 +68,12 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		}
 		state.isOnFork = state.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
 		isSameHead := previous.ImportedHead.Root == state.ImportedHead.Root
-		if previous.isOnFork && state.highestSlot < previous.highestSlot && (isSameHead || !state.AnnouncesAll) {
-			state.forkSlot = previous.highestSlot
+		if state.highestSlot < previous.highestSlot && (isSameHead || !state.AnnouncesAll) {
+			state.abandonedSlot = previous.highestSlot
 		}
 		switch {
 		case isSameHead:
-			state.headSince, state.forkSlot = previous.headSince, max(state.forkSlot, previous.forkSlot)
+			state.headSince, state.abandonedSlot = previous.headSince, max(state.abandonedSlot, previous.abandonedSlot)
 		case state.AnnouncesAll:
 			state.announcedUntil = at
 		case !state.isStreamSilent():

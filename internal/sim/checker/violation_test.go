@@ -176,6 +176,9 @@ func TestEachViolationIsCaught(t *testing.T) {
 			removeRecords(r, func(s *history.Stored) bool { return s.Operator == 1 })
 			removeRecords(r, func(s *history.StoreRead) bool { return s.Operator == 1 })
 		}, []rule{"run incomplete_history"}},
+		{"shard is missing", "", func(r *syntheticRun) {
+			removeRecords(r, func(p *history.Process) bool { return p.Operator == 1 })
+		}, []rule{"run incomplete_history"}},
 		{"no query", "", func(r *syntheticRun) { removeRecords(r, func(*history.Query) bool { return true }) }, []rule{"run vacuous"}},
 		{"no cancellation", "", func(r *syntheticRun) {
 			removeRecords(r, func(p *history.Process) bool { return p.Action != history.ProcessStarted })
