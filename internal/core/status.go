@@ -109,14 +109,16 @@ func (m *Machine) appendUpstreamWarnings(warnings []duty.Warning) []duty.Warning
 	return warnings
 }
 
-// describeSplit lists each upstream's root of the first boundary on which one with a lease holds another as final.
+// describeSplit lists each upstream's root of the first boundary on which one holds another as final.
 func (m *Machine) describeSplit() string {
 	for index := range m.votes {
 		v := &m.votes[index]
 		isDissenting := func(r chainview.UpstreamRoot) bool {
-			return r.LeaseState == chainview.Leased && r.IsFinal && r.Root != v.choice.Root && !v.choice.Root.IsZero()
+			// A lease ends briefly at each probe of a fallback. One that ended before the root in use changed shows no dissent.
+			isCurrent := r.LeaseState != chainview.Absent && max(r.LeaseEnd, r.InvalidatedAt) > v.replacedAt
+			return isCurrent && r.IsFinal && r.Root != v.choice.Root
 		}
-		if !slices.ContainsFunc(v.election.Reports, isDissenting) {
+		if v.choice.Root.IsZero() || !slices.ContainsFunc(v.election.Reports, isDissenting) {
 			continue
 		}
 		var roots []string
