@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func enableProposals(h *host) { h.script.proposer = testValidator }
@@ -346,4 +347,14 @@ func TestStatusNamesAWipedStore(t *testing.T) {
 	h.restoreBackup(nil)
 	h.runUntil(-2 * tick)
 	h.assertNotReadyReason("history_unknown: the data directory")
+}
+
+func TestStoredFenceOfAShorterSlotDurationEndsWithItsEpoch(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.startProcess(0)
+	require.NoError(t, h.actor.store.Commit(record.Commit{Fences: []record.Fence{{DueBefore: h.Now().Wall, LastEpoch: 2 * h.epoch}}}))
+	h.killProcess()
+	h.runUntil(3 * slotDuration)
+	h.assertEvents(duty.Attester, "2 fired [1 2]")
 }

@@ -35,6 +35,8 @@ func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 func (f *Firer) loadFences() {
 	start := &f.config.Start
 	for _, stored := range start.Fences {
+		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
+		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
 		f.fences = append(f.fences, fence{Fence: stored})
 	}
 	switch {
