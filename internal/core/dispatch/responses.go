@@ -27,9 +27,11 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, response *exchange.Response) exchange.Advice {
 	d.removeAttempt(attempt)
 	c := &d.controllers[attempt.Upstream]
-	if c.isUnresponsive && response.Err == nil {
-		// The upstream responds again, so the failures while isUnresponsive do not predict the next attempt.
-		for _, j := range d.jobs {
+	for _, j := range d.jobs {
+		// Failures while isUnresponsive do not predict the next attempt. Nor do those of the identity once a header has
+		// arrived, and no evidence of the upstream counts until the identity does.
+		isIdentity := j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec
+		if response.Err == nil && (c.isUnresponsive || (isIdentity && attempt.Kind == exchange.FetchHead)) {
 			j.backoffs[attempt.Upstream] = Backoff{}
 		}
 	}
