@@ -35,10 +35,10 @@ func listVoteMutants() []mutant {
 		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
 		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots, "2*count > len(reports)", "false"),
 		newMutant("optimistic view votes", cases, ballots, "return rankOptimistic", "return rankCurrent"),
-		newMutant("provisional root replaces a final one", "TestPlans/only_upstream_restarts_behind", quorum, "e.Previous.IsFinal && !next.IsFinal && !isReorged:", "false:"),
+		newMutant("provisional root replaces a final one", "TestPlans/only_upstream_restarts_behind", quorum, "!next.IsFinal && !isReorged:", "!next.IsFinal && !isReorged && false:"),
 		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),
-		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(ballots, &next, supportedSlot):", "case false:"),
+		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(", "case false && e.isDisputed("),
 		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/publish.go", "if pendingSince == 0 {", "if true {"),
 	}
 }
