@@ -15,7 +15,7 @@ const (
 	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
 	maxQueuedOutcomes = 4096
 	maxQueuedRows     = 1 << 18
-	// maintenanceDelay is the least time between a slot's last due time and its maintenance.
+	// maintenanceDelay separates a slot's last due time from a maintenance that does not follow a firing at once.
 	maintenanceDelay = 60 * time.Millisecond
 )
 
@@ -98,7 +98,7 @@ func (f *Firer) submitBackgroundWork() {
 	switch {
 	case b.isBusy:
 		return
-	case b.maintenanceAt != 0 && f.now.Elapsed >= b.maintenanceAt:
+	case b.maintenanceAt != 0 && (f.now.Elapsed >= b.maintenanceAt || f.canMaintainEarly()):
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
 		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
 		if f.needsCommitForOutcomes() {
@@ -130,14 +130,26 @@ func (f *Firer) scheduleMaintenance() {
 	if b.maintenanceAt != 0 || f.cursor.state != cursorInSlot || f.cursor.slot < b.maintenanceSlot {
 		return
 	}
-	var delay time.Duration
+	jitter := time.Duration(f.config.Random.Float64() * float64(maintenanceDelay) / 2)
+	b.maintenanceAt, b.maintenanceSlot = f.now.Elapsed.Add(f.getLastDueDelay()+maintenanceDelay+jitter), f.cursor.slot+1
+}
+
+// getLastDueDelay returns the time until the last due time of the cursor's slot, or zero if that has passed.
+func (f *Firer) getLastDueDelay() (delay time.Duration) {
 	for dutyType := range duty.TypeCount {
 		if dutytable.CanFire(f.spec, dutyType, f.cursor.slot, f.config.MaxDrift) {
 			delay = max(delay, min(f.getDueDelay(dutyType, f.cursor.slot), f.spec.SlotDuration))
 		}
 	}
-	jitter := time.Duration(f.config.Random.Float64() * float64(maintenanceDelay) / 2)
-	b.maintenanceAt, b.maintenanceSlot = f.now.Elapsed.Add(delay+maintenanceDelay+jitter), f.cursor.slot+1
+	return delay
+}
+
+// canMaintainEarly is true once the slot's last firing has ended and its outcomes are appended, which saves the wake-up
+// at maintenanceAt. A maintenance that causes a commit waits, because other processes on this disk may still be firing.
+func (f *Firer) canMaintainEarly() bool {
+	outcomes := &f.storage.outcomes
+	hasEnded := len(f.pending) == 0 && outcomes.appendedCount == len(outcomes.records)
+	return hasEnded && f.getLastDueDelay() == 0 && !f.needsCommitForOutcomes()
 }
 
 // CompleteBackgroundOperation applies the result of Effects.Background. After an error a commit tests the disk, and
