@@ -15,6 +15,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Clock check](clock-check.md) | Heads decide whether a clock is used; replaces the votes on slots |
 | | [Time sources](time-sources.md) | The estimator that narrows the interval from NTP or the kernel |
 | | [Timers](timers.md) | The runtime's timer plus a timerfd, without a busy-wait |
+| | [Steady cost](steady-cost.md) | Fewer wake-ups per slot, and less memory per lookup |
 | Store | [Store engine](store-engine.md) | A preallocated segment log instead of bbolt or a WAL library |
 | | [Rollback marker](rollback-marker.md) | An unsynced file outside the store detects a restored backup |
 | | [Store format 2](store-format-2.md) | Key tables, durable outcomes, and writers that never delay a commit |
