@@ -219,3 +219,21 @@ func TestExtraAttemptsAreABoundedFractionOfSuccessesAndNoNeedIsForgotten(t *test
 		})
 	})
 }
+
+func TestHeaderEndsTheBackoffOfTheIdentityButNotOfDuties(t *testing.T) {
+	f := newFixture(1)
+	genesis, duties := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchGenesis}, Sources: []int{0}}, newNeed(1, 0)
+	f.setNeeds(genesis, duties)
+	for range 200 {
+		f.advanceBy(50 * time.Millisecond)
+		for len(f.inFlight) > 0 {
+			f.completeRequest(0, 500)
+		}
+	}
+	f.setNeeds(genesis, duties, dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead, Epoch: 2}, Sources: []int{0}})
+	f.assertSentCount(t, 1)
+	f.completeRequest(0, 200)
+	if f.assertSentCount(t, 2); f.sent[1].Kind != exchange.FetchGenesis {
+		t.Errorf("a %s request follows the header, expected genesis", f.sent[1].Kind)
+	}
+}
