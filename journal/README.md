@@ -63,6 +63,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [State machine scripts](core-test-scripts.md) | Tests as scripts of inputs and expectations |
 | | [Signers on a real chain](signers.md) | Four example signers drive Lodestar to finality |
 | | [Inside Charon](charon-simnet.md) | dutyd in place of Charon's scheduler |
+| | [Reliable CI](reliable-ci.md) | A false alarm after a reload, and what else real-time tests depended on |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, and the five that remain by choice |
