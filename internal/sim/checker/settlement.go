@@ -38,9 +38,6 @@ func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementK
 	result := settlementKey{boundary, m.getEpochStart(boundary), m.faultyEndpoints[dutyType]}
 	if boundary < key.epoch {
 		result.earliest += m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift
-	} else if dutyType == duty.PayloadAttester {
-		// The first payload committees block a node while it computes them, so they are fetched after the first proposal.
-		result.earliest = m.truth.GetDueTime(duty.Attester, m.truth.GetFirstSlot(boundary)) + m.scenario.Daemon.MaxDrift
 	}
 	return result
 }
