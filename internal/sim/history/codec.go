@@ -1,9 +1,12 @@
 package history
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -23,27 +26,25 @@ type block struct {
 	Texts       []string
 	textIndices map[string]int64
 	// IsLast marks the file as complete.
-	IsLast bool
+	IsLast   bool
+	Checksum uint32
 }
 
-// column is a sequence of integers, each stored as its difference from the previous one.
+// column is a sequence of integers, each stored as the varint of its difference from the previous one.
 type column struct {
-	Deltas   []int64
+	Deltas   []byte
 	previous int64
 	// isMalformed is set by a read of a value that the block does not have.
 	isMalformed bool
 }
 
 func (c *column) appendValue(value int64) {
-	c.Deltas, c.previous = append(c.Deltas, value-c.previous), value
+	c.Deltas, c.previous = binary.AppendVarint(c.Deltas, value-c.previous), value
 }
 
 func (c *column) readValue() int64 {
-	if len(c.Deltas) == 0 {
-		c.isMalformed = true
-		return 0
-	}
-	c.Deltas, c.previous = c.Deltas[1:], c.previous+c.Deltas[0]
+	delta, size := binary.Varint(c.Deltas)
+	c.Deltas, c.previous, c.isMalformed = c.Deltas[max(size, 0):], c.previous+delta, c.isMalformed || size <= 0
 	return c.previous
 }
 
@@ -137,6 +138,14 @@ func (b *block) readField(source *column, field reflect.Value) {
 }
 
 func newBlock() *block { return &block{Texts: []string{""}, textIndices: map[string]int64{"": 0}} }
+
+func (b *block) computeChecksum() uint32 {
+	checksum := crc32.ChecksumIEEE(append([]byte(strings.Join(b.Texts, "\n")), b.Kinds...))
+	for _, source := range slices.Concat(b.Columns[:]...) {
+		checksum = crc32.Update(checksum, crc32.IEEETable, source.Deltas)
+	}
+	return checksum
+}
 
 var errMalformed = errors.New("malformed block with a valid checksum")
 

@@ -74,7 +74,9 @@ func (f *File) readBlocks(visit func(Record) error) error {
 	}
 	for err = cmp.Or(err, decoder.Decode(&f.Manifest)); err == nil && visit != nil; {
 		var next block
-		if err = decoder.Decode(&next); err == nil {
+		if err = decoder.Decode(&next); err == nil && next.Checksum != next.computeChecksum() {
+			err = errors.New("checksum mismatch")
+		} else if err == nil {
 			if err := next.readRecords(visit); err != nil {
 				return fmt.Errorf("%s: %w", f.Path, err)
 			} else if next.IsLast {

@@ -11,9 +11,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A file is a gob stream of formatSignature, the Manifest and blocks. Each value is one checksummed zstd frame.
+// A file is a gob stream of formatSignature, the Manifest and blocks. The blocks have their own checksums and
+// share a zstd frame, which is flushed after each.
 const (
-	formatSignature = "dutysim history 3"
+	formatSignature = "dutysim history 4"
 	fileExtension   = ".history"
 )
 
@@ -44,8 +45,9 @@ func Create(directory string, manifest Manifest) (*Writer, error) {
 		return nil, fmt.Errorf("create history file: %w", err)
 	}
 	w := &Writer{block: newBlock(), file: file, compressor: compressor, encoder: gob.NewEncoder(compressor), closing: make(chan struct{})}
-	w.writeValue(formatSignature)
-	w.writeValue(manifest)
+	compressor.Reset(file)
+	w.err = cmp.Or(w.encoder.Encode(formatSignature), w.encoder.Encode(manifest), compressor.Close())
+	compressor.Reset(file)
 	go w.flushPeriodically()
 	return w, nil
 }
@@ -61,7 +63,7 @@ func (w *Writer) Append(record Record) {
 func (w *Writer) Close() error {
 	w.closing <- struct{}{}
 	w.flushRecords(true)
-	if err := cmp.Or(w.err, w.file.Sync(), w.file.Close()); err != nil {
+	if err := cmp.Or(w.err, w.compressor.Close(), w.file.Sync(), w.file.Close()); err != nil {
 		return fmt.Errorf("write history file: %w", err)
 	}
 	return nil
@@ -84,10 +86,6 @@ func (w *Writer) flushRecords(isLast bool) {
 	full := w.block
 	w.block, full.IsLast = newBlock(), isLast
 	w.mutex.Unlock()
-	w.writeValue(full)
-}
-
-func (w *Writer) writeValue(value any) {
-	w.compressor.Reset(w.file)
-	w.err = cmp.Or(w.err, w.encoder.Encode(value), w.compressor.Close())
+	full.Checksum = full.computeChecksum()
+	w.err = cmp.Or(w.err, w.encoder.Encode(full), w.compressor.Flush())
 }
