@@ -163,6 +163,10 @@ func (m *model) buildClockTimeline(t *timeline) {
 	for index, segment := range c.segments[1:] {
 		if keptError := c.segments[index].endError; (segment.startError - keptError).Abs() > 2*maxDrift {
 			c.wrong = mergeIntervals(c.wrong, []interval{{segment.start, m.findSettledAt(t, evidence, segment.start)}})
+			// A primary meets a step during its standby when it returns.
+			for _, fault := range t.faults {
+				c.wrong.addIf(fault.Kind == plan.FaultStandby && fault.IsActive(segment.start), interval{fault.End, m.findSettledAt(t, evidence, fault.End)})
+			}
 			var inside intervalSet
 			for _, later := range c.segments[index+1:] {
 				inside.extend(clockSegment{later.interval, later.startError - keptError, later.endError - keptError}.findPeriodWithin(maxDrift))

@@ -168,7 +168,7 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 }
 
 // addInterruptedRemovals covers a process that ends before it can have stored a removal. The removal has emptied the
-// marker, so the next start cannot tell its store from a restored copy.
+// marker, which names no validator, and no lock binds the node that has served the removed ones since.
 func (m *model) addInterruptedRemovals(t *timeline) {
 	for _, fault := range t.faults {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
@@ -176,7 +176,7 @@ func (m *model) addInterruptedRemovals(t *timeline) {
 		}
 		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy, m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
 		if end := getSpan(t.runs, fault.Start).end; end <= stored.start {
-			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: end})
+			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
 		}
 	}
 }
