@@ -33,6 +33,12 @@ would exceed the limit of subscribers and be refused. Other platforms keep a rea
 | The dispatcher releases its mutex after it has woken the unfiltered subscribers | 40,000: lag p50 | 3.1, 2.8 | 2.8, 2.1 |
 | A replay runs for 2 ms between polls instead of 0.25 | 1,000,000, all loads: seconds until live, p50, maximum | 11.2, 13.1 | 9.2, 11.1 |
 | At 1,024 connections the descriptor table grows to the limit at once | 1,000,000: slowest query | 91, 61 | 60, 44 |
+| A subscription's request yields as soon as it is read | 400,000, four storms: queries' p99; maximum (floor: 3.4-6.0; 8-34) | 12-29; 47-77 | 3.3-4.9; 8-19 |
+
+The last row was the cause of the slow queries in storms, and garbage collection only added to it. The accept loop was paced, but a busy client sends its
+requests well after it has connected. So accepting cost nothing, and then thousands of requests were ready at once. The runtime takes 128 per poll, in
+order of arrival, and a query waited behind all of them. The trace showed no long wait, only a run of 6 to 10 ms ones. The row's variant delayed every
+connection's first request, which took a query on a new connection 129 ms; now only `GET /v1/events` yields.
 
 A lone whole-slot query does not wait for a delivery, which can take longer than its 50 ms. The descriptor table's row is within the noise
 of the queries' other causes; a trace showed `accept` blocked for 12 and 36 ms at its doublings. The table does not start at full size,
@@ -57,6 +63,7 @@ Cursors within 8 slots of the head have their own queue again. Sharing one had l
   went from 7.6 to 7.5 s, and under all loads the last stream took 15.7 s instead of 11.1.
 - **Polling the network between the batches of a broadcast, and pausing a fetch's decoder during deliveries.** At 1,000,000 validators the slowest query
   took 61, 45 and 68, against 46, 49 and 96, and the largest cluster lag was 154, 163 and 118, against 138, 177 and 118.
+- **`GOMAXPROCS` of 3 or 4 on two cores,** so that the kernel preempts a long computation for a query. The slowest query still took 42 to 107.
 - Not built: a cache of encoded event headers, for at most 1.5 s of the replay. With a time source, each delivery has another deadline.
 - Not built: reusing a slot's 8 MB encoding. It would remove two collections of three at 1,000,000 validators, but blocked writes share that
   buffer, so a wrong reference count would be a wrong event.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -68,6 +69,16 @@ func (c *connection) CloseWrite() error {
 		return socket.CloseWrite()
 	}
 	return nil
+}
+
+// Read gives a subscription's request a low priority, before net/http spends time on it. In a reconnect storm, thousands
+// of connections are accepted before their requests arrive, and a query would wait until all of those are served.
+func (c *connection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if bytes.HasPrefix(buffer[:count], []byte("GET "+eventsPath)) {
+		c.server.subscribeWork.yieldProcessor()
+	}
+	return count, err
 }
 
 // Write adds data to the header of pendingBody, if there is one.

@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const eventsPath = "/v1/events"
+
 // handlerFunc returns an error only if it has written nothing. See writeError for the status code.
 type handlerFunc func(http.ResponseWriter, *http.Request) error
 
@@ -23,7 +25,7 @@ func (s *server) listRoutes() []route {
 	routes := []route{
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}/{validator}", handle: s.handleDuty},
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties},
-		{methods: []string{http.MethodGet}, pattern: "/v1/events", handle: s.handleEvents},
+		{methods: []string{http.MethodGet}, pattern: eventsPath, handle: s.handleEvents},
 		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
 		{methods: readMethods, pattern: "/v1/validators", handle: s.handleValidators},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},

@@ -36,9 +36,9 @@ const shutdownTimeout = 30 * time.Millisecond
 // Time slices of low-priority work, which add to the latency of a query.
 const (
 	timeSlice = 250 * time.Microsecond
-	// replayTimeSlice is longer, because a subscriber that is behind loses duties, and gets one slice for each round of
+	// catchUpTimeSlice is longer, because a subscriber that is behind loses duties, and gets one slice for each round of
 	// bulkWork's tasks. See journal/idle-streams.md.
-	replayTimeSlice = 2 * time.Millisecond
+	catchUpTimeSlice = 2 * time.Millisecond
 )
 
 // Scheduler is the part of [scheduler.Scheduler] that the API exposes.
@@ -72,8 +72,8 @@ type server struct {
 	connectionCount, refusalCount atomic.Int64
 	// bulkWork writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
-	bulkWork, statusWork, metricsWork, replayWork, acceptWork lowPriorityQueue
-	pages                                                     pageCache
+	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowPriorityQueue
+	pages                                                                    pageCache
 	// tableGrowth makes room for limits.maxConnections, before a connection storm would wait for each doubling.
 	tableGrowth sync.Once
 	// eventLog is nil until the first stream opens.
@@ -114,7 +114,7 @@ func newServer(options Options, limits limits) *server {
 	return &server{
 		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
 		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0), timeSlice), statusWork: newLowPriorityQueue(1, timeSlice), metricsWork: newLowPriorityQueue(1, timeSlice),
-		replayWork: newLowPriorityQueue(1, replayTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice),
+		replayWork: newLowPriorityQueue(1, catchUpTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice), subscribeWork: newLowPriorityQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
 		resultBuffers: sync.Pool{New: func() any { return new([resultBytes]byte) }},
 	}
