@@ -358,3 +358,14 @@ func TestStoredFenceOfAShorterSlotDurationEndsWithItsEpoch(t *testing.T) {
 	h.runUntil(3 * slotDuration)
 	h.assertEvents(duty.Attester, "2 fired [1 2]")
 }
+
+func TestRecordOfAnotherSlotDurationIsNotResumed(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.isHeld[BackgroundQueue] = true // The record has no stored outcome.
+	h.runUntil(2*tick + time.Millisecond)
+	h.killProcess()
+	h.spec.SlotDuration, h.published = 2*slotDuration, nil
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Attester)
+}

@@ -37,7 +37,8 @@ func (f *Firer) applyHistory(result record.Result) error {
 		if r.Rows != nil {
 			f.identities.addEntry(header.Type, identityEntry{slot: header.Slot, validators: r.Rows.Validators, isReserved: header.Status != duty.Missed || header.Voided})
 		}
-		if header.Slot >= f.cursor.slot {
+		// If the stored spec is lost and the upstreams report another slot duration, this slot number is another time.
+		if header.Slot >= f.cursor.slot && header.SlotEnd.Equal(f.spec.SlotStart(header.Slot+1)) {
 			f.history.recovered = append(f.history.recovered, r)
 		}
 	}
