@@ -1,5 +1,3 @@
-// Package host shows the patterns of docs/embedding.md. Each takes a [duty.Source], so it works with the library and
-// with the daemon.
 package host
 
 import (

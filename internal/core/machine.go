@@ -9,6 +9,15 @@
 //	schedule   the duty sets under those roots
 //	firing     the events for those sets
 //	dispatch   the requests for whatever the others lack
+//
+// docs/architecture.md explains the upstream handling. To change it:
+//
+//  1. List a request as a need in listNeeds, and apply its answer in applyResponse. A periodic one needs a random phase,
+//     because thousands of processes share an upstream.
+//  2. The spec and the views are nil until a chain is known, and there are no votes until a clock is in use. The
+//     machine's epoch follows the clock's latest bound, so it starts up to max-drift early.
+//  3. Reset state that is indexed by upstream in replaceUpstreams, and state of the chain in replaceChain.
+//  4. Add a script (testdata/README.md), and run the tests of internal/sim/deterministic, which have the request budgets.
 package core
 
 import (

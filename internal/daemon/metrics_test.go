@@ -35,17 +35,30 @@ func TestManualListsEveryMetric(t *testing.T) {
 	families, err := registry.Gather()
 	require.NoError(t, err)
 
-	table := "| Metric | Type | Labels | Meaning |\n|-|-|-|-|\n"
+	var reference string
 	for _, family := range families {
+		if !strings.HasPrefix(family.GetName(), "dutyd_") {
+			continue
+		}
 		var labels []string
 		for _, label := range family.GetMetric()[0].GetLabel() {
-			labels = append(labels, "`"+label.GetName()+"`")
+			labels = append(labels, label.GetName())
 		}
-		if strings.HasPrefix(family.GetName(), "dutyd_") {
-			table += fmt.Sprintf("| `%s` | %s | %s | %s |\n", family.GetName(), strings.ToLower(family.GetType().String()), strings.Join(labels, ", "), family.GetHelp())
+		entry := fmt.Sprintf("- `%s`", family.GetName())
+		if len(labels) > 0 {
+			entry = fmt.Sprintf("- `%s{%s}`", family.GetName(), strings.Join(labels, ","))
 		}
+		// The page states that a name's suffix tells a counter from a gauge.
+		metricType, impliedType := strings.ToLower(family.GetType().String()), "gauge"
+		if strings.HasSuffix(family.GetName(), "_total") {
+			impliedType = "counter"
+		}
+		if metricType != impliedType {
+			entry += " (" + metricType + ")"
+		}
+		reference += fmt.Sprintf("%s: %s\n", entry, family.GetHelp())
 	}
-	harness.CheckGeneratedSection(t, "../../docs/metrics.md", table)
+	harness.CheckGeneratedSection(t, "../../docs/metrics.md", reference)
 
 	// Gather omits a metric that has no series.
 	descriptors := make(chan *prometheus.Desc)
@@ -55,7 +68,7 @@ func TestManualListsEveryMetric(t *testing.T) {
 	}()
 	for descriptor := range descriptors {
 		if name := strings.Split(descriptor.String(), `"`)[1]; strings.HasPrefix(name, "dutyd_") {
-			harness.AssertContains(t, table, "`"+name+"`")
+			harness.AssertContains(t, strings.ReplaceAll(reference, "{", "`"), "`"+name+"`")
 		}
 	}
 }

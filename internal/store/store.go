@@ -1,9 +1,3 @@
-// Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
-// a start needs. It detects a data directory that has lost history. docs/store.md describes the format.
-//
-// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
-// AppendOutcomes, and none waits for another. Load precedes them. Only AppendOutcomes can run beside itself.
-// The other methods are safe for concurrent use, and only Close waits for a write or a sync.
 package store
 
 import (

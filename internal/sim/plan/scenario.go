@@ -13,7 +13,7 @@ import (
 // SeatCount is the number of operators in a cluster.
 const SeatCount = 4
 
-// Scenario is the YAML description of a run. docs/simulator.md documents each key.
+// Scenario is the YAML description of a run. docs/simulator.md has the defaults.
 type Scenario struct {
 	Name        string `yaml:"name"`
 	Description string `yaml:"description,omitempty"`

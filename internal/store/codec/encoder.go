@@ -1,4 +1,4 @@
-// Package codec holds the primitive encodings of the store's files. docs/store.md describes them.
+// Package codec holds the primitive encodings of the store's files. Package store describes them.
 package codec
 
 import (

@@ -1,0 +1,45 @@
+// Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
+// a start needs. It detects a data directory that has lost history. docs/store.md lists its files.
+//
+// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
+// AppendOutcomes, and none waits for another. Load precedes them. Only AppendOutcomes can run beside itself.
+// The other methods are safe for concurrent use, and only Close waits for a write or a sync.
+//
+// # Format 2
+//
+// u32 and u64 are little-endian, and other integers are LEB128. Package codec has the primitives:
+//
+//   - A block is its content, then the content's CRC-32C as u32.
+//   - A column is a minimum, a bit width, then each value minus the minimum in that many bits.
+//   - A sequence is a count, a mean step, then a column of the distances from that line. It can be searched in place.
+//
+// A log holds one frame per commit, then zeros. It ends when it is full (4 to 16 MiB), at 2,048 frames, at an eighth of
+// the retention, after a failed commit, and with its process. Its first frame has a checkpoint that summarizes the 256
+// segments before it, so a start reads only the newest log and one more per 256. A frame has these blocks:
+//
+//   - The header, of 52 bytes: "DUTY", the version as u32; a random file ID, its own offset, and the first and last slot
+//     as u64; the lengths of the metadata and the rows as u32. Every version keeps it, so that a release refuses later ones.
+//   - The metadata: entries of kind, length and body, which package frame defines. Unknown kinds and trailing fields are skipped.
+//   - For each new set of rows, a sequence of validator indices, and a detail block: the IDs of up to two key tables, the
+//     clusters and keys that they lack, columns of the slot and the committee fields, and sync committee indices.
+//
+// An outcome replaces the record with its ID, and keeps that record's rows if it has none. A cluster key is the first
+// 8 bytes of the cluster ID's SHA-256. A key table lasts as long as the records that refer to it, and a list counts once
+// a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
+// length, sequence and head slot as u64, then JSON with the spec, the sets' keys and the key tables in use.
+//
+// Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
+// they are pruned. testdata has a store of each format, which every release must open whole.
+//
+// # The marker
+//
+// Its name is the first 16 bytes of the SHA-256 of the data directory's resolved path, in hex, plus ".marker". If the
+// absolute form of the configured path differs, a second marker is named after that, and detects a symbolic link with a
+// new target. Its first block is the same in every release: the SHA-256 of the boot ID, then store ID, segment number,
+// log ID and end offset as u64. The time of its last refresh follows. While a removal of validators is not committed,
+// the marker is emptied to one byte. The clock record beside it ends in ".clock".
+//
+// Even a trusted store has lost history if it is absent, behind a marker or diverged from it, if the marker is emptied,
+// if a needed record is corrupt or pruned, if the newest log has invalid bytes and no marker is of this boot, or if an
+// earlier loss has no durable fence.
+package store
