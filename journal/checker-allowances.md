@@ -10,7 +10,9 @@ Two experiments, both with `go build -overlay`. A *mutant* plants a defect that 
 
 ## Verdict
 
-Six allowances hid planted defects or were wider than their reason, and three more were unnecessary. They are narrowed or removed. **Five that a scheduler could do without remain**, because they are choices of the design; they are listed below with their cost.
+In a first round, six allowances hid planted defects or were wider than their reason, and three more were unnecessary. A second round decided those that it had left. **One remains that a scheduler could do without, `before_prefetch`**, because two requirements contradict each other.
+
+The second round stored the histories of 1,000 and later 2,000 seeds and checked them again for each of 66 ablations, which takes 5 s instead of 3 minutes. No mutant was written for it.
 
 ### Narrowed or removed
 
@@ -31,16 +33,27 @@ Six allowances hid planted defects or were wider than their reason, and three mo
 
 The narrower rule on `unresolved` found a fault at once. After 8 empty slots, the first of two healthy upstreams lost its vote for a round trip in each lease, while the second was probed. Two mutants found another by changing the timing of seed 51: v1 proposers were keyed by roots from two backends of one balancer. That one still fires wrong proposals, and is among [the known limits](upstream-views.md#limits-that-seeds-still-show).
 
-### Remaining, although a scheduler could do without them
+### Decided in the second round
 
-| Allowance | What would remove it | Evidence |
+| Allowance | Decision | Reason or evidence |
 |-|-|-|
-| `before_prefetch`: S starts in the middle of the epoch, and for the first payload committees at the attestation offset | Fetching at the boundary, which concentrates a fleet's requests | It restates dutyd's fetch times. A mutant that always fetches at half the epoch survives, with 318 such misses instead of 166. 1,000 seeds have 3,794, beside 3.9 million required firings. |
-| A stop before a removal is stored fences every validator | Recording the removed validators outside the disk that has stalled, as release 0.1.0 did | It restates the emptied marker. Its ablation changed no result in 200 seeds. |
-| A firing may be 1.1 s late although nothing is pending | A limit that applies only while a vote is pending | A mutant that waits 1 s beside a failed fallback survives. Only the excess lag shows it, and no seed limits that. |
-| With several upstreams, nothing is required for S after a reorg, and the old root may be served while one of them holds it | S is an upper bound; dutyd follows within a round trip | A mutant that keeps a held root for up to two slots survives the seeds. The core's scripts catch it. |
+| A firing may be 1.1 s late although nothing is pending | Kept | It is the definition of avoidable loss. A mutant that waits 1 s beside a failed fallback survives; only the excess lag shows it. |
+| Nothing is required for S after a reorg | Kept | It is the definition of a settled set. 19% of the firings that happen are not required, so the core's scripts must cover that region. |
+| `before_prefetch`: S starts in the middle of the epoch | Kept, as a contradiction | The definition starts S at the boundary, while fetches must be spread over the first half of the epoch. With `faults: [{kind: upstream, mode: hang, targets: [0], slot: 130}]` and one upstream, only a fetch in the first two slots has epoch 5. Without the allowance, 24 more of 1,000 seeds miss firings, and the loss grows by 3,206. |
+| The first payload committees settle from the attestation offset | Removed | It restated dutyd's fetch time. No further failure in 2,000 seeds. |
+| A stop before a removal is stored fences every validator | Kept | A removal must empty the marker, which then names no validator. In one run the removed validator stays away; in the other a peer has attested for it and it is listed again. We first let the lock exempt the others, which 2,000 seeds passed and one written plan did not: no lock binds that peer. Without the allowance, 1 seed in 1,000 fails. |
+| An attestation may fire on a standby and again on its primary | Narrowed | Only if the primary never had the standby's root settled, or the standby lasted up to two slots. **This is still an exemption from P2.** |
+| Wrong time sources count for the rest of the run | Narrowed | For their fault, a silence that follows it, and 1,024 s, NTP's default longest poll interval. With S instead, 20 of 1,000 seeds fire before their slot; with one epoch, 3. |
+| A silent source allows the whole run's rate error | Narrowed | That since the silence began. Removing it passed 1,000 seeds and failed seed 1889. |
+| An upstream that fails any endpoint is no supporter | Narrowed | The version, finality, sync and payload endpoints count only for what needs them. Duty requests are also probes, and a start needs genesis and spec, so those still count. |
+| A rate limit below five requests per operator disqualifies | Removed | The request bound includes queueing |
+| An upstream whose clock is over 3 s slow is no supporter | Narrowed | Until the boundary on its own clock. 30,906 more firings are required in 1,000 seeds. |
+| A slow disk never stores a set, lock or fence | Narrowed | It stores after four of its syncs |
+| Any injected sync latency makes a short window `interrupted` | Narrowed | Only if two syncs exceed the window's last 100 ms |
+| An exit beside upstreams of another genesis | Narrowed | Only with a configured network |
+| A reload waits for a blocked disk; a start under a read error, or on another chain, loses its sets | Removed | No failure in 2,000 seeds or a stored plan |
 
-The last is the widest in volume: in 1,000 seeds, 19% of the firings that happened were not required, and `unsettled_upstream_fault` holds 242,618 misses. Tests of single rules have to cover that region.
+Ten more ablations changed nothing in 1,000 seeds, such as the longer lease after a pause and `--trust-store` after a restore. They stay, because each describes a case that is rare or occurs only in real time, and a long run would report it falsely.
 
 ### Necessary
 
@@ -56,10 +69,19 @@ The last is the widest in volume: in 1,000 seeds, 19% of the firings that happen
 | A longer lease after a pause, a deposit on a branch that ends early, a standby of up to two slots, a restore under `--trust-store`, a misnamed root | Each has two indistinguishable runs in [the checker's entry](checker.md#exemptions). The ablation of the first two changed nothing in 200 seeds. |
 | 0.1 ms, the clock's rate, 100 ms for an event; in real time 500 ms for a start, 20 ms for a signal, 50 ms for a delivery, and the runner's stalls | Errors of the measurement |
 
-### Necessary, but wider than their reason
+### Added in the second round
 
-No mutant was tried for these.
+Triage of about 15,000 seeds found correct runs that the checker reported.
 
-- Once most time sources have been wrong, their error is allowed for the rest of the run, and a lost source allows the whole run's rate error. A bound needs a longest poll interval, which the definition lacks.
-- An upstream that fails any one endpoint is no supporter, and a rate limit disqualifies it below five requests per operator and request bound. Five is the size of dutyd's start. Its ablation changed nothing in 200 seeds.
-- A disk with any injected latency, even 5 ms, never counts as having stored a set or a lock.
+| Allowance | The rule that forces it, or the run that cannot be told apart |
+|-|-|
+| A head with another final previous root opposes, also from behind the boundary, and most such heads do not lag | A root is orphaned with its ancestor. Those nodes can be canonical and sparse. |
+| A provisional root opposes if another upstream holds it as final | It is then not a provisional root of the vote |
+| After an unannounced return to an older head, an upstream supports from its next block | It can have restarted behind on the branch that it left |
+| A due time can be that of the clock before a large step, until the wall clock is inside its interval | A rejected wall clock is not in use until then |
+| A clock stays wrong after its correction while most `Date` headers share its error | A right clock was stepped wrongly |
+| A primary's clock is new when it returns from a standby with a large step | It has not seen the heads that the standby accepted |
+| After a fast clock, `pruned` answers, a silent stream and early events at a slow subscriber, for up to two epochs | The cursor may lead by that much |
+| With `--upgrade-from`, a stop before the upgrade loses the sets and the lock | Release 0.1.0 stored neither |
+
+One false report is known: under `--trust-store`, a power loss that tears a commit looks like corruption and is fenced, and the history does not show the tear (1 seed in 4,000).

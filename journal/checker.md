@@ -30,6 +30,24 @@ The first version of `Check`, with seeds of 200 slots. The generator changed bet
 | Rewritten, without stored sets | 400 seeds | 1,522,221 | 9,922 |
 | Rewritten, with stored sets and locks | 400 seeds | 1,518,720 | 502 |
 
+## Results at `613e6b8`
+
+Seeds 1 to 1,000, of 200 slots: 3,887,945 required firings of 4,795,497 fired, and an avoidable loss of 44 (40 `missed`, 4 `wrong_root`, 0 `late`), or 11 per million. Seven seeds fail: 211, 448, 466, 632, 752, 799 and 995. None fires twice. Eighteen failed at `ed986b8`; the scheduler, the generator and the checker have all changed since.
+
+| Other misses | Count | Other misses | Count |
+|-|-|-|-|
+| `unsettled_upstream_fault` | 241,141 | `unsettled_after_start` | 11,670 |
+| `operator_down` | 152,484 | `validator_unlisted` | 4,104 |
+| `no_window` | 130,604 | `moved_after_lock` | 3,567 |
+| `disk_fault` | 76,096 | `before_prefetch` | 3,546 |
+| `operator_paused` | 40,024 | `moved_attestation` | 3,327 |
+| `history_unknown` | 30,204 | `chain_unknown` | 2,562 |
+| `clock_fault` | 18,507 | `moved_from_downtime` | 133 |
+| `unsettled_after_reorg` | 16,226 | `interrupted` | 95 |
+| `unsettled_no_lookahead` | 13,950 | `already_recorded` | 14 |
+
+The checker's own corrections matter as much as the scheduler's: on the same 2,000 histories, [the second round of allowances](checker-allowances.md) took the loss from 1,555 to 31, while the required firings rose from 7,694,368 to 7,721,088.
+
 ## Exemptions
 
 An exemption beyond the three conditions needs two runs that no operator can tell apart, in one of which firing is wrong or impossible.
@@ -54,8 +72,8 @@ An exemption beyond the three conditions needs two runs that no operator can tel
 
 Two classes are no such pairs. They follow from choices of the design that protect upstreams, so they are published and not counted as avoidable:
 
-- `before_prefetch`. The next epoch is fetched at a random time in the first half of the current one. If every upstream fails from slot 4 of epoch e until into e+1, a scheduler that fetched at the boundary has e+1, and most that spread their fetches do not. It cost 5,591 firings beside 4.6 million required ones in 1,200 seeds. The first payload committees, which are fetched after the fork slot's proposal, are in this class too.
-- A start at which every upstream has another genesis than the store exits. That is the documented error for a wrong data directory, so the process counts as down.
+- `before_prefetch`. The next epoch is fetched at a random time in the first half of the current one. If every upstream fails from slot 4 of epoch e until into e+1, a scheduler that fetched at the boundary has e+1, and most that spread their fetches do not. It cost 5,591 firings beside 4.6 million required ones in 1,200 seeds.
+- A start at which every upstream has another genesis than the configured network exits. That is a documented error, so the process counts as down.
 
 ## Wrong guesses
 
@@ -71,7 +89,20 @@ Two classes are no such pairs. They follow from choices of the design that prote
 
 ## Size
 
-The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. In one run of each, side by side, that doubled both the files and the check: `soak` took 55 MiB and 49 s instead of 26 MiB and 27 s, and `bifrost-10x` 49 MiB and 25 s instead of 21 MiB and 13 s. The codec stays. A sketch of it with reflection instead of one layout per record would have saved about 110 lines.
+The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. In one run of each, side by side, that doubled both the files and the check: `soak` took 55 MiB and 49 s instead of 26 MiB and 27 s, and `bifrost-10x` 49 MiB and 25 s instead of 21 MiB and 13 s. So the columns stay.
+
+A later pass took the checker, history and report from 5,797 to 4,883 lines, with about 200 lines of new rules. Checking the same stored histories before and after each step showed that the refactorings changed no total.
+
+| Change | Lines | Cost |
+|-|-|-|
+| One reflective column codec instead of a layout per record | -255 | 40 s of `soak` take 578 kB instead of 528 |
+| Templates draw the plots in percentages, and the summary | -374, with the next row | The firing plot shows the first 40 operators, not groups |
+| No fleet resolve times, request rates per epoch, absolute quorum lag, operator sample or `_after_restart` classes | About -200 in the checker | Nothing read them |
+| One search for heads, roots, upstream states, runs and clock segments; rules and classes named where they are checked | About -280 | |
+
+One zstd frame per block would replace the block's checksum. The synthetic benchmark showed no cost, because it writes many slots per block, but a real run's history doubled, to 1,023 kB.
+
+The check takes about 0.24 ms per simulated slot, 7% of a run of 1,000 slots. Bounding two scans that grew with the run, and dropping the 1,000-point curves, changed 5.7 to 6.2 CPU-seconds for 24 seeds to 5.7, which is within the noise. The profile is flat; its largest part is the sweep, with 29%. Starting the sweep of a prefetched set later changed the totals, and was dropped.
 
 ## Corrections of the first design
 
