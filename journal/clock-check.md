@@ -40,6 +40,10 @@ Only early heads could change a final selection, and a fast clock has none, so e
 head event causes a probe while the kept clock is in use, and headers that fit only the wall clock select it. The newest head must be current
 on it, or a frozen node that shares a backward step would undo the selection.
 
+**A `Date` that fits both clocks supports neither.** A correction by 1.2 s fell into a run of empty slots. The last head was just current on the
+slow kept clock and just too old on the wall clock, and the right nodes' headers fitted both, so the kept clock won for good and duties fired
+after their slots. The interval now spans both clocks until the next block.
+
 What remains: while most nodes have the host's former error, they reject its correction. Right nodes beside a wrong step give the same
 heads and headers, and following that step would fire outside the slot.
 

@@ -167,7 +167,7 @@ func (e *Estimator) selectClock() {
 		return
 	}
 	now, wallBounds, keptBounds := e.reading.Counter, e.getWallBounds(), e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
-	wall, kept := e.heads.findSupport(wallBounds, false), e.heads.findSupport(keptBounds, true)
+	wall, kept := e.heads.findSupport(wallBounds, keptBounds)
 	isWallOff := e.heads.areMostDatesOff(wallBounds, now)
 	isWallPreferred := wall > e.heads.newestSlot && !isWallOff && e.heads.areMostDatesOff(keptBounds, now)
 	switch {

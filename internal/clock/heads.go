@@ -175,15 +175,21 @@ func (s *headSet) isPlausible(clockBounds interval, now Counter) bool {
 	return hasEvidence && plausible.contains(clockBounds.upper) && !s.areMostDatesOff(clockBounds.widen(s.getMaxHeadAge()), now)
 }
 
-// findSupport returns the slot after the newest head that is current on the clock, or zero. It counts only the upstreams
-// that have answered a probe since the step. The kept clock needs a Date too: after a virtual machine's pause it is
-// slow, and the head of a frozen upstream is current on it.
-func (s *headSet) findSupport(clockBounds interval, needsDate bool) (nextSlot duty.Slot) {
+// findSupport returns, for each clock, the slot after the newest head that is current on it, or zero. It counts only the
+// upstreams that have answered a probe since the step. The kept clock also needs a Date that fits it alone: after a
+// virtual machine's pause or a correction it is slow, and an old head is current on it.
+func (s *headSet) findSupport(wallBounds, keptBounds interval) (wall, kept duty.Slot) {
 	for index := range s.upstreams {
 		u := &s.upstreams[index]
-		if u.probedAt >= s.steppedAt && s.isCurrent(u, clockBounds) && (!needsDate || s.fitsDate(u, clockBounds, u.reportedAt)) {
-			nextSlot = max(nextSlot, u.slot+1)
+		if u.probedAt < s.steppedAt {
+			continue
+		}
+		if s.isCurrent(u, wallBounds) {
+			wall = max(wall, u.slot+1)
+		}
+		if s.isCurrent(u, keptBounds) && s.fitsDate(u, keptBounds, u.reportedAt) && !s.fitsDate(u, wallBounds, u.reportedAt) {
+			kept = max(kept, u.slot+1)
 		}
 	}
-	return nextSlot
+	return wall, kept
 }

@@ -325,3 +325,14 @@ func TestSmallStepTowardsAFormerClockKeepsTheAcceptedOne(t *testing.T) {
 		t.Errorf("clock ID %d, expected %d", f.reading.Accepted.ID, id)
 	}
 }
+
+func TestOldHeadWithADateThatFitsBothClocksSelectsNeither(t *testing.T) {
+	const step = 1200 * time.Millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 1, -step/2)
+	f.stepWall(step)
+	f.run(f.spec.SlotStart(startSlot + 2).Add(3 * time.Second).Sub(f.trueTime))
+	f.addHead(clock.HeadReport{Slot: startSlot, SentAt: f.reading.Elapsed, Date: f.trueTime})
+	f.assertState("spanning", true)
+	f.probe(0, 0, 0)
+	f.assertState("wall_selected", true)
+}
