@@ -37,3 +37,16 @@ p50 / maximum in ms, three runs of 8 restarts:
 At 1,000,000 that is 1.7 to 1.8 times the floor, and misses the target. What remains is serial: the map of 250,000 cluster names
 takes 25 ms, the two sets about 70, and the epoch's records and the first batch 35. The store has no goroutines, so the second
 processor is idle once the hash is done.
+
+## Later
+
+On two idle machines, pinned to two processors, p50 of 8 restarts in ms, two runs each:
+
+| Code, at 1,000,000 | Machine A | Machine B | Floor, A; B |
+|-|-|-|-|
+| Before | 302, 265 | 381, 376 | 162-169; 187-197 |
+| Decode integer arrays a chunk at a time, and build a batch in short loops (one run) | 273 | 305 | 165; 188 |
+| Also the cluster names as sorted columns instead of a map | 239, 254 | 275, 281 | 168-170; 194-199 |
+
+A trace had the stored list's arrays at 130 ms, with one call of a closure per element, and per byte of the cluster names. Reading them straight
+into their memory would need `unsafe` and one byte order, and decoding the two sets side by side a goroutine in the store. Neither was needed.

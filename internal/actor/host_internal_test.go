@@ -64,7 +64,8 @@ type host struct {
 	// killsAtFiring kills the process in the step that publishes an attestation, before any task runs.
 	killsAtFiring bool
 
-	published []publication
+	published        []publication
+	maintenanceTimes []time.Duration
 	// lastID is that of the running process's last event.
 	lastID   duty.EventID
 	downtime []record.Record
@@ -130,6 +131,9 @@ func (*host) CloseStream(int)                  {}
 
 func (h *host) ObserveStep(_ core.Input, effects *core.Effects) {
 	require.NoError(h.t, h.actor.CheckInvariants())
+	if operation := effects.Background; operation != nil && operation.Kind == record.MaintainStore {
+		h.maintenanceTimes = append(h.maintenanceTimes, h.now)
+	}
 	for _, r := range effects.Publish {
 		if !h.lastID.IsZero() && r.Header.ID.Compare(h.lastID) <= 0 {
 			h.t.Fatalf("event %s follows event %s", r.Header.ID, h.lastID)
