@@ -35,6 +35,8 @@ type upstreamHead struct {
 	slot        duty.Slot
 	// arrivedAt and reportedAt are the first and the last report of slot.
 	arrivedAt, reportedAt Counter
+	// changedAt is arrivedAt on the clock that orders the requests.
+	changedAt Instant
 	// date bounds the clock that writes the Date headers. It is empty if no response since the last large step had one.
 	date           timedBounds
 	dateProbeCount int
@@ -68,8 +70,11 @@ func (s *headSet) requestProbes(steppedAt Instant) {
 
 func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interval) (isEarly bool) {
 	u, slot := &s.upstreams[report.Upstream], min(report.Slot, duty.Slot(maxUnixTime/s.spec.SlotDuration))
-	if !u.isAnswering || u.slot != slot {
-		u.isAnswering, u.slot, u.arrivedAt = true, slot, now.Counter
+	// A probe that was sent before an early head arrived can return its parent. If that replaced the head, the next
+	// probe would count as the head's first arrival, when it is no longer early, and would accept a slow clock.
+	isOvertaken := report.SentAt != 0 && report.SentAt < u.changedAt && slot < u.slot
+	if !u.isAnswering || (u.slot != slot && !isOvertaken) {
+		u.isAnswering, u.slot, u.arrivedAt, u.changedAt = true, slot, now.Counter, now.Elapsed
 	}
 	u.reportedAt, u.probedAt = now.Counter, max(u.probedAt, report.SentAt)
 	if report.SentAt != 0 && report.SentAt >= u.probeAt {

@@ -41,6 +41,20 @@ func TestClockStopsOnlyWhileMostHeadsAreEarly(t *testing.T) {
 	f.assertSuspect("")
 }
 
+func TestDelayedProbeDoesNotRenewTheArrivalOfAnEarlyHead(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	sentAt := f.reading.Elapsed
+	f.run(latency)
+	f.addHead(clock.HeadReport{Slot: startSlot + 1})
+	f.addHead(clock.HeadReport{Slot: startSlot, SentAt: sentAt})
+	f.assertState("provisional", false)
+	f.run(mainnetSlot)
+	if !f.probe(0, 0, 0) {
+		t.Error("a head that first arrived 6 s before its slot is not early in a later probe")
+	}
+	f.assertState("provisional", false)
+}
+
 func TestHeadUpToOneSecondBeforeItsSlotByLatestIsNotEarly(t *testing.T) {
 	for lead, expected := range map[time.Duration]bool{1499 * time.Millisecond: false, 1501 * time.Millisecond: true} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, 0)
