@@ -40,7 +40,7 @@ The narrower rule on `unresolved` found a fault at once. After 8 empty slots, th
 | A firing may be 1.1 s late although nothing is pending | Kept | It is the definition of avoidable loss. A mutant that waits 1 s beside a failed fallback survives; only the excess lag shows it. |
 | Nothing is required for S after a reorg | Kept | It is the definition of a settled set. 19% of the firings that happen are not required, so the core's scripts must cover that region. |
 | `before_prefetch`: S starts in the middle of the epoch | Kept, as a contradiction | The definition starts S at the boundary, while fetches must be spread over the first half of the epoch. With `faults: [{kind: upstream, mode: hang, targets: [0], slot: 130}]` and one upstream, only a fetch in the first two slots has epoch 5. Without the allowance, 24 more of 1,000 seeds miss firings, and the loss grows by 3,206. |
-| The first payload committees settle from the attestation offset | Removed | It restated dutyd's fetch time. No further failure in 2,000 seeds. |
+| The first payload committees settle from the attestation offset | Removed | It restated dutyd's fetch time. No further failure in 2,000 seeds, but one in a stored plan: `unresolved` answers are still explained for S after the fork, since the request must follow the proposal. |
 | A stop before a removal is stored fences every validator | Kept | A removal must empty the marker, which then names no validator. In one run the removed validator stays away; in the other a peer has attested for it and it is listed again. We first let the lock exempt the others, which 2,000 seeds passed and one written plan did not: no lock binds that peer. Without the allowance, 1 seed in 1,000 fails. |
 | An attestation may fire on a standby and again on its primary | Narrowed | Only if the primary never had the standby's root settled, or the standby lasted up to two slots. **This is still an exemption from P2.** |
 | Wrong time sources count for the rest of the run | Narrowed | For their fault, a silence that follows it, and 1,024 s, NTP's default longest poll interval. With S instead, 20 of 1,000 seeds fire before their slot; with one epoch, 3. |
@@ -82,6 +82,7 @@ Triage of about 15,000 seeds found correct runs that the checker reported.
 | A clock stays wrong after its correction while most `Date` headers share its error | A right clock was stepped wrongly |
 | A primary's clock is new when it returns from a standby with a large step | It has not seen the heads that the standby accepted |
 | After a fast clock, `pruned` answers, a silent stream and early events at a slow subscriber, for up to two epochs | The cursor may lead by that much |
+| A process that starts on a clock that is slow beyond `max-drift` can fire a past slot, which streams and listings have passed | The promises assume `max-drift` |
 | With `--upgrade-from`, a stop before the upgrade loses the sets and the lock | Release 0.1.0 stored neither |
 
 One false report is known: under `--trust-store`, a power loss that tears a commit looks like corruption and is fenced, and the history does not show the tear (1 seed in 4,000).

@@ -91,13 +91,13 @@ Two classes are no such pairs. They follow from choices of the design that prote
 
 The checker grew from 2,500 to 4,000 lines, while the oracle of the simulation went. The history's column codec (340 lines) could be `encoding/gob`. In one run of each, side by side, that doubled both the files and the check: `soak` took 55 MiB and 49 s instead of 26 MiB and 27 s, and `bifrost-10x` 49 MiB and 25 s instead of 21 MiB and 13 s. So the columns stay.
 
-A later pass took the checker, history and report from 5,797 to 4,883 lines, with about 200 lines of new rules. Checking the same stored histories before and after each step showed that the refactorings changed no total.
+A later pass took the checker, history and report from 5,797 to about 4,880 lines, with about 200 lines of new rules. Checking the same stored histories before and after each step showed that the refactorings changed no total.
 
 | Change | Lines | Cost |
 |-|-|-|
 | One reflective column codec instead of a layout per record | -255 | 40 s of `soak` take 578 kB instead of 528 |
 | Templates draw the plots in percentages, and the summary | -374, with the next row | The firing plot shows the first 40 operators, not groups |
-| No fleet resolve times, request rates per epoch, absolute quorum lag, operator sample or `_after_restart` classes | About -200 in the checker | Nothing read them |
+| No fleet resolve times, request rates per epoch, absolute quorum lag, spread, lag plot per slot, operator sample or `_after_restart` classes | About -200 in the checker | Nothing read them |
 | One search for heads, roots, upstream states, runs and clock segments; rules and classes named where they are checked | About -280 | |
 
 One zstd frame per block would replace the block's checksum. The synthetic benchmark showed no cost, because it writes many slots per block, but a real run's history doubled, to 1,023 kB.

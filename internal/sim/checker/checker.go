@@ -40,7 +40,7 @@ type checker struct {
 	notices map[history.Notice][]history.Notice
 
 	lateness, queryLatency, openLoopLatency, exitTimes histogram
-	excessLags, undisturbedLags, quorumLags, spreads   histogramsByType
+	excessLags, undisturbedLags, quorumLags            histogramsByType
 	requests                                           map[time.Duration]int64
 }
 
@@ -197,7 +197,7 @@ func newReport(p *plan.Plan) *report.Report {
 func (c *checker) summarizeSamples() {
 	r := c.report
 	r.ExcessLagMS, r.UndisturbedExcessLagMS = c.excessLags.getDistributions(), c.undisturbedLags.getDistributions()
-	r.QuorumLagMS, r.OperatorSpreadMS = c.quorumLags.getDistributions(), c.spreads.getDistributions()
+	r.QuorumLagMS = c.quorumLags.getDistributions()
 	r.QueryLatencyMS, r.OpenLoopQueryLatencyMS, r.ExitTimeMS = c.queryLatency.getDistribution(), c.openLoopLatency.getDistribution(), c.exitTimes.getDistribution()
 	r.Harness.FileCount, r.Harness.LatenessMS = len(c.sources), c.lateness.getDistribution()
 	unresolved := &r.UnresolvedWhileSettled

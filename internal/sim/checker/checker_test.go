@@ -43,7 +43,6 @@ func TestReportHasTheFiguresOfTheRun(t *testing.T) {
 		"aggregator excess max": {result.ExcessLagMS[duty.Aggregator].Max, 2},
 		"proposer quorum lag":   {result.QuorumLagMS[duty.Proposer].Max, 502},
 		"payload quorum lag":    {result.QuorumLagMS[duty.PayloadAttester].Max, 2},
-		"aggregator spread max": {result.OperatorSpreadMS[duty.Aggregator].Max, 1030},
 		"query latency":         {result.QueryLatencyMS.Max, 1},
 		"exit time":             {result.ExitTimeMS.Max, 5},
 		"CPU per epoch":         {result.Resources.OperatorCPUSecondsPerEpoch.Max, 0.384},

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
@@ -27,6 +28,15 @@ func (c *checker) mayBeOtherChain(event *observation) bool {
 	return c.timelines[event.operator].otherChain.overlaps(c.getSlotInterval(event.Slot))
 }
 
+// mayHaveSlowClock reports whether a process that started after the event's slot can have fired it on a clock beyond max-drift.
+func (c *checker) mayHaveSlowClock(event *observation) bool {
+	t := c.timelines[event.operator]
+	return slices.ContainsFunc(t.clock.segments, func(segment clockSegment) bool {
+		at := segment.findTime(event.NodeFiredAt)
+		return segment.overlaps(interval{at, at}) && at <= event.at+c.tolerance && t.clock.beyondDrift.contains(at) && t.getRunStart(at) >= c.getSlotInterval(event.Slot).end
+	})
+}
+
 // getFiringTime returns bounds on the true time of a firing.
 func (c *checker) getFiringTime(event *observation) interval {
 	firedAt := c.convertWallTime(c.timelines[event.operator], event.Slot, event.NodeFiredAt)
@@ -42,9 +52,9 @@ func (c *checker) checkFiring(event *observation) {
 	if !c.isMisnamed(use) {
 		c.checkDefinitions(event)
 	}
-	// The promises assume a wall clock within max-drift. A slow one can fire in a slot in which no process ran.
+	// The promises assume a wall clock within max-drift.
 	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
-		c.operators[event.operator].earlySlots.contains(use.period.start) || !use.running.overlaps(use.period) && use.clock.beyondDrift.overlaps(interval{use.period.start, event.at}) {
+		c.operators[event.operator].earlySlots.contains(use.period.start) || c.mayHaveSlowClock(event) {
 		return
 	}
 	if event.isFired() {

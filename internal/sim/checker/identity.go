@@ -43,7 +43,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 		delivered := c.indexIdentities(operator, bySubscriber[subscriber])
 		isSubscribed := func(validator duty.ValidatorIndex) bool { return c.isSubscribed(subscriber, validator) }
 		for _, event := range bySubscriber[subscriber] {
-			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() {
+			if validator, isMissing := stored.findMissing(event, isSubscribed); isMissing && event.isFired() && !c.mayHaveSlowClock(event) {
 				c.checkMissingRecord(event, validator)
 			}
 		}
@@ -160,5 +160,5 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 // mustBeDelivered reports whether a subscriber's stream passed a stored event while the operator still had it.
 func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
 	stream := &c.streams[subscriber]
-	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot)
+	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
 }

@@ -79,6 +79,10 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	}) {
 		return true
 	}
+	// The first payload committees block a node while it computes them, so they are fetched after the fork slot's proposal.
+	if query.Type == duty.PayloadAttester && c.truth.getBoundary(use.key) == use.key.epoch && recent.start < c.getEpochStart(use.key.epoch) {
+		return true
+	}
 	head := getSpan(use.upstreams.members[0].states, period.start-eventLatency).ImportedHead
 	// A head that is two epochs old neither accepts a new clock nor shows which validators have duties now.
 	if c.truth.GetEpoch(getSpan(c.truth.heads, recent.start).head.Slot)+2 <= c.getEpochAt(period.end) {

@@ -9,7 +9,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
-	"bifrost.internal/dutyd/internal/sim/report"
 )
 
 const quorumSize = 3
@@ -257,7 +256,7 @@ func (q *quorumCheck) countDuty(validator duty.ValidatorIndex, seats *[plan.Seat
 		state.isCounted, state.hasQuorum = true, firedCount >= quorumSize
 	}
 	q.report.DutyCount++
-	switch summary := q.getSlotSummary(q.slot); {
+	switch summary := &q.report.Slots[uint64(q.slot)-q.scenario.FirstSlot]; {
 	case firedCount >= quorumSize:
 		summary.QuorumCount++
 		q.addLags(q.key.dutyType, q.slot, seats)
@@ -297,10 +296,6 @@ func (q *quorumCheck) reportTallies() {
 			addLoss("P5 fired_late", counts.lateCount, "fired at "+q.formatOffset(q.slot, counts.firedAt))
 		}
 	}
-}
-
-func (c *checker) getSlotSummary(slot duty.Slot) *report.SlotSummary {
-	return &c.report.Slots[uint64(slot)-c.scenario.FirstSlot]
 }
 
 // countSkippedAttestations counts the attestations that a reorg moved from a future slot to a past one.

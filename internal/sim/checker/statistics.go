@@ -103,9 +103,6 @@ func (c *checker) addLags(dutyType duty.Type, slot duty.Slot, seats *[plan.SeatC
 	receipts, dueTimes := listTimes(true)
 	c.excessLags[dutyType].addDuration(receipts[third] - dueTimes[third])
 	c.quorumLags[dutyType].addDuration(receipts[third] - c.truth.GetDueTime(dutyType, slot))
-	c.spreads[dutyType].addDuration(max(seats[0].receivedAt, seats[1].receivedAt, seats[2].receivedAt, seats[3].receivedAt) - receipts[0])
-	summary := c.getSlotSummary(slot)
-	summary.MaxExcessLagMS = max(summary.MaxExcessLagMS, report.ConvertToMilliseconds(receipts[third]-dueTimes[third]))
 	if receipts, dueTimes = listTimes(false); receipts[third] != infinity {
 		c.undisturbedLags[dutyType].addDuration(receipts[third] - dueTimes[third])
 	}

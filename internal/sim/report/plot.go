@@ -85,11 +85,3 @@ func plotDistributions(distributions ByType) plot {
 func plotSeries(points []Point) plot {
 	return newPlot(newLinearAxis, newLinearAxis, map[string][]Point{"series": points})
 }
-
-func (r *Report) plotSlotLags() plot {
-	var points []Point
-	for index, slot := range r.Slots {
-		points = append(points, Point{float64(index) * r.SlotDurationMS / 1e3, slot.MaxExcessLagMS}, Point{float64(index+1) * r.SlotDurationMS / 1e3, slot.MaxExcessLagMS})
-	}
-	return newPlot(newLinearAxis, newLogarithmicAxis, map[string][]Point{"series": points})
-}

@@ -55,7 +55,7 @@ func (r *Report) listFunctions() template.FuncMap {
 	return template.FuncMap{
 		"formatNumber": formatNumber, "formatCount": formatCount, "sumCounts": sumCounts,
 		"listVerdicts": r.listVerdicts, "listSlowestRecoveries": r.listSlowestRecoveries, "listExamples": r.listExamples,
-		"newLinearAxis": newLinearAxis, "plotSlotLags": r.plotSlotLags, "plotSeries": plotSeries, "plotDistributions": plotDistributions,
+		"newLinearAxis": newLinearAxis, "newTimeAxis": func() axis { return newLinearAxis(float64(r.SlotCount) * r.SlotDurationMS / 1e3) }, "plotSeries": plotSeries, "plotDistributions": plotDistributions,
 		"groupFaults": r.groupFaults, "computePercent": computePercent[int],
 		"getRemainder":   func(percent float64) float64 { return 100 - percent },
 		"getDutyType":    func(index int) duty.Type { return duty.Type(index) },

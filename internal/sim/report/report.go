@@ -52,7 +52,6 @@ type Report struct {
 	ExcessLagMS            ByType `json:"excess_lag_ms"`
 	UndisturbedExcessLagMS ByType `json:"undisturbed_excess_lag_ms"`
 	QuorumLagMS            ByType `json:"quorum_lag_ms"`
-	OperatorSpreadMS       ByType `json:"operator_spread_ms"`
 
 	QueryAnswers           map[string]int `json:"query_answers"`
 	QueryLatencyMS         Distribution   `json:"query_latency_ms"`
@@ -169,7 +168,6 @@ type Harness struct {
 // SlotSummary counts the duties of one slot.
 type SlotSummary struct {
 	QuorumCount, ExemptCount, NoQuorumCount int
-	MaxExcessLagMS                          float64
 }
 
 // FiringBinCount is the number of equal parts into which a FiringRow divides the slot.
