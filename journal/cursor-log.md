@@ -160,3 +160,5 @@ subscriber decoded every `data` line as a slot or a duty.
 
 **A replaced chain** first restarted every cursor. The simulation found slots repeated when the two chains differed only in their
 genesis root, so a cursor keeps its position unless slots have other times.
+A seed of 1,000 slots then replaced the chain by one with another slot length, and that by the first again, which repeated the first one's slots.
+So a cursor keeps a position for each numbering of slots.

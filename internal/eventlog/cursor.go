@@ -23,9 +23,10 @@ type Cursor struct {
 	name     string
 	filter   filter
 	lastSlot duty.Slot
-	// position is a slot of spec. It is reset to requested if a slot's number comes to mean another time.
+	// position is a slot of spec. Under a new numbering of slots, it starts at requested.
 	position, requested position
 	spec                *duty.ChainSpec
+	otherPositions      map[slotNumbering]position
 	wait                waitState
 	replay              replayState
 	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
@@ -204,13 +205,21 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
 }
 
-// applyChainChange keeps the position if the chain that replaces the cursor's numbers its slots in the same way.
+// applyChainChange keeps a position for each numbering of slots. A chain that replaces the cursor's can be replaced
+// by the first one again, whose slots must then not be repeated.
 func (c *Cursor) applyChainChange(current *snapshot) {
 	if current == nil || current.spec == c.spec {
 		return
 	}
-	if c.spec != nil && (!c.spec.GenesisTime.Equal(current.spec.GenesisTime) || c.spec.SlotDuration != current.spec.SlotDuration) {
+	if c.spec != nil && getSlotNumbering(c.spec) != getSlotNumbering(current.spec) {
+		if c.otherPositions == nil {
+			c.otherPositions = map[slotNumbering]position{}
+		}
+		c.otherPositions[getSlotNumbering(c.spec)] = c.position
 		c.position = c.requested
+		if previous, found := c.otherPositions[getSlotNumbering(current.spec)]; found {
+			c.position = previous
+		}
 	}
 	c.spec = current.spec
 }

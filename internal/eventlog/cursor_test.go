@@ -334,7 +334,7 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 	}
 }
 
-func TestCursorsStartAgainOnlyInAChainWithOtherSlotTimes(t *testing.T) {
+func TestCursorsStartAgainOnlyInAChainWithNewSlotTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode()
 		defer node.Log.Close()
@@ -357,5 +357,10 @@ func TestCursorsStartAgainOnlyInAChainWithOtherSlotTimes(t *testing.T) {
 			t.Fatalf("Next() = %s, %v; expected slot 7", event.ID, err)
 		}
 		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
+
+		node.Log.Start(&sameTimes, &eventlogtest.Archive{})
+		node.PublishSlot(5003)
+		expectEvent(t, live, duty.SlotEvent, 5002, duty.Missed, duty.ReasonNoRecord)
+		expectEvent(t, ranged, duty.SlotEvent, 8, duty.Missed, duty.ReasonNoRecord)
 	})
 }
