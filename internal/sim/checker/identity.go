@@ -119,11 +119,20 @@ func (c *checker) isHiddenByStandby(first, second *observation, validator duty.V
 		first, second = second, first
 	}
 	return slices.ContainsFunc(c.operators[first.operator].faults, func(fault appliedFault) bool {
-		if fault.Kind != plan.FaultStandby || !c.getSlotInterval(first.Slot).overlaps(interval{fault.Start, fault.endedBy}) || c.getSlotInterval(second.Slot).end <= fault.End {
+		lead := max(c.plan.GetClockError(first.operator, fault.End-1)-c.scenario.Daemon.MaxDrift, 0)
+		if fault.Kind != plan.FaultStandby || !c.getSlotInterval(first.Slot).overlaps(interval{fault.Start, fault.endedBy + lead}) || c.getSlotInterval(second.Slot).end <= fault.End {
 			return false
 		}
 		isShort := fault.End-max(fault.Start, c.scenario.GetLaunchTime()) <= 2*c.scenario.Chain.SlotDuration
-		return isShort || first.Slot != second.Slot && !c.mustKnowStandbySet(c.getTimeline(first.operator, validator), fault, first, second.Slot)
+		t := c.getTimeline(first.operator, validator)
+		// A standby whose clock is beyond max-drift fires duties that are due after its primary's return.
+		isEarly := lead > 0 && c.getSlotInterval(first.Slot).end > fault.End
+		// If upstreams name one root for two sets, the primary's set of that root is not the standby's.
+		isMisnamed := first.DependentRoot == second.DependentRoot && slices.ContainsFunc([]duty.Slot{first.Slot, second.Slot}, func(slot duty.Slot) bool {
+			return !c.truth.GetDuties(first.Type, c.truth.GetEpoch(slot), first.DependentRoot).IsAssigned(slot, validator)
+		})
+		isMovedUnseen := first.Slot != second.Slot && (isMisnamed || !c.mustKnowStandbySet(t, fault, first, second.Slot))
+		return isShort || isEarly || isMovedUnseen
 	})
 }
 

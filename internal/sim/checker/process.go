@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // maxExitTime is P4's limit.
@@ -58,7 +59,8 @@ func (c *checker) checkProcesses() {
 }
 
 // isRefusedStart reports whether a process that exits at instant has a reason to refuse its data directory: a disk that
-// cannot be read or written, or a configured network that none of its upstreams has.
+// cannot be read or written, or a genesis that none of its upstreams has, if its disk can lack the spec and the duties
+// with which it would go on.
 func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	run := interval{t.getRunStart(instant), instant}
 	if run.getLength() <= m.delays.start+maxFiringDelay && t.diskBlocked.overlaps(run) {
@@ -66,7 +68,10 @@ func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	}
 	hasOtherGenesis := func(state *upstreamState) bool { return state.hasOtherBlocks }
 	hasNoUpstream := !slices.ContainsFunc(t.upstreams.selectPeriods(hasOtherGenesis), func(set intervalSet) bool { return !set.overlaps(run) })
-	return m.scenario.Daemon.KnowsNetwork && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
+	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return fault.Kind == plan.FaultCorrupt && fault.Start <= run.start && !t.storing.intersect(t.upstreams.fit).overlaps(interval{fault.End + m.longSettleTime, run.start})
+	})
+	return (m.scenario.Daemon.KnowsNetwork || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord) {
