@@ -71,6 +71,9 @@ func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
 		return fault.Kind == plan.FaultCorrupt && fault.Start <= run.start && !t.storing.intersect(t.upstreams.fit).overlaps(interval{fault.End + m.longSettleTime, run.start})
 	})
+	if isCorrupted && t.otherChain.overlaps(run) { // The disk itself is bound to another genesis.
+		return true
+	}
 	return (m.scenario.Daemon.KnowsNetwork || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
