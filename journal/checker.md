@@ -30,21 +30,21 @@ The first version of `Check`, with seeds of 200 slots. The generator changed bet
 | Rewritten, without stored sets | 400 seeds | 1,522,221 | 9,922 |
 | Rewritten, with stored sets and locks | 400 seeds | 1,518,720 | 502 |
 
-## Results at `613e6b8`
+## Results at `52e7e86`
 
-Seeds 1 to 1,000, of 200 slots: 3,887,945 required firings of 4,795,497 fired, and an avoidable loss of 44 (40 `missed`, 4 `wrong_root`, 0 `late`), or 11 per million. Seven seeds fail: 211, 448, 466, 632, 752, 799 and 995. None fires twice. Eighteen failed at `ed986b8`; the scheduler, the generator and the checker have all changed since.
+Seeds 1 to 1,000, of 200 slots: 3,887,945 required firings of 4,795,486 fired, and an avoidable loss of 44 (40 `missed`, 4 `wrong_root`, 0 `late`), or 11 per million. Seven seeds fail: 211, 448, 466, 632, 752, 799 and 995. None fires twice. Eighteen failed at `ed986b8`; the scheduler, the generator and the checker have all changed since.
 
 | Other misses | Count | Other misses | Count |
 |-|-|-|-|
-| `unsettled_upstream_fault` | 241,141 | `unsettled_after_start` | 11,670 |
+| `unsettled_upstream_fault` | 241,135 | `unsettled_after_start` | 11,670 |
 | `operator_down` | 152,484 | `validator_unlisted` | 4,104 |
 | `no_window` | 130,604 | `moved_after_lock` | 3,567 |
-| `disk_fault` | 76,096 | `before_prefetch` | 3,546 |
-| `operator_paused` | 40,024 | `moved_attestation` | 3,327 |
+| `disk_fault` | 76,100 | `before_prefetch` | 3,546 |
+| `operator_paused` | 40,027 | `moved_attestation` | 3,327 |
 | `history_unknown` | 30,204 | `chain_unknown` | 2,562 |
-| `clock_fault` | 18,507 | `moved_from_downtime` | 133 |
-| `unsettled_after_reorg` | 16,226 | `interrupted` | 95 |
-| `unsettled_no_lookahead` | 13,950 | `already_recorded` | 14 |
+| `clock_fault` | 18,519 | `moved_from_downtime` | 133 |
+| `unsettled_after_reorg` | 16,227 | `interrupted` | 95 |
+| `unsettled_no_lookahead` | 13,947 | `already_recorded` | 14 |
 
 The checker's own corrections matter as much as the scheduler's: on the same 2,000 histories, [the second round of allowances](checker-allowances.md) took the loss from 1,555 to 31, while the required firings rose from 7,694,368 to 7,721,088.
 
