@@ -73,9 +73,21 @@ is cold code: the two steps run the vote, the schedule and the dispatcher, and a
 | Wake the subscribers after the background queue, so that they run before it | 0.03 ms |
 | No status and no reporter in the step that publishes | None measurable. It restores the rule of 0.1.0. |
 
-Wrong guess: that the reporter, which was woken last, delayed the subscribers. Not tried again: [waking early](firing-path.md) to warm the caches,
-which costs more CPU than all the changes to the timer saved. A shorter step for a commit's result would end the rule that a step does not
-depend on its cause.
+Wrong guess: that the reporter, which was woken last, delayed the subscribers.
+
+Three more variants of the final code ran on a slow and a fast machine, three runs each. A third machine was too noisy to count.
+
+| Variant | Lag p50, slow | Fast | CPU per epoch, slow | Fast |
+|-|-|-|-|-|
+| 0.1.0 | 1.46, 1.32, 1.29 | 0.52, 0.46, 0.51 | 0.33, 0.31, 0.30 | 0.12, 0.12, 0.11 |
+| **Shipped** | 1.63, 1.49, 1.45 | 0.63, 0.58, 0.59 | 0.32, 0.30, 0.29 | 0.12, 0.11, 0.12 |
+| Read the raw clocks without entering the runtime's system call state | 1.62, 1.46, 1.43 | 0.60, 0.54, 0.61 | 0.34, 0.29, 0.29 | 0.13, 0.11, 0.12 |
+| Yield to the writer after submitting a commit | 1.59, 1.40, 1.42 | 0.62, 0.57, 0.57 | 0.34, 0.29, 0.30 | 0.13, 0.12, 0.12 |
+| `Timer.Reset` subtracts 0.4 ms from each delay over 5 ms, so an idle step warms the caches | 1.35, 1.27, 1.24 | 0.54, 0.47, 0.52 | 0.34, 0.32, 0.31 | 0.14, 0.13, 0.14 |
+
+The last one confirms the cause, and closes the gap in lag. It costs 7 to 17% more CPU, which is then above 0.1.0, and it doubles the timer wake-ups
+of a process of four validators, which rarely fires. So it trades one target for the other, and was left out. The way to meet both may be to
+wake early only before a firing, which needs the state machine to say which deadline is one. That was not built.
 
 ## Machinery that had to pay for itself
 
