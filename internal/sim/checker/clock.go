@@ -77,11 +77,11 @@ func (m *model) getPermittedPeriod(slot duty.Slot) interval {
 
 // canSourcesMoveDeadline reports whether slot is too short for its last duty without time sources.
 func (m *model) canSourcesMoveDeadline(slot duty.Slot) bool {
-	lastOffset := m.truth.GetOffset(duty.Aggregator, m.truth.GetEpoch(slot))
-	if m.truth.IsEnabled(duty.PayloadAttester, m.truth.GetEpoch(slot)) {
-		lastOffset = m.truth.GetOffset(duty.PayloadAttester, m.truth.GetEpoch(slot))
+	lastType, epoch := duty.Aggregator, m.truth.GetEpoch(slot)
+	if m.truth.IsEnabled(duty.PayloadAttester, epoch) {
+		lastType = duty.PayloadAttester
 	}
-	return lastOffset+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.SlotDuration
+	return m.truth.GetOffset(lastType, epoch)+2*m.scenario.Daemon.MaxDrift+minActionTime > m.scenario.Chain.SlotDuration
 }
 
 // clockSegment is a period in which a wall clock's error is linear.

@@ -109,10 +109,7 @@ func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot)
 			start = min(start, f.start)
 		}
 	}
-	if start == infinity {
-		return nil
-	}
-	return intervalSet{{start, infinity}}
+	return mergeIntervals([]interval{{start, infinity}})
 }
 
 // listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's

@@ -28,12 +28,12 @@ func (c *checker) mayBeOtherChain(event *observation) bool {
 	return c.timelines[event.operator].otherChain.overlaps(c.getSlotInterval(event.Slot))
 }
 
-// mayHaveSlowClock reports whether a process that started in or after the event's slot can have fired it on a clock beyond max-drift.
+// mayHaveSlowClock reports whether a process that started after the event's slot can have fired it on a clock beyond max-drift.
 func (c *checker) mayHaveSlowClock(event *observation) bool {
 	t := c.timelines[event.operator]
 	return slices.ContainsFunc(t.clock.segments, func(segment clockSegment) bool {
 		at := segment.findTime(event.NodeFiredAt)
-		return segment.overlaps(interval{at, at}) && at <= event.at+c.tolerance && t.clock.beyondDrift.contains(at) && t.getRunStart(at) >= c.scenario.GetSlotStart(event.Slot)
+		return segment.overlaps(interval{at, at}) && at <= event.at+c.tolerance && t.clock.beyondDrift.contains(at) && t.getRunStart(at) >= c.getSlotInterval(event.Slot).end
 	})
 }
 

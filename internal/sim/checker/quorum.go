@@ -318,9 +318,5 @@ func (q *quorumCheck) describeEvidence(operator int) string {
 			descriptions = append(descriptions, q.describeEvent(event))
 		}
 	}
-	evidence := cmp.Or(strings.Join(descriptions, "; "), "no event reports them")
-	if source := q.streams[operator].source; source != nil && len(source.stalls) > 0 {
-		evidence += fmt.Sprintf("; the runner was stalled for %s of the slot", source.stalls.measureOverlap(q.getSlotInterval(q.slot)))
-	}
-	return evidence
+	return cmp.Or(strings.Join(descriptions, "; "), "no event reports them")
 }

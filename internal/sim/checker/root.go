@@ -63,7 +63,7 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 	confirmedAt := c.findLastConfirmation(use, leaseStart)
 	switch {
 	case confirmedAt < leaseStart:
-		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, c.describeUpstreams(use))
+		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start))
 	case c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)):
 		return ""
 	case c.isOverruled(use):
@@ -135,9 +135,5 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 
 func (c *checker) describeNotice(use rootUse, confirmedAt, toldAt time.Duration) string {
 	return fmt.Sprintf("no upstream has served root %.10s since %s, and the process had been told by %s; %s",
-		use.root, c.formatTime(confirmedAt), c.formatTime(toldAt), c.describeUpstreams(use))
-}
-
-func (c *checker) describeUpstreams(use rootUse) string {
-	return use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start)
+		use.root, c.formatTime(confirmedAt), c.formatTime(toldAt), use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start))
 }

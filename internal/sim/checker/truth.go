@@ -86,12 +86,10 @@ func (g *groundTruth) listBoundaryRoots(boundary duty.Epoch) []rootPeriod {
 	return periods
 }
 
-var rootlessPeriods = []rootPeriod{{interval: interval{-infinity, infinity}}}
-
 // listRootPeriods returns the periods of a set's dependent root that overlap period.
 func (g *groundTruth) listRootPeriods(key setKey, period interval) []rootPeriod {
 	if !key.hasRoot() {
-		return rootlessPeriods
+		return []rootPeriod{{interval: interval{-infinity, infinity}}}
 	}
 	return selectSpans(g.listBoundaryRoots(g.getBoundary(key)), period)
 }

@@ -14,11 +14,10 @@ import (
 // rule is a promise and the name of one of its checks, separated by a space. docs/checker.md lists them.
 type rule string
 
-const (
-	noOperator = -1
-	// maxListedViolations is the number of violations of one rule that the report lists. It counts all of them.
-	maxListedViolations = 20
-)
+const noOperator = -1
+
+// maxListedViolations is the number of violations of one rule that the report lists. It counts all of them.
+const maxListedViolations = 20
 
 // addFinding counts a violation, and lists it by rule and slot if it is among the first of its rule.
 func addFinding(r *report.Report, violated rule, operatorName string, slot duty.Slot, message string) {
