@@ -44,6 +44,10 @@ on it, or a frozen node that shares a backward step would undo the selection.
 slow kept clock and just too old on the wall clock, and the right nodes' headers fitted both, so the kept clock won for good and duties fired
 after their slots. The interval now spans both clocks until the next block.
 
+**A slew that ends near the kept clock counts like a step.** A wall clock that had been slewed back stayed on trial for 42 minutes, until the kept
+interval had doubled. A second slew within `max-drift` then took it out of that interval, and a right clock was rejected. It is now accepted once
+it has kept the counter's rate for a second within 2 × `max-drift` of the kept clock.
+
 What remains: while most nodes have the host's former error, they reject its correction. Right nodes beside a wrong step give the same
 heads and headers, and following that step would fire outside the slot.
 

@@ -27,6 +27,7 @@ const (
 //	                                                                 '--------> keptSelected <--> wallReturned
 //
 // From the last four, a step that ends near the kept clock leads to accepted, and any other large step to spanning.
+// From keptSelected and wallReturned, so does a slew that ends near it.
 type state string
 
 const (
@@ -69,6 +70,8 @@ type Estimator struct {
 	wallOffset time.Duration
 	// kept is the last accepted clock. It is unused in the states provisional and accepted.
 	kept Record
+	// lastRateCheck is the rejected wall clock when its rate was last checked.
+	lastRateCheck Record
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -152,9 +155,12 @@ func (e *Estimator) updateState() {
 		if keptBounds.contains(e.wallOffset) {
 			e.state = wallReturned
 		}
-		// At twice its width, the kept interval detects nothing that the rule for steps does not.
-		if e.state == wallReturned && keptBounds.getWidth() >= 4*e.config.MaxDrift {
-			e.state, e.wall.ID, e.wall.IsAccepted = accepted, e.kept.ID, true
+		// A slew has ended once the wall clock has kept the counter's rate between two checks. It then counts like a step.
+		if now.Sub(e.lastRateCheck.ValidAt) >= maxReadInterval {
+			if e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset) && e.canExplainWall(e.kept) {
+				e.state, e.wall = accepted, e.kept
+			}
+			e.lastRateCheck = e.wall
 		}
 	}
 }

@@ -188,8 +188,29 @@ func TestSlewOfARejectedWallClockLeavesTheKeptClockRight(t *testing.T) {
 	f.run(23*time.Second, f.assertNearlyContainsTrueTime)
 	f.slew = 0
 	f.assertSuspect("")
-	f.run(42*time.Minute, f.assertContainsTrueTime)
+	f.run(2*time.Second, f.assertContainsTrueTime)
 	f.assertState("accepted", true)
+}
+
+func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock(t *testing.T) {
+	for _, slew := range []float64{0.08, 500e-6} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, -400*time.Millisecond)
+		id := f.reading.Accepted.ID
+		f.stepWall(3 * time.Second)
+		f.probe(0, 0, 0)
+		f.slew = -slew
+		// The wall clock ends 400 ms fast, which is right, and 800 ms from the kept clock.
+		f.run(time.Duration(float64(2200*time.Millisecond)/slew), func() {
+			if f.GetStatus().State == "accepted" {
+				t.Fatalf("slew %g: the wall clock is accepted before the slew's end", slew)
+			}
+		})
+		f.slew = 0
+		f.run(2*time.Second, f.assertContainsTrueTime)
+		if f.assertState("accepted", true); f.reading.Accepted.ID != id {
+			t.Errorf("slew %g: clock ID %d, expected %d", slew, f.reading.Accepted.ID, id)
+		}
+	}
 }
 
 // assertNearlyContainsTrueTime allows for a wall clock at the edge of a kept interval that has widened for two minutes.
