@@ -37,7 +37,8 @@ sends no `Date` no longer counts as one that agrees.
 
 **`Date` headers can end the kept clock.** A host and its nodes were 5 s fast, a further step was rejected, and then all clocks were corrected.
 Only early heads could change a final selection, and a fast clock has none, so every duty fired 4.9 s early until the next reboot. Now each
-head event causes a probe while the kept clock is in use, and headers that fit only the wall clock select it. The newest head must be current
+head event causes a probe while the kept clock is in use, and headers that fit the wall clock select it, unless it is slewing. (Requiring that they
+contradict the kept clock left one in use that was 0.7 s slow.) The newest head must be current
 on it, or a frozen node that shares a backward step would undo the selection.
 
 **A `Date` that fits both clocks supports neither.** A correction by 1.2 s fell into a run of empty slots. The last head was just current on the

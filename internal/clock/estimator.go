@@ -70,8 +70,9 @@ type Estimator struct {
 	wallOffset time.Duration
 	// kept is the last accepted clock. It is unused in the states provisional and accepted.
 	kept Record
-	// lastRateCheck is the rejected wall clock when its rate was last checked.
+	// lastRateCheck is the rejected wall clock when its rate was last checked. isWallSteady is false if it was slewing.
 	lastRateCheck Record
+	isWallSteady  bool
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -157,17 +158,17 @@ func (e *Estimator) updateState() {
 		}
 		// A slew has ended once the wall clock has kept the counter's rate between two checks. It then counts like a step.
 		if now.Sub(e.lastRateCheck.ValidAt) >= maxReadInterval {
-			if e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset) && e.canExplainWall(e.kept) {
+			e.isWallSteady, e.lastRateCheck = e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset), e.wall
+			if e.isWallSteady && e.canExplainWall(e.kept) {
 				e.state, e.wall = accepted, e.kept
 			}
-			e.lastRateCheck = e.wall
 		}
 	}
 }
 
-// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old, until there is
-// evidence against the kept clock: early heads, or Date headers that fit only a wall clock on which the newest head is
-// current. The kept clock may have been seconds fast together with upstreams that have been corrected since.
+// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old. It ends if the
+// heads are early on the kept clock, or if the newest head and the Date headers fit a wall clock that is not slewing:
+// the kept clock may have been wrong together with upstreams that have been corrected since.
 func (e *Estimator) selectClock() {
 	if !e.hasTwoClocks() {
 		return
@@ -175,7 +176,7 @@ func (e *Estimator) selectClock() {
 	now, wallBounds, keptBounds := e.reading.Counter, e.getWallBounds(), e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
 	wall, kept := e.heads.findSupport(wallBounds, keptBounds)
 	isWallOff := e.heads.areMostDatesOff(wallBounds, now)
-	isWallPreferred := wall > e.heads.newestSlot && !isWallOff && e.heads.areMostDatesOff(keptBounds, now)
+	isWallPreferred := wall > e.heads.newestSlot && e.isWallSteady && e.heads.countDates() > 0 && !isWallOff
 	switch {
 	case e.reading.Elapsed >= e.selectionEnd && !isWallPreferred && !e.heads.areMostEarly(keptBounds):
 		return

@@ -151,6 +151,27 @@ func TestRejectedCorrectionIsAcceptedOnceTheUpstreamsClockIsCorrectedToo(t *test
 	f.assertContainsTrueTime()
 }
 
+func TestRejectedCorrectionIsAcceptedByDateHeadersThatFitBothClocks(t *testing.T) {
+	const step = 1400 * time.Millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 1, 400*time.Millisecond-step)
+	f.stepWall(step)
+	f.probe(0, 0, -2*time.Second)
+	f.run(time.Minute)
+	f.assertState("kept_selected", true)
+	f.probe(0, 0, 0)
+	f.assertState("accepted", true)
+}
+
+func TestKeptClockOutlivesTheOnlyUpstreamThatSendsDateHeaders(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+	f.stepWall(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.run(time.Minute)
+	f.RemoveUpstream(0)
+	f.addHead(clock.HeadReport{Upstream: 1, Slot: f.getHead(0), SentAt: f.reading.Elapsed})
+	f.assertState("kept_selected", true)
+}
+
 func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(5 * time.Second)
@@ -277,7 +298,7 @@ func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheKeptOne(t *testing.T) {
 	f.assertState("kept_selected", true)
 }
 
-func TestKeptClockStaysInUseWhileTheDateHeadersFitBothClocks(t *testing.T) {
+func TestKeptClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(5 * time.Second)
 	f.probe(0, 0, 0)
