@@ -79,6 +79,41 @@ No proposal was early. The last column has a median of 2 ms, and includes the sy
 - Without a drift file, NTPsec first updated the kernel after 540 s. Until then proposals waited 500 ms.
 - Started at its longest poll, NTPsec reported a root distance of 198 ms after its initial burst, and did not update it again.
 
+### Where the last milliseconds go
+
+That run missed the target of 5 ms, and its reference was too coarse to say why. In the next, each host sent eight echo requests a second over an
+undelayed path, and a line through their bounds gave true time to 0.7 ms. The aged root distance came from the probe's own `adjtimex`, not from
+dutyd. Three daemons (this version, this version with a lead of 500 ms, and 0.1.0) and a bare sleep and sync took turns in each slot, so no two
+shared a sync. The server was behind a relay that adds 10 ms each way.
+
+| Part, ms | Before, at `ed986b8` | After, at `3224893` and `8fdd090` |
+|-|-|-|
+| Error of the reference | 4 to 11 in the first run | Under 0.7 |
+| Margin over the root distance: an update was first read after the kernel's next increment | 0.5 in four hosts of five | 0: the kernel is read 10 ms before each second |
+| Margin for a correction that advances the clock, which is late by that much already | All of it: 1 to 6 under timesyncd | 0: it widens only the other end |
+| Wake-up, p50 / p99 | 0.2 / 0.4 | 0.15 / 0.3 to 1.4 |
+| Sync, p50 / p99 | 1.1 to 1.4 / 3.0 to 5.6 | 1.1 to 1.3 / 3.2 to 4.9 |
+| Delivery, p50 / p99 | 0.3 / 0.8 | 0.3 / 0.8 to 1.0 |
+| A bare sleep and sync, p99 | 2.9 to 7.5 | 2.7 to 3.8 |
+
+So the rest is the disk. The margin could hide the sync, but that saves a record before it is due, which is what `--commit-lead` is for.
+
+| Daemon | Longest time without an update, s | Proposals | Lag p50 / p99 | In 0.1.0 | Over root distance and error, p99 | With the lead |
+|-|-|-|-|-|-|-|
+| chrony | 261 | 264 | 15 / 20 | 43 / 140 | **5.5** | 1.4 |
+| chrony, poll 1,024 s | 1,043 | 264 | 25 / 35 | 271 / 502 | 3.9 | 1.6 |
+| NTPsec | 1,059 | 254 | 20 / 32 | 133 / 502 | 4.0 | 1.0 |
+| NTPsec, poll 1,024 s | 2,115 | 264 | 108 / 503 | 501 / 504 | 4.5 | 1.5 |
+| timesyncd | 1,024 | 176 | 10 / 26 | 130 / 510 | 4.2 | 1.8 |
+| timesyncd, poll 2,048 s | 2,048 | 176 | 24 / 36 | 501 / 506 | 3.9 | 1.3 |
+
+At its longest poll NTPsec reported a root distance of 950 ms for 18 minutes, and then 83 ms. No proposal was early under chrony or NTPsec.
+
+**timesyncd reports no bound, and its errors make proposals early.** Four of the 176 above were, by up to 3 ms. In an earlier attempt, which started it
+together with the daemons, its first sample was 40 ms wrong. It then overshot to 30 ms fast for the 17 minutes of that run, and 73 of 86 proposals
+were early, by up to 32 ms. At its longest poll the same sample left a pending correction in the wrong direction, and the last column was 40 ms.
+0.1.0 had no early proposal in either, because it waited longer.
+
 ### A step that the daemon did not make
 
 The wall clock was stepped 300 ms forward, which is inside `max-drift`. The kernel marks that as unsynchronized. chrony and timesyncd then
