@@ -31,14 +31,14 @@ func listRules(t *testing.T) (rules []rule) {
 	return rules
 }
 
-func TestEachAlertIsTestedAndLinksToItsRunbookRow(t *testing.T) {
+func TestEachAlertIsTestedAndLinksToItsRunbookItem(t *testing.T) {
 	harness.RunCommand(t, repositoryRoot, "promtool", "check", "config", "deploy/prometheus/prometheus.yaml")
 	harness.RunCommand(t, repositoryRoot, "promtool", "test", "rules", "deploy/prometheus/alerts_test.yaml")
 	for _, rule := range slices.DeleteFunc(listRules(t), func(r rule) bool { return r.Alert == "" }) {
 		harness.AssertContains(t, readRepositoryFile(t, "deploy/prometheus/alerts_test.yaml"), "alertname: "+rule.Alert+"\n")
 		page, anchor, _ := strings.Cut(rule.Annotations["runbook_url"], "#")
-		if row := fmt.Sprintf("| <a id=%q></a>`%s` |", anchor, rule.Alert); !strings.Contains(readRepositoryFile(t, page), row) {
-			t.Errorf("%s has no row that starts with %s", page, row)
+		if item := fmt.Sprintf("<a id=%q></a>`%s`", anchor, rule.Alert); !strings.Contains(readRepositoryFile(t, page), item) {
+			t.Errorf("%s lacks %s", page, item)
 		}
 	}
 }
