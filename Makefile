@@ -47,16 +47,17 @@ test-real-time-race:
 	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
-	set -e; for name in fallback restarts chaos; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
+	set -e; for name in fallback restarts test/scenarios/chaos.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
 
 test-experiments:
 	cd experiments && go test ./...
 
+SCENARIO_PARALLELISM ?= 2
 test-mutation: test-simulation-mutants test-process-mutants
 test-simulation-mutants:
 	go test -count 1 -timeout 30m ./test/mutation -mutants -run TestSimulation
 test-process-mutants:
-	go test -count 1 -timeout 20m -parallel 2 ./test/mutation -mutants -run TestProcesses
+	go test -count 1 -timeout 20m -parallel $(SCENARIO_PARALLELISM) ./test/mutation -mutants -run TestProcesses
 
 SEED_COUNT ?= 10000
 simulate:
