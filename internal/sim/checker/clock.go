@@ -153,8 +153,10 @@ func (m *model) buildClockTimeline(t *timeline) {
 	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
 	for _, period := range c.beyondDrift {
 		// A correction against the Date of most upstreams cannot be told from a wrong step of a right clock.
+		// A Date fits a clock within both drifts, its truncation to seconds and the request's latency.
+		maxError := max(m.plan.GetClockError(t.operator, period.start).Abs(), m.plan.GetClockError(t.operator, period.end-1).Abs()) + 2*maxDrift + time.Second + m.plan.RequestBound
 		if shared := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool {
-			return state.ClockError.Abs() > maxDrift && (state.ClockError > 0) == (m.plan.GetClockError(t.operator, period.end-1) > 0)
+			return state.ClockError.Abs() > maxDrift && state.ClockError.Abs() <= maxError && (state.ClockError > 0) == (m.plan.GetClockError(t.operator, period.end-1) > 0)
 		})); shared.contains(period.end - 1) {
 			c.beyondDrift = mergeIntervals(c.beyondDrift, []interval{{period.end, m.findSettledAt(t, evidence, shared.findNextEdge(period.end-1))}})
 		}

@@ -21,15 +21,17 @@ type fence struct {
 }
 
 func (m *model) buildFences(t *timeline) {
+	// A process refreshes its marker every slot, and the next process dates it by another clock.
+	markerAge := m.scenario.Chain.SlotDuration + 2*m.scenario.Daemon.MaxDrift
 	for _, run := range t.runs {
 		stop := max(t.responsive.findLastEnd(run.start-1), m.scenario.GetLaunchTime())
 		if run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
-			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, downSince: m.findLastRefresh(t, stop)})
+			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, downSince: stop - markerAge})
 		}
 	}
 	for _, fault := range t.faults {
 		if next := findSpan(t.runs, fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
-			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}, downSince: m.findLastRefresh(t, fault.Start)})
+			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}, downSince: fault.Start - markerAge})
 		}
 	}
 	for _, event := range t.historyLosses {
@@ -52,17 +54,6 @@ func (m *model) buildFences(t *timeline) {
 	for _, period := range t.otherChain {
 		m.addFence(t, fence{period, true, -infinity, -infinity})
 	}
-}
-
-// findLastRefresh returns a lower bound of the marker's last refresh before stop, on the slowest clock. A process
-// refreshes it every slot, once it has had the time for a commit.
-func (m *model) findLastRefresh(t *timeline, stop time.Duration) time.Duration {
-	for _, period := range slices.Backward(t.storing.intersect(intervalSet{{-infinity, stop}})) {
-		if period.getLength() >= m.longSettleTime {
-			return period.end - m.scenario.Chain.SlotDuration - 2*m.scenario.Daemon.MaxDrift
-		}
-	}
-	return -infinity
 }
 
 // isMovedFromDowntime reports whether an upstream has served, before the end of slot, another root than root under which
@@ -115,6 +106,9 @@ func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot)
 // listLockableRoots returns the roots other than root under which the operator can have locked the attestations of key's
 // epoch before instant: those that an upstream showed as justified while root was not settled.
 func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, instant time.Duration) []duty.Root {
+	if !slices.ContainsFunc(t.upstreams.members, func(u *upstreamTimeline) bool { return u.servesFinality }) {
+		return nil
+	}
 	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
 	settled := m.getSettlement(t, m.getSettlementKey(key.dutyType, firstSlot)).settled
 	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant}, func(state *upstreamState, served duty.Root, shown interval) bool {

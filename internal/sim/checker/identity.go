@@ -125,12 +125,11 @@ func (c *checker) isHiddenByStandby(first, second *observation, validator duty.V
 		}
 		isShort := fault.End-max(fault.Start, c.scenario.GetLaunchTime()) <= 2*c.scenario.Chain.SlotDuration
 		t := c.getTimeline(first.operator, validator)
-		// A standby whose clock is beyond max-drift fires duties that are due after its primary's return.
-		isEarly := lead > 0 && c.getSlotInterval(first.Slot).end > fault.End
-		// If upstreams name one root for two sets, the primary's set of that root is not the standby's.
-		isMisnamed := first.DependentRoot == second.DependentRoot && slices.ContainsFunc([]duty.Slot{first.Slot, second.Slot}, func(slot duty.Slot) bool {
-			return !c.truth.GetDuties(first.Type, c.truth.GetEpoch(slot), first.DependentRoot).IsAssigned(slot, validator)
-		})
+		// Only a standby whose clock is beyond max-drift fires what is due after the primary's fence, which covers max-drift.
+		isEarly := lead > 0 && c.truth.GetDueTime(first.Type, first.Slot) > fault.End+c.scenario.Daemon.MaxDrift
+		// If an upstream has given the standby another set under the root's name, the primary's set lacks that slot.
+		isMisnamed := first.DependentRoot == second.DependentRoot &&
+			!c.truth.GetDuties(first.Type, c.truth.GetEpoch(first.Slot), first.DependentRoot).IsAssigned(first.Slot, validator)
 		isMovedUnseen := first.Slot != second.Slot && (isMisnamed || !c.mustKnowStandbySet(t, fault, first, second.Slot))
 		return isShort || isEarly || isMovedUnseen
 	})

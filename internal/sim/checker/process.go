@@ -74,7 +74,11 @@ func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	if isCorrupted && t.otherChain.overlaps(run) { // The disk itself is bound to another genesis.
 		return true
 	}
-	return (m.scenario.Daemon.KnowsNetwork || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
+	mayLackSpec := slices.ContainsFunc(append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...), func(event loss) bool {
+		stored, _ := t.storing.intersect(t.upstreams.fit).findFirstFit(event.at, m.longSettleTime)
+		return event.isNewDisk && event.at <= run.start && stored.start+m.longSettleTime > run.start
+	})
+	return (m.scenario.Daemon.KnowsNetwork && mayLackSpec || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord) {
@@ -94,9 +98,9 @@ func (c *checker) checkCancellation(signal processRecord, later []processRecord)
 	if period.getLength()-stall > maxExitTime {
 		c.addViolation("P4 exit_slow", operator, slot, "the process exited %s after SIGTERM, of which the runner was stalled for %s", period.getLength(), stall)
 	}
-	// A SIGKILL that follows within the limit decides the exit code.
+	// The exit code is -1 if a SIGKILL that follows within the limit ends the process.
 	isKilled := slices.ContainsFunc(later[:position], func(record processRecord) bool { return record.Action == history.ProcessKilled })
-	if exit.ExitCode != 0 && !isKilled {
+	if exit.ExitCode != 0 && (exit.ExitCode != -1 || !isKilled) {
 		c.addViolation("P4 exit_code", operator, slot, "the process exited with code %d after SIGTERM, expected 0", exit.ExitCode)
 	}
 	if period.start += c.delays.signal + stall + c.tolerance; period.getLength() > 0 {

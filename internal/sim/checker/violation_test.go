@@ -154,6 +154,10 @@ func TestEachViolationIsCaught(t *testing.T) {
 			r.findProcess(history.ProcessExited).ExitCode = -1
 			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
 		}, nil},
+		{"exit code 1 beside a SIGKILL", "", func(r *syntheticRun) {
+			r.findProcess(history.ProcessExited).ExitCode = 1
+			r.records = append(r.records, &history.Process{At: r.getTime(132, 1), Action: history.ProcessKilled})
+		}, []rule{"P4 exit_code"}},
 		{"fired 34 ms after SIGTERM", "", func(r *syntheticRun) {
 			r.findProcess(history.ProcessTerminated).At, r.findProcess(history.ProcessExited).At = r.getTime(131, 1800), r.getTime(131, 1850)
 		}, []rule{"P4 fired_after_cancellation"}},
@@ -192,6 +196,14 @@ func TestEachViolationIsCaught(t *testing.T) {
 			test.modify(r)
 			requireRules(t, r.checkRecords(), test.expected...)
 		})
+	}
+}
+
+func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
+	for kind, expected := range map[string][]rule{"wipe": nil, "kill": {"run unexpected_exit"}} {
+		r := generateRun(t, "daemon.knows_network=true", "faults=[{kind: "+kind+", targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}]")
+		r.addFailedStart()
+		requireRules(t, r.checkRecords(), expected...)
 	}
 }
 

@@ -191,6 +191,13 @@ func TestFleetRefetchesInTimeBesideALossyUpstream(t *testing.T) {
 	if resolveTime := max(reorg.getPercentile(0, 99), reorg.getPercentile(1, 99)); resolveTime > limit {
 		t.Errorf("1%% of the processes are unresolved after %s, expected at most %s", resolveTime, limit)
 	}
+	// The last process can take 20% longer for the current epoch. A request for the next epoch is not hedged, so its loss
+	// costs one timeout of 3 s.
+	for epochOffset, lastLimit := range [...]time.Duration{limit * 6 / 5, limit + 3*time.Second} {
+		if resolveTime := reorg.getPercentile(epochOffset, 100); resolveTime > lastLimit {
+			t.Errorf("epoch offset %d: a process is unresolved after %s, expected at most %s", epochOffset, resolveTime, lastLimit)
+		}
+	}
 }
 
 func TestFleetSweep(t *testing.T) {
