@@ -66,7 +66,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Reliable CI](reliable-ci.md) | A false alarm after a reload, and what else real-time tests depended on |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
-| | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, and the one that remains by choice |
+| | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, those that remain by choice, and the review of changed tests |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |

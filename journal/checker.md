@@ -73,7 +73,7 @@ An exemption beyond the three conditions needs two runs that no operator can tel
 Two classes are no such pairs. They follow from choices of the design that protect upstreams, so they are published and not counted as avoidable:
 
 - `before_prefetch`. The next epoch is fetched at a random time in the first half of the current one. If every upstream fails from slot 4 of epoch e until into e+1, a scheduler that fetched at the boundary has e+1, and most that spread their fetches do not. It cost 5,591 firings beside 4.6 million required ones in 1,200 seeds.
-- A start at which every upstream has another genesis than the configured network exits. That is a documented error, so the process counts as down.
+- A start at which every upstream has another genesis than the configured network exits, unless it has a stored spec. That is a documented error, so the process counts as down.
 
 ## Wrong guesses
 

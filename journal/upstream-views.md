@@ -80,6 +80,7 @@ The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `s
   proposer set can then carry the other branch's R(e−1), and the PTC set of the fork epoch can come from a frozen backend. About 2% of
   seeds of 1,000 slots show it. Waiting for an event was built and run on some 1,000 such seeds: none had a wrong definition, but 86 lost
   required firings, because a v1 node behind a proxy that buffers its stream then has no proposals after a start. It was not kept.
+- If the first upstream names the previous boundary's root around reorgs, wrong duties can fire although three others have no fault.
 - A buffered stream's old head event cannot be told from a new one if its slot is still open.
 - After a silent return from a fork to an older provisional head, nothing fires until the next block.
 - If the canonical majority has no block for a whole epoch, a dense fork wins the next boundary.

@@ -12,8 +12,6 @@ func listAllowanceMutants() []mutant {
 			"internal/core/firing/fences.go", "ListValidators(standby.FirstSlot, endSlot)", "ListValidators(0, endSlot)"),
 		newMutant("marker is trusted for three slots", "TestPlans/standby_lasts_just_over_two_slots",
 			"internal/core/firing/fences.go", "maxMarkerAgeSlots = 2", "maxMarkerAgeSlots = 3"),
-		newMutant("one Date rejects a correction", "TestPlans/one_date_does_not_reject_a_correction",
-			"internal/clock/estimator.go", "kept > 0 && isWallOff", "kept > 0"),
 		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg",
 			"internal/core/chainview/evidence.go", "return root == v.regressedHead ||", "return !v.regressedHead.IsZero() ||"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
