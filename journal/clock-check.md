@@ -72,8 +72,8 @@ CPU per epoch over two epochs was 0.34, 0.34 and 0.34 s with the slack, and 0.39
 
 ## Size
 
-The pure package went from 1,483 to about 1,060 lines, comments included. The aim was 700. A second pass made the zero interval the empty
-one, which removed the constructors, and dropped the ranking of clocks; the rules above took most of that back. Dropping the timed probes
+The pure package went from 1,483 to about 1,090 lines, comments included. The aim was 700. A second pass made the zero interval the empty
+one, which removed the constructors, and dropped the ranking of clocks; the rules above took all of that back. Dropping the timed probes
 was considered: routine requests keep their phase within the second, so they can miss an error of 1.2 s for good. The rate bounds of NTP sources (about 60 lines)
 stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.
 
@@ -81,4 +81,4 @@ stay because 200 ppm alone adds 13 ms between polls, against a target of 5 ms.
 
 Each operand of `&&` and `||` in the package was disabled by itself. The package's tests missed 35 of 105. Three were redundant and are gone, and
 new tests catch all but six of the rest: five in the pruning and the two contradiction tests of an NTP source's history, and the exclusion of a
-provisional clock from the selection after a step.
+provisional clock from the selection after a step. Later rules added three more.
