@@ -61,4 +61,6 @@ The next epoch's request waits for the current epoch's set for at most 2 s. With
 With 2,000 processes on 8 upstreams, one of which loses 5% of its packets, 99% have both epochs 3.55 s after a reorg. The last has
 them after 5.45 s; under the fitted rules of 0.1.0 it was 3.15 to 3.45 s. The last one has spent its hedges and waits for a timeout.
 A budget of 8 tokens that a success refills by 1 gave 4.05 s, a timeout of twice the median 4.95 s, and no priority for the current
-epoch 4.95 s with a fifth more requests. None reached the old figure, so none was kept, and the test bounds the 99th percentile.
+epoch 4.95 s with a fifth more requests. None reached the old figure, so none was kept. In the released code the last
+process takes 4.0 s for the current epoch and 4.6 s for the next. The test holds the 99th percentile to the old bound of 3.75 s, and the
+last process to 4.5 and 6.75 s.

@@ -52,6 +52,7 @@ About 2% of seeds failed. Shrinking 110 of them gave a few causes, each with a s
 | A backend that catches up, or a buffering proxy, delivers an old `chain_reorg`. It was measured from the probe's newer head and dated now. | Its reach is measured from its own old head, and it only ends leases if a probe has overtaken it. |
 | Without the header endpoint, a fork's block in the same slot made a healthy view count as stalled. | Heads without a block are equal only if the roots are. |
 | v1 proposers were keyed by two roots of different heads. | Not if the earlier root is provisional, or either has had another partner. |
+| One of four upstreams named the previous boundary's root, and a reorg that emptied the epoch made the name match. | Such a set is dropped, as predicted proposers already were. |
 | An answer from a frozen backend restarted the probe at its header, so each attempt needed two right answers. | Only the duty request is repeated. Before Fulu, an epoch's first proposal is lost in 1 of 30 runs instead of 8. |
 | The rule for v1 refused the refetch after a silent reorg of the later root. | A set outlives that root once an event has confirmed the pair. |
 

@@ -176,7 +176,9 @@ func (e *Estimator) selectClock() {
 	now, wallBounds, keptBounds := e.reading.Counter, e.getWallBounds(), e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
 	wall, kept := e.heads.findSupport(wallBounds, keptBounds)
 	isWallOff := e.heads.areMostDatesOff(wallBounds, now)
-	isWallPreferred := wall > e.heads.newestSlot && e.isWallSteady && e.heads.countDates() > 0 && !isWallOff
+	// The Date of a probe that has hung fits both clocks, so it must not outweigh one that fits only the kept clock.
+	fitsDates := !isWallOff && e.heads.countFittingDates(wallBounds, now) >= max(e.heads.countFittingDates(keptBounds, now), 1)
+	isWallPreferred := wall > e.heads.newestSlot && e.isWallSteady && fitsDates
 	switch {
 	case e.reading.Elapsed >= e.selectionEnd && !isWallPreferred && !e.heads.areMostEarly(keptBounds):
 		return

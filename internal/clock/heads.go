@@ -162,9 +162,12 @@ func (s *headSet) countDates() int {
 	return s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() })
 }
 
+func (s *headSet) countFittingDates(clockBounds interval, now Counter) int {
+	return s.countUpstreams(func(u *upstreamHead) bool { return s.fitsDate(u, clockBounds, now) })
+}
+
 func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
-	dateCount := s.countDates()
-	return isMajority(dateCount-s.countUpstreams(func(u *upstreamHead) bool { return s.fitsDate(u, clockBounds, now) }), dateCount)
+	return isMajority(s.countDates()-s.countFittingDates(clockBounds, now), s.countDates())
 }
 
 // getProvisionalEnd returns the end of the epoch after the newest head.

@@ -378,3 +378,18 @@ func TestOldHeadWithADateThatFitsBothClocksSelectsNeither(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.assertState("wall_selected", true)
 }
+
+func TestDateOfAHungProbeDoesNotAcceptARejectedStep(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+	f.stepWall(2600 * time.Millisecond)
+	f.run(latency)
+	sentAt := f.reading.Elapsed
+	for range 4 {
+		f.probe(1, 0, 0)
+		f.run(4 * time.Second)
+	}
+	f.assertState("kept_selected", true)
+	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: sentAt, Date: f.trueTime.Truncate(time.Second)})
+	f.run(time.Second)
+	f.assertState("kept_selected", true)
+}

@@ -85,6 +85,9 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	default:
 		m.recordRootMismatch(attempt, dependency.Boundary, root)
 		m.admitRoot(attempt, dependency.Boundary, root)
+		if m.namesPreviousRoot(attempt, set) {
+			return
+		}
 	}
 	m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, response.ProposerV1)
 }

@@ -94,13 +94,16 @@ func (m *Machine) getRequestBoundary(request *exchange.Request) duty.Epoch {
 }
 
 // isPredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous boundary's
-// root. That is what an upstream answers before the epoch starts, and a reorg that empties the previous epoch would
-// make the root match.
+// root. That is what an upstream answers before the epoch starts.
 func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
-	if set == nil || attempt.Endpoint != dutyset.ProposerEndpoint || attempt.Epoch == 0 || m.getRequestBoundary(&attempt.Request) != attempt.Epoch {
-		return false
-	}
-	previous := m.findVote(attempt.Epoch - 1)
+	lacksLookahead := attempt.Endpoint == dutyset.ProposerEndpoint && m.getRequestBoundary(&attempt.Request) == attempt.Epoch
+	return set != nil && lacksLookahead && m.namesPreviousRoot(attempt, set)
+}
+
+// namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
+// root. Its rows need not be of that root, and a reorg that empties the epoch between the two would make the name match.
+func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
 	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
 }
 

@@ -1,4 +1,4 @@
-description: The first of four upstreams names the previous boundary's root. Every operator fires wrong duties under it, and a primary repeats its standby's attestation.
+description: The first of four upstreams names the root of the previous boundary, and a reorg then empties the epoch.
 seed: 100799
 first_slot: 30
 slot_count: 330
