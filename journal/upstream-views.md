@@ -53,6 +53,7 @@ About 2% of seeds failed. Shrinking 110 of them gave a few causes, each with a s
 | Without the header endpoint, a fork's block in the same slot made a healthy view count as stalled. | Heads without a block are equal only if the roots are. |
 | v1 proposers were keyed by two roots of different heads. | Not if the earlier root is provisional, or either has had another partner. |
 | One of four upstreams named the previous boundary's root, and a reorg that emptied the epoch made the name match. | Such a set is dropped, as predicted proposers already were. |
+| A frozen first upstream won a provisional root while the second had answered only for the previous boundary. | A view counts as ahead by either boundary. A script for an untested rule found this. |
 | An answer from a frozen backend restarted the probe at its header, so each attempt needed two right answers. | Only the duty request is repeated. Before Fulu, an epoch's first proposal is lost in 1 of 30 runs instead of 8. |
 | The rule for v1 refused the refetch after a silent reorg of the later root. | A set outlives that root once an event has confirmed the pair. |
 

@@ -118,7 +118,9 @@ func (e *Election) extendsFinalMajority(upstream int) bool {
 	}
 	earlier := &e.EarlierReports[upstream]
 	for index := range e.Reports {
-		if isAhead(&e.Reports[index], &e.Reports[upstream]) && e.EarlierReports[index].Root == earlier.Root {
+		// A probe's two responses arrive separately, so the view ahead can have a lease on either boundary.
+		other := &e.EarlierReports[index]
+		if other.Root == earlier.Root && (isAhead(other, earlier) || isAhead(&e.Reports[index], &e.Reports[upstream])) {
 			return false
 		}
 	}
