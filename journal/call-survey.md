@@ -16,7 +16,9 @@ the CLI, each with new inputs and beside the size of its output. The daemon has 
 | `GET /metrics?clusters=true` | 15 MiB | 3,953 | 2,807 | Unchanged: the difference is noise. It held up `/readyz` meanwhile, and now has its own queue. |
 | `dutyd duties` | 3 KiB | 2,057 | 1,927 | Unchanged. It downloads every slot of two epochs to count the rows. |
 
-Every other call took under 30 ms, or time in proportion to its input or output.
+A later run on a slower machine had 989 for `GET /v1/validators`, 11,851 for `dutyd validators` and 17,528 for `dutyd quorum`, so the last two gains are
+uncertain. `dutyd duties --cluster` sends a request per slot and type: 43 at 40,000, and 170 to 292 here. Every other call took under 35 ms, or time in
+proportion to its input or output.
 
 ## Left as it is
 

@@ -37,4 +37,5 @@ A profile of one reload at 400,000 public keys, in ms of CPU: parsing 500, two d
   columns that the store already had. Writing the list went from 200 to 55, and the new registry from 270 to about 190.
 
 Together, adding a validator went from 2.2 to 1.2 and 1.3 times the parse. A removal takes 1.8 and 1.9 times, because it also waits until the list
-is stored. A bare write and sync of that size takes 60 to 150 ms. Storing only the change would need a log of list changes, and was not built.
+is stored. A bare write and sync of that size takes 60 to 150 ms. In three runs at `ce0d258`, adding took 1.37, 1.44 and 1.60 times the parse, and removing 1.91, 1.65 and 1.63.
+Storing only the change would need a log of list changes, and was not built.
