@@ -57,6 +57,24 @@ These hosts have a hard memlock limit of 8 MiB and grant `CAP_IPC_LOCK`, under w
 would it in Kubernetes, which can grant only the capability. It now lowers a finite limit to 0 and calls `mlockall`, which then succeeds
 exactly when no later mapping can be refused. The lock was measured that way, never under an unlimited limit.
 
+## Repeated at `ce0d258`
+
+Nine hosts of the same kind, three per row, in alternating order. The rows with page cache pressure or CPU bursts have the memory lock and the
+weight. No firing was missed. The idle median is still slower than with 0.1.0, on seven hosts of nine, and two of three ratios to the floor miss
+their target. A ratio compares the p90 of 48 syncs with that of 48 others.
+
+| Condition | Target | `ce0d258` | Release 0.1.0 |
+|-|-|-|-|
+| Idle, lag p50; p90, medians of 9 hosts | No worse | **2.05; 3.2** (p50 1.6-2.4) | 1.62; 2.9 (p50 1.5-2.4) |
+| Idle, lead of 1 s, lag p50; p99 | | 0.90, 0.85, 0.74; 1.7, 1.2, 1.3 (a bare sleep: p50 0.15-0.23) | |
+| Steady disk neighbor, lead of 1 s, p99 | 3 × idle | 1.2, 1.0, 2.7 | 175, 12, 201 |
+| Saturated disk, lead of 2 s, p90 | 3 × idle | 1.5, 1.1, 1.3 | 715, 683, 727 |
+| Saturated disk and page cache pressure, no lead, p90 / floor | 1.1 | **1.21**, **1.11**, 0.91 | 1.02, 0.85, 1.01 |
+| The same, p90 | | 565, 430, 336 | 615, 393, 553 |
+| The same, slowest query | 50 | 8.0, 8.2, 12 | 86, 53, 53 |
+| Page cache pressure alone, slowest query | 50 | 17, 7.4, 15 | 18, 43, 26 |
+| CPU bursts, p90 | 3 × idle | 4.6, 5.5, 7.0 | 22, 20, 22 |
+
 ## What the lead costs
 
 `dutysim run` with 8 operators, 26 slots of 12 s and 366,600 firings, one run each. A stop lasts 50 ms, at a random time. No run has a violation.

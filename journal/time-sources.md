@@ -114,6 +114,18 @@ together with the daemons, its first sample was 40 ms wrong. It then overshot to
 were early, by up to 32 ms. At its longest poll the same sample left a pending correction in the wrong direction, and the last column was 40 ms.
 0.1.0 had no early proposal in either, because it waited longer.
 
+The same hosts ran `ce0d258` for 22 minutes, with 107 proposals each. None was early. That is too short for timesyncd's longest poll, and for
+NTPsec's second update at its own.
+
+| Daemon | Lag p50 / p99 | In 0.1.0 | Over root distance and error, p99 | With the lead | A bare sleep and sync, p99 |
+|-|-|-|-|-|-|
+| chrony | 14 / 16 | 32 / 75 | 3.1 | 1.0 | 2.8 |
+| chrony, poll 1,024 s | 20 / 29 | 213 / 501 | 2.9 | 0.6 | 3.5 |
+| NTPsec (its first root distance was 950) | 19 / 503 | 87 / 503 | 2.6 | 0.0 | 2.9 |
+| NTPsec, poll 1,024 s (950 throughout) | 502 / 504 | 502 / 504 | Below 0 | Below 0 | 2.9 |
+| timesyncd | 4.0 / 9.1 | 78 / 250 | 3.7 | 1.0 | 3.8 |
+| timesyncd, poll 2,048 s | 11 / 21 | 330 / 503 | 3.1 | 1.3 | 2.9 |
+
 ### A step that the daemon did not make
 
 The wall clock was stepped 300 ms forward, which is inside `max-drift`. The kernel marks that as unsynchronized. chrony and timesyncd then
