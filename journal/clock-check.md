@@ -40,6 +40,8 @@ Only early heads could change a final selection, and a fast clock has none, so e
 head event causes a probe while the kept clock is in use, and headers that fit the wall clock select it, unless it is slewing. (Requiring that they
 contradict the kept clock left one in use that was 0.7 s slow.) The newest head must be current
 on it, or a frozen node that shares a backward step would undo the selection.
+At least as many headers must fit the wall clock as the kept one. A first version asked only that most do not contradict it, and the 17 s wide
+bounds of one hung probe, of two upstreams, accepted a step of 2.6 s.
 
 **A `Date` that fits both clocks supports neither.** A correction by 1.2 s fell into a run of empty slots. The last head was just current on the
 slow kept clock and just too old on the wall clock, and the right nodes' headers fitted both, so the kept clock won for good and duties fired
