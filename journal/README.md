@@ -57,6 +57,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Quorum view](quorum-view.md) | An observer computes each cluster's margin; reloading the beacon nodes |
 | | [Service settings](service-settings.md) | The unit's start, time synchronization, memory locking and CPU weight |
 | Testing | [Deterministic simulation](deterministic-simulation.md) | Its design, the defects that it found, and those that it missed |
+| | [Seeds that broke P1 or P2](unexplained-seeds.md) | The cause of each in 10,000 seeds: two product faults, wrong clocks and two errors of the checker |
 | | [One plan for seeds](one-plan-for-seeds.md) | Seeds and process runs share a plan, a node and a checker |
 | | [Simulation speed](simulation-speed.md) | Where a seed spends its CPU time, and what reduced it |
 | | [Simulated node](simulated-node.md) | One model of a beacon node, and the avoidable loss that it shows |
