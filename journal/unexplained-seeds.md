@@ -2,8 +2,8 @@
 
 ## Problem
 
-A sweep of 10,000 seeds of 1,000 slots at `42d42d2` left 23 seeds with a violation of P1 or P2, or an exit, that had no known
-cause. Each was traced. Most were also shrunk, and each cause was tested by removing it from the plan or from the code.
+A sweep of 10,000 seeds of 1,000 slots left 23 seeds with a violation of P1 or P2, or an exit, that had no known
+cause. Each was traced at `42d42d2`. Most were also shrunk, and each cause was tested by removing it from the plan or from the code.
 The plans named below are in `internal/sim/deterministic/testdata/limits`, and `seeds run` reproduces them.
 
 None of the 23 fired a duty twice or after its slot on a host whose wall clock had always been within `max-drift`.
@@ -29,7 +29,8 @@ The replacement's fence holds: none of these seeds fired twice.
 | The head is in the current or the previous epoch | 5 | |
 | The current slot's proposer set is known | 7 | None in the tests of `internal/core` and `internal/sim/deterministic` |
 
-The third is one line in `hasRecentHead`. It was found after the release's code was frozen, and is not applied.
+The third is one line in `hasRecentHead`. With it, 72 of the seeds 1008000 to 1008999 fail instead of 70: four pass, and six
+others fail, by rules that the sweep also shows without it. Those six were not traced. It was found after the release's code was frozen, and is not applied.
 
 ## Slots wait for the history
 
