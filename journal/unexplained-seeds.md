@@ -29,7 +29,7 @@ The replacement's fence holds: none of these seeds fired twice.
 | The head is in the current or the previous epoch | 5 | |
 | The current slot's proposer set is known | 7 | None in the tests of `internal/core` and `internal/sim/deterministic` |
 
-The third is one line in `hasRecentHead`. With it, 72 of the seeds 1008000 to 1008999 fail instead of 70: four pass, and six
+The third was adopted, in `isChainUsable`. With it, 72 of the seeds 1008000 to 1008999 fail instead of 70: four pass, and six
 others fail, by rules that the sweep also shows without it. Those six were not traced. It was found after the release's code was frozen, and is not applied.
 
 ## Slots wait for the history

@@ -74,7 +74,8 @@ reload of upstreams and the warnings are new.
 
 ## Limits that seeds still show
 
-The plans in `internal/sim/deterministic/testdata/limits` reproduce them with `seeds run`.
+The plans named `balancer_*` in `internal/sim/deterministic/testdata/limits` reproduce the second with `seeds run`. Any change of
+timing changes which backend answers, so such a plan can stop failing while its fault remains.
 
 - A balancer can answer the headers of two probes in a row from a current backend, and their duty requests from one that is
   behind. If no event has named the head, that backend's head then counts as a final root.

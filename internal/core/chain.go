@@ -29,7 +29,7 @@ func (m *Machine) startIdentity() {
 
 // updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
-	if replacement := m.identity.SelectChain(m.now.Elapsed, m.hasRecentHead); replacement != nil {
+	if replacement := m.identity.SelectChain(m.now.Elapsed, m.isChainUsable); replacement != nil {
 		m.replaceChain(replacement)
 	}
 	if len(m.votes) > 0 {
@@ -52,13 +52,15 @@ func (m *Machine) updateChain() {
 	}
 }
 
-// hasRecentHead reports whether the canonical head is in one of the last slots by the clock and the spec in use.
-func (m *Machine) hasRecentHead() bool {
+// isChainUsable reports whether the spec in use fits the clock: the canonical head is in one of the last slots, or it is
+// older and the upstream serves the duties of this slot, which then fire.
+func (m *Machine) isChainUsable() bool {
 	if len(m.votes) == 0 {
 		return false
 	}
 	headSlot := scheduleChain{m}.GetHeadSlot()
-	return headSlot <= m.getSlot() && m.getSlot() < headSlot+quorum.LagLimit
+	hasDuties := firingSchedule{m}.GetSet(duty.Proposer, m.getSlot()) != nil
+	return headSlot <= m.getSlot() && (m.getSlot() < headSlot+quorum.LagLimit || hasDuties)
 }
 
 // replaceChain starts again on the chain of a majority, as after a lost disk.

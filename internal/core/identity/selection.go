@@ -62,9 +62,9 @@ func (t *Tracker) findLeadingChain() (leader *duty.ChainSpec, hasMajority bool) 
 // SelectChain adopts a chain once a majority has named it, or else that of the earliest upstream. It returns the spec of
 // a majority that has since named another chain, or nil. The caller then starts again with that.
 //
-// A majority confirms the chain only with hasRecentHead. Under a wrong slot duration no head agrees with the clock,
+// A majority confirms the chain only if isChainUsable. Under a wrong slot duration no head agrees with the clock,
 // so nothing fires, and the chain must stay replaceable until the upstreams are corrected.
-func (t *Tracker) SelectChain(now clock.Instant, hasRecentHead func() bool) (replacement *duty.ChainSpec) {
+func (t *Tracker) SelectChain(now clock.Instant, isChainUsable func() bool) (replacement *duty.ChainSpec) {
 	if t.isConfirmed {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (t *Tracker) SelectChain(now clock.Instant, hasRecentHead func() bool) (rep
 		if hasMajority && NewChain(leader) != NewChain(t.spec) {
 			return leader
 		}
-		t.isConfirmed = hasMajority && hasRecentHead()
+		t.isConfirmed = hasMajority && isChainUsable()
 		return nil
 	}
 	// A refused connection ends the wait only if the genesis is given. Otherwise the majority may be about to listen.
