@@ -8,7 +8,7 @@ The plans named below are in `internal/sim/deterministic/testdata/limits`, and `
 
 None of the 23 fired a duty twice or after its slot on a host whose wall clock had always been within `max-drift`.
 
-## A chain stays replaceable while duties fire
+## A chain stayed replaceable while duties fired
 
 A product fault, which needs a majority of the upstreams on another chain. Plan: `majority_replaces_a_chain_with_old_heads`.
 
@@ -30,7 +30,7 @@ The replacement's fence holds: none of these seeds fired twice.
 | The current slot's proposer set is known | 7 | None in the tests of `internal/core` and `internal/sim/deterministic` |
 
 The third was adopted, in `isChainUsable`. With it, 72 of the seeds 1008000 to 1008999 fail instead of 70: four pass, and six
-others fail, by rules that the sweep also shows without it. Those six were not traced. It was found after the release's code was frozen, and is not applied.
+others fail, by rules that the sweep also shows without it. Those six were not traced.
 
 ## Slots wait for the history
 
