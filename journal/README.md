@@ -48,7 +48,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Restarts on machines](restarts-on-machines.md) | Real power loss, a restart without upstreams, and the upgrade from 0.1.0 |
 | | [Crash loops](crash-loops.md) | A failed start leaves nothing that grows, and a stored chain outlasts upstreams of another one |
 | | [Exit time](exit-time.md) | Why closing 10,000 streams takes more than 100 ms |
-| | [Earlier benchmarks](earlier-benchmarks.md) | The figures of release 0.1.0 and before |
+| | [Earlier benchmarks](earlier-benchmarks.md) | The figures of the commits before release 0.2.0 |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
 | | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |

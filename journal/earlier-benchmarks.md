@@ -1,6 +1,7 @@
 # Earlier benchmarks
 
-These figures describe release 0.1.0 and the commits before it, whose state machine, clock check and store have been replaced.
+These figures describe release 0.1.0 and the commits before it, whose state machine, clock check and store have been replaced, and
+[the commits before 0.2.0](#between-010-and-020).
 [The benchmarks](../docs/benchmarks.md) have the current ones.
 
 ## Release 0.1.0
@@ -365,3 +366,179 @@ Profiles and traces are from commits up to `d4d1b51`, on a busier machine of the
 | `QueryDuties` | It takes no lock and copies nothing. The run that missed had twice the others' wait for the host's processors. |
 | HTTP throughput | The query handler is 14% of a connection's CPU time, and `QueryDuty` 6%. Socket writes are 33% and reads 13%. The floor has no router, timeouts or access check. `GOGC=100` gives 71-74%, at a higher RSS. |
 | Slowest query under load | Queries need about one of the two processors. A refetch takes up to 0.8 of a processor and replays up to 0.4, so queries queue while those overlap. Runs of over 100 slots with pooled buffers, on a busy machine, had maxima of 75, 118 and 61, against the floor's 23, 67 and 23. **P3's 50 ms does not hold at this load.** See [the trace](latency-under-load.md). |
+
+## Between 0.1.0 and 0.2.0
+
+The method is that of the current benchmarks, on a shared virtual machine with 32 cores. "Busy" means a load average of 22 to 45.
+Bold figures missed their target.
+
+### One node
+
+Commit `01ef1c4`, on an idle machine, alternating with release 0.1.0 (in parentheses): `-cases '^stream-(40k|400k|1m)$' -slots 32`.
+The target is no more lag, CPU or memory than in 0.1.0. At 40,000, each run has four nodes; CPU and RSS are their median.
+
+| Validators | Lag, p50 | Lag, p99 | Floor, p50; p99 | CPU per epoch, s | Peak RSS, MiB |
+|-|-|-|-|-|-|
+| 40,000 | **1.29-1.33** (1.15-1.17) | 4.6-5.4 (4.0-5.2) | 0.9; 3.9-4.5 | **0.31-0.32** (0.23-0.24) | **31-32** (30) |
+| 400,000 | **2.8-3.0** (2.4-2.7) | **17-26** (5.5-6.5) | 2.1-2.4; 3.9-6.7 | **0.93-0.99** (0.80-0.85) | 149-156 (130-179) |
+| 1,000,000 | **5.8-5.9** (4.6-5.7) | **11-56** (14-19) | 4.3-4.6; 7.6-8.8 | 1.97-2.00 (1.68-2.03) | 349-371 (382-429) |
+
+From 400,000 on, p99 is the slowest of 96 firings. The added CPU goes mostly to refreshing the marker, storing the duty sets and
+encoding rows by key table. The largest RSS at 40,000 was 48 (38), while hedged lookups overlapped during a start.
+
+### The whole collective
+
+Commit `48dad23`, on an idle machine, alternating with release 0.1.0: `dutysim run bifrost --set slot_count=40`, with 200 operators.
+Every run fired all 564,000 required duties without a violation. The host stalled the second run of 0.1.0.
+
+| Figure | Result | Release 0.1.0 |
+|-|-|-|
+| Excess lag of attestations, p50 | 0.94, 0.99, 1.12 | 0.88, 1.56, 0.89 |
+| The same, p99 | 2.4, 2.3, 2.8 | 1.9, 7.2, 2.1 |
+| The same, maximum | 9, 11, 28 | 6, 59, 5 |
+| Slowest query | 9, 7, 10 | 7, 48, 6 |
+
+### Under client load
+
+Commit `a1ee6c6`, on an idle machine: `-cases overload-400k -slots 104 -node-cpus 0,1`, and likewise for the other sizes. Each load lasts
+26 slots, or 78 firings, beside one unfiltered subscriber and 500 queries per second. The targets are 50 ms for a query, and five slots to become live.
+
+| Load | Validators | Lag, maximum | Floor | Slowest query | RSS, MiB | Last stream live, s |
+|-|-|-|-|-|-|-|
+| None | 40,000 | 3-4 | 3-12 | 9-14 | 28-32 | |
+| | 400,000 | 8-21 | 7-14 | 10-19 | 127-136 | |
+| | 1,000,000 | 16-32 | 12-17 | 13-28 | 331-332 | |
+| Whole slots in a loop on 64 connections (256 at 40,000) | 40,000 | 11-18 | 7-10 | 13-28 | 49 | |
+| | 400,000 | 17-33 | 12 | 13-37 | 145-148 | |
+| | 1,000,000 | 23-75 | 17-18 | 18-**51** | 320-344 | |
+| 300 clients request a whole slot and do not read | 40,000 | 3-18 | 2-3 | 8-11 | 51-52 | |
+| | 400,000 | 10-20 | 5-7 | 8-21 | 153-167 | |
+| | 1,000,000 | 15-36 | 8-13 | 11-21 | 343-371 | |
+| 10,000 cluster streams connect at once, and disconnect 120 ms before a due time | 40,000 | 9-11 | 2-3 | 28-41 | 222-223 | |
+| | 400,000 | 11-22 | 4-7 | 32-**72** | 320-339 | |
+| | 1,000,000 | 19-24 | 9-11 | 50-**58** | 502-553 | |
+| The same, starting 100 slots behind | 40,000 | 10-22 | 3-4 | 25-**83** | 237-246 | 4.1-4.8 |
+| | 400,000 | 14-23 | 5-7 | 31-**89** | 373-393 | 6.3-6.7 |
+| | 1,000,000 | 22-29 | 12-16 | 46-**63** | 586-618 | **11.9-13.9** |
+| All at once | 40,000 | 9-20 | 7-9 | 18-48 | 284-296 | 6.7-8.1 |
+| | 400,000 | 20-28 | 8-16 | 29-**65** | 414-429 | **11.9-13.9** |
+| | 1,000,000 | 29-64 | 16-20 | 46-**68** | 677-704 | **21-27** |
+
+The target of three times the idle lag is **missed** under every load at 40,000 in at least one run, and once at 400,000. The unfiltered
+subscriber lost no duty. Cluster streams lost some only at 1,000,000: 533 to 3,884 events expired under all loads, and 765 in one replay.
+A stream costs 20 to 25 KiB. The journal has [each change's gain](expensive-requests.md).
+
+### Queries and reloads
+
+Commit `a1ee6c6`, on an idle machine. At 1,000 queries per second, one costs 0.22 ms of CPU.
+
+| Case | Target | Result | Release 0.1.0 |
+|-|-|-|-|
+| `sets-40k`, `sets-400k`, `sets-1m`: whole slots per second, in percent of a handler that only writes them | 80 | **70**-84, 108-118, 120-124 | 22, 21, 19 |
+| `burst`: slowest query at 30,000 per second on new connections, with 32 cores | 50 | 11-20 | 17-31 |
+| `reload-400k`: adding or removing one validator, as a multiple of parsing the list (490-560 ms) | 1.5 | **1.6-1.8, 1.7-2.0** | 2.3, 2.2 |
+| Unresolved answers for another cluster during those reloads | 0 | 0 | 130 |
+
+### Restart
+
+Commit `0e53dff`, on a busy machine: `-cases first-firing`, the time from exec to a firing whose window is open, over 8 restarts. The floor
+is a new process that hashes the list, reads 80 bytes per validator and syncs twice.
+
+| Validators | Target | p50 | Maximum | Floor, p50 |
+|-|-|-|-|-|
+| 40,000 | 50 | 39, 41, 42 | 43, 62, 62 | 17, 18, 18 |
+| 1,000,000 | 300 | 300, **316, 328** | 373, 445, 402 | 177, 173, 179 |
+
+### Store
+
+Commit `0e53dff`, on a busy machine, with one week of 40,000 validators:
+`TMPDIR=/dev/shm go test ./internal/store -run '^$' -bench Store -cpu 2 -slots 50400`.
+
+| Figure | Result |
+|-|-|
+| Size | 313 MiB; 3.8 GiB in release 0.1.0 |
+| `dutyd records` for a slot; an epoch and a key; status `missed` | 8; 6; 2 |
+| The same over the whole week, for a key; a cluster; proposals | 900; 1,130; 640 |
+
+### On a busy host
+
+`go run ./bench -busy-host -slots 16` at commits `38d1cc3` and `199380b`, on virtual machines with 2 cores and a disk of 300 MiB/s, alternating with 0.1.0.
+Slots last 12 s, and a run has 48 firings, so p99 is the maximum. [The journal](busy-host.md) has each change by itself.
+
+| Condition | Target | Result | Release 0.1.0 |
+|-|-|-|-|
+| Idle, lag p50; p90 | No worse | **2.35; 4.3** (medians of 12 runs of 8 slots, `b1877a4`) | 2.06; 3.3 |
+| Idle, lead of 1 s, lag p50; p99 | | 0.93-1.2; 2.5-3.8 (a bare sleep: p50 0.23-0.27) | |
+| Steady disk neighbor, lead of 1 s, p99 | 3 × idle | 3.4, 1.7, 5.4 | 168, 147, 219 |
+| Saturated disk, lead of 2 s, p90 | 3 × idle | 1.6, 1.5, 1.6 | 746, 774, 818 |
+| Saturated disk and page cache pressure, no lead, p90 / floor, 8 runs | 1.1 | 0.90-1.09 | 0.95-1.18 |
+| The same, slowest query, with the memory lock and the CPU weight | 50 | 9.7-35 | 33-139 |
+| CPU bursts, with the CPU weight, p90 | 3 × idle | 7.8, 6.6, 4.5 | 20, 18, 21 |
+| Stops at a random time that cost one batch, lead of 1 s; 2 s | | 21%; 43% | |
+
+### With a time daemon
+
+Proposal lag from the true slot start with `--time-sources kernel`, at commit `a773762`: one host per cell for 25 minutes, its server 20 ms away.
+None was early. The target is a p99 within 5 ms of the margin plus the clock's error. [The journal](time-sources.md) has the method.
+
+| Daemon | Default poll, p50 / p99 | In 0.1.0 | Longest poll | In 0.1.0 | p99 over margin and error: default, longest |
+|-|-|-|-|-|-|
+| chrony | 18 / 28 | 35 / 79 | 23 / 32 | 195 / 503 | **5.2**, **10.4** |
+| NTPsec | 19 / 23 | 100 / 279 | 216 / 229 (its own root distance was 198) | 505 / 511 | **5.8**, **7.2** |
+| systemd-timesyncd | 17 / 33 | 291 / 515 | 15 / 24 | 363 / 506 | 4.3, 4.4 |
+
+### Restarts on separate machines
+
+Duties without a quorum, of 84,600, with one site of four dead. [The journal](restarts-on-machines.md) has the method, the commits, and the
+queries over 50 ms that half of the runs of each version had.
+
+| Fault | 2 s slots | In 0.1.0 | 12 s slots | In 0.1.0 |
+|-|-|-|-|-|
+| Power loss of a site | 3,525-6,418 | 21,026-23,918 | 1,586-1,762 | 21,491-22,170 |
+| Restart with the upstreams cut off | 0-1,017 | 26,541-31,162 | 0 | 9,016-9,165 |
+| Rolling upgrade from 0.1.0, or its rolling restart | 3,624-4,856 | 4,436-6,146 | 0 | 0 |
+
+### Avoidable loss
+
+Commit `b65af0b`, on a busy machine: `dutysim run SCENARIO --seed N`, with seeds 1 to 3. The target is no [avoidable loss](../docs/checker.md#required-firings)
+and no violation, and each run met it. Release 0.1.0 ran without three fault kinds of `chaos`.
+
+| Scenario | Required firings | Avoidable loss | In 0.1.0 | Duties without a quorum although three processes ran | In 0.1.0 |
+|-|-|-|-|-|-|
+| `demo` | 158,293-166,326 | 0 | 468-1,108 | 6,291-6,350 | 0 |
+| `fallback` | 66,682-66,909 | 0 | 4,237-4,458 | 1,246-1,352 | 4,774-5,184 |
+| `restarts` | 70,760-70,761 | 0 | 21,910-23,060 | 0 | 5,225 |
+| `chaos` | 123,979-135,851 | 0 | 2,424-7,347 | 16,835-26,894 | 4,985-9,310 |
+
+The fifth column is worse than in 0.1.0 where a reorg reverts a justified epoch, because [the epoch lock](../docs/guarantees.md#p5-three-of-four-fire-inside-the-slot)
+then bars the moved attestations. `demo` had such a reorg at that commit, and `chaos` draws them.
+
+### Seeds
+
+Seeds 1 to 1,000 of the [deterministic simulation](../docs/testing.md#deterministic-simulation), 200 slots each, with far more faults than a real chain has.
+The target is no avoidable loss. [Some of the vote's limits](../docs/beacon-nodes.md#several-beacon-nodes) count as that.
+
+| Code | Required firings | Avoidable loss | Of it under a wrong root | Failing seeds |
+|-|-|-|-|-|
+| `01ef1c4` | 3,875,456 | **2,306** | 37 | **18** |
+| The state machine of 0.1.0, under a laxer checker | 3,853,911 | 167,862 | 11,125 | 722 |
+
+Seven of the 18 seeds fire duties of a wrong set, and none fires a duty twice.
+
+### Load on the upstreams
+
+In virtual time: `go test ./internal/sim/deterministic -run 'FleetSweep|PerSteadyEpoch' -v -fleet-sweep`. At `136cf3a`, a process sends
+15, 23 or 38 requests per steady epoch of 12 s slots to one, two or three upstreams; release 0.1.0 sent 42, 76 or 116.
+
+In the table, at `95417da`, 256 processes share two upstreams. At 100%, each serves 1.6 requests per second and process that prefers it. Cells are
+the p99, in seconds, until a process answers for the current epoch; the median of three seeds. The target is the time of 0.1.0, plus 20% in the third row.
+
+| Capacity | Latency | Start | In 0.1.0 | Reorg | In 0.1.0 |
+|-|-|-|-|-|-|
+| 50% | p99 3 s | 20.7 | 20.7 | 5.8 | 6.0 |
+| 80% | p99 3 s | **13.4** | 12.6 | **3.95** | 3.8 |
+| 100% | p99 3 s | 10.95 | 10.6 | 3.35 | 2.95 |
+| Unlimited | p99 3 s | 1.6 | 1.75 | 0.6 | 0.85 |
+| 100% | 100 ms | 10.25 | 10.95 | **2.8** | 2.75 |
+| 100% | 900 ms | 12.5 | 16.25 | 3.95 | 6.5 |
+| 100% | 3 s | 25.55 | 29.0 | **12.1** | 11.05 |
