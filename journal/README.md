@@ -71,3 +71,4 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |
+| | [Scale runs](scale-runs.md) | The collective, ten times it and one process per seat, as a ratio to a bare sleep and sync |
