@@ -66,6 +66,7 @@ time of its decision. [The manual](../README.md#manual) describes the present.
 | | [Inside Charon](charon-simnet.md) | dutyd in place of Charon's scheduler |
 | | [Reliable CI](reliable-ci.md) | A false alarm after a reload, and what else real-time tests depended on |
 | | [Soak runs](soak.md) | The defects that long runs with random faults found |
+| | [Audit](audit.md) | An independent record and checker on separate machines, and what they found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, those that remain by choice, and the review of changed tests |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
