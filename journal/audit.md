@@ -100,12 +100,16 @@ p99 of 3 s. The third repeats the first one's seed after the fix. Processors dif
 | Latest firing after `kill`, ms | 3.9 | 5.4 | 6.8 | 8.0 |
 
 While the clock was within `max-drift`, no slot was skipped or repeated and no duty fired outside its window, apart from two events 41 ms
-after the correction of an accepted wrong clock. Times exclude pauses and lossy links. **The 50 ms maximum was missed**, by about 5 in a
+after the correction of an accepted wrong clock. Times exclude pauses and lossy links. **The 50 ms maximum was missed**, by about 4 in a
 million queries and 1 in 4,000 of a process's first second. The bare round trip never took that long, but has a fifth of the samples.
 
 The repeated duty was a proposal after a wipe, on a clock that was 3.4 s slow. The clock record had survived, but the new process selected
 the wall clock and dated its fence by it. In the last run, a clock that was 90 s fast at a reboot reported its slots ahead of time under an
 older root, so 12 later misses had no event of their own.
+
+A run on `d0d1bc8` had no fault, twice the queries and 304 subscribers per daemon. All 7.0 million required duties fired, but four
+events reached their subscriber up to 48 ms after the slot's end, and 49 of 1.6 million queries took over 50 ms (at most 133; the bare
+round trip, 104). One machine received all 7,300 streams, and its link dropped probes, so the cause was not isolated.
 
 The earlier audit's scenarios had no finding in 606 of 609 on `ce0d258`, and in 603 on `42d42d2`, on a busy machine. Seven of those nine
 findings are brief `unresolved` answers. One is a proposal that was lost behind a balancer with a frozen backend. In the last, two kills
