@@ -153,3 +153,14 @@ A synthetic one-hour history with 40,000 validators, on a busy 32-core AMD EPYC:
 | Maps per slot; a digest per duty; 64-bit identity keys | 25 s | 4.3 s | 5.7 s | 3.9 s | 10.1 s |
 
 Each of the three changes affects one column. Rereading costs 5.9 s of the 25 s, which is the price of bounded memory without temporary files.
+
+## Scenarios at 0.2.0
+
+At `7d1eea2`, on 8 cores. No run had avoidable loss. Two seeds of `chaos` had five queries of up to 58 ms, and the other runs no violation.
+
+| Scenario | Seeds | Required firings | Duties without a quorum although three processes ran |
+|-|-|-|-|
+| `demo` | 1 to 3 | 182,318-183,405 | 0 |
+| `fallback` | 1 to 3 | 66,682-66,909 | 1,332 and 1,352 in the first two |
+| `restarts` | 1 to 3 | 70,760 | 0 in the first two |
+| `chaos` | 1 to 20 | 130,148-268,310 | 3,876-26,868 |

@@ -83,3 +83,11 @@ Six were one slot in which two operators' syncs exceeded 167 ms without an injec
 RSS had not levelled off, so the second run (`01c8031`, seed 702, 4 cores) had no profiler and no list changes. [The benchmarks](earlier-benchmarks.md#soak)
 have its figures. Its RSS follows the heap that the runtime retains: 4.7, 5.0, 4.9, 5.6, 5.8 and 5.4 MiB. Its live heap still rose by 160 KiB in
 40 minutes, without a profile to attribute it. A leak of that size is not excluded, but the first run's profiles show none.
+
+## Release 0.2.0
+
+One hour of `soak` at `ce0d258`, seed 1, on 8 cores: none of 16,624,303 required firings was lost, the slowest of 1.7 million queries took 33.5 ms,
+and the slowest exit 19 ms. It has two violations, both of one commit: three slots after a restore, operator 7 fired its aggregations and sync
+contributions 4.3 ms before their due time on its simulated clock. The cause was not traced. 466,833 of 6,122,296 duties had no quorum although three
+processes ran, most of them after the scenario's deep reorgs, and 127,254 because the epoch lock barred moved attestations. Six runs of 200 slots at
+`f790244`, with other seeds, had no violation and no avoidable loss.

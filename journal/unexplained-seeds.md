@@ -73,3 +73,21 @@ deleting `runtime-dir` before the return makes the shrunk plan of 1009614 pass.
 fires a proposal before its slot, by time sources that are 400 ms fast or, in 1000090, a fast wall clock, and stops before the slot
 starts. A slow subscriber then reads that slot from the primary, which has no such record. The checker excuses a record on another
 disk only if the standby overlaps the slot in true time. With right time sources, the first three seeds pass.
+
+## The second sweep
+
+Seeds 2000001 to 2010000, of 1,000 slots, ran at `42d42d2`. 746 fail, and 49,735 of 150,090,562 required firings are avoidably lost, 17,425 of
+them under a wrong root. That is 331 per million, against 11 in seeds of 200 slots and a target of 5. Why long seeds lose so much more
+was not established. 175 seeds fire a wrong definition; every such seed that was shrunk had v1 proposers behind a load balancer.
+
+The seeds that fire twice were run again with the confirmation above, and their plans or traces were read. They were not shrunk.
+
+| Seeds | Finding |
+|-|-|
+| 2000594, 2005040 | They pass with it |
+| 2002967, 2007251 | **A second attestation.** A standby fired under a root whose set the primary never had. That is the documented limit, but the checker's narrower exemption did not cover these two. |
+| 2006772 | A standby of under one slot |
+| 2000829, 2000833, 2008962, 2009014 | A wall clock that is 5 to 288 s wrong, beside a standby or a restore |
+
+Three seeds with `delivered_not_stored` (2005364, 2005574, 2007809) and one with `slot_repeated` (2000579) still fail, and were not traced. Their plans have a
+majority with a wrong spec or chain, or a clock that is 48 s slow at a reboot.

@@ -1,25 +1,6 @@
 // Package checker judges a recorded run against the five promises, and counts its avoidable loss. Its inputs are what
 // clients observed, the stored records, the plan and the simulated nodes' ground truth. It shares no logic with the
-// scheduler and reads none of its state. docs/checker.md defines a required firing.
-//
-// The rules, and when each is violated:
-//
-//   - P1 slot_skipped, slot_repeated, stream_ended, stored_not_delivered: a stream repeats a slot, or lacks a slot or a
-//     stored firing.
-//   - P1 slot_early, slot_status, duty_before_slot_event: an event is early, or its status has ended.
-//   - P2 fired_twice, fired_and_missed, delivered_not_stored: an identity has two outcomes, or no record.
-//   - P2 fired_before_due, fired_after_deadline: a duty fires or is delivered outside its window.
-//   - P2 wrong_definition, unlisted_validator, orphaned_definition: the duty is not the chain's, not the operator's, or
-//     under a root that the upstreams have withdrawn.
-//   - P3 query_slow, query_failed, wrong_answer: an answer takes over 50 ms, is absent, or contradicts its root.
-//   - P3 stale_answer: the root had no lease, its reorg was announced, or another is settled.
-//   - P3 unresolved_without_cause: no recent start, reload, reorg or fault explains the answer.
-//   - P4 exit_slow, exit_code, fired_after_cancellation: after SIGTERM a process takes over 100 ms, exits non-zero or
-//     fires.
-//   - P5 fired_before_slot, not_fired, fired_late, wrong_root, no_quorum: a duty precedes its slot, or avoidable loss
-//     exceeds the budget.
-//   - run unexpected_exit, incomplete_history, vacuous: a process crashed, records or a shard are missing, or a promise
-//     was never exercised.
+// scheduler and reads none of its state. docs/checker.md lists the rules.
 package checker
 
 import (

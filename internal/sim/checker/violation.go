@@ -11,7 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/report"
 )
 
-// rule is a promise and the name of one of its checks, separated by a space. The package comment lists them.
+// rule is a promise and the name of one of its checks, separated by a space. docs/checker.md lists them.
 type rule string
 
 const noOperator = -1
