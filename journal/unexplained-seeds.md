@@ -77,8 +77,9 @@ disk only if the standby overlaps the slot in true time. With right time sources
 ## The second sweep
 
 Seeds 2000001 to 2010000, of 1,000 slots, ran at `42d42d2`. 746 fail, and 49,735 of 150,090,562 required firings are avoidably lost, 17,425 of
-them under a wrong root. That is 331 per million, against 11 in seeds of 200 slots and a target of 5. Why long seeds lose so much more
-was not established. 175 seeds fire a wrong definition; every such seed that was shrunk had v1 proposers behind a load balancer.
+them under a wrong root. That is 331 per million, against 11 in seeds of 200 slots and a target of 5. Ten seeds hold 47% of the loss and thirty
+62%, led by 2009391 (9,770), 2000445 (4,147) and 2007251 (3,194). Most of those have several upstream faults that last for hundreds of slots,
+which a short seed cannot hold. Their causes were not traced. In 2008273, a store that is wiped beside a wrong slot duration keeps it. 175 seeds fire a wrong definition; every such seed that was shrunk had v1 proposers behind a load balancer.
 
 The seeds that fire twice were run again with the confirmation above, and their plans or traces were read. They were not shrunk.
 
