@@ -91,3 +91,7 @@ and the slowest exit 19 ms. It has two violations, both of one commit: three slo
 contributions 4.3 ms before their due time on its simulated clock. The cause was not traced. 466,833 of 6,122,296 duties had no quorum although three
 processes ran, most of them after the scenario's deep reorgs, and 127,254 because the epoch lock barred moved attestations. Six runs of 200 slots at
 `f790244`, with other seeds, had no violation and no avoidable loss.
+
+A second hour at `42d42d2`, seed 2, lost none of 17,463,480 required firings. It has twelve violations. Eight queries took 50 to 78 ms. Two commits
+of aggregations and sync contributions came 187 and 284 ms before their due time on the operator's simulated clock, inside their slot. They were
+not traced either, so it is open whether dutyd or the checker has that clock wrong.
