@@ -42,6 +42,7 @@ linters:
             - bifrost.internal/dutyd/upstream$
             - bifrost.internal/dutyd/scenarios$
             - bifrost.internal/dutyd/test/require$
+            - bifrost.internal/dutyd/test/knownbug$
           deny:
             - {pkg: bifrost.internal/dutyd, desc: the checker and its inputs share only value types with the scheduler}
         core-is-pure:
