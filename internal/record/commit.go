@@ -42,6 +42,13 @@ type Commit struct {
 	Uptime time.Duration
 }
 
+// ErrNotMarked means that the outcomes of a commit are durable, but that the rollback marker could not be written. The
+// rest of the commit may or may not be stored, and must be committed again before anything relies on it.
+var ErrNotMarked = errors.New("write rollback marker")
+
+// AreOutcomesStored reports whether a commit that returned err has made its outcomes durable.
+func AreOutcomesStored(err error) bool { return err == nil || errors.Is(err, ErrNotMarked) }
+
 // ErrIncompleteHistory means that requested records are corrupt, missing or pruned. After any other error of
 // LoadHistory, such as EIO, the call can be repeated.
 var ErrIncompleteHistory = errors.New("the history is incomplete")

@@ -44,7 +44,7 @@ func (q *outcomeQueue) startCommit() []record.Record {
 }
 
 func (q *outcomeQueue) finishCommit(err error) {
-	if err == nil {
+	if record.AreOutcomesStored(err) {
 		for _, outcome := range q.records[:q.committingCount] {
 			q.rowCount -= outcome.Rows.Len()
 		}
@@ -72,7 +72,8 @@ type backgroundState struct {
 	maintenanceAt   clock.Instant
 	maintenanceSlot duty.Slot
 	// markedAt is the time that the last commit or refresh has put into the marker.
-	markedAt clock.Instant
+	markedAt  clock.Instant
+	retention retentionClock
 }
 
 // getMarkerDeadline returns the time at which the marker is one slot old.
@@ -95,6 +96,7 @@ func (f *Firer) submitBackgroundWork() {
 	b := &f.background
 	f.refreshMarker()
 	f.scheduleMaintenance()
+	b.retention.anchorOnce(&f.now)
 	switch {
 	case b.isBusy:
 		return
@@ -160,14 +162,4 @@ func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 		f.background.retryAt, f.storage.outcomes.appendedCount = f.now.Elapsed.Add(idleRetryDelay), 0
 		f.storage.requestCommit()
 	}
-}
-
-// getFirstRetainedSlot counts the retention from a slot that has certainly begun. A clock that no head has accepted can
-// be two epochs fast, and after its correction the cursor stays that far ahead.
-func (f *Firer) getFirstRetainedSlot() duty.Slot {
-	slot, retainedSlotCount := min(f.cursor.slot, f.spec.SlotAt(f.now.Accepted.Latest)), duty.Slot(f.config.Retention/f.spec.SlotDuration)
-	if !f.now.Record.IsAccepted {
-		slot -= min(slot, f.spec.FirstSlot(2))
-	}
-	return min(slot-min(retainedSlotCount, slot), f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.spec.EpochOf(slot))))
 }
