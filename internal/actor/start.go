@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
@@ -21,11 +22,12 @@ import (
 // After a nil result the caller must call Start or Close.
 func (a *Actor) Open(ctx context.Context) (err error) {
 	a.ctx = ctx
+	openedUptime := time.Duration(a.config.Clock.Now().Counter)
 	if a.store, err = store.Open(ctx, a.config.Store); err != nil {
 		return fmt.Errorf("open store: %w", err)
 	}
 	a.archive.store = a.store
-	if err := cmp.Or(a.loadMachine(), ctx.Err()); err != nil {
+	if err := cmp.Or(a.loadMachine(openedUptime), ctx.Err()); err != nil {
 		return errors.Join(err, a.Close())
 	}
 	return nil
@@ -52,11 +54,12 @@ func (a *Actor) Start(ctx context.Context, driver Driver) error {
 	return nil
 }
 
-func (a *Actor) loadMachine() error {
+func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	start, err := a.store.Load(a.ctx)
 	if err != nil {
 		return fmt.Errorf("load store: %w", err)
 	}
+	start.OpenedUptime = openedUptime
 	list, err := a.loadList(&start)
 	if err != nil {
 		return err

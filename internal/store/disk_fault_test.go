@@ -102,7 +102,7 @@ func TestPruningFreesAFullDisk(t *testing.T) {
 	n.fireSlots(1, 150)
 	n.reopenStore()
 	n.fireSlots(151, 151)
-	n.failOperation(memfs.OpenWriter, syscall.ENOSPC)
+	n.failOperationIn(testDataDir, memfs.OpenWriter, syscall.ENOSPC)
 	n.reopenStore()
 	size := n.getSize()
 	if err := n.Maintain(151); err != nil || n.getSize() > size/10 {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -179,8 +180,12 @@ func (n *testNode) requireCompleteHistory(expected []duty.Event) {
 }
 
 func (n *testNode) failOperation(failing memfs.Operation, err error) {
-	n.disk.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == failing {
+	n.failOperationIn("/", failing, err)
+}
+
+func (n *testNode) failOperationIn(directory string, failing memfs.Operation, err error) {
+	n.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == failing && strings.HasPrefix(path, directory) {
 			return err
 		}
 		return nil

@@ -44,7 +44,7 @@ type markerSet struct {
 	files []*markerFile
 
 	mutex sync.Mutex
-	// durable is nil until this process has written the marker, and while it is emptied.
+	// durable is nil from a history loss until a commit has written the marker, and while it is emptied.
 	durable *position
 	uptime  time.Duration
 	// requiredGeneration is the highest argument of EmptyMarker.
@@ -60,7 +60,7 @@ func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
 }
 
 // RefreshMarker records that this process still serves the data directory at uptime, unless that is zero, and
-// restores a deleted marker. It does nothing while no commit of this process has written the marker.
+// restores a deleted marker. It does nothing while the marker is emptied, or from a history loss until its fence is durable.
 func (s *Store) RefreshMarker(uptime time.Duration) error {
 	m := s.markers
 	m.mutex.Lock()
@@ -105,9 +105,7 @@ func (m *markerSet) advancePosition(durable position, generation uint64, uptime 
 
 // writeFiles overwrites each marker with one unsynced write.
 func (m *markerSet) writeFiles(uptime time.Duration) error {
-	if uptime != 0 {
-		m.uptime = uptime
-	}
+	m.uptime = max(m.uptime, uptime) // A slow commit carries an earlier time than a refresh during its sync.
 	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
 	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
 	content = appendRefreshTime(content, m.uptime)

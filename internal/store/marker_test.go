@@ -302,8 +302,12 @@ func TestOnlyAnUptimeRefreshesTheMarker(t *testing.T) {
 	}
 	require.NoError(t, n.Commit(record.Commit{Uptime: 10 * time.Minute}))
 	requireAge(50 * time.Minute)
-	require.NoError(t, errors.Join(n.RefreshMarker(time.Hour), n.Commit(newCommit()), n.Maintain(0)))
+	require.NoError(t, errors.Join(n.Commit(newCommit()), n.Maintain(0)))
 	requireAge(50 * time.Minute)
+	require.NoError(t, n.RefreshMarker(20*time.Minute))
+	requireAge(40 * time.Minute)
+	require.NoError(t, errors.Join(n.RefreshMarker(30*time.Minute), n.Commit(record.Commit{Uptime: 25 * time.Minute})))
+	requireAge(30 * time.Minute)
 	require.NoError(t, errors.Join(n.Commit(newCommit()), n.RefreshMarker(59*time.Minute)))
 	requireAge(time.Minute)
 }

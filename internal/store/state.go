@@ -23,6 +23,7 @@ func coversHistoryLoss(fences []record.Fence) bool {
 func applyCommit(state *frame.State, segmentNumber uint64, metadata *frame.Metadata) {
 	if metadata.Checkpoint != nil {
 		*state = metadata.Checkpoint.State
+		state.Fences = record.MergeFences(nil, state.Fences) // An older checkpoint can hold copies of a fence.
 	}
 	if coversHistoryLoss(metadata.Fences) {
 		state.NeedsFence, state.FencedSegment = false, segmentNumber
@@ -36,7 +37,7 @@ func applyCommit(state *frame.State, segmentNumber uint64, metadata *frame.Metad
 		}
 	}
 	firstEpoch := max(newestEpoch, fenceLifetimeEpochs) - fenceLifetimeEpochs
-	state.Fences = append(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool { return fence.LastEpoch < firstEpoch }), metadata.Fences...)
+	state.Fences = record.MergeFences(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool { return fence.LastEpoch < firstEpoch }), metadata.Fences)
 	state.Locks = slices.DeleteFunc(state.Locks, func(lock record.Lock) bool { return lock.Epoch < firstEpoch })
 	for _, lock := range metadata.Locks {
 		if index := slices.IndexFunc(state.Locks, func(other record.Lock) bool { return other.LockID == lock.LockID }); index < 0 {

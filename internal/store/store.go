@@ -178,7 +178,7 @@ func (s *Store) recoverState(trustStore bool) error {
 	case s.historyLoss != "":
 	case s.lastMarker.IsOfThisBoot:
 		recovered.markDurable(lastMarker.position)
-		s.shared.firstRequiredSegment = lastMarker.segmentNumber
+		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	default:
 		reader := recordReader{catalog: s.catalog}
 		s.unsyncedTailRecords, err = reader.readRecords(recovered.lastFrameSlots, func(duty.Slot) rowDetail { return withDefinitions })

@@ -85,9 +85,11 @@ type Start struct {
 	HistoryLoss string
 	// BootID identifies this boot of the host.
 	BootID uint64
-	Marker Marker
-	Fences []record.Fence
-	Locks  []LoadedLock
+	// OpenedUptime is the host's uptime before the store was opened. The actor sets it.
+	OpenedUptime time.Duration
+	Marker       Marker
+	Fences       []record.Fence
+	Locks        []LoadedLock
 }
 
 // LoadedLock is a stored lock with the set that it names.

@@ -1,0 +1,26 @@
+package record
+
+import "slices"
+
+// MergeFences appends added to fences, and drops each fence that another one covers. A fence that is dated again thus
+// replaces its earlier version, and a restart loop keeps a bounded number. It modifies the elements of fences.
+func MergeFences(fences, added []Fence) []Fence {
+	for _, fence := range added {
+		fences = slices.DeleteFunc(fences, func(other Fence) bool { return fence.coversFence(&other) })
+		if !slices.ContainsFunc(fences, func(other Fence) bool { return other.coversFence(&fence) }) {
+			fences = append(fences, fence)
+		}
+	}
+	return fences
+}
+
+// coversFence reports whether f bars every duty that other bars, also after another clock has dated both again.
+func (f *Fence) coversFence(other *Fence) bool {
+	isLater := f.Clock.BootID == other.Clock.BootID && f.Clock.Counter >= other.Clock.Counter &&
+		!f.DueBefore.Before(other.DueBefore) && f.LastEpoch >= other.LastEpoch
+	if !isLater || f.IsDueOnly != other.IsDueOnly || f.Exemption != other.Exemption {
+		return false
+	}
+	coversDowntime := f.FirstSlot <= other.FirstSlot || f.LastEpoch > other.LastEpoch
+	return coversDowntime && slices.Equal(f.Indices, other.Indices) && slices.Equal(f.PublicKeys, other.PublicKeys)
+}
