@@ -21,7 +21,7 @@ const LagLimit = 8
 // State says how well the views confirm the root in use.
 type State uint8
 
-// The states of a choice. Queries are answered only in Verified. Duties fire in all of them but Orphaned.
+// The states of a choice. Queries are answered only in Verified. Duties fire in all of them but Suspended and Orphaned.
 const (
 	// Unverified means that no view confirms the root, as in an outage.
 	Unverified State = iota
@@ -29,6 +29,8 @@ const (
 	Awaiting
 	// Disputed means that a view has moved to another root, and that no winning view has had a block since.
 	Disputed
+	// Suspended means that the root would lose the vote if the evidence against it were confirmed.
+	Suspended
 	// Orphaned means that the root descends from one that the vote has replaced.
 	Orphaned
 	// Verified means that leased views have won the vote for the root.
@@ -44,6 +46,8 @@ type Choice struct {
 	IsFinal bool
 	// IsDecided is true if Root has supporters, and the answers of the awaited views cannot outvote them.
 	IsDecided bool
+	// IsContested is true if a view contradicts Root, and the answers of the awaited views can still replace it.
+	IsContested bool
 	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
 	Ancestor duty.Root
 	// PendingSince is when the state became Awaiting or Disputed, and zero in the others.
