@@ -28,7 +28,7 @@ func (m firingSchedule) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Dut
 	entry := m.schedule.FindEntry(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot))
 	return firing.Duties{
 		Set: entry.Set, UsableSince: entry.UsableSince, IsComplete: m.coversAllValidators(entry.Set), IsVerified: entry.Reason == "",
-		IsDisputed: entry.Choice != nil && entry.Choice.State == quorum.Disputed,
+		IsDisputed: entry.Choice != nil && entry.Choice.State == quorum.Disputed, IsSuspended: entry.Choice != nil && entry.Choice.State == quorum.Suspended,
 	}
 }
 
@@ -39,10 +39,14 @@ func (m firingSchedule) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set 
 
 func (m firingSchedule) GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant {
 	endpoint := dutytable.GetEndpoint(dutyType)
-	if choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); choice != nil {
+	switch choice := m.schedule.FindChoice(endpoint, dutytable.GetSetEpoch(m.spec, endpoint, slot)); {
+	case choice == nil:
+		return 0
+	case choice.IsContested || choice.State == quorum.Suspended:
+		return clock.Never
+	default:
 		return choice.PendingSince
 	}
-	return 0
 }
 
 func (m firingSchedule) GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) firing.RootState {

@@ -25,6 +25,7 @@ type Schedule interface {
 	// GetSet returns Duties.Set at a fraction of the cost. Each step asks for it dozens of times.
 	GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set
 	// GetPendingSince returns zero unless the root is disputed or only pending views hold it. Due duties then wait.
+	// It returns clock.Never while the root is contested or suspended, because only the end of the vote ends that wait.
 	GetPendingSince(dutyType duty.Type, slot duty.Slot) clock.Instant
 	// GetRootState judges the DependentRoot of a set that holds, or once held, the duties of dutyType in slot.
 	GetRootState(dutyType duty.Type, slot duty.Slot, root duty.Root) RootState
@@ -44,6 +45,8 @@ type Duties struct {
 	IsVerified bool
 	// IsDisputed is true if an upstream has left the root.
 	IsDisputed bool
+	// IsSuspended is true if the root would lose the vote by evidence that is not confirmed yet. Its duties do not fire.
+	IsSuspended bool
 }
 
 // RootState relates a dependent root to the root in use.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// voteWaitTimeout is how long a due duty waits after its root became pending, and voteWaitMargin is the end of its
-	// window in which it no longer waits.
+	// voteWaitTimeout is how long a due duty waits after its root became pending, unless the root is contested.
+	// voteWaitMargin is the end of its window in which it no longer waits, in addition to the time that a commit takes.
 	voteWaitTimeout = time.Second
 	voteWaitMargin  = 100 * time.Millisecond
 )
@@ -43,7 +43,10 @@ func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	if pendingSince == 0 {
 		return 0
 	}
-	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin)
+	if pendingSince == clock.Never && f.schedule.GetDuties(dutyType, slot).IsSuspended {
+		return f.getDeadlineDelay(slot)
+	}
+	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin-f.storage.lastDuration)
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
@@ -112,8 +115,11 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 			return false
 		}
 	}
-	wasDueWhenReserved := !p.isRecovered && !p.IsAhead
-	return wasDueWhenReserved || f.getFiringDelay(header.Type, header.Slot) <= 0
+	if wasDueWhenReserved := !p.isRecovered && !p.IsAhead; wasDueWhenReserved {
+		// Evidence against the root can have arrived during the sync.
+		return f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never || f.getVoteDelay(header.Type, header.Slot) <= 0
+	}
+	return f.getFiringDelay(header.Type, header.Slot) <= 0
 }
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.

@@ -148,7 +148,7 @@ func (f *Firer) closeSlot() {
 	for dutyType := range duty.TypeCount {
 		// The vote on a disputed root takes a round trip, which the slots of a pause do not wait for.
 		duties := f.schedule.GetDuties(dutyType, slot)
-		awaitsVote := f.cursor.resumeAt != 0 && duties.IsDisputed
+		awaitsVote := duties.IsSuspended || (f.cursor.resumeAt != 0 && duties.IsDisputed)
 		if f.hasDuties(dutyType, slot) && !awaitsVote {
 			b := f.ensureBatch(dutyType, slot)
 			f.reportExcluded(dutyType, b)
