@@ -48,10 +48,7 @@ type Config struct {
 	RuntimeDir string
 	// Retention is how long records are kept.
 	Retention time.Duration
-	// TrustStore treats an intact store as complete after a reboot. That saves the rest of an epoch's attestations if
-	// the epoch is not locked, or if the reboot spans an epoch boundary. It is off because a restored host looks like a
-	// rebooted one, and would attest twice. Turn it on only if DataDir is never restored from a backup or snapshot.
-	// See journal/rollback-marker.md.
+	// TrustStore has no effect: a restored host looks like a rebooted one, so only the epoch lock can lift the fence of a reboot.
 	TrustStore bool
 	// CommitLead saves each batch this long before its due time, at most one slot ahead, which takes the disk's sync
 	// off the firing path. It is off because a saved duty counts as fired, so a stop, a crash or a reorg within the lead

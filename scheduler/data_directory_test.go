@@ -44,9 +44,10 @@ func TestReadErrorAtAStartCausesNoFence(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		f.stopScheduler()
-		f.config.TrustStore, f.config.RuntimeDir = true, t.TempDir() // Without a marker, the first read is that of a log.
+		failingConfig := f.config
+		failingConfig.RuntimeDir = t.TempDir() // Without a marker, the first read is that of a log.
 		f.setFaults(`{"read_error": true}`)
-		if err := runUntilError(t, f.config); !errors.Is(err, syscall.EIO) {
+		if err := runUntilError(t, failingConfig); !errors.Is(err, syscall.EIO) {
 			t.Errorf("Run = %v, expected EIO", err)
 		}
 		f.setFaults(`{}`)

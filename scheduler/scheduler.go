@@ -138,6 +138,6 @@ func (s *Scheduler) newActorConfig(network identity.Chain) actor.Config {
 	return actor.Config{
 		Machine: machine, Validators: c.Validators, LoadValidators: c.LoadValidators, Clock: s.clock, Logger: c.Logger,
 		ObserveDowntime: s.observations.addEvents,
-		Store:           store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, TrustStore: c.TrustStore, Faults: s.faults},
+		Store:           store.Options{DataDir: c.DataDir, RuntimeDir: c.RuntimeDir, Faults: s.faults},
 	}
 }

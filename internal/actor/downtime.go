@@ -40,7 +40,7 @@ func newDowntimeReport(start *stored.Start) *downtimeReport {
 		return nil
 	}
 	r := &downtimeReport{registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.LastEarliest)}
-	r.isHistoryUnknown = start.HistoryLoss != "" || !start.Marker.IsOfThisBoot // A trusted store can still be a restored one.
+	r.isHistoryUnknown = start.HistoryLoss != ""
 	for _, fence := range start.Fences {
 		if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
 			r.fencedUntil = fence.DueBefore

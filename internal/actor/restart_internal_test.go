@@ -137,10 +137,6 @@ func TestValidatorAddedAcrossARestartIsFenced(t *testing.T) {
 			h.runUntil(h.now + slotDuration)
 			h.stopProcess()
 		},
-		"reboot with a trusted store": func(h *host) {
-			h.options.TrustStore = true
-			h.rebootHost()
-		},
 		"reboot under a lock": func(h *host) {
 			h.offerLock(5, 0)
 			h.rebootHost()

@@ -39,11 +39,6 @@ func TestAttestationOfAStandbyIsNotRepeatedAfterAReorg(t *testing.T) {
 			h.runUntil(5 * slotDuration)
 			h.killProcess()
 		},
-		"reboot with a trusted store": func(h *host) {
-			h.script.attesterSlot, h.options.TrustStore = standbySlot, true
-			h.runDowntime()
-			h.rebootHost()
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t)

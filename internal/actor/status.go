@@ -24,7 +24,7 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	}
 	if spec := status.Chain; spec != nil {
 		epochEnd := spec.EpochStart(firingStatus.Epoch + 1)
-		if status.Store.RebootCost == "" && !a.config.Store.TrustStore {
+		if status.Store.RebootCost == "" {
 			status.Store.RebootSafeUntil = a.reading.Load().GetDeadline(epochEnd)
 		}
 		status.NotReadyReasons = append(status.NotReadyReasons, listNotReadyReasons(&firingStatus, epochEnd)...)
@@ -48,7 +48,7 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	switch {
 	case !status.HasStarted:
 		return "the node has not started"
-	case a.config.Store.TrustStore, status.IsLockConfirmed, len(a.GetSnapshot().Registry.GetIndices()) == 0:
+	case status.IsLockConfirmed, len(a.GetSnapshot().Registry.GetIndices()) == 0:
 		return ""
 	case !status.IsLocked && !status.IsJustified:
 		return fmt.Sprintf("epoch %d is not locked, because no beacon node has shown the previous epoch as justified", status.Epoch)

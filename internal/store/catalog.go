@@ -58,14 +58,19 @@ func (c *catalog) ensureSegment(number uint64) *segment {
 	return c.segments[index]
 }
 
+// getNextNumber runs with the mutex, unless no other goroutine has the catalog.
+func (c *catalog) getNextNumber() uint64 {
+	if count := len(c.segments); count > 0 {
+		return c.segments[count-1].Number + 1
+	}
+	return 1
+}
+
 // appendSegment adds a segment without files after all others.
 func (c *catalog) appendSegment() *segment {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	added := newSegment(1)
-	if count := len(c.segments); count > 0 {
-		added.Number += c.segments[count-1].Number
-	}
+	added := newSegment(c.getNextNumber())
 	added.index, c.segments = &segmentIndex{}, append(c.segments, added)
 	return added
 }

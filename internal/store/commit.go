@@ -68,7 +68,7 @@ func (s *Store) bindChain(commit *record.Commit) error {
 // dropHistory continues as a wiped store. The next checkpoint lists the earlier segments as empty, so Maintain deletes them.
 func (s *Store) dropHistory() error {
 	err := s.closeActiveLog()
-	s.state, s.unsyncedTailRecords = frame.State{StoreID: s.directory.fileSystem.GenerateID(), NeedsFence: true}, nil
+	s.state = frame.State{StoreID: s.directory.fileSystem.GenerateID(), NeedsFence: true}
 	s.catalog.pending.dropAll(s.state.StoreID)
 	s.catalog.runLocked(func() {
 		s.catalog.prunedBefore = 0
@@ -81,9 +81,6 @@ func (s *Store) dropHistory() error {
 
 func (s *Store) writeCommit(commit *record.Commit) error {
 	records, outcomes := commit.Records, s.catalog.pending.mergeWith(commit.Outcomes)
-	if len(s.unsyncedTailRecords) > 0 {
-		records = slices.Concat(s.unsyncedTailRecords, records)
-	}
 	if err := s.ensureActiveLog(); err != nil {
 		return err
 	}
@@ -106,8 +103,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 		return errors.Join(err, s.closeFailedLog(err))
 	}
 	replacesImport := commit.List != 0 && s.state.ListOrigin != stored.ListLoaded
-	applyCommit(&s.state, active.Number, metadata)
-	s.unsyncedTailRecords = nil
+	applyCommit(&s.state, metadata)
 	s.catalog.runLocked(func() {
 		active.index[logFile] = append(active.index[logFile], encoded.header)
 		active.FileID, active.DurableLength, active.fileSizes[logFile] = s.active.fileID, s.active.length, s.active.size
@@ -121,6 +117,9 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 // encodeCommit encodes a frame for the active log.
 func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.Record) (*frame.Metadata, *encodedFrame) {
 	metadata := &frame.Metadata{Changes: frame.Changes{Fences: commit.Fences, Locks: commit.Locks, List: commit.List, Earliest: commit.Earliest}}
+	if s.coversEarlierSegments(commit.Fences) {
+		metadata.FencedSegment = s.firstOwnSegment
+	}
 	var tables keytable.Stack
 	var pinnedIDs []uint64
 	s.catalog.runLocked(func() {

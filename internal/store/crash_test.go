@@ -26,9 +26,9 @@ type crashModel struct {
 	random *rand.Rand
 	slot   duty.Slot
 	// acknowledgedSlots holds the slots committed since the last acknowledged global fence, which was at fenceSlot.
-	acknowledgedSlots []duty.Slot
-	fenceSlot         duty.Slot
-	needsFence        bool
+	acknowledgedSlots         []duty.Slot
+	fenceSlot                 duty.Slot
+	needsFence, neverRestores bool
 	// isLossPossible is true from a power loss, a restore or a torn marker until the next acknowledged commit.
 	isLossPossible bool
 	backups        []memfs.Snapshot
@@ -47,7 +47,7 @@ func TestRandomCrashesLoseNoDurableRecord(t *testing.T) {
 	for seed := range *crashSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			m := &crashModel{testNode: newMemoryNode(t, seed), random: rand.New(rand.NewPCG(seed, 1)), counts: counts}
-			m.options.TrustStore = seed%2 == 0
+			m.neverRestores = seed%2 == 0
 			m.disk.SetHook(m.injectFault)
 			for m.slot = 1; m.slot <= 300; m.slot++ {
 				if isCrashed := recoverCrash(m.runSlot); isCrashed || m.random.IntN(50) == 0 {
@@ -124,7 +124,7 @@ func (m *crashModel) restartProcess() {
 		m.isLossPossible = true
 	case choice == 3:
 		m.backups = append(m.backups, m.disk.TakeSnapshot(testDataDir))
-	case choice == 4 && len(m.backups) > 0 && !m.options.TrustStore:
+	case choice == 4 && len(m.backups) > 0 && !m.neverRestores:
 		m.disk.RestoreSnapshot(testDataDir, m.backups[m.random.IntN(len(m.backups))])
 		m.isLossPossible = true
 	}
@@ -133,11 +133,11 @@ func (m *crashModel) restartProcess() {
 	}
 	start := m.loadStart()
 	history, err := m.LoadHistory(record.HistoryRequest{FromSlot: m.getFromSlot()})
-	if m.options.TrustStore {
+	if m.neverRestores {
 		require.NoError(m.t, err)
 	}
 	// The fence after a restore can be durable although its commit never returned. It then covers what the backup lacked.
-	if count := len(start.Fences); m.needsFence && !m.options.TrustStore && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
+	if count := len(start.Fences); m.needsFence && !m.neverRestores && count > 0 && start.Fences[count-1].DueBefore.After(getSlotStart(m.fenceSlot)) {
 		m.fenceSlot = newTestSpec().SlotAt(start.Fences[count-1].DueBefore)
 		m.acknowledgedSlots = slices.DeleteFunc(m.acknowledgedSlots, func(slot duty.Slot) bool { return slot < m.fenceSlot })
 		m.hasList = false
@@ -147,8 +147,8 @@ func (m *crashModel) restartProcess() {
 	if m.needsFence && !m.isLossPossible {
 		m.t.Fatalf("slot %d: a process crash caused history loss %q, error %v", m.slot, m.historyLoss, err)
 	}
-	// No backup is restored with TrustStore, so acknowledged commits must survive whatever the start reports.
-	if !m.needsFence || m.options.TrustStore {
+	// Without restores, acknowledged commits must survive whatever the start reports.
+	if !m.needsFence || m.neverRestores {
 		m.requireAcknowledgedCommits(history, start.Fences)
 		if m.hasList && (start.ListOrigin != stored.ListLoaded || !slices.Contains(m.possibleListSizes, start.List.Registry.GetValidatorCount())) {
 			m.t.Fatalf("slot %d: the list has origin %d, expected one with a size in %v", m.slot, start.ListOrigin, m.possibleListSizes)
@@ -167,7 +167,7 @@ func (m *crashModel) requireAcknowledgedCommits(history record.History, fences [
 		}
 		requireEqual(m.t, "definitions", history.Records[index].Rows.Definitions, newRows(slot, 3).Definitions)
 	}
-	hasFence := slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.DueBefore.Equal(getSlotStart(m.fenceSlot)) })
+	hasFence := slices.ContainsFunc(fences, func(fence record.Fence) bool { return !fence.DueBefore.Before(getSlotStart(m.fenceSlot)) }) // A later one replaces it.
 	if m.fenceSlot > 0 && m.fenceSlot+testSlotsPerEpoch >= m.getFromSlot() && !hasFence {
 		m.t.Fatalf("slot %d: the acknowledged fence of slot %d is missing", m.slot, m.fenceSlot)
 	}

@@ -133,8 +133,7 @@ func TestCommitsAfterAFailedSyncSurvivePowerLoss(t *testing.T) {
 		n.disk.SetHook(nil)
 		n.fireSlots(2, 3)
 		n.disk.LosePower()
-		n.options.TrustStore = true
-		n.reopenStore()
+		n.reopenWithCurrentMarker()
 		if events, err := n.loadEvents(0); err != nil || len(events) != 3 || n.historyLoss != "" {
 			t.Fatalf("seed %d: %d events, error %v, history loss %q; expected 3 events", seed, len(events), err, n.historyLoss)
 		}
@@ -212,7 +211,6 @@ func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 	markerFiles, start := n.disk.TakeSnapshot(testRuntimeDir), int(n.active.segment.DurableLength)
 	require.NoError(t, n.Commit(newCommit(newRecord(2, duty.Proposer, newRows(2, 1)), newRecord(2, duty.Attester, newRows(2, 2)))))
 	snapshot, logName := n.disk.TakeSnapshot(testDataDir), fileID{n.active.segment.Number, logFile}.getName()
-	n.options.TrustStore = true
 	for length := int(n.active.length) - 1; length > start; length-- {
 		snapshot[logName] = snapshot[logName][:length]
 		n.disk.RestoreSnapshot(testDataDir, snapshot)

@@ -39,7 +39,6 @@
 // log ID and end offset as u64. The time of its last refresh follows. While a removal of validators is not committed,
 // the marker is emptied to one byte. The clock record beside it ends in ".clock".
 //
-// Even a trusted store has lost history if it is absent, behind a marker or diverged from it, if the marker is emptied,
-// if a needed record is corrupt or pruned, if the newest log has invalid bytes and no marker is of this boot, or if an
-// earlier loss has no durable fence.
+// A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
+// record is corrupt or pruned, or if an earlier loss has no durable fence.
 package store

@@ -146,6 +146,18 @@ func (n *testNode) reopenStore() {
 	n.openStore()
 }
 
+// reopenWithCurrentMarker makes the marker name the end of the newest log's valid frames, whatever has happened to either.
+func (n *testNode) reopenWithCurrentMarker() {
+	n.t.Helper()
+	n.reopenStore()
+	recovered, err := recoverCatalog(&catalog{directory: n.directory})
+	require.NoError(n.t, err)
+	newest := recovered.checkpointSegment
+	_, err = n.markers.advancePosition(position{recovered.state.StoreID, newest.Number, newest.FileID, recovered.intactLengths[newest]}, 0, 0)
+	require.NoError(n.t, err)
+	n.reopenStore()
+}
+
 // fireRecord commits a record, appends its outcome and returns the event that the store must hold.
 func (n *testNode) fireRecord(committed record.Record) duty.Event {
 	n.t.Helper()

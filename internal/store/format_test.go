@@ -51,9 +51,9 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 func openGoldenStore(t *testing.T, directory string) (*testNode, []duty.Event) {
 	n := newDiskNode(t)
 	expectedEvents, expectedFences := writeSampleStore(n)
-	n.options.DataDir, n.options.TrustStore = t.TempDir(), true
+	n.options.DataDir = t.TempDir()
 	require.NoError(t, os.CopyFS(n.options.DataDir, os.DirFS(directory)))
-	n.reopenStore()
+	n.reopenWithCurrentMarker()
 	n.requireCompleteHistory(expectedEvents)
 	start := n.loadStart()
 	requireEqual(t, "chain and fences", []any{start.Chain, start.Fences}, []any{newTestChain(), expectedFences})

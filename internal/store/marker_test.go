@@ -20,8 +20,8 @@ import (
 
 // markerCase modifies a node that has fired slots 1 and 2.
 type markerCase struct {
-	modify                            func(n *testNode)
-	expectedLoss, expectedTrustedLoss string
+	modify       func(n *testNode)
+	expectedLoss string
 }
 
 func restoreOlderBackup(n *testNode) {
@@ -60,41 +60,39 @@ func tearMarker(n *testNode) {
 
 func listMarkerCases() map[string]markerCase {
 	return map[string]markerCase{
-		"killed":              {func(n *testNode) { n.disk.KillProcess() }, "", ""},
-		"current backup":      {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, n.disk.TakeSnapshot(testDataDir)) }, "", ""},
-		"wiped":               {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, nil) }, lossWiped, lossWiped},
-		"never initialized":   {func(n *testNode) { n.options.DataDir = "/other" }, lossWiped, lossWiped},
-		"older backup":        {restoreOlderBackup, lossRestored, lossRestored},
-		"diverged backup":     {restoreDivergedBackup, lossRestored, lossRestored},
-		"backup and reboot":   {func(n *testNode) { restoreOlderBackup(n); n.disk.SetBootID("second boot") }, lossRestored, lossRestored},
-		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted, ""},
-		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted, ""},
-		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker, ""},
-		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, "", ""},
-		"marker torn":         {tearMarker, lossNoMarker, ""},
-		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.EmptyMarker(1)) }, lossEmptied, lossEmptied},
+		"killed":              {func(n *testNode) { n.disk.KillProcess() }, ""},
+		"current backup":      {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, n.disk.TakeSnapshot(testDataDir)) }, ""},
+		"wiped":               {func(n *testNode) { n.disk.RestoreSnapshot(testDataDir, nil) }, lossWiped},
+		"never initialized":   {func(n *testNode) { n.options.DataDir = "/other" }, lossWiped},
+		"older backup":        {restoreOlderBackup, lossRestored},
+		"diverged backup":     {restoreDivergedBackup, lossRestored},
+		"backup and reboot":   {func(n *testNode) { restoreOlderBackup(n); n.disk.SetBootID("second boot") }, lossRestored},
+		"rebooted":            {func(n *testNode) { n.disk.SetBootID("second boot") }, lossRebooted},
+		"old marker survives": {revertMarkerToPrunedSegment, lossRebooted},
+		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker},
+		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, ""},
+		"marker torn":         {tearMarker, lossNoMarker},
+		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.EmptyMarker(1)) }, lossEmptied},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
-		}, lossReplaced, lossReplaced},
+		}, lossReplaced},
 		"moved": {func(n *testNode) {
 			n.options.DataDir = "/other"
 			n.disk.RestoreSnapshot("/other", n.disk.TakeSnapshot(testDataDir))
-		}, lossNoMarker, ""},
+		}, lossNoMarker},
 	}
 }
 
 func TestHistoryLossPersistsUntilAGlobalFenceIsDurable(t *testing.T) {
 	for name, test := range listMarkerCases() {
-		t.Run(name, func(t *testing.T) { checkMarkerCase(t, test.modify, false, test.expectedLoss) })
-		t.Run(name+" with TrustStore", func(t *testing.T) { checkMarkerCase(t, test.modify, true, test.expectedTrustedLoss) })
+		t.Run(name, func(t *testing.T) { checkMarkerCase(t, test.modify, test.expectedLoss) })
 	}
 }
 
-func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expectedLoss string) {
+func checkMarkerCase(t *testing.T, modify func(*testNode), expectedLoss string) {
 	n := newMemoryNode(t, 1)
 	n.fireSlots(1, 2)
 	modify(n)
-	n.options.TrustStore = trustStore
 	n.reopenStore()
 	requireEqual(t, "history loss", n.historyLoss, expectedLoss)
 	if expectedLoss == "" {
@@ -108,12 +106,10 @@ func checkMarkerCase(t *testing.T, modify func(*testNode), trustStore bool, expe
 
 	n.disk.LosePower()
 	n.disk.RestoreSnapshot(testRuntimeDir, nil)
-	n.options.TrustStore = true
 	n.reopenStore()
 	requireEqual(t, "history loss after a reboot", n.historyLoss, lossUnfenced)
 
 	require.NoError(t, n.Commit(newFenceCommit(31)))
-	n.options.TrustStore = false
 	n.reopenStore()
 	requireEqual(t, "history loss after the global fence", n.historyLoss, "")
 	_, err := n.LoadHistory(record.HistoryRequest{FromSlot: 10})
@@ -219,10 +215,8 @@ func TestSymbolicLinkThatReturnsToAnOlderStoreIsDetected(t *testing.T) {
 			reopenTarget(second)
 			require.NoError(t, n.Commit(newFenceCommit(2)))
 			n.fireSlots(2, 2)
-			for _, n.options.TrustStore = range []bool{true, false} {
-				reopenTarget(first)
-				requireEqual(t, "history loss", n.historyLoss, lossRelinked)
-			}
+			reopenTarget(first)
+			requireEqual(t, "history loss", n.historyLoss, lossRelinked)
 			require.NoError(t, n.Commit(newFenceCommit(3)))
 			reopenTarget(first)
 			requireEqual(t, "history loss after the global fence", n.historyLoss, "")
@@ -249,24 +243,6 @@ func TestDefaultRuntimeDirectory(t *testing.T) {
 	require.NoError(t, os.Chmod(filepath.Dir(markers[0]), 0o777))
 	_, err := Open(t.Context(), options)
 	requireErrorText(t, err, "expected a directory with mode 0700")
-}
-
-func TestTrustedStartMakesAnUnsyncedLastCommitDurable(t *testing.T) {
-	for seed := range uint64(20) {
-		n := newMemoryNode(t, seed)
-		require.NoError(t, n.Commit(newCommit()))
-		unsynced := newRecord(2, duty.Attester, newRows(2, 2))
-		n.failOperation(memfs.Sync, syscall.EIO)
-		requireErrorText(t, n.Commit(newCommit(unsynced)), "input/output error")
-		n.disk.SetHook(nil)
-		n.disk.RestoreSnapshot(testRuntimeDir, nil)
-		n.options.TrustStore = true
-		n.reopenStore()
-		require.NoError(t, n.Commit(newCommit()))
-		n.disk.LosePower()
-		n.reopenStore()
-		n.requireCompleteHistory([]duty.Event{convertToEvent(unsynced.Header, unsynced.Rows)})
-	}
 }
 
 func TestSegmentOfTheMarkerIsNotPruned(t *testing.T) {

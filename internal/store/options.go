@@ -20,10 +20,6 @@ type Options struct {
 	// RuntimeDir holds the rollback marker and must be outside DataDir. Empty means $RUNTIME_DIRECTORY, or else a
 	// private per-user directory in the temporary directory.
 	RuntimeDir string
-	// TrustStore counts an intact store as complete if there is no marker from this boot. It saves the rest of an
-	// epoch's attestations after a reboot. It is off by default because a restored host looks like a rebooted one:
-	// set it only if DataDir is never restored from a backup. See journal/rollback-marker.md.
-	TrustStore bool
 	// InitUptime is the refresh time that Init gives the marker.
 	InitUptime time.Duration
 	// Faults injects disk faults. It can be nil.

@@ -34,13 +34,11 @@ type recovery struct {
 	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
 	intactLengths map[*segment]int64
-	// lastFrameSlots covers the last frame of each of those logs, which a killed process may not have synced.
-	lastFrameSlots frame.SlotRange
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
 func recoverCatalog(c *catalog) (*recovery, error) {
-	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}, lastFrameSlots: frame.NewEmptySlotRange()}
+	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
 	// A running node moves outcomes from this file to the log, so the file is read first.
 	outcomes, outcomesStoreID, err := c.readPendingOutcomes()
 	if err == nil {
@@ -75,7 +73,7 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	for _, s := range c.segments {
 		for index := range commits[s] {
 			commit := &commits[s][index]
-			applyCommit(&r.state, s.Number, commit)
+			applyCommit(&r.state, commit)
 			if commit.Checkpoint != nil {
 				c.prunedBefore = commit.Checkpoint.PrunedBefore
 				r.referencedFiles = addReferencedFiles(r.referencedFiles, &commit.Checkpoint.Changes)
@@ -156,7 +154,6 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 	if len(frames) > 0 {
 		lastFrame := frames[len(frames)-1]
 		s.DurableLength = lastFrame.Offset // A frame is written only after the previous one is synced.
-		r.lastFrameSlots.IncludeRange(lastFrame.Slots)
 		r.hasGap = r.hasGap || intactLength < lastFrame.GetEndOffset()
 	}
 	r.intactLengths[s] = intactLength
@@ -167,7 +164,7 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 }
 
 // findHistoryLoss returns why the store may lack a published record, or "". lastMarker can be nil.
-func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
+func (r *recovery) findHistoryLoss(lastMarker *marker) string {
 	hasCurrentMarker := lastMarker != nil && lastMarker.IsOfThisBoot
 	isBehindMarker := lastMarker != nil && !r.reachesMarker(lastMarker)
 	switch {
@@ -184,7 +181,7 @@ func (r *recovery) findHistoryLoss(lastMarker *marker, trustStore bool) string {
 		return lossRestored
 	case r.state.NeedsFence:
 		return lossUnfenced
-	case hasCurrentMarker || trustStore:
+	case hasCurrentMarker:
 		return ""
 	case lastMarker == nil:
 		return lossNoMarker

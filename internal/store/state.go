@@ -14,20 +14,32 @@ import (
 // fence can bar duties in the epoch after its LastEpoch.
 const fenceLifetimeEpochs = 2
 
-// coversHistoryLoss reports whether one of fences bars everything that a lost record could have reserved.
+// coversHistoryLoss reports whether one of fences bars everything that a lost suffix of the history could have reserved.
 func coversHistoryLoss(fences []record.Fence) bool {
 	return slices.ContainsFunc(fences, func(fence record.Fence) bool { return fence.IsGlobal() && !fence.IsDueOnly })
 }
 
+// coversEarlierSegments reports whether one of fences also makes a gap in the logs of earlier processes harmless.
+// A lock's exemption relies on the records from before the lock, and an inherited fence precedes some of those logs.
+func (s *Store) coversEarlierSegments(fences []record.Fence) bool {
+	return slices.ContainsFunc(fences, func(fence record.Fence) bool {
+		isInherited := fence.Clock != (record.FenceClock{}) && slices.ContainsFunc(s.inheritedFenceClocks, func(clock record.FenceClock) bool {
+			return clock.BootID == fence.Clock.BootID && clock.Counter == fence.Clock.Counter
+		})
+		return coversHistoryLoss([]record.Fence{fence}) && fence.Exemption == (record.LockID{}) && !isInherited
+	})
+}
+
 // applyCommit advances state by one frame of a log, after its sync or during recovery.
-func applyCommit(state *frame.State, segmentNumber uint64, metadata *frame.Metadata) {
+func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	if metadata.Checkpoint != nil {
 		*state = metadata.Checkpoint.State
 		state.Fences = record.MergeFences(nil, state.Fences) // An older checkpoint can hold copies of a fence.
 	}
 	if coversHistoryLoss(metadata.Fences) {
-		state.NeedsFence, state.FencedSegment = false, segmentNumber
+		state.NeedsFence = false
 	}
+	state.FencedSegment = max(state.FencedSegment, metadata.FencedSegment)
 	var newestEpoch duty.Epoch
 	for index := range metadata.Events {
 		newestEpoch = max(newestEpoch, metadata.Events[index].Header.Epoch)

@@ -177,7 +177,7 @@ func TestDamagedStateIsLeftOut(t *testing.T) {
 			flipped[offset] ^= 1 << (offset % 8)
 			for _, snapshot[name] = range [][]byte{flipped, content[:offset]} {
 				n.disk.RestoreSnapshot(testDataDir, snapshot)
-				n.reopenStore()
+				n.reopenWithCurrentMarker()
 				start := n.loadStart()
 				extension := filepath.Ext(name)
 				requireEqual(t, name+": loss, list, spec and sets", []any{start.HistoryLoss, start.ListOrigin == stored.ListLoaded, start.Spec != nil, len(start.Sets) > 0},
@@ -187,8 +187,6 @@ func TestDamagedStateIsLeftOut(t *testing.T) {
 				n.reopenStore()
 				n.requireCompleteHistory(expected)
 				requireSameState(t, n.loadStart().State, state)
-				n.disk.RestoreSnapshot(testRuntimeDir, nil)
-				n.options.TrustStore = true
 			}
 		}
 		snapshot[name] = content

@@ -29,6 +29,9 @@ type Store struct {
 	// Open sets these.
 	historyLoss string
 	lastMarker  stored.Marker
+	// firstOwnSegment is the number after those of earlier processes, and inheritedFenceClocks identifies their fences.
+	firstOwnSegment      uint64
+	inheritedFenceClocks []record.FenceClock
 
 	// writers is held for reading by each writer, so that Close keeps the directory locked until they have returned.
 	writers  sync.RWMutex
@@ -36,9 +39,6 @@ type Store struct {
 
 	// Only Commit accesses these.
 	state frame.State
-	// unsyncedTailRecords joins the first commit. Without a marker, recovery cannot tell whether these records were
-	// published, so that they must not be lost, or were never synced, so that they still can be.
-	unsyncedTailRecords []record.Record
 	// active is nil before the first commit and after a failure.
 	active *logWriter
 
@@ -140,7 +140,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 	case vfs.IsDiskFull(err):
 		s.historyLoss, err = lossWiped, nil // The first commit creates and locks the directory.
 	case err == nil:
-		err = s.recoverState(options.TrustStore)
+		err = s.recoverState()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
@@ -150,7 +150,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recoverState(trustStore bool) error {
+func (s *Store) recoverState() error {
 	recovered, err := recoverCatalog(s.catalog)
 	if err != nil {
 		return err
@@ -165,7 +165,7 @@ func (s *Store) recoverState(trustStore bool) error {
 			return err
 		}
 	}
-	s.historyLoss = cmp.Or(recovered.findHistoryLoss(lastMarker, trustStore), s.historyLoss)
+	s.historyLoss = cmp.Or(recovered.findHistoryLoss(lastMarker), s.historyLoss)
 	if recovered.checkpointSegment != nil {
 		s.state, s.shared.firstRequiredSegment = recovered.state, recovered.checkpointSegment.Number
 	}
@@ -174,17 +174,16 @@ func (s *Store) recoverState(trustStore bool) error {
 	if lastMarker != nil && (lastMarker.IsOfThisBoot || lastMarker.IsEmptied) {
 		s.lastMarker, s.markers.uptime = lastMarker.Marker, lastMarker.Uptime
 	}
-	switch {
-	case s.historyLoss != "":
-	case s.lastMarker.IsOfThisBoot:
+	if s.historyLoss == "" {
 		recovered.markDurable(lastMarker.position)
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
-	default:
-		reader := recordReader{catalog: s.catalog}
-		s.unsyncedTailRecords, err = reader.readRecords(recovered.lastFrameSlots, func(duty.Slot) rowDetail { return withDefinitions })
 	}
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)
-	return err
+	s.firstOwnSegment = s.catalog.getNextNumber()
+	for _, fence := range s.state.Fences {
+		s.inheritedFenceClocks = append(s.inheritedFenceClocks, fence.Clock)
+	}
+	return nil
 }
 
 // runWriter runs write unless the store is closed.

@@ -99,8 +99,7 @@ func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
 		last := newRecord(6, duty.Attester, newRows(6, 2))
 		require.NoError(t, n.Commit(newCommit(last)))
 		n.disk.LosePower()
-		n.options.TrustStore = true
-		n.reopenStore()
+		n.reopenWithCurrentMarker()
 		n.requireCompleteHistory(append(expected, convertToEvent(last.Header, last.Rows)))
 	}
 }

@@ -41,10 +41,9 @@ func (m *model) buildFences(t *timeline) {
 		if first < 0 {
 			continue
 		}
-		isTrusted := m.scenario.Daemon.TrustStore && event.keptUntil == infinity
 		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
-			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, !isTrusted, min(event.keptUntil, run.start), -infinity})
+			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, true, min(event.keptUntil, run.start), -infinity})
 		}
 	}
 	// No lock binds the node that served a validator while it was not listed here.

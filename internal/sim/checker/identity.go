@@ -68,7 +68,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
 			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
 				continue
-			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event, validator) && !c.isHiddenByTrust(earlier) {
+			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event, validator) {
 				isReported = true
 				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -86,22 +86,11 @@ func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delive
 	for _, validator := range missed.Validators {
 		fired := delivered[getIdentity(missed, validator)]
 		if fired != nil && fired.isFired() && fired.Slot == missed.Slot && fired.DependentRoot == missed.DependentRoot && missed.at > fired.at &&
-			!c.isHiddenByTrust(fired) && !c.isServedByStandby(fired) {
+			!c.isServedByStandby(fired) {
 			c.addViolation("P2 fired_and_missed", missed.operator, missed.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(fired), c.describeEvent(missed))
 			return
 		}
 	}
-}
-
-// isHiddenByTrust reports whether --trust-store accepts a restored disk that lacks event, because no marker exposes it.
-func (c *checker) isHiddenByTrust(event *observation) bool {
-	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
-	return c.scenario.Daemon.TrustStore && slices.ContainsFunc(t.faults, func(restore appliedFault) bool {
-		return restore.Kind == plan.FaultRestore && slot.overlaps(interval{restore.Start - restore.BackupAge, restore.Start}) &&
-			slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-				return fault.Kind.GetTraits().LosesMarker && fault.Start >= t.getRunStart(restore.Start-1) && t.getRunStart(fault.Start-1) < restore.End
-			})
-	})
 }
 
 // isServedByStandby reports whether two disks can each have an outcome of the event's slot.

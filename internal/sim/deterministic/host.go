@@ -42,7 +42,7 @@ func newHost(o *operator) *host {
 }
 
 func (h *host) getStoreOptions() store.Options {
-	return store.Options{DataDir: dataDirectory, RuntimeDir: runtimeDirectory, TrustStore: h.plan.Scenario.Daemon.TrustStore, FileSystem: h.fileSystem}
+	return store.Options{DataDir: dataDirectory, RuntimeDir: runtimeDirectory, FileSystem: h.fileSystem}
 }
 
 // Now implements actor.Clock.

@@ -39,7 +39,8 @@ func readCheckpoint(d *codec.Decoder) *frame.Checkpoint {
 	d.ReadBytes(c.Chain.GenesisValidatorsRoot[:])
 	c.Chain.GenesisUnixSeconds = d.ReadVarint()
 	d.ReadFlags(&c.NeedsFence)
-	c.FencedSegment, c.PrunedBefore, c.Fences = d.ReadUvarint(), duty.Slot(d.ReadUvarint()), readFences(d)
+	d.ReadUvarint() // The segment of the latest global fence, which can be an inherited one.
+	c.PrunedBefore, c.Fences = duty.Slot(d.ReadUvarint()), readFences(d)
 	c.EarlierSegments = codec.ReadList(d, minSummarySize, func(summary *frame.SegmentSummary) {
 		*summary = frame.SegmentSummary{FileID: d.ReadUint64(), Number: d.ReadUvarint(), DurableLength: int64(d.ReadUvarint()),
 			Slots: frame.SlotRange{First: duty.Slot(d.ReadUvarint()), Last: duty.Slot(d.ReadUvarint())}, Contents: frame.NewUnknownContents()}

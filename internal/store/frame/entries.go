@@ -13,14 +13,15 @@ import (
 
 // The kinds of entries. The numbers are stored.
 const (
-	checkpointEntry = 1
-	segmentEntry    = 2
-	fenceEntry      = 3
-	lockEntry       = 4
-	listEntry       = 5
-	earliestEntry   = 6
-	eventEntry      = 7
-	contentsEntry   = 8
+	checkpointEntry    = 1
+	segmentEntry       = 2
+	fenceEntry         = 3
+	lockEntry          = 4
+	listEntry          = 5
+	earliestEntry      = 6
+	eventEntry         = 7
+	contentsEntry      = 8
+	fencedSegmentEntry = 9
 )
 
 // An event's entry has from typicalEventSize to typicalBodySize bytes.
@@ -78,7 +79,8 @@ func readCheckpoint(d *codec.Decoder) *Checkpoint {
 	d.ReadBytes(c.Chain.GenesisValidatorsRoot[:])
 	c.Chain.GenesisUnixSeconds = d.ReadVarint()
 	d.ReadFlags(&c.NeedsFence)
-	c.FencedSegment, c.PrunedBefore, c.ListOrigin = d.ReadUvarint(), duty.Slot(d.ReadUvarint()), stored.ListOrigin(d.ReadUvarint())
+	d.ReadUvarint() // A writer without fencedSegmentEntry also advanced this field for fences that do not cover a gap.
+	c.PrunedBefore, c.ListOrigin = duty.Slot(d.ReadUvarint()), stored.ListOrigin(d.ReadUvarint())
 	for kind, body := range d.ReadEntries() {
 		if kind != segmentEntry {
 			c.readEntry(kind, body)
@@ -115,6 +117,9 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 	if !c.Earliest.IsZero() {
 		buffer = codec.AppendEntry(buffer, earliestEntry, codec.AppendTimes(nil, c.Earliest))
 	}
+	if c.FencedSegment != 0 {
+		buffer = codec.AppendEntry(buffer, fencedSegmentEntry, codec.AppendUvarints(nil, c.FencedSegment))
+	}
 	return buffer
 }
 
@@ -131,6 +136,8 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 		c.List = record.ListID(d.ReadUint64())
 	case earliestEntry:
 		d.ReadTimes(&c.Earliest)
+	case fencedSegmentEntry:
+		c.FencedSegment = d.ReadUvarint()
 	}
 }
 

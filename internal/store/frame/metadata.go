@@ -23,9 +23,12 @@ type Metadata struct {
 type Changes struct {
 	Fences []record.Fence
 	Locks  []record.Lock
-	// List and Earliest are zero if they do not change.
+	// The following fields are zero if they do not change.
 	List     record.ListID
 	Earliest time.Time
+	// FencedSegment is the first segment of the latest process that requested a global fence without an exemption. That
+	// fence covers whatever is missing from earlier segments.
+	FencedSegment uint64
 }
 
 // State is everything that commits make durable, except events.
@@ -34,10 +37,7 @@ type State struct {
 	Chain   record.ChainID
 	// NeedsFence is true from a history loss until the next global fence.
 	NeedsFence bool
-	// FencedSegment is the number of the segment with the latest global fence. That fence covers whatever is missing
-	// from earlier segments.
-	FencedSegment uint64
-	ListOrigin    stored.ListOrigin
+	ListOrigin stored.ListOrigin
 	Changes
 }
 
