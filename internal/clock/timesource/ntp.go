@@ -83,8 +83,9 @@ func measureNTP(ctx context.Context, hostClock *host.Clock, address string) (clo
 
 	sample := hostClock.Now()
 	response, err := ntp.QueryWithOptions(address, ntp.QueryOptions{
-		Timeout: ntpTimeout,
-		Dialer:  func(_, _ string) (net.Conn, error) { return connection, nil },
+		Timeout:    ntpTimeout,
+		Extensions: []ntp.Extension{new(kissFilter)},
+		Dialer:     func(_, _ string) (net.Conn, error) { return connection, nil },
 		// The client's timestamps follow the counter, so a step or a slew during the exchange does not affect them.
 		GetSystemTime: func() time.Time { return sample.Wall.Add(hostClock.Now().Counter.Sub(sample.Counter)) },
 	})
@@ -110,12 +111,6 @@ func measureNTP(ctx context.Context, hostClock *host.Clock, address string) (clo
 }
 
 func validateResponse(response *ntp.Response) error {
-	switch response.KissCode {
-	case "RATE":
-		return fmt.Errorf("kiss code %s: %w", response.KissCode, errRateExceeded)
-	case "DENY", "RSTR":
-		return fmt.Errorf("kiss code %s: %w", response.KissCode, errAccessDenied)
-	}
 	if response.Leap == ntp.LeapNotInSync {
 		return errors.New("the server reports that it is not synchronized")
 	}

@@ -1,6 +1,7 @@
 package timesource
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -96,5 +97,18 @@ func TestNameIsResolvedAgainOnlyAfterAFailure(t *testing.T) {
 		if _, err := client.measure(t.Context(), host.New(nil)); !errors.Is(err, expected) {
 			t.Fatalf("error %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestKissCodeOfAnotherRequestIsIgnored(t *testing.T) {
+	request, response, filter := make([]byte, headerSize), make([]byte, headerSize), new(kissFilter)
+	request[transmitTimeOffset] = 1
+	copy(response[referenceIDOffset:], "DENY")
+	require.NoError(t, filter.ProcessQuery(bytes.NewBuffer(request)))
+	require.NoError(t, filter.ProcessResponse(response))
+	response[originTimeOffset] = 1
+	require.NoError(t, filter.ProcessResponse(response[:headerSize-1]))
+	if err := filter.ProcessResponse(response); !errors.Is(err, errAccessDenied) {
+		t.Errorf("error %v, expected %v", err, errAccessDenied)
 	}
 }

@@ -54,6 +54,9 @@ func encodeResponse(request *packet, receiveTime, transmitTime time.Time, behavi
 	response[precisionOffset] = precisionMicrosecond
 	binary.BigEndian.PutUint32(response[rootDispersionOffset:], uint32(math.Ceil(behavior.RootDispersion.Seconds()*(1<<16))))
 	copy(response[originTimeOffset:receiveTimeOffset], request[transmitTimeOffset:])
+	if behavior.KissCode != "" {
+		return response // RFC 5905, section 7.4, leaves the other timestamps undefined.
+	}
 	response.putTimestamp(referenceTimeOffset, receiveTime.Add(-time.Second))
 	response.putTimestamp(receiveTimeOffset, receiveTime)
 	response.putTimestamp(transmitTimeOffset, transmitTime)
