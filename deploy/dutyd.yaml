@@ -8,5 +8,6 @@ beacon-nodes:
 validators: /etc/dutyd/validators
 data-dir: /var/lib/dutyd
 runtime-dir: /run/dutyd
-# Proposals wait for the time daemon's error bound instead of 500 ms: see docs/clock.md.
-time-sources: kernel
+# Let proposals wait for chrony's or NTPsec's error bound instead of 500 ms. They precede their slot if that daemon follows a
+# server that is ahead: see docs/clock.md.
+# time-sources: kernel

@@ -11,7 +11,7 @@ services:
     network_mode: host
     environment:
       # This overrides time-sources in dutyd.yaml; an empty value does not. Docker's default seccomp profile allows adjtimex.
-      DUTYD_TIME_SOURCES: ${DUTYD_TIME_SOURCES-kernel}
+      DUTYD_TIME_SOURCES: ${DUTYD_TIME_SOURCES-}
     read_only: true
     cap_drop: [ALL]
     security_opt: ["no-new-privileges:true"]

@@ -14,9 +14,13 @@ import (
 // its start, before any server has answered.
 const ntpsecInitialError = 16
 
+// unsetError is the esterror, in microseconds, that no time daemon has set (NTP_PHASE_LIMIT).
+const unsetError = 16_000_000
+
 var (
 	errUnsynchronized = errors.New("the kernel reports an unsynchronized clock: no time daemon has updated it (chrony needs rtcsync)")
 	errNoUpdateYet    = errors.New("the time daemon has started, but has not yet updated the kernel (NTPsec without a drift file needs over 5 minutes)")
+	errNoErrorBound   = errors.New("the time daemon reports no error bound to the kernel (systemd-timesyncd does not; chrony and NTPsec do)")
 )
 
 // ReadKernelState calls adjtimex, without changing anything.
@@ -35,6 +39,9 @@ func convertTimex(timex *unix.Timex, state int) clock.KernelState {
 		return clock.KernelState{Err: errUnsynchronized}
 	case timex.Status&unix.STA_PLL != 0 && timex.Esterror == ntpsecInitialError && timex.Offset == 0:
 		return clock.KernelState{Err: errNoUpdateYet}
+	// systemd-timesyncd sets both errors to zero at each poll, whatever the round trip and its own error.
+	case timex.Status&unix.STA_PLL != 0 && timex.Esterror == 0, timex.Esterror >= unsetError:
+		return clock.KernelState{Err: errNoErrorBound}
 	}
 	offsetUnit := time.Microsecond
 	if timex.Status&unix.STA_NANO != 0 {
