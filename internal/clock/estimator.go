@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	selectionDuration = 3 * time.Second
 	// minWindow is the shortest firing window that is enough for a commit.
 	minWindow = 100 * time.Millisecond
-	// catchUpRate limits how fast Latest gains on the counter where a jump could skip a firing window.
-	catchUpRate = 0.05
 )
 
 // state says which clock is in use. Its values are those of duty.ClockStatus.State.
@@ -79,9 +78,8 @@ type Estimator struct {
 	sources      sourceSet
 
 	reading Reading
-	// readingState is the state that reading was computed in. clockBounds is its Accepted, and bounds its interval.
-	readingState        state
-	clockBounds, bounds interval
+	// clockBounds is the reading's Accepted.
+	clockBounds interval
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
@@ -101,9 +99,9 @@ func (e *Estimator) Read(sample Sample) Reading {
 	if e.reading.Elapsed == 0 {
 		e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
 	}
-	hasStepped, sinceLastRead := sample.HasSteppedSince(e.reading.Sample), max(sample.Counter.Sub(e.reading.Counter), 0)
+	hasStepped, step := sample.HasSteppedSince(e.reading.Sample), wallOffset-e.wallOffset
 	if hasStepped {
-		e.sources.observeStep(wallOffset-e.wallOffset, sample.Counter)
+		e.sources.observeStep(step, sample.Counter)
 	}
 	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
 	e.sources.observeKernel(sample, wallOffset)
@@ -114,7 +112,10 @@ func (e *Estimator) Read(sample Sample) Reading {
 		e.state, e.wall = accepted, e.kept
 	}
 	e.updateState()
-	e.updateReading(sinceLastRead)
+	e.updateReading()
+	if e.reading.SmallStep = 0; hasStepped && step > 0 && step <= 2*e.config.MaxDrift+minStep {
+		e.reading.SmallStep = step
+	}
 	return e.reading
 }
 
@@ -211,16 +212,16 @@ func (e *Estimator) getClockInUse() (interval, ID, Record) {
 	return e.getWallBounds(), e.wall.ID, e.wall
 }
 
-func (e *Estimator) updateReading(sinceLastRead time.Duration) {
+func (e *Estimator) updateReading() {
 	r := &e.reading
 	clockBounds, id, record := e.getClockInUse()
-	bounds, estimate := e.narrowBounds(clockBounds, sinceLastRead, id == r.Accepted.ID && e.state == e.readingState && e.state != spanning)
-	e.clockBounds, e.bounds, e.readingState = clockBounds, bounds, e.state
-	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(bounds.lower), e.getTime(bounds.upper)
+	earliest, estimate := e.applySources(clockBounds)
+	e.clockBounds = clockBounds
+	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
 	r.Ambiguous = e.state == spanning
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
-	r.Confirmed = e.heads.spec != nil && bounds.getWidth() < e.heads.spec.SlotDuration && !e.heads.areMostEarly(clockBounds) &&
+	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && !e.heads.areMostEarly(clockBounds) &&
 		(e.state != provisional || (e.heads.isPlausible(clockBounds, r.Counter) && r.Elapsed >= e.getDateDeadline()))
 }
 
@@ -238,37 +239,28 @@ func (e *Estimator) getTime(offset time.Duration) time.Time {
 	return e.reading.Wall.Add(offset - e.wallOffset)
 }
 
-// narrowBounds applies the time sources to the bounds of the clock in use. isSameClock is true if the last reading
-// used that clock too.
-func (e *Estimator) narrowBounds(bounds interval, sinceLastRead time.Duration, isSameClock bool) (_ interval, estimate time.Duration) {
-	now, maxDrift, slack := e.reading.Counter, e.config.MaxDrift, e.getWindowSlack()
+// applySources returns the reading's Earliest and Estimate for the bounds of the clock in use. Latest is always their
+// upper end: a source can be wrong, and a forward step of any size can be the end of a pause of the counter.
+func (e *Estimator) applySources(bounds interval) (earliest, estimate time.Duration) {
+	maxDrift := e.config.MaxDrift
 	estimate = bounds.getMidpoint()
 	if agreed := e.getAgreedBounds(bounds); !agreed.isEmpty() {
-		bounds.lower, estimate = max(bounds.lower, agreed.lower), agreed.getMidpoint()
-		// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes
-		// the last duty's window, the sources either move the deadline too or do not delay the duty.
-		if slack < 2*maxDrift {
-			if deadlineBounds := e.sources.intersectMajority(now, (*source).canMoveDeadline); !deadlineBounds.isEmpty() {
-				bounds.upper = min(bounds.upper, deadlineBounds.upper)
-			}
-		}
+		widened := e.sources.intersectMajority(func(s *source) interval { return s.getBoundsOnBothClocks(e.reading.Sample) })
+		bounds.lower, estimate = max(bounds.lower, widened.lower), agreed.getMidpoint()
 	}
-	// The last interval contained true time, so Latest need not jump when the wall clock steps forward by up to
-	// 2 × MaxDrift or the sources fail.
-	if slack < 3*maxDrift && isSameClock {
-		bounds.upper = bounds.clamp(e.bounds.upper + scaleDuration(sinceLastRead, catchUpRate))
-	}
-	if slack < 2*maxDrift {
+	// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes the last
+	// duty's window, the sources do not delay the estimate.
+	if e.getWindowSlack() < 2*maxDrift {
 		estimate = max(estimate, bounds.upper-maxDrift)
 	}
 	// In a wider interval, no duty is due earlier than drift explains.
-	return bounds, bounds.clamp(min(estimate, bounds.lower+maxDrift))
+	return bounds.lower, bounds.clamp(min(estimate, bounds.lower+maxDrift))
 }
 
 // getAgreedBounds returns the bounds of the sources' majority if they overlap clockBounds. Sources never select a clock
 // after a step: the host's time daemon may have followed the same wrong servers.
 func (e *Estimator) getAgreedBounds(clockBounds interval) interval {
-	agreed := e.sources.intersectMajority(e.reading.Counter, func(*source) bool { return true })
+	agreed := e.sources.getMajorityBounds(e.reading.Counter)
 	if e.state == spanning || !agreed.overlaps(clockBounds) {
 		return interval{}
 	}
@@ -284,7 +276,8 @@ func (e *Estimator) getWindowSlack() time.Duration {
 	var lastOffset time.Duration
 	epoch := spec.EpochOf(spec.SlotAt(e.reading.Latest))
 	for dutyType := range duty.TypeCount {
-		if dutyType != duty.PayloadAttester || epoch >= spec.GloasForkEpoch {
+		exists := dutyType != duty.PayloadAttester || epoch >= spec.GloasForkEpoch
+		if exists && dutytable.HasWindow(spec, dutyType, epoch, e.config.MaxDrift) {
 			lastOffset = max(lastOffset, spec.Offset(dutyType, epoch))
 		}
 	}
@@ -349,7 +342,7 @@ func (e *Estimator) NextDeadline() Instant {
 func (e *Estimator) CheckInvariants() error {
 	r := &e.reading
 	switch {
-	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate) || r.Accepted.Latest.Before(r.Latest):
+	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate) || !r.Latest.Equal(r.Accepted.Latest):
 		return fmt.Errorf("clock: estimate %s and interval [%s, %s] are not nested in the accepted clock %+v", r.Estimate, r.Earliest, r.Latest, r.Accepted)
 	case !r.Confirmed:
 		return nil

@@ -22,12 +22,17 @@ func (s Sample) HasSteppedSince(earlier Sample) bool {
 	return (s.Wall.Sub(earlier.Wall) - (s.Monotonic - earlier.Monotonic)).Abs() >= minStep
 }
 
+// getSlew returns a value whose increments are what a time daemon adds to the monotonic clock, less any suspend.
+func (s Sample) getSlew() time.Duration { return s.Monotonic - time.Duration(s.Counter) }
+
 // Reading is a sample, an estimate of true time and an interval that contains true time.
 type Reading struct {
 	Sample
 	Estimate, Earliest, Latest time.Time
 	// Elapsed follows the counter, plus each forward step: that can be the end of a virtual machine's pause.
 	Elapsed Instant
+	// SmallStep is the part of Elapsed since the last Read that is a forward step of up to 2 × MaxDrift.
+	SmallStep time.Duration
 	// Confirmed is true while a clock is in use. Nothing is emitted otherwise.
 	Confirmed bool
 	// Ambiguous is true while the interval spans two clocks. Latest moves back when the earlier one is selected.

@@ -47,6 +47,8 @@ type source struct {
 	// combined is empty without a usable measurement. minRate and maxRate bound its rate of change.
 	combined         timedBounds
 	minRate, maxRate float64
+	// measuredSlew is Sample.getSlew at an NTP source's last measurement.
+	measuredSlew time.Duration
 	// history holds an NTP source's measurements since the last step.
 	history []timedBounds
 	// update is the sample in which the kernel source first saw the daemon's last update. Its Kernel can be nil.
@@ -62,11 +64,18 @@ func (s *source) getBounds(now Counter) interval {
 	return s.combined.extrapolate(now, s.minRate, s.maxRate)
 }
 
-// canMoveDeadline is false for the kernel, whose daemon may follow one wrong server, and for measurements from before a
-// step, which may have ended a pause of the counter.
-func (s *source) canMoveDeadline() bool { return len(s.history) > 0 }
+// getBoundsOnBothClocks lowers the source's bounds to those that the monotonic clock extrapolates. The counter's rate
+// error can exceed maxRateError, and a time daemon then corrects only the monotonic clock's.
+func (s *source) getBoundsOnBothClocks(now Sample) interval {
+	bounds := s.getBounds(now.Counter)
+	if !bounds.isEmpty() && s.name != KernelSourceName {
+		bounds.lower = min(bounds.lower, s.combined.lower+now.getSlew()-s.measuredSlew)
+	}
+	return bounds
+}
 
-// addBounds appends a measurement. One that contradicts the history replaces it.
+// addBounds appends a measurement. One that contradicts the history replaces it. Either the source has stepped or the rate
+// is outside its bounds, so those then include the rate since the previous measurement.
 func (s *source) addBounds(bounds timedBounds) {
 	s.history = slices.DeleteFunc(s.history, func(earlier timedBounds) bool {
 		age := bounds.measuredAt.Sub(earlier.measuredAt)
@@ -85,8 +94,10 @@ func (s *source) addBounds(bounds timedBounds) {
 		s.combined.interval = s.combined.intersect(earlier.extrapolate(bounds.measuredAt, s.minRate, s.maxRate))
 	}
 	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
-		s.history = s.history[:0]
-		s.addBounds(bounds)
+		previous := s.history[len(s.history)-2]
+		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) + maxRateWander
+		s.history, s.combined, s.maxRate = append(s.history[:0], bounds), bounds, min(max(rate, maxRateError), 1)
+		s.minRate = -s.maxRate
 	}
 }
 
@@ -124,16 +135,21 @@ func (s *sourceSet) addMeasurement(measurement Measurement) {
 	if member.lastError = measurement.Err; measurement.Err == nil && measuredAt > s.steppedAt {
 		bounds := interval{computeOffset(measurement.Earliest, measuredAt), computeOffset(measurement.Latest, measuredAt)}
 		member.addBounds(timedBounds{bounds.widen(scaleDuration(measurement.Duration, maxRateError)), measuredAt})
+		member.measuredSlew = measurement.Sample.getSlew()
 	}
 }
 
+func (s *sourceSet) getMajorityBounds(now Counter) interval {
+	return s.intersectMajority(func(member *source) interval { return member.getBounds(now) })
+}
+
 // intersectMajority returns an interval that contains the true offset unless half of the sources are wrong (Marzullo).
-// A source that has no bounds or cannot vote may be a correct one, so it counts for every offset. The result is empty
+// A source that has no bounds may be a correct one, so it counts for every offset. The result is empty
 // unless a strict majority agrees on some offset without such sources.
-func (s *sourceSet) intersectMajority(now Counter, canVote func(*source) bool) interval {
+func (s *sourceSet) intersectMajority(getBounds func(*source) interval) interval {
 	votes := make([]interval, 0, MaxSourceCount)
 	for index := range s.members {
-		if bounds := s.members[index].getBounds(now); !bounds.isEmpty() && canVote(&s.members[index]) {
+		if bounds := getBounds(&s.members[index]); !bounds.isEmpty() {
 			votes = append(votes, bounds)
 		}
 	}

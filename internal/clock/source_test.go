@@ -45,31 +45,59 @@ func TestSilentSourceCountsForEveryOffset(t *testing.T) {
 	f.assertNear("Earliest", f.read().Earliest.Sub(f.trueTime), -millisecond, 0)
 }
 
-func TestOnlyNTPSourcesMoveTheDeadlineAndOnlyWhereAWindowNeedsIt(t *testing.T) {
+func TestNoSourceMovesTheDeadlineOrDelaysTheLastDutyBeyondIt(t *testing.T) {
+	const wallError = 400 * millisecond
 	for _, test := range []struct {
-		slotDuration, aggregatorOffset, expectedLatest time.Duration
-		source                                         string
+		slotDuration, aggregatorOffset, expectedError time.Duration
+		source                                        string
 	}{
-		{mainnetSlot, 8 * time.Second, 900 * millisecond, "ntp://a"},
-		{mainnetSlot, 11 * time.Second, 0, "ntp://a"},
-		{2 * time.Second, 1333 * millisecond, 0, "ntp://a"},
-		{2 * time.Second, 1333 * millisecond, 900 * millisecond, clock.KernelSourceName},
+		{mainnetSlot, 8 * time.Second, 0, "ntp://a"},
+		{mainnetSlot, 11 * time.Second, wallError, "ntp://a"},
+		{mainnetSlot, 11900 * millisecond, 0, "ntp://a"}, // A type without a window is disabled.
+		{2 * time.Second, 1333 * millisecond, wallError, "ntp://a"},
+		{2 * time.Second, 1333 * millisecond, wallError, clock.KernelSourceName},
 	} {
-		f := newAcceptedFixture(t, test.slotDuration, 1, 400*millisecond, test.source)
+		f := newAcceptedFixture(t, test.slotDuration, 1, wallError, test.source)
 		f.spec.Offsets[duty.Aggregator] = test.aggregatorOffset
 		f.sample.Kernel = &clock.KernelState{MaxError: millisecond}
 		f.restart(f.reading.Record, 0, time.Time{})
 		f.measure()
-		f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), test.expectedLatest, millisecond)
-		f.assertNear("the margin", f.getMargin(), 0, millisecond)
-		f.assertNear("the accepted clock's Earliest", f.reading.Accepted.Earliest.Sub(f.trueTime), -100*millisecond, 0)
-		f.assertNear("the accepted clock's Latest", f.reading.Accepted.Latest.Sub(f.trueTime), 900*millisecond, 0)
+		f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), wallError+maxDrift, 0)
+		f.assertNear("the estimate's error", f.getError(), test.expectedError, millisecond)
+		f.assertNear("the accepted clock's Earliest", f.reading.Accepted.Earliest.Sub(f.trueTime), wallError-maxDrift, 0)
 	}
 }
 
-func TestSlewOfTheWallClockDoesNotMoveTheSourcesInterval(t *testing.T) {
+func TestSlowMajorityOfSourcesDoesNotMoveLatestBeforeTrueTime(t *testing.T) {
+	f := newAcceptedFixture(t, 2*time.Second, 1, 0, threeSources...)
+	f.measure(-450*millisecond, -450*millisecond, -450*millisecond)
+	f.run(time.Second, f.assertContainsTrueTime)
+}
+
+func TestEarliestPrecedesTrueTimeWithAFastOscillator(t *testing.T) {
+	for _, rate := range []float64{480e-6, 2000e-6} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
+		f.rate, f.slew = rate, -rate
+		for range 10 {
+			f.measure()
+			f.run(16*time.Second, f.assertContainsTrueTime)
+		}
+
+		// Without a time daemon, only the second measurement shows the rate.
+		f = newAcceptedFixture(t, mainnetSlot, 1, -maxDrift, threeSources...)
+		f.rate = rate
+		f.measure()
+		f.run(16 * time.Second)
+		for range 10 {
+			f.measure()
+			f.run(16*time.Second, f.assertContainsTrueTime)
+		}
+	}
+}
+
+func TestSlewOfTheWallClockDoesNotMoveTheSourcesEstimate(t *testing.T) {
 	for _, wallError := range []time.Duration{400 * millisecond, -400 * millisecond} {
-		f := newAcceptedFixture(t, 2*time.Second, 1, wallError, threeSources...)
+		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, threeSources...)
 		f.measure()
 		f.slew = -wallError.Seconds() / 4.8
 		f.run(4800*millisecond, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
@@ -77,7 +105,7 @@ func TestSlewOfTheWallClockDoesNotMoveTheSourcesInterval(t *testing.T) {
 }
 
 func TestMeasuredRateKeepsTheMarginSmallBetweenPolls(t *testing.T) {
-	f := newAcceptedFixture(t, 2*time.Second, 1, 0, threeSources...)
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
 	f.rate = 100e-6
 	for range 30 {
 		f.measure()
@@ -105,14 +133,12 @@ func TestLeapSecondMakesNoProposalEarly(t *testing.T) {
 	}
 }
 
-func TestSmallStepKeepsTheEstimateButNotTheDeadlineOfTheSources(t *testing.T) {
-	f := newAcceptedFixture(t, 2*time.Second, 1, 0, threeSources...)
+func TestSmallStepMovesTheDeadlineButNotTheEstimateOfTheSources(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
 	f.measure()
 	f.stepWall(300 * millisecond)
-	f.run(5*time.Second, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
-	f.run(15*time.Second, f.assertContainsTrueTime)
 	f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), 800*millisecond, 0)
-	f.assertNear("the estimate, which keeps the last window", f.getError(), 300*millisecond, 0)
+	f.run(5*time.Second, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
 }
 
 func TestSourcesSelectNoClockButNarrowTheKeptOne(t *testing.T) {
@@ -239,12 +265,12 @@ func TestKernelIsUsedSoonAfterABootAndAnHourAfterAnyStep(t *testing.T) {
 	f.assertNear("the margin an hour later", f.getMargin(), rootDistance, 0)
 }
 
-func TestPayloadAttestationsLetSourcesMoveTheDeadlineOnlyFromTheirFork(t *testing.T) {
-	for forkEpoch, expectedLatest := range map[duty.Epoch]time.Duration{duty.FarFutureEpoch: maxDrift, 0: 0} {
-		f := newAcceptedFixture(t, mainnetSlot, 1, 0, "ntp://a")
+func TestPayloadAttestationsLimitTheSourcesDelayOnlyFromTheirFork(t *testing.T) {
+	for forkEpoch, expectedError := range map[duty.Epoch]time.Duration{duty.FarFutureEpoch: 0, 0: maxDrift} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, maxDrift, "ntp://a")
 		f.spec.GloasForkEpoch, f.spec.GloasOffsets = forkEpoch, f.spec.Offsets
 		f.spec.Offsets[duty.PayloadAttester], f.spec.GloasOffsets[duty.PayloadAttester] = 11*time.Second, 11*time.Second
 		f.measure()
-		f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), expectedLatest, millisecond)
+		f.assertNear("the estimate's error", f.getError(), expectedError, millisecond)
 	}
 }

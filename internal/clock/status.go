@@ -56,7 +56,7 @@ func (e *Estimator) getSourceStatus(s *source, agreed interval) duty.TimeSourceS
 
 func (e *Estimator) describeSuspicion(clockBounds interval) string {
 	now := e.reading.Counter
-	majority := e.sources.intersectMajority(now, func(*source) bool { return true })
+	majority := e.sources.getMajorityBounds(now)
 	switch {
 	case e.heads.areMostEarly(clockBounds):
 		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; nothing fires until that ends"

@@ -28,15 +28,17 @@ func TestClockThatStaysWithinTheDriftBoundIsAlwaysFollowed(t *testing.T) {
 	}
 }
 
-func TestForwardStepWithinTheBoundMovesLatestGraduallyOnlyWhereItCouldSkipAWindow(t *testing.T) {
-	for slotDuration, expected := range map[time.Duration]time.Duration{2 * time.Second: 50 * time.Millisecond, mainnetSlot: time.Second} {
-		f := newAcceptedFixture(t, slotDuration, 1, -maxDrift)
-		f.stepWall(2 * maxDrift)
-		f.run(time.Second, f.assertContainsTrueTime)
-		f.assertNear("Latest after 1s", f.reading.Latest.Sub(f.trueTime), expected, time.Microsecond)
-		f.assertNear("the accepted clock's Latest", f.reading.Accepted.Latest.Sub(f.trueTime), time.Second, 0)
-		f.run(20 * time.Second)
-		f.assertNear("Latest after 21s", f.reading.Latest.Sub(f.trueTime), time.Second, 0)
+func TestLatestFollowsAShortPauseOfTheCounterAtOnce(t *testing.T) {
+	const pause = 900 * time.Millisecond
+	for _, slotDuration := range []time.Duration{2 * time.Second, mainnetSlot} {
+		f := newAcceptedFixture(t, slotDuration, 1, 0)
+		f.pauseMachine(pause)
+		f.assertContainsTrueTime()
+		f.assertNear("the deadline's lead", f.trueTime.Sub(f.reading.GetDeadline(f.trueTime)), maxDrift, 0)
+		f.assertNear("SmallStep", f.reading.SmallStep, pause, 0)
+		f.assertNear("SmallStep of the next reading", f.read().SmallStep, 0, 0)
+		f.pauseMachine(2 * pause)
+		f.assertNear("SmallStep after a large step", f.reading.SmallStep, 0, 0)
 	}
 }
 

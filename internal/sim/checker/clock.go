@@ -59,24 +59,21 @@ func newTimeSourceModel(p *plan.Plan) (sources timeSourceModel) {
 	return sources
 }
 
-// getSourceErrors returns by how much wrong time sources can advance or delay a due time and the deadline of slot.
-func (m *model) getSourceErrors(slot duty.Slot) (dueError, deadlineError time.Duration) {
+// getSourceError returns by how much wrong time sources can advance or delay a due time of slot.
+func (m *model) getSourceError(slot duty.Slot) time.Duration {
 	if !m.timeSources.misled.overlaps(m.getSlotInterval(slot)) {
-		return 0, 0
-	} else if m.canSourcesMoveDeadline(slot) {
-		return m.timeSources.maxError, m.timeSources.maxError
+		return 0
 	}
-	return m.timeSources.maxError, 0
+	return m.timeSources.maxError
 }
 
-// getPermittedPeriod returns when a duty of slot may fire: in the slot, unless time sources are wrong.
+// getPermittedPeriod returns when a duty of slot may fire: in the slot, or before it if time sources are wrong.
 func (m *model) getPermittedPeriod(slot duty.Slot) interval {
-	dueError, deadlineError := m.getSourceErrors(slot)
-	return interval{m.getSlotInterval(slot).start - dueError, m.getSlotInterval(slot).end + deadlineError}
+	return interval{m.getSlotInterval(slot).start - m.getSourceError(slot), m.getSlotInterval(slot).end}
 }
 
-// canSourcesMoveDeadline reports whether slot is too short for its last duty without time sources.
-func (m *model) canSourcesMoveDeadline(slot duty.Slot) bool {
+// isTooShortForSources reports whether a fast wall clock's deadline can precede the true due time of slot's last duty.
+func (m *model) isTooShortForSources(slot duty.Slot) bool {
 	lastType, epoch := duty.Aggregator, m.truth.GetEpoch(slot)
 	if m.truth.IsEnabled(duty.PayloadAttester, epoch) {
 		lastType = duty.PayloadAttester
@@ -238,13 +235,19 @@ func (m *model) getPlainWindow(t *timeline, dutyType duty.Type, slot duty.Slot) 
 // listWindows returns the windows that an operator can have. The first is that of a zero-latency scheduler.
 func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (windows []intervalSet) {
 	plain, period, sources := m.getPlainWindow(t, dutyType, slot), m.getSlotInterval(slot), m.timeSources
-	dueError, deadlineError := m.getSourceErrors(slot)
 	if m.getWallWindow(dutyType, slot).getLength() <= 0 || len(m.scenario.TimeServers) == 0 {
 		return []intervalSet{plain}
 	}
 	aligned := interval{m.truth.GetDueTime(dutyType, slot), period.end - sources.uncertainty}
-	if len(plain) > 0 && !m.canSourcesMoveDeadline(slot) {
-		aligned.end = min(aligned.end, plain.getBounds().end)
+	misled := interval{aligned.start + m.getSourceError(slot), aligned.end}
+	if len(plain) > 0 {
+		// A clock fault that ends the plain window is no deadline: it interrupts the aligned one.
+		if deadline := plain.getBounds().end; !t.clock.beyondDrift.contains(deadline) {
+			aligned.end = min(aligned.end, deadline)
+		}
+		if misled.end = aligned.end; m.isTooShortForSources(slot) {
+			aligned.start, misled.start = min(aligned.start, plain.getBounds().start), min(misled.start, plain.getBounds().start)
+		}
 	}
 	if sources.canBeAligned {
 		windows = append(windows, intervalSet{aligned})
@@ -254,8 +257,8 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 		t.clock.stepping.overlaps(recent) || t.clock.unaccepted.overlaps(period) {
 		windows = append(windows, plain)
 	}
-	if dueError > 0 {
-		windows = append(windows, mergeIntervals([]interval{{aligned.start + dueError, aligned.end - deadlineError}}))
+	if m.getSourceError(slot) > 0 {
+		windows = append(windows, mergeIntervals([]interval{misled}))
 	}
 	return windows
 }
@@ -264,7 +267,7 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) interval {
 	bounds, period := interval{infinity, -infinity}, m.getSlotInterval(slot)
 	if idealTime := m.truth.GetDueTime(dutyType, slot); len(m.scenario.TimeServers) > 0 {
-		dueError, _ := m.getSourceErrors(slot)
+		dueError := m.getSourceError(slot)
 		silentSince := max(m.timeSources.silent.findStart(period.end), m.scenario.GetLaunchTime())
 		dueError += m.timeSources.uncertainty + plan.Clock{RatePPM: m.scenario.Clocks.MaxRatePPM}.GetErrorAfter(max(period.end-silentSince, 0))
 		bounds = interval{idealTime - dueError, idealTime + dueError}
