@@ -3,14 +3,13 @@ package core
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
-	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/core/schedule"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -18,19 +17,25 @@ import (
 // startIdentity starts from the saved spec. Without one, the store's chain binds the upstreams like a named network.
 func (m *Machine) startIdentity() {
 	required, bound := m.config.Network, m.config.Start.Chain
-	if m.savedState.Spec == nil && bound != (record.ChainID{}) {
+	if m.savedState.Spec == nil && m.wasStoreBound() {
 		required.GenesisValidatorsRoot, required.GenesisUnixSeconds = bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds
 	}
 	m.identity = identity.New(identity.Config{
 		UpstreamCount: len(m.upstreams), MaxDrift: m.config.MaxDrift, DutyOffsets: m.config.DutyOffsets,
 		Required: required, StoredSpec: m.savedState.Spec, IsStoredSpecConfirmed: m.savedState.IsSpecConfirmed,
+		IsStoreBound: m.wasStoreBound(), StoredHeadSlot: m.savedState.HeadSlot,
+		HasStoredProposers: slices.ContainsFunc(m.savedState.Sets, func(set stored.Set) bool { return set.Endpoint == dutyset.ProposerEndpoint }),
 	}, m.now.Elapsed)
 }
 
+// wasStoreBound reports whether an earlier process has bound the store to a chain.
+func (m *Machine) wasStoreBound() bool { return m.config.Start.Chain != (record.ChainID{}) }
+
 // updateChain brings the spec, the views and the schedule to the present.
 func (m *Machine) updateChain() {
-	if replacement := m.identity.SelectChain(m.now.Elapsed, m.isChainUsable); replacement != nil {
-		m.replaceChain(replacement)
+	wasBound := m.identity.IsBound()
+	if m.identity.SelectChain(&m.now, len(m.votes) > 0 && m.schedule.FindSet(dutyset.ProposerEndpoint, m.getEpoch()) != nil) {
+		m.replaceChain(wasBound)
 	}
 	if len(m.votes) > 0 {
 		m.identity.UpdateParameters(m.getEpoch(), m.hasVoteOnParameters)
@@ -52,28 +57,17 @@ func (m *Machine) updateChain() {
 	}
 }
 
-// isChainUsable reports whether the spec in use fits the clock: the canonical head is in one of the last slots, or it is
-// older and the upstream serves the duties of this slot, which then fire.
-func (m *Machine) isChainUsable() bool {
-	if len(m.votes) == 0 {
-		return false
-	}
-	headSlot := scheduleChain{m}.GetHeadSlot()
-	hasDuties := firingSchedule{m}.GetSet(duty.Proposer, m.getSlot()) != nil
-	return headSlot <= m.getSlot() && (m.getSlot() < headSlot+quorum.LagLimit || hasDuties)
-}
-
-// replaceChain starts again on the chain of a majority, as after a lost disk.
-func (m *Machine) replaceChain(spec *duty.ChainSpec) {
-	m.savedState, m.config.Start.LastEarliest = stored.State{Spec: spec}, time.Time{}
-	m.effects.State = new(m.savedState)
-	m.startIdentity()
+// replaceChain forgets what the upstreams have served under the previous chain. The records and the slot cursor stay.
+func (m *Machine) replaceChain(wasBound bool) {
+	m.savedState = stored.State{}
 	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
 	m.views, m.votes, m.heldInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {
 		m.closeStream(index)
 	}
-	m.firer.ReplaceChain()
+	if wasBound {
+		m.firer.ReplaceChain()
+	}
 }
 
 // advanceEpoch moves the boundaries and the schedule forward to epoch. The first call loads the saved sets.
@@ -109,12 +103,15 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 
 // saveState emits what the next start needs, if that has changed.
 func (m *Machine) saveState() {
-	if len(m.votes) == 0 {
+	// The next start takes the spec of a bound store as bound. An unbound store needs the spec to name its lookups' chain.
+	if m.spec == nil || (!m.identity.IsBound() && m.wasStoreBound()) {
 		return
 	}
 	var buffer [16]stored.Set
-	sets := m.schedule.AppendStoredSets(buffer[:0])
-	next := stored.State{HeadSlot: max(m.savedState.HeadSlot, scheduleChain{m}.GetHeadSlot())}
+	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot}, m.savedState.Sets
+	if len(m.votes) > 0 {
+		next.HeadSlot, sets = max(next.HeadSlot, scheduleChain{m}.GetHeadSlot()), m.schedule.AppendStoredSets(buffer[:0])
+	}
 	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
@@ -130,12 +127,28 @@ func (m *Machine) findFatalError() error {
 	if network, bound := m.config.Network.GenesisValidatorsRoot, m.config.Start.Chain.GenesisValidatorsRoot; !network.IsZero() && !bound.IsZero() && network != bound {
 		return fmt.Errorf("data-dir %w: it has genesis validators root %s, but network is %s", duty.ErrWrongChain, bound, m.config.Network)
 	}
-	if required, served, hasConflict := m.identity.FindConflict(); hasConflict {
-		setting := "network"
-		if m.config.Start.Chain != (record.ChainID{}) {
-			setting = "data-dir"
+	// Only a declared first start has an operator who waits for the result. Any other waits for the upstreams' correction.
+	if !m.wasStoreBound() && m.config.Start.HistoryLoss == "" {
+		if err := m.findChainConflict(); err != nil {
+			return err
 		}
-		return fmt.Errorf("%s %w: it names %s, but the beacon nodes serve %s", setting, duty.ErrWrongChain, required, served)
+	}
+	if served, isFound := m.identity.FindOverrulingChain(&m.now); isFound {
+		return fmt.Errorf("data-dir %w: its first start had no majority and took %s, but most beacon nodes serve %s; set network, and use a new data-dir if the majority is right",
+			duty.ErrWrongChain, identity.NewChain(m.spec), served)
 	}
 	return m.identity.GetError()
+}
+
+// findChainConflict returns an error if no spec is in use and every upstream serves another chain than the required one.
+func (m *Machine) findChainConflict() error {
+	required, served, hasConflict := m.identity.FindConflict()
+	if !hasConflict {
+		return nil
+	}
+	setting := "network"
+	if m.wasStoreBound() {
+		setting = "data-dir"
+	}
+	return fmt.Errorf("%s %w: it names %s, but the beacon nodes serve %s", setting, duty.ErrWrongChain, required, served)
 }

@@ -13,7 +13,13 @@ import (
 // firingSchedule implements firing.Schedule.
 type firingSchedule struct{ *Machine }
 
-func (m firingSchedule) GetSpec() *duty.ChainSpec { return m.spec }
+// GetSpec withholds a chain that can still be replaced freely, because the slot cursor never moves back.
+func (m firingSchedule) GetSpec() *duty.ChainSpec {
+	if !m.identity.IsBound() {
+		return nil
+	}
+	return m.spec
+}
 
 func (m firingSchedule) GetRegistry() *dutyset.Registry { return m.schedule.GetRegistry() }
 

@@ -101,7 +101,7 @@ func New(config Config) *Machine {
 	m := &Machine{config: config, random: rand.New(rand.NewPCG(config.Seed, 0)), snapshot: NewSnapshot(config.Registry)}
 	// The machine must not keep the first registry and the stored sets alive.
 	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
-	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, LastEarliest: config.Start.LastEarliest}
+	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss, LastEarliest: config.Start.LastEarliest}
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
@@ -169,6 +169,9 @@ func (m *Machine) applyInput(input Input) {
 	case firing.StateSaved:
 		m.firer.ApplySavedState(input)
 	case exchange.Event:
+		if input.Kind == exchange.Head {
+			m.identity.ApplyHead(input.Upstream, input.Slot, &m.now)
+		}
 		m.applyStreamEvent(&input)
 	case exchange.Response:
 		m.applyResponse(&input)

@@ -30,6 +30,8 @@ func (m *Machine) listNeeds() []dispatch.Need {
 		m.addIdentityNeeds(upstream)
 		if m.identity.GetState(upstream) != identity.Foreign {
 			m.addProbeNeeds(upstream)
+		} else if m.identity.NeedsForeignHead(upstream) {
+			m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, 0, 0, true))
 		}
 	}
 	for index := range list.fetches {

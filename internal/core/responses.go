@@ -51,6 +51,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	case exchange.FetchSpec:
 		m.identity.ApplyParameters(upstream, response.Parameters, attempt.SentAt)
 	case exchange.FetchHead:
+		m.identity.ApplyHead(upstream, response.Head.Slot, &m.now)
 		m.admitHeader(attempt, &response.Head)
 	case exchange.FetchFinality:
 		m.applyFinality(attempt, response)

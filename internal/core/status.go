@@ -35,8 +35,12 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 			}
 		}
 	}
-	if status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}; m.spec != nil {
+	if m.spec != nil {
 		status.NotReadyReasons = m.listNotReadyReasons()
+	} else if err := m.findChainConflict(); err != nil {
+		status.NotReadyReasons = []string{"starting: " + err.Error()}
+	} else {
+		status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}
 	}
 	status.Ready = len(status.NotReadyReasons) == 0
 	return status
@@ -164,6 +168,9 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 func (m *Machine) listNotReadyReasons() (reasons []string) {
 	if !m.now.Confirmed {
 		reasons = append(reasons, "clock: the beacon nodes' heads do not agree with this host's clock")
+	}
+	if !m.identity.IsBound() {
+		reasons = append(reasons, fmt.Sprintf("starting: no beacon node has shown a recent head that fits its slot duration of %s", m.spec.SlotDuration))
 	}
 	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {
 		reasons = append(reasons, fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))

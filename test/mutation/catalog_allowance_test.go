@@ -15,7 +15,7 @@ func listAllowanceMutants() []mutant {
 		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg",
 			"internal/core/chainview/evidence.go", "return root == v.regressedHead ||", "return !v.regressedHead.IsZero() ||"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
-			"internal/core/identity/selection.go", "leader, leaderCount := findPlurality(", "slices.Reverse(votes)\nleader, leaderCount := findPlurality("),
+			"internal/core/identity/selection.go", "if e.leader, e.genesisCount = findPlurality(", "slices.Reverse(votes)\nif e.leader, e.genesisCount = findPlurality("),
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",
 			"internal/core/query.go", "isConfirmed && !entry.set.CoversValidator(s.Registry, index):", "false:"),
 		newMutant("late record is voided", "TestSeeds",

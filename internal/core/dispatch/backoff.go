@@ -20,6 +20,8 @@ const (
 type Backoff struct {
 	failureCount int
 	retryAt      clock.Instant
+	// followsSuccess is true if the delay only paces a poll.
+	followsSuccess bool
 }
 
 // AddFailure delays the next attempt by retryAfter plus a random time below a limit that doubles up to maxDelay.

@@ -30,7 +30,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	for _, j := range d.jobs {
 		// Failures while isUnresponsive do not predict the next attempt. Nor do those of the identity once a header has
 		// arrived, and no evidence of the upstream counts until the identity does.
-		isIdentity := j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec
+		isIdentity := (j.key.kind == exchange.FetchGenesis || j.key.kind == exchange.FetchSpec) && !j.backoffs[attempt.Upstream].followsSuccess
 		if response.Err == nil && (c.isUnresponsive || (isIdentity && attempt.Kind == exchange.FetchHead)) {
 			j.backoffs[attempt.Upstream] = Backoff{}
 		}
@@ -54,6 +54,7 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 		backoff.AddFailure(now, d.random, MinBackoff, MinBackoff)
 	default:
 		backoff.AddFailure(now, d.random, response.RetryAfter, maxBackoff)
+		backoff.followsSuccess = response.Err == nil
 	}
 	return advice
 }

@@ -161,17 +161,25 @@ func (f *Firer) BeginStep(now clock.Reading) {
 	f.effects, f.now = Effects{Publish: f.effects.Publish[:0]}, now
 }
 
-// ReplaceChain discards the state of a chain that Schedule.GetSpec no longer returns, and continues as after a wipe.
+// ReplaceChain continues on the corrected chain that Schedule.GetSpec now returns, which has the same genesis time. The
+// cursor, the identities and the records stay. Earlier fences counted other epochs, so a new one bars the current epoch.
 func (f *Firer) ReplaceChain() {
-	// A process that has not started its cursor has fired nothing, so its fences still date from its start and its reloads.
-	if f.cursor.state != cursorUnset {
-		f.chainState, f.startedAt = chainState{}, f.now.Counter
+	const cause = "the beacon nodes' majority has corrected the chain"
+	f.storage.needsRebind = true
+	if f.cursor.state == cursorUnset {
+		f.config.Start.HistoryLoss = cause
+		return
 	}
-	f.history.isLoaded, f.savedSets, f.effects.Publish = true, nil, nil
-	f.storage.outcomes, f.storage.needsRebind = outcomeQueue{}, true
-	f.background.maintenanceAt, f.background.maintenanceSlot = 0, 0
-	f.list.id, f.list.commit = 0, 0
-	f.config.Start = stored.Start{BootID: f.config.Start.BootID, HistoryLoss: "the beacon nodes' majority has replaced the store's chain"}
+	f.voidRecords(f.cursor.slot+1, duty.ReasonReorg)
+	f.batches, f.effects.Prepare = batchCache{}, nil
+	clear(f.cursor.beforeAddition[:])
+	f.spec = f.schedule.GetSpec()
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.hasTimes() {
+			fence.LastEpoch = min(fence.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(fence.DueBefore)))
+		}
+	}
+	f.requestFence(record.Fence{}, f.now.Counter, cause)
 }
 
 // SetReading replaces the reading of the current step.

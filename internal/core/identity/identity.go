@@ -2,6 +2,8 @@
 //
 // Invariant: an upstream counts as having shown this chain only while its own genesis and slot parameters match the
 // spec in use. Data from any other is held or dropped.
+//
+// A chain is first adopted, so that requests can be sent, and then bound, after which slots and duties are published.
 package identity
 
 import (
@@ -23,6 +25,9 @@ type Config struct {
 	// StoredSpec is the spec of the previous process, or nil. IsStoredSpecConfirmed is its GetReportedSpec result.
 	StoredSpec            *duty.ChainSpec
 	IsStoredSpecConfirmed bool
+	// IsStoreBound is true if a commit has named a chain, and HasStoredProposers if a set of proposers is stored.
+	IsStoreBound, HasStoredProposers bool
+	StoredHeadSlot                   duty.Slot
 }
 
 // State says whether an upstream serves this chain.
@@ -42,7 +47,11 @@ type Tracker struct {
 	nodes  []node
 	// reported is the spec as the upstreams give it, and spec is that with Config.DutyOffsets. Both are nil at first.
 	reported, spec *duty.ChainSpec
-	isConfirmed    bool
+	// isConfirmed is true if the chain is bound, and the configuration or a majority has named its genesis.
+	isBound, isConfirmed bool
+	// hasHadProposers and newestCurrentSlot, the newest head that was current, are the evidence for the slot parameters.
+	hasHadProposers   bool
+	newestCurrentSlot duty.Slot
 	// selectionDeadline is when the wait for a majority ends.
 	selectionDeadline clock.Instant
 	err               error
@@ -60,13 +69,17 @@ type node struct {
 	// specNeededSince is when the node may last have been upgraded.
 	specNeededSince clock.Instant
 	hasFailed       bool
+	head            head
 }
 
 // New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.
 func New(config Config, startedAt clock.Instant) *Tracker {
 	t := &Tracker{config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout)}
 	if config.StoredSpec != nil {
-		t.isConfirmed, t.err = config.IsStoredSpecConfirmed, t.adoptSpec(config.StoredSpec)
+		if t.err = t.adoptSpec(config.StoredSpec); t.err == nil {
+			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
+			t.isBound = t.isConfirmed || config.IsStoreBound
+		}
 	}
 	return t
 }
@@ -79,7 +92,10 @@ func (t *Tracker) ResetUpstreams(upstreamCount int, now clock.Instant) {
 // GetSpec returns the spec in use, or nil. The pointer changes only when the spec does.
 func (t *Tracker) GetSpec() *duty.ChainSpec { return t.spec }
 
-// GetReportedSpec returns the spec without the host's offsets, and whether the configuration or a majority named its chain.
+// IsBound reports whether slots and duties can be published under the spec in use. It then stays true.
+func (t *Tracker) IsBound() bool { return t.isBound }
+
+// GetReportedSpec returns the spec without the host's offsets, and whether the configuration or a majority named its genesis.
 func (t *Tracker) GetReportedSpec() (spec *duty.ChainSpec, isConfirmed bool) {
 	return t.reported, t.isConfirmed
 }
@@ -166,7 +182,7 @@ func (t *Tracker) GetNeeds(upstream int) (needsGenesis, needsSpec bool) {
 
 // NextDeadline returns the end of the wait for a majority.
 func (t *Tracker) NextDeadline() clock.Instant {
-	if t.spec == nil {
+	if !t.isBound {
 		return t.selectionDeadline
 	}
 	return clock.Never
@@ -175,7 +191,7 @@ func (t *Tracker) NextDeadline() clock.Instant {
 // CheckInvariants returns an error if the spec in use is not of the required chain, or an upstream of another chain
 // counts as having shown this one.
 func (t *Tracker) CheckInvariants() error {
-	if t.spec != nil && !t.config.Required.matches(t.spec) {
+	if t.isBound && !t.config.Required.matches(t.spec) {
 		return fmt.Errorf("identity: the spec in use is of %s, expected %s", NewChain(t.spec), t.config.Required)
 	}
 	for upstream := range t.nodes {

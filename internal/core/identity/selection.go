@@ -47,49 +47,139 @@ func (c Chain) matches(spec *duty.ChainSpec) bool {
 	}
 }
 
-// findLeadingChain returns the spec of the earliest upstream of the permitted chain that most upstreams serve, or nil.
-func (t *Tracker) findLeadingChain() (leader *duty.ChainSpec, hasMajority bool) {
-	var votes []*duty.ChainSpec
-	for _, n := range t.nodes {
-		if n.spec != nil && t.config.Required.matches(n.spec) {
-			votes = append(votes, n.spec)
-		}
-	}
-	leader, leaderCount := findPlurality(votes, NewChain)
-	return leader, 2*leaderCount > len(t.nodes) || (leader != nil && NewChain(leader) == t.config.Required)
+// getGenesis returns c without its slot parameters.
+func (c Chain) getGenesis() Chain {
+	return Chain{GenesisValidatorsRoot: c.GenesisValidatorsRoot, GenesisUnixSeconds: c.GenesisUnixSeconds}
 }
 
-// SelectChain adopts a chain once a majority has named it, or else that of the earliest upstream. It returns the spec of
-// a majority that has since named another chain, or nil. The caller then starts again with that.
-//
-// A majority confirms the chain only if isChainUsable. Under a wrong slot duration no head agrees with the clock,
-// so nothing fires, and the chain must stay replaceable until the upstreams are corrected.
-func (t *Tracker) SelectChain(now clock.Instant, isChainUsable func() bool) (replacement *duty.ChainSpec) {
-	if t.isConfirmed {
-		return nil
+// election is the outcome of the upstreams' vote on the chain.
+type election struct {
+	// leader is nil if no upstream serves a permitted chain.
+	leader *duty.ChainSpec
+	// genesisCount is the number of upstreams with the leader's genesis, and chainCount of those with its slot parameters too.
+	genesisCount, chainCount int
+}
+
+// electChain selects the genesis of most upstreams, and then the slot parameters of most of those whose head is current
+// under their own. A tie goes to the earliest upstream.
+func (t *Tracker) electChain(now *clock.Reading) (e election) {
+	getGenesis := func(spec *duty.ChainSpec) Chain { return NewChain(spec).getGenesis() }
+	votes := t.listSpecs(func(n *node) bool { return t.config.Required.matches(n.spec) })
+	if e.leader, e.genesisCount = findPlurality(votes, getGenesis); e.leader == nil {
+		return e
 	}
-	leader, hasMajority := t.findLeadingChain()
-	if leader == nil {
-		return nil
+	genesis := getGenesis(e.leader)
+	votes = slices.DeleteFunc(votes, func(spec *duty.ChainSpec) bool { return !genesis.matches(spec) })
+	if current := slices.DeleteFunc(slices.Clone(votes), func(spec *duty.ChainSpec) bool { return !t.hasHead(spec, now, isCurrent) }); len(current) > 0 {
+		votes = current
 	}
-	if t.spec != nil {
-		if hasMajority && NewChain(leader) != NewChain(t.spec) {
-			return leader
+	e.leader, e.chainCount = findPlurality(votes, NewChain)
+	return e
+}
+
+// listSpecs returns the specs of the upstreams that have given one and pass filter.
+func (t *Tracker) listSpecs(filter func(*node) bool) (specs []*duty.ChainSpec) {
+	for upstream := range t.nodes {
+		if n := &t.nodes[upstream]; n.spec != nil && filter(n) {
+			specs = append(specs, n.spec)
 		}
-		t.isConfirmed = hasMajority && isChainUsable()
-		return nil
 	}
+	return specs
+}
+
+func (t *Tracker) isMajority(upstreamCount int) bool { return 2*upstreamCount > len(t.nodes) }
+
+// SelectChain adopts a chain, binds it once the heads support its slot duration, and reports whether it has replaced
+// another. hasProposers says that an upstream has served the proposers of the current slot under the spec in use.
+func (t *Tracker) SelectChain(now *clock.Reading, hasProposers bool) (isReplaced bool) {
+	t.hasHadProposers = t.hasHadProposers || hasProposers
+	if t.isConfirmed && !slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec != nil && NewChain(n.spec) != NewChain(t.spec) }) {
+		return false
+	}
+	e := t.electChain(now)
+	if e.leader == nil {
+		return false
+	}
+	if t.isBound {
+		isReplaced = t.canReplaceBoundChain(e, now) && t.adoptChain(e.leader) == nil
+	} else {
+		isReplaced = t.selectUnboundChain(e, now, hasProposers)
+	}
+	isGenesisInUse := t.isBound && NewChain(e.leader).getGenesis().matches(t.spec)
+	t.isConfirmed = t.isConfirmed || (isGenesisInUse && (t.isMajority(e.genesisCount) || t.isGenesisGiven()))
+	return isReplaced
+}
+
+func (t *Tracker) isGenesisGiven() bool { return !t.config.Required.GenesisValidatorsRoot.IsZero() }
+
+// selectUnboundChain follows the leader once a majority has named it or the wait for one is over. Nothing has been
+// published, so a change costs nothing.
+func (t *Tracker) selectUnboundChain(e election, now *clock.Reading, hasProposers bool) (isReplaced bool) {
+	isNamed, hasMajority := NewChain(e.leader) == t.config.Required, t.isMajority(e.chainCount)
 	// A refused connection ends the wait only if the genesis is given. Otherwise the majority may be about to listen.
-	isGenesisGiven := !t.config.Required.GenesisValidatorsRoot.IsZero()
-	isWaitOver := now >= t.selectionDeadline || !slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil && (!n.hasFailed || !isGenesisGiven) })
-	if hasMajority || isWaitOver {
-		// The upstreams that have yet to answer can outvote an offset that leaves no window.
-		err := t.adoptSpec(t.voteOnParameters(leader, func(n int) *duty.ChainSpec { return t.nodes[n].spec }))
-		if isWaitOver {
-			t.err = err
-		}
+	isWaitOver := now.Elapsed >= t.selectionDeadline || !slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec == nil && (!n.hasFailed || !t.isGenesisGiven()) })
+	if !isNamed && !hasMajority && !isWaitOver {
+		return false
 	}
-	return nil
+	if hadSpec := t.spec != nil; !hadSpec || NewChain(e.leader) != NewChain(t.spec) {
+		if err := t.adoptChain(e.leader); err != nil {
+			// The upstreams that have yet to answer can outvote an offset that leaves no window.
+			if isWaitOver && !hadSpec {
+				t.err = err
+			}
+			return false
+		}
+		isReplaced, hasProposers = hadSpec, false
+	}
+	// A chain that waits for this node's proposal has no current head. Its upstreams serve the duties of this slot
+	// only if they count the slots alike, to within two epochs.
+	t.isBound = isNamed || t.hasHead(t.spec, now, isCurrent) || (hasMajority && hasProposers && t.hasHead(t.spec, now, isPast))
+	return isReplaced
+}
+
+// canReplaceBoundChain reports whether a majority corrects the chain in use. The genesis time never changes, because
+// the store and the subscribers' cursors count slots from it.
+func (t *Tracker) canReplaceBoundChain(e election, now *clock.Reading) bool {
+	own, other := NewChain(t.spec), NewChain(e.leader)
+	switch {
+	case own == other || own.GenesisUnixSeconds != other.GenesisUnixSeconds:
+		return false
+	case own.GenesisValidatorsRoot != other.GenesisValidatorsRoot:
+		return t.isOutvoted(e) && (own.SlotDuration == other.SlotDuration || t.hasHead(e.leader, now, isCurrent))
+	case own.SlotDuration != other.SlotDuration:
+		return t.isMajority(e.chainCount) && t.hasHead(e.leader, now, t.refutesSlotDuration)
+	default:
+		// No response is a valid set of proposers under a wrong number of slots per epoch.
+		return t.isMajority(e.chainCount) && !t.hasHadProposers
+	}
+}
+
+// isOutvoted reports whether a majority has another genesis than the unconfirmed one in use. A sole upstream is no such
+// majority, because one wrong URL must change nothing.
+func (t *Tracker) isOutvoted(e election) bool {
+	return t.isBound && !t.isConfirmed && e.genesisCount > 1 && t.isMajority(e.genesisCount) && !NewChain(e.leader).getGenesis().matches(t.spec)
+}
+
+// FindOverrulingChain returns the chain of a majority that cannot replace the chain in use, while a minority still
+// serves that one and would have its duties fired.
+func (t *Tracker) FindOverrulingChain(now *clock.Reading) (served Chain, isFound bool) {
+	if !t.isBound || t.isConfirmed {
+		return Chain{}, false
+	}
+	e := t.electChain(now)
+	if !t.isOutvoted(e) || e.leader.GenesisTime.Equal(t.spec.GenesisTime) {
+		return Chain{}, false
+	}
+	return NewChain(e.leader), len(t.listSpecs(func(n *node) bool { return NewChain(n.spec) == NewChain(t.spec) })) > 0
+}
+
+// adoptChain uses the chain of leader, with the parameters of most of its upstreams.
+func (t *Tracker) adoptChain(leader *duty.ChainSpec) error {
+	err := t.adoptSpec(t.voteOnParameters(leader, func(upstream int) *duty.ChainSpec { return t.nodes[upstream].spec }))
+	if err == nil {
+		t.hasHadProposers, t.newestCurrentSlot = false, 0
+	}
+	return err
 }
 
 // adoptSpec uses reported, unless it leaves a required duty type no window.
