@@ -100,6 +100,7 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 			if a.releaseStoredEvents(operation.Commit.Outcomes, result.Err); result.Err == nil {
 				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
 			}
+			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(result)
 		})
 	}})

@@ -16,9 +16,10 @@ const stateRetryDelay = 500 * time.Millisecond
 type stateWriter struct {
 	state stored.State
 	// generation is that of state.List.
-	generation         uint64
-	isDirty, isWriting bool
-	retryAt            clock.Instant
+	generation          uint64
+	directoryGeneration uint64
+	isDirty, isWriting  bool
+	retryAt             clock.Instant
 
 	// The tasks of StateQueue own these. savedList is the last list that was passed to the store.
 	savedList       stored.List
@@ -40,6 +41,13 @@ func (w *stateWriter) setRegistry(registry *dutyset.Registry) {
 func (w *stateWriter) setState(state stored.State) {
 	state.List = w.state.List
 	w.state, w.isDirty = state, true
+}
+
+// setDirectoryGeneration saves the state again in a data directory that has changed.
+func (w *stateWriter) setDirectoryGeneration(generation uint64) {
+	if generation != w.directoryGeneration {
+		w.directoryGeneration, w.isDirty = generation, true
+	}
 }
 
 func (a *Actor) saveState(now clock.Instant) {

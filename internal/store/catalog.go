@@ -30,10 +30,11 @@ type catalog struct {
 	prunedBefore duty.Slot
 }
 
-// listSegments adds the segments that have a file in the directory.
+// listSegments adds the segments that have a file in the directory. A store that has locked it then owns its files.
 func (c *catalog) listSegments() error {
 	entries, err := c.directory.listFiles()
 	for _, entry := range entries {
+		c.directory.setOwned(entry.Name, true)
 		if file, isSegmentFile := parseFileName(entry.Name); isSegmentFile {
 			c.ensureSegment(file.segmentNumber).fileSizes[file.kind] = entry.Size
 		}

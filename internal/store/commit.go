@@ -29,6 +29,9 @@ var errUnfenced = errors.New("records cannot be committed before the global fenc
 // The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
 func (s *Store) Commit(commit record.Commit) error {
+	if err := s.ensureDirectory(commit.Chain); err != nil {
+		return fmt.Errorf("data directory %s: %w", s.directory.path, err)
+	}
 	return s.runWriter(func() error {
 		if err := s.bindChain(&commit); err != nil {
 			return err
@@ -60,9 +63,13 @@ func (s *Store) bindChain(commit *record.Commit) error {
 	case commit.Rebinds:
 		return s.dropHistory()
 	default:
-		return fmt.Errorf("%w: it has genesis validators root %s and genesis time %d, not %s and %d", ErrOtherChain,
-			bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds, commit.Chain.GenesisValidatorsRoot, commit.Chain.GenesisUnixSeconds)
+		return newOtherChainError(bound, commit.Chain)
 	}
+}
+
+func newOtherChainError(bound, requested record.ChainID) error {
+	return fmt.Errorf("%w: it has genesis validators root %s and genesis time %d, not %s and %d", ErrOtherChain,
+		bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds, requested.GenesisValidatorsRoot, requested.GenesisUnixSeconds)
 }
 
 // dropHistory continues as a wiped store. The next checkpoint lists the earlier segments as empty, so Maintain deletes them.

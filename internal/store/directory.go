@@ -7,22 +7,29 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
-// errNotLocked means that the data directory could not be created. The next commit tries again.
+// errNotLocked means that the data directory could not be created or read. The next commit tries again.
 var errNotLocked = errors.New("the data directory is not locked")
 
-// dataDirectory is the directory of a store and its lock. It is safe for concurrent use.
+// dataDirectory is the directory of a store and its lock. Reads go by path, and changes only to the locked directory.
+// It is safe for concurrent use, but acquireLock and releaseLock must not run beside a change.
 type dataDirectory struct {
 	fileSystem vfs.FileSystem
 	path       string
+	// isChanged is true once something else than this process has deleted, replaced or added files.
+	isChanged atomic.Bool
+	// locked is nil without the lock.
+	locked vfs.Directory
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
-	lock  io.Closer
+	// ownedNames holds the files that recovery has seen or that this process has created. No other file is deleted.
+	ownedNames map[string]bool
 	// unsyncedParents holds the parent of each directory that this process created, until it is synced.
 	unsyncedParents []string
 }
@@ -33,10 +40,20 @@ func (d *dataDirectory) listFiles() ([]vfs.FileInfo, error) {
 	return d.fileSystem.ListDirectory(d.path)
 }
 
-func (d *dataDirectory) isLocked() bool {
+func (d *dataDirectory) isOwned(name string) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.lock != nil
+	return d.ownedNames[name]
+}
+
+func (d *dataDirectory) setOwned(name string, isOwned bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isOwned && d.ownedNames != nil {
+		d.ownedNames[name] = true
+	} else {
+		delete(d.ownedNames, name)
+	}
 }
 
 // acquireLock locks the directory, and creates it if it is missing.
@@ -54,42 +71,48 @@ func (d *dataDirectory) acquireLock() error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.lock, d.unsyncedParents = lock, slices.Compact(slices.Sorted(slices.Values(append(parents, d.unsyncedParents...))))
+	d.locked, d.ownedNames = lock, map[string]bool{}
+	d.unsyncedParents = slices.Compact(slices.Sorted(slices.Values(append(parents, d.unsyncedParents...))))
 	return err
 }
 
-// lockEmptyDirectory locks a directory that was not recovered, and which therefore must have no store.
+// lockEmptyDirectory locks a directory that must have no store.
 func (d *dataDirectory) lockEmptyDirectory() error {
-	if err := errors.Join(d.releaseLock(), d.acquireLock()); err != nil {
+	if err := d.acquireLock(); err != nil {
 		return err
 	}
 	entries, err := d.listFiles()
 	if slices.ContainsFunc(entries, func(entry vfs.FileInfo) bool { _, isSegmentFile := parseFileName(entry.Name); return isSegmentFile }) {
-		err = duty.ErrStoreExists
+		return duty.ErrStoreExists
 	}
-	if err != nil {
-		return errors.Join(err, d.releaseLock())
-	}
-	return nil
+	return err
 }
 
-func (d *dataDirectory) releaseLock() error {
-	d.mutex.Lock()
-	lock := d.lock
-	d.lock = nil
-	d.mutex.Unlock()
-	if lock == nil {
-		return nil
+func (d *dataDirectory) releaseLock() (err error) {
+	if d.locked != nil {
+		err, d.locked = d.locked.Close(), nil
 	}
-	return lock.Close()
+	return err
+}
+
+// checkPath sets isChanged unless the path names the locked directory.
+func (d *dataDirectory) checkPath() (err error) {
+	isAtPath := false
+	if d.locked != nil {
+		isAtPath, err = d.locked.IsAtPath()
+	}
+	if !isAtPath && err == nil {
+		d.isChanged.Store(true)
+	}
+	return err
 }
 
 // openWriter opens a file without truncating it.
 func (d *dataDirectory) openWriter(name string) (vfs.Writer, error) {
-	if !d.isLocked() {
+	if d.locked == nil {
 		return nil, errNotLocked
 	}
-	return d.fileSystem.OpenWriter(d.getPath(name))
+	return d.locked.OpenWriter(name, false)
 }
 
 // createFile creates a new inode, in place of any file that a failed attempt left.
@@ -97,7 +120,12 @@ func (d *dataDirectory) createFile(name string) (vfs.Writer, error) {
 	if err := d.removeFile(name); err != nil {
 		return nil, err
 	}
-	return d.openWriter(name)
+	writer, err := d.locked.OpenWriter(name, true)
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
+		d.isChanged.Store(true)
+	}
+	d.setOwned(name, err == nil)
+	return writer, err
 }
 
 // writeFile creates and syncs a file with the output of write. After an error it removes the file.
@@ -115,30 +143,36 @@ func (d *dataDirectory) writeFile(name string, write func(io.Writer) error) erro
 	return nil
 }
 
-// removeFile succeeds if the file is missing.
+// removeFile succeeds if the file is missing. It leaves a file that is not owned.
 func (d *dataDirectory) removeFile(name string) error {
-	if !d.isLocked() {
+	if d.locked == nil {
 		return errNotLocked
 	}
-	return ignoreMissing(d.fileSystem.RemoveFile(d.getPath(name)))
+	if !d.isOwned(name) {
+		return nil
+	}
+	err := ignoreMissing(d.locked.RemoveFile(name))
+	d.setOwned(name, err != nil)
+	return err
 }
 
 // syncEntries makes the directory and its entries durable.
 func (d *dataDirectory) syncEntries() error {
+	if d.locked == nil {
+		return errNotLocked
+	}
 	d.mutex.Lock()
 	parents := d.unsyncedParents
 	d.mutex.Unlock()
-	for _, path := range append(slices.Clip(parents), d.path) {
+	for _, path := range parents {
 		if err := d.fileSystem.SyncDirectory(path); err != nil {
 			return err
 		}
 	}
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if len(parents) > 0 && len(d.unsyncedParents) > 0 && &parents[0] == &d.unsyncedParents[0] { // acquireLock has not run since.
-		d.unsyncedParents = nil
-	}
-	return nil
+	d.unsyncedParents = nil
+	d.mutex.Unlock()
+	return d.locked.Sync()
 }
 
 func ignoreMissing(err error) error {

@@ -143,7 +143,8 @@ func TestCommitsAfterAFailedSyncSurvivePowerLoss(t *testing.T) {
 func TestDirectoryDeletedWhileRunningIsCreatedAgain(t *testing.T) {
 	n := newDiskNode(t)
 	n.fireSlots(1, 2)
-	require.NoError(t, errors.Join(os.RemoveAll(n.options.DataDir), n.Maintain(0)))
+	require.NoError(t, os.RemoveAll(n.options.DataDir))
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
 	requireRecreatedDirectory(t, n)
 }
 

@@ -3,7 +3,8 @@
 //
 // It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
 // AppendOutcomes, and none waits for another. Load precedes them. Only AppendOutcomes can run beside itself.
-// The other methods are safe for concurrent use, and only Close waits for a write or a sync.
+// The other methods are safe for concurrent use, and only Close waits for a write or a sync. So does a commit that
+// finds the data directory changed.
 //
 // # Format 2
 //

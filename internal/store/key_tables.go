@@ -25,8 +25,6 @@ type keyTableCache struct {
 	currentMutex sync.Mutex
 	// current holds the durable tables that new records refer to.
 	current keytable.Stack
-	// generation counts the calls of dropCurrent.
-	generation uint64
 
 	// listedNames is that of the newest list. It is usually equal to the base table, and then spares a copy and reads.
 	listedNames atomic.Pointer[keytable.Names]
@@ -54,27 +52,10 @@ func (c *keyTableCache) setListedNames(registry *dutyset.Registry) keytable.Name
 	return names
 }
 
-func (c *keyTableCache) getGeneration() uint64 {
+func (c *keyTableCache) setCurrent(tables keytable.Stack) {
 	c.currentMutex.Lock()
 	defer c.currentMutex.Unlock()
-	return c.generation
-}
-
-// setCurrent ignores tables that were written before the last dropCurrent.
-func (c *keyTableCache) setCurrent(tables keytable.Stack, generation uint64) {
-	c.currentMutex.Lock()
-	defer c.currentMutex.Unlock()
-	if generation == c.generation {
-		c.current = tables
-	}
-}
-
-// dropCurrent follows a deletion of the data directory.
-func (c *keyTableCache) dropCurrent() {
-	c.currentMutex.Lock()
-	defer c.currentMutex.Unlock()
-	c.current = nil
-	c.generation++
+	c.current = tables
 }
 
 // loadKeyTables returns the stack of ids.
@@ -114,7 +95,7 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 // 1,000,000 validators.
 func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 	tables, err := s.catalog.loadKeyTables(ids)
-	s.catalog.keyTables.setCurrent(tables, s.saver.generation)
+	s.catalog.keyTables.setCurrent(tables)
 	for _, table := range tables {
 		if err == nil {
 			err = s.directory.readFile(getKeyTableName(table.ID), func(reader *fileReader) error {
@@ -123,7 +104,7 @@ func (s *Store) verifyInheritedKeyTables(ids []uint64) (keytable.Stack, error) {
 		}
 	}
 	if err != nil {
-		s.catalog.keyTables.setCurrent(nil, s.saver.generation)
+		s.catalog.keyTables.setCurrent(nil)
 		return nil, ignoreCorruption(err)
 	}
 	return tables, nil

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io/fs"
 
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
@@ -55,25 +54,13 @@ func (s *Store) syncLog(w *logWriter) error {
 
 // ensureActiveLog takes the next log if that is due, and creates one if there is none.
 func (s *Store) ensureActiveLog() (err error) {
-	var isRotationDue, isDeleted bool
-	s.catalog.runLocked(func() { isRotationDue, isDeleted = s.shared.isRotationDue, s.shared.isActiveDeleted })
-	if isDeleted {
-		if err := s.closeFailedLog(vfs.ErrDeleted); err != nil {
-			return err
-		}
-	}
+	var isRotationDue bool
+	s.catalog.runLocked(func() { isRotationDue = s.shared.isRotationDue })
 	if isRotationDue || s.active == nil {
 		s.takeNextLog()
 	}
-	if s.active != nil {
-		return nil
-	}
-	s.active, err = s.createLog()
-	if errors.Is(err, errNotLocked) || errors.Is(err, fs.ErrNotExist) { // The disk was full at Open, or the directory has been deleted.
-		s.catalog.keyTables.dropCurrent()
-		if err = s.directory.lockEmptyDirectory(); err == nil {
-			s.active, err = s.createLog()
-		}
+	if s.active == nil {
+		s.active, err = s.createLog()
 	}
 	return err
 }
@@ -101,20 +88,16 @@ func (s *Store) isNewestLog(w *logWriter) bool {
 // closeFailedLog stops using the active log after cause: the kernel may have dropped its dirty pages, and a later sync
 // would succeed without them.
 func (s *Store) closeFailedLog(cause error) error {
-	if !errors.Is(cause, vfs.ErrDeleted) {
-		return s.closeActiveLog()
+	if errors.Is(cause, vfs.ErrDeleted) {
+		s.directory.isChanged.Store(true)
 	}
-	// The next log, the key tables and the locked directory may be deleted too.
-	var next *logWriter
-	s.catalog.runLocked(func() { next, s.shared.nextLog = s.shared.nextLog, nil })
-	s.catalog.keyTables.dropCurrent()
-	return errors.Join(s.closeActiveLog(), s.discardLog(next), s.directory.releaseLock(), s.directory.acquireLock())
+	return s.closeActiveLog()
 }
 
 func (s *Store) closeActiveLog() error {
 	closed, hasCommit := s.active, false
 	s.catalog.runLocked(func() {
-		s.active, s.shared.active, s.shared.isActiveDeleted = nil, nil, false
+		s.active, s.shared.active = nil, nil
 		if closed != nil {
 			hasCommit, closed.segment.index = closed.segment.DurableLength > 0, nil
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -28,7 +27,7 @@ const (
 func (s *Store) Maintain(pruneBefore duty.Slot) error {
 	err := s.runWriter(func() error {
 		defer s.measureVolumes()
-		if isPresent, err := s.checkActiveLog(); !isPresent {
+		if err := s.checkDirectory(); err != nil {
 			return err
 		}
 		return errors.Join(s.pruneSegments(pruneBefore), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
@@ -37,21 +36,6 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 		return fmt.Errorf("maintain store: %w", err)
 	}
 	return nil
-}
-
-// checkActiveLog tells Commit about a log that was deleted or moved while this process had it open.
-func (s *Store) checkActiveLog() (isPresent bool, err error) {
-	var active *segment
-	s.catalog.runLocked(func() { active = s.shared.active })
-	if active == nil {
-		return true, nil
-	}
-	err = s.directory.readFile(fileID{active.Number, logFile}.getName(), func(*fileReader) error { return nil })
-	if errors.Is(err, fs.ErrNotExist) {
-		s.catalog.runLocked(func() { s.shared.isActiveDeleted = s.shared.active == active })
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // pruneSegments writes nothing, so that it can free a full disk.

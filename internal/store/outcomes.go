@@ -115,6 +115,13 @@ func (p *pendingOutcomes) addOutcomes(outcomes []record.Record) (pending []recor
 	return p.records, p.storeID, nil
 }
 
+// adoptRecords adds the pending outcomes that were found in a directory.
+func (p *pendingOutcomes) adoptRecords(found []record.Record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.records = slices.Concat(removeOutcomes(found, listKeys(p.records)), p.records)
+}
+
 // mergeWith returns the pending outcomes that outcomes does not replace, followed by outcomes.
 func (p *pendingOutcomes) mergeWith(outcomes []record.Record) []record.Record {
 	if kept := removeOutcomes(p.getRecords(), listKeys(outcomes)); len(kept) > 0 {

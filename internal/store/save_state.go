@@ -20,10 +20,8 @@ import (
 
 // stateSaver remembers which files hold which values, so that SaveState writes only what has changed.
 type stateSaver struct {
-	// generation is that of the key table cache when the files were written.
-	generation uint64
-	manifest   manifestWriter
-	list       savedList
+	manifest manifestWriter
+	list     savedList
 	// previousListID is kept because its commit can still be on its way when the next list is saved.
 	previousListID record.ListID
 	setDigests     map[*dutyset.Set]record.SetDigest
@@ -38,6 +36,10 @@ type stateSaver struct {
 	hasUnsyncedEntries bool
 	// keptFiles is the argument of the last successful removeUnusedFiles.
 	keptFiles []string
+}
+
+func newStateSaver(manifestSequence uint64) stateSaver {
+	return stateSaver{manifest: manifestWriter{syncedSequence: manifestSequence}, setDigests: map[*dutyset.Set]record.SetDigest{}}
 }
 
 // savedList is the content of a list file and its ID.
@@ -59,10 +61,6 @@ func (s *Store) SaveState(state stored.State) (result stored.SaveResult) {
 
 func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err error) {
 	saver := &s.saver
-	generation := s.catalog.keyTables.getGeneration()
-	if generation != saver.generation { // Commit has found the directory deleted, so the files may be gone.
-		*saver = stateSaver{generation: generation, manifest: manifestWriter{syncedSequence: saver.manifest.syncedSequence}, setDigests: map[*dutyset.Set]record.SetDigest{}}
-	}
 	if saver.keptFiles == nil { // A crash loop can end each process inside this call, so its files are deleted first.
 		err = s.removeUnusedFiles(state.Sets)
 	}
@@ -84,7 +82,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		}
 		saver.hasUnsyncedEntries = false
 	}
-	s.catalog.keyTables.setCurrent(saver.keyTables, generation)
+	s.catalog.keyTables.setCurrent(saver.keyTables)
 	result.Sets = sets
 	if saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
 		result.List, result.ListID = state.List, saver.list.id

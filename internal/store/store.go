@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/frame"
@@ -33,9 +32,11 @@ type Store struct {
 	firstOwnSegment      uint64
 	inheritedFenceClocks []record.FenceClock
 
-	// writers is held for reading by each writer, so that Close keeps the directory locked until they have returned.
+	// writers is held for reading by each writer, so that the directory stays locked until they have returned.
 	writers  sync.RWMutex
 	isClosed atomic.Bool
+	// directoryGeneration counts the calls of adoptDirectory.
+	directoryGeneration atomic.Uint64
 
 	// Only Commit accesses these.
 	state frame.State
@@ -45,7 +46,7 @@ type Store struct {
 	// outcomesFileMutex serializes AppendOutcomes.
 	outcomesFileMutex sync.Mutex
 
-	// Only Load and SaveState access saver.
+	// Only Load, SaveState and adoptDirectory access saver.
 	saver stateSaver
 
 	// shared is guarded by the mutex of catalog.
@@ -65,8 +66,6 @@ type sharedState struct {
 	isRotationDue bool
 	// sealedLog is a log that Commit has replaced. Maintain releases its free space.
 	sealedLog *logWriter
-	// isActiveDeleted is true if Maintain did not find the active log in the directory.
-	isActiveDeleted bool
 	// firstRequiredSegment is the number from which the next Open needs segments, whatever their age.
 	firstRequiredSegment uint64
 	// committedFiles names the list and the sets that the log refers to, or may refer to after a failed commit.
@@ -97,7 +96,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		clockRecord: baseFile.appendExtension(clockRecordExtension),
 		listRecord:  baseFile.appendExtension(listRecordExtension),
 		state:       frame.State{StoreID: fileSystem.GenerateID()},
-		saver:       stateSaver{setDigests: map[*dutyset.Set]record.SetDigest{}},
+		saver:       newStateSaver(0),
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"io/fs"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -26,6 +27,14 @@ func (f *faultyFileSystem) SyncDirectory(path string) error {
 		return err
 	}
 	return f.FileSystem.SyncDirectory(path)
+}
+
+func (f *faultyFileSystem) LockDirectory(path string) (Directory, error) {
+	directory, err := f.FileSystem.LockDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	return &faultyDirectory{directory, f, path}, nil
 }
 
 func (f *faultyFileSystem) OpenWriter(path string) (Writer, error) {
@@ -67,6 +76,27 @@ func (f *faultyFileSystem) delaySync() error {
 			return f.ctx.Err()
 		}
 	}
+}
+
+type faultyDirectory struct {
+	Directory
+	fileSystem *faultyFileSystem
+	path       string
+}
+
+func (d *faultyDirectory) OpenWriter(name string, mustCreate bool) (Writer, error) {
+	writer, err := d.Directory.OpenWriter(name, mustCreate)
+	if err != nil {
+		return nil, err
+	}
+	return &faultyWriter{writer, d.fileSystem, filepath.Join(d.path, name)}, nil
+}
+
+func (d *faultyDirectory) Sync() error {
+	if err := d.fileSystem.delaySync(); err != nil {
+		return err
+	}
+	return d.Directory.Sync()
 }
 
 type faultyReader struct {

@@ -2,9 +2,10 @@ package vfs
 
 import (
 	"errors"
-	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -13,19 +14,16 @@ const lockFileName = "lock"
 
 // LockDirectory implements FileSystem with two flocks. That of the directory excludes release 0.1.0 and outlasts a
 // deletion of the lock file, but NFS keeps it local to each host. NFS sends that of a writable file to the server.
-func (OS) LockDirectory(path string) (io.Closer, error) {
-	directory, err := lockPath(path, os.O_RDONLY)
+func (OS) LockDirectory(path string) (Directory, error) {
+	root, err := os.OpenRoot(path)
 	if err != nil {
 		return nil, err
 	}
-	file, err := lockPath(filepath.Join(path, lockFileName), os.O_RDWR|os.O_CREATE)
-	switch {
-	case IsDiskFull(err): // The file is missing, so no other host holds its lock, and pruning must be able to free space.
-		return fileLocks{directory}, nil
-	case err != nil:
-		return nil, errors.Join(err, fileLocks{directory}.Close())
+	d := &osDirectory{root: root}
+	if err := d.acquireLocks(); err != nil {
+		return nil, errors.Join(d.resolveError(err), d.Close())
 	}
-	return fileLocks{file, directory}, nil
+	return d, nil
 }
 
 // IsDiskFull reports whether err is ENOSPC or EDQUOT.
@@ -33,26 +31,78 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func lockPath(path string, flag int) (*os.File, error) {
-	file, err := os.OpenFile(path, flag, 0o600)
+type osDirectory struct {
+	root *os.Root
+	info fs.FileInfo
+	// lockedFiles starts with the directory itself.
+	lockedFiles []*os.File
+}
+
+func (d *osDirectory) acquireLocks() (err error) {
+	if d.info, err = d.root.Stat("."); err != nil {
+		return err
+	}
+	if err := d.lockFile(".", os.O_RDONLY); err != nil {
+		return err
+	}
+	err = d.lockFile(lockFileName, os.O_RDWR|os.O_CREATE)
+	if IsDiskFull(err) { // The file is missing, so no other host holds its lock, and pruning must be able to free space.
+		return nil
+	}
+	return err
+}
+
+func (d *osDirectory) lockFile(name string, flag int) error {
+	file, err := d.root.OpenFile(name, flag, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}
-		return nil, errors.Join(err, file.Close())
+		return errors.Join(err, file.Close())
 	}
-	return file, nil
+	d.lockedFiles = append(d.lockedFiles, file)
+	return nil
 }
 
-type fileLocks []*os.File
-
-// Close unlocks explicitly, because a child process shares the descriptors between its fork and its exec.
-func (locks fileLocks) Close() (err error) {
-	for _, file := range locks {
-		err = errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+// resolveError adds the directory to the path in an error of os.Root, which has only the file's name.
+func (d *osDirectory) resolveError(err error) error {
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok && filepath.IsLocal(pathErr.Path) {
+		pathErr.Path = filepath.Join(d.root.Name(), pathErr.Path)
 	}
 	return err
+}
+
+func (d *osDirectory) IsAtPath() (bool, error) {
+	info, err := os.Stat(d.root.Name())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && os.SameFile(info, d.info), err
+}
+
+func (d *osDirectory) OpenWriter(name string, mustCreate bool) (Writer, error) {
+	flag := os.O_WRONLY | os.O_CREATE
+	if mustCreate {
+		flag |= os.O_EXCL
+	}
+	file, err := d.root.OpenFile(name, flag, 0o600)
+	if err != nil {
+		return nil, d.resolveError(err)
+	}
+	return osFile{file}, nil
+}
+
+func (d *osDirectory) RemoveFile(name string) error { return d.resolveError(d.root.Remove(name)) }
+
+func (d *osDirectory) Sync() error { return d.lockedFiles[0].Sync() }
+
+// Close unlocks explicitly, because a child process shares the descriptors between its fork and its exec.
+func (d *osDirectory) Close() (err error) {
+	for _, file := range slices.Backward(d.lockedFiles) {
+		err = errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_UN), file.Close())
+	}
+	return errors.Join(err, d.root.Close())
 }

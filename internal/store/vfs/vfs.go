@@ -26,7 +26,7 @@ type FileSystem interface {
 	// CheckPrivateDirectory returns an error unless path is a directory that only this user can access.
 	CheckPrivateDirectory(path string) error
 	// LockDirectory takes an exclusive lock that ends with the process, or returns ErrLocked. It writes no data.
-	LockDirectory(path string) (io.Closer, error)
+	LockDirectory(path string) (Directory, error)
 	// ListDirectory returns the files in path, sorted by name.
 	ListDirectory(path string) ([]FileInfo, error)
 	// SyncDirectory makes the creation and removal of the entries of path durable.
@@ -43,6 +43,18 @@ type FileSystem interface {
 	GetBootID() (string, error)
 	// GenerateID returns a random number.
 	GenerateID() uint64
+}
+
+// Directory is a locked directory. Its methods reach that directory even after its path has come to name another one,
+// as when a volume is mounted over it. They correspond to those of FileSystem. Close releases the lock.
+type Directory interface {
+	io.Closer
+	// IsAtPath reports whether the path that was locked still names this directory.
+	IsAtPath() (bool, error)
+	// OpenWriter fails with fs.ErrExist if mustCreate is true and the file exists.
+	OpenWriter(name string, mustCreate bool) (Writer, error)
+	RemoveFile(name string) error
+	Sync() error
 }
 
 // Volume describes a mounted file system.

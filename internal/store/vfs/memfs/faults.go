@@ -42,6 +42,16 @@ func (f *FileSystem) beginOperation(operation Operation, path string) (err error
 	return err
 }
 
+// runOperation runs the hook, and then run with the mutex unless the hook has failed.
+func (f *FileSystem) runOperation(operation Operation, path string, run func() error) error {
+	err := f.beginOperation(operation, path)
+	defer f.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return run()
+}
+
 // KillProcess releases every lock and invalidates every open writer. Unsynced writes stay readable and unsynced.
 func (f *FileSystem) KillProcess() {
 	f.mutex.Lock()

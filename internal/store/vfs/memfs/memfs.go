@@ -3,7 +3,6 @@
 package memfs
 
 import (
-	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -26,11 +25,6 @@ type FileSystem struct {
 	processGeneration int
 }
 
-type directory struct {
-	entries, durableEntries map[string]*inode
-	isLocked                bool
-}
-
 // New returns an empty file system whose random choices follow from seed.
 func New(seed uint64) *FileSystem {
 	return &FileSystem{random: rand.New(rand.NewPCG(seed, 0)), bootID: "first boot", directories: map[string]*directory{"/": {entries: map[string]*inode{}}}}
@@ -43,15 +37,15 @@ func (f *FileSystem) findDirectory(path string) (*directory, error) {
 	return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 }
 
-func (f *FileSystem) findFile(path string) (*directory, *inode, error) {
+func (f *FileSystem) findFile(path string) (*inode, error) {
 	parent, err := f.findDirectory(filepath.Dir(path))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	if found := parent.entries[filepath.Base(path)]; found != nil {
-		return parent, found, nil
+		return found, nil
 	}
-	return parent, nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
+	return nil, &fs.PathError{Op: "open", Path: path, Err: fs.ErrNotExist}
 }
 
 func (f *FileSystem) ensureDirectory(path string) *directory {
@@ -75,12 +69,10 @@ func (*FileSystem) ResolvePath(path string) (string, error) { return resolvePath
 
 // MakeDirectory implements vfs.FileSystem.
 func (f *FileSystem) MakeDirectory(path string) error {
-	err := f.beginOperation(MakeDirectory, path)
-	defer f.mutex.Unlock()
-	if err == nil {
+	return f.runOperation(MakeDirectory, path, func() error {
 		f.ensureDirectory(path)
-	}
-	return err
+		return nil
+	})
 }
 
 // CheckPrivateDirectory implements vfs.FileSystem. Every directory is private.
@@ -92,7 +84,7 @@ func (f *FileSystem) CheckPrivateDirectory(path string) error {
 }
 
 // LockDirectory implements vfs.FileSystem.
-func (f *FileSystem) LockDirectory(path string) (io.Closer, error) {
+func (f *FileSystem) LockDirectory(path string) (vfs.Directory, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	locked, err := f.findDirectory(path)
@@ -103,22 +95,7 @@ func (f *FileSystem) LockDirectory(path string) (io.Closer, error) {
 		return nil, vfs.ErrLocked
 	}
 	locked.isLocked = true
-	return &directoryLock{f, locked, f.processGeneration}, nil
-}
-
-type directoryLock struct {
-	fileSystem        *FileSystem
-	directory         *directory
-	processGeneration int
-}
-
-func (l *directoryLock) Close() error {
-	l.fileSystem.mutex.Lock()
-	defer l.fileSystem.mutex.Unlock()
-	if l.processGeneration == l.fileSystem.processGeneration {
-		l.directory.isLocked = false
-	}
-	return nil
+	return &lockedDirectory{f, locked, path, f.processGeneration}, nil
 }
 
 // ListDirectory implements vfs.FileSystem.
@@ -140,23 +117,20 @@ func (f *FileSystem) ListDirectory(path string) (files []vfs.FileInfo, err error
 
 // SyncDirectory implements vfs.FileSystem.
 func (f *FileSystem) SyncDirectory(path string) error {
-	err := f.beginOperation(Sync, path)
-	defer f.mutex.Unlock()
-	if err != nil {
+	return f.runOperation(Sync, path, func() error {
+		synced, err := f.findDirectory(path)
+		if err == nil {
+			synced.syncEntries()
+		}
 		return err
-	}
-	synced, err := f.findDirectory(path)
-	if err == nil {
-		synced.durableEntries = maps.Clone(synced.entries)
-	}
-	return err
+	})
 }
 
 // OpenReader implements vfs.FileSystem.
 func (f *FileSystem) OpenReader(path string) (vfs.Reader, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	_, found, err := f.findFile(path)
+	found, err := f.findFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -164,35 +138,34 @@ func (f *FileSystem) OpenReader(path string) (vfs.Reader, error) {
 }
 
 // OpenWriter implements vfs.FileSystem.
-func (f *FileSystem) OpenWriter(path string) (vfs.Writer, error) {
-	err := f.beginOperation(OpenWriter, path)
-	defer f.mutex.Unlock()
-	if err != nil {
-		return nil, err
+func (f *FileSystem) OpenWriter(path string) (writer vfs.Writer, err error) {
+	err = f.runOperation(OpenWriter, path, func() error {
+		parent, err := f.findDirectory(filepath.Dir(path))
+		if err == nil {
+			writer = f.openWriter(parent, path)
+		}
+		return err
+	})
+	return writer, err
+}
+
+func (f *FileSystem) openWriter(parent *directory, path string) vfs.Writer {
+	name := filepath.Base(path)
+	if parent.entries[name] == nil {
+		parent.entries[name] = &inode{}
 	}
-	parent, found, err := f.findFile(path)
-	if parent == nil {
-		return nil, err
-	}
-	if found == nil {
-		found = &inode{}
-		parent.entries[filepath.Base(path)] = found
-	}
-	return &file{f, found, path, f.processGeneration}, nil
+	return &file{f, parent.entries[name], path, f.processGeneration}
 }
 
 // RemoveFile implements vfs.FileSystem.
 func (f *FileSystem) RemoveFile(path string) error {
-	err := f.beginOperation(Remove, path)
-	defer f.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	parent, _, err := f.findFile(path)
-	if err == nil {
-		delete(parent.entries, filepath.Base(path))
-	}
-	return err
+	return f.runOperation(Remove, path, func() error {
+		parent, err := f.findDirectory(filepath.Dir(path))
+		if err != nil {
+			return err
+		}
+		return parent.removeFile(path)
+	})
 }
 
 // GetVolume implements vfs.FileSystem. Only a Hook makes the file system full.

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/frame"
+)
+
+var errDirectoryChanged = errors.New("the data directory was deleted, replaced or mounted over; the next commit continues in the one at its path")
+
+// GetDirectoryGeneration returns a number that increases when a commit finds the data directory changed. The files of
+// SaveState may then be gone.
+func (s *Store) GetDirectoryGeneration() uint64 { return s.directoryGeneration.Load() }
+
+// checkDirectory fails if the path does not lead to the locked directory and to the active log.
+func (s *Store) checkDirectory() error {
+	var number, logID uint64
+	s.catalog.runLocked(func() {
+		if active := s.shared.active; active != nil {
+			number, logID = active.Number, active.FileID
+		}
+	})
+	if number != 0 {
+		var header frame.Header
+		err := s.directory.readFile(fileID{number, logFile}.getName(), func(reader *fileReader) (err error) {
+			header, err = reader.readHeader(0)
+			return err
+		})
+		if errors.Is(err, fs.ErrNotExist) || err == nil && header.FileID != logID {
+			s.directory.isChanged.Store(true)
+		}
+	}
+	if err := s.directory.checkPath(); err != nil || !s.directory.isChanged.Load() {
+		return err
+	}
+	return errDirectoryChanged
+}
+
+// ensureDirectory moves the store to the directory that is at its path, if that has changed. It then waits for the other writers.
+func (s *Store) ensureDirectory(chain record.ChainID) error {
+	err := s.runWriter(func() error {
+		if s.active == nil {
+			return s.directory.checkPath()
+		}
+		return nil
+	})
+	if err != nil || !s.directory.isChanged.Load() {
+		return err
+	}
+	s.writers.Lock()
+	defer s.writers.Unlock()
+	if s.isClosed.Load() {
+		return fs.ErrClosed
+	}
+	var next, sealed *logWriter
+	s.catalog.runLocked(func() {
+		next, sealed, s.shared.nextLog, s.shared.sealedLog = s.shared.nextLog, s.shared.sealedLog, nil, nil
+	})
+	if err := errors.Join(s.closeActiveLog(), s.discardLog(next), sealed.closeFile(), s.directory.releaseLock()); err != nil {
+		return err
+	}
+	if err := s.adoptDirectory(chain); err != nil {
+		return errors.Join(err, s.directory.releaseLock())
+	}
+	s.directory.isChanged.Store(false)
+	return nil
+}
+
+// adoptDirectory locks the directory at the path. It can be empty, or hold this store, a part of it, or another store of
+// the same chain, whose records stay until they expire. The process keeps its own fences and locks: its start has found
+// its history complete, or has fenced whatever another store can hold.
+func (s *Store) adoptDirectory(chain record.ChainID) error {
+	if err := s.directory.acquireLock(); err != nil {
+		return err
+	}
+	found := &catalog{directory: s.directory}
+	recovered, err := recoverCatalog(found)
+	if err != nil {
+		return err
+	}
+	bound := cmp.Or(recovered.state.Chain, s.state.Chain)
+	if requested := cmp.Or(chain, s.state.Chain, bound); bound != requested && bound != s.state.Chain {
+		return newOtherChainError(bound, requested)
+	}
+	m, err := readManifest(s.directory)
+	if err != nil {
+		return err
+	}
+	s.state.Chain, s.saver = cmp.Or(s.state.Chain, bound), newStateSaver(m.sequence)
+	s.catalog.keyTables.setCurrent(nil)
+	s.directoryGeneration.Add(1)
+	s.catalog.pending.adoptRecords(found.pending.records)
+	s.catalog.runLocked(func() {
+		s.catalog.adoptSegments(found)
+		s.shared.committedFiles = slices.Concat(s.shared.committedFiles, recovered.referencedFiles)
+		if recovered.checkpointSegment != nil {
+			s.shared.firstRequiredSegment = recovered.checkpointSegment.Number
+		}
+	})
+	return nil
+}
+
+// adoptSegments takes over the segments of found. A segment that found lacks stays as a summary, under a free number,
+// so that a start that needs its records detects the gap. It runs with the mutex.
+func (c *catalog) adoptSegments(found *catalog) {
+	foundByLogID := map[uint64]*segment{}
+	for _, s := range found.segments {
+		foundByLogID[s.FileID] = s
+	}
+	freeNumber := max(c.getNextNumber(), found.getNextNumber())
+	for _, own := range c.segments {
+		summary, adopted := own.SegmentSummary, foundByLogID[own.FileID]
+		_, isNumberTaken := found.searchSegments(own.Number)
+		switch {
+		case adopted != nil && own.FileID != 0:
+		case !isNumberTaken:
+			adopted = found.ensureSegment(own.Number)
+		case own.Slots.IsEmpty():
+			continue
+		default:
+			adopted = found.ensureSegment(freeNumber)
+			freeNumber++
+		}
+		summary.Number = adopted.Number
+		adopted.SegmentSummary = summary
+	}
+	c.segments, c.cachedSegments, c.prunedBefore = found.segments, found.cachedSegments, max(c.prunedBefore, found.prunedBefore)
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// newVolume returns the directory of a closed store with a key table, three logs and a pending outcome, and its events.
+func newVolume(t *testing.T) (directory string, events []duty.Event) {
+	n := newDiskNode(t)
+	for slot := range duty.Slot(3) {
+		n.reopenStore()
+		n.loadStart()
+		n.commitState(newState(t, 4))
+		events = append(events, n.fireSlots(slot, slot)...)
+	}
+	require.NoError(t, n.Close())
+	return n.options.DataDir, events
+}
+
+// replaceDirectory has the effect of a mount: the locked directory keeps its files, and the path names another.
+func (n *testNode) replaceDirectory(replacement string) (hidden string) {
+	hidden = filepath.Join(n.t.TempDir(), "hidden")
+	require.NoError(n.t, errors.Join(os.Rename(n.options.DataDir, hidden), os.Rename(replacement, n.options.DataDir)))
+	return hidden
+}
+
+func readDirectory(t *testing.T, path string) map[string]string {
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	files := map[string]string{}
+	for _, entry := range entries {
+		content, err := os.ReadFile(filepath.Join(path, entry.Name()))
+		require.NoError(t, err)
+		files[entry.Name()] = string(content)
+	}
+	return files
+}
+
+func TestVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
+	volume, expected := newVolume(t)
+	volumeFiles := readDirectory(t, volume)
+	n := newDiskNode(t)
+	n.fireSlots(4, 4)
+	n.replaceDirectory(volume)
+	n.commitState(newState(t, 5))
+	n.fireSlots(5, 5)
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	requireEqual(t, "volume is unchanged before it is recovered", maps.Equal(readDirectory(t, n.options.DataDir), volumeFiles), true)
+
+	expected = append(expected, n.fireSlots(6, 6)...)
+	n.commitState(newState(t, 6))
+	require.NoError(t, n.Maintain(0))
+	expected = append(expected, n.fireSlots(7, 7)...)
+	if _, err := Open(t.Context(), n.options); !errors.Is(err, vfs.ErrLocked) {
+		t.Fatalf("Open = %v, expected ErrLocked", err)
+	}
+	n.reopenStore()
+	events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records", events, expected)
+	requireSameState(t, n.loadStart().State, newState(t, 6))
+	_, hiddenErr := n.loadEvents(5)
+	_, laterErr := n.loadEvents(6)
+	requireEqual(t, "history loss, and gaps from slots 5 and 6", []any{n.historyLoss, errors.Is(hiddenErr, record.ErrIncompleteHistory), laterErr}, []any{"", true, nil})
+}
+
+func TestVolumeOfAnotherChainIsLeftUnchanged(t *testing.T) {
+	volume, _ := newVolume(t)
+	volumeFiles := readDirectory(t, volume)
+	n, commit := newDiskNode(t), record.Commit{Chain: record.ChainID{GenesisUnixSeconds: 5}}
+	require.NoError(t, n.Commit(commit))
+	n.replaceDirectory(volume)
+	for range 2 {
+		requireErrorText(t, n.Maintain(100), errDirectoryChanged.Error())
+		requireErrorText(t, n.Commit(commit), ErrOtherChain.Error())
+		requireErrorText(t, n.SaveState(newState(t, 5)).Err, errNotLocked.Error())
+	}
+	requireEqual(t, "volume is unchanged", maps.Equal(readDirectory(t, n.options.DataDir), volumeFiles), true)
+}
+
+func TestFilesThatAreCopiedIntoARunningStoreAreNotDeleted(t *testing.T) {
+	volume, expected := newVolume(t)
+	n := &testNode{t: t, options: Options{DataDir: t.TempDir(), RuntimeDir: t.TempDir()}}
+	n.openStore()
+	defer func() { require.NoError(t, n.Close()) }()
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(volume, "lock")), n.Commit(newFenceCommit(4)), os.CopyFS(n.options.DataDir, os.DirFS(volume))))
+	n.commitState(newState(t, 5))
+	requireErrorText(t, n.Maintain(0), "exists")
+	expected = append(expected, n.fireSlots(5, 5)...)
+	n.commitState(newState(t, 6))
+	events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records", events, expected)
+}
+
+func TestCommitsResumeInADirectoryThatHasReturned(t *testing.T) {
+	n := newDiskNode(t)
+	expected := n.fireSlots(1, 2)
+	// A dangling symbolic link keeps even root from creating the directory.
+	link := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink("missing", link))
+	moved := n.replaceDirectory(link)
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	for range 2 {
+		requireErrorText(t, n.Commit(newCommit()), "data directory")
+	}
+	n.replaceDirectory(moved)
+	expected = slices.Concat(expected, n.fireSlots(3, 3))
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
+}
