@@ -121,7 +121,7 @@ func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
 
 // releaseStoredEvents lets the event log free the events up to the last of outcomes.
 func (a *Actor) releaseStoredEvents(outcomes []record.Record, err error) {
-	if len(outcomes) > 0 && err == nil {
+	if len(outcomes) > 0 && record.AreOutcomesStored(err) {
 		a.log.MarkStored(outcomes[len(outcomes)-1].Header.ID)
 	}
 }

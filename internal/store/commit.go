@@ -24,7 +24,7 @@ var ErrOtherChain = errors.New("the store belongs to another chain")
 var errUnfenced = errors.New("records cannot be committed before the global fence of a history loss")
 
 // Commit makes commit and the appended outcomes durable with one write and one sync, and then updates the marker.
-// After an error the content may or may not be stored, and can be committed again.
+// After an error the content may or may not be stored, and can be committed again. With record.ErrNotMarked the outcomes are stored.
 //
 // The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
@@ -39,6 +39,9 @@ func (s *Store) Commit(commit record.Commit) error {
 		if s.state.NeedsFence && len(commit.Records) > 0 && !coversHistoryLoss(commit.Fences) {
 			return errUnfenced
 		}
+		if markerErr := s.markers.retryFailedWrite(); markerErr != nil {
+			return cmp.Or(s.commitOutcomes(&commit), markerErr)
+		}
 		if err := s.writeCommit(&commit); err != nil {
 			return fmt.Errorf("commit records: %w", err)
 		}
@@ -52,6 +55,18 @@ func (s *Store) Commit(commit record.Commit) error {
 		}
 		return err
 	})
+}
+
+// commitOutcomes stores only the outcomes of commit. While the marker cannot be written, the caller repeats the rest,
+// and each copy would stay in the log.
+func (s *Store) commitOutcomes(commit *record.Commit) error {
+	if len(s.catalog.pending.mergeWith(commit.Outcomes)) == 0 {
+		return nil
+	}
+	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, Outcomes: commit.Outcomes}); err != nil {
+		return fmt.Errorf("commit outcomes: %w", err)
+	}
+	return nil
 }
 
 // bindChain sets commit.Chain to the chain that the store has after the commit. If commit.Rebinds, that can drop the history.

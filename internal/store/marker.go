@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs"
@@ -49,6 +50,8 @@ type markerSet struct {
 	uptime  time.Duration
 	// requiredGeneration is the highest argument of EmptyMarker.
 	requiredGeneration uint64
+	// isFailing is true if the last write failed.
+	isFailing bool
 }
 
 func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
@@ -65,6 +68,21 @@ func (s *Store) RefreshMarker(uptime time.Duration) error {
 	m := s.markers
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.rewriteFiles(uptime)
+}
+
+// retryFailedWrite returns nil unless the last write has failed and still does.
+func (m *markerSet) retryFailedWrite() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isFailing {
+		return nil
+	}
+	return m.rewriteFiles(0)
+}
+
+// rewriteFiles opens the files again, in case they were deleted.
+func (m *markerSet) rewriteFiles(uptime time.Duration) error {
 	if m.durable == nil {
 		return nil
 	}
@@ -112,8 +130,8 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	err := m.visitFiles(func(file *markerFile) error {
 		return file.useWriter(func() error { return file.writer.WriteBuffers(0, content) })
 	})
-	if err != nil {
-		return fmt.Errorf("write rollback marker: %w", err)
+	if m.isFailing = err != nil; m.isFailing {
+		return fmt.Errorf("%w: %w", record.ErrNotMarked, err)
 	}
 	return nil
 }
