@@ -67,8 +67,9 @@ type Actor struct {
 	// downtime is nil from the first slot event on.
 	downtime *downtimeReport
 
-	driver  Driver
-	archive archive
+	driver     Driver
+	isStopping bool
+	archive    archive
 	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
 	logChain identity.Chain
 	// hasStoredList is false until the first list of an initialized store is committed.
@@ -123,7 +124,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.reloadAwaitingCommit = nil
+	a.reloadAwaitingCommit, a.isStopping = nil, true
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {

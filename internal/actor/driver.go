@@ -49,7 +49,7 @@ const (
 	ListQueue
 	// RuntimeQueue writes the marker's refreshes and the clock record.
 	RuntimeQueue
-	// EncodeQueue encodes batches ahead of their due time.
+	// EncodeQueue encodes batches ahead of their due time, and appends the outcomes that remain at a stop.
 	EncodeQueue
 	QueueCount
 )

@@ -107,7 +107,11 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 }
 
 func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
-	a.driver.RunTask(Task{Queue: BackgroundQueue, Operation: operation, Run: func() core.Input {
+	queue := BackgroundQueue
+	if a.isStopping { // The last outcomes must not wait for a sync of Maintain, which can outlast the process.
+		queue = EncodeQueue
+	}
+	a.driver.RunTask(Task{Queue: queue, Operation: operation, Run: func() core.Input {
 		err := operation.Execute(a.store).Err
 		if operation.Kind == record.MaintainStore {
 			a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)

@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestMaintenanceFollowsTheEndOfTheLastFiringAtOnce(t *testing.T) {
@@ -18,4 +22,17 @@ func TestMaintenanceFollowsTheEndOfTheLastFiringAtOnce(t *testing.T) {
 	if expected := []time.Duration{dueTime + syncDuration}; !slices.Equal(h.maintenanceTimes, expected) {
 		t.Fatalf("the store was maintained at %v, expected at %v", h.maintenanceTimes, expected)
 	}
+}
+
+func TestStopStoresTheLastOutcomeWhileMaintenanceIsBlocked(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 3
+	h.runUntil(2 * slotDuration)
+	h.isHeld[BackgroundQueue] = true
+	h.runUntil(3*slotDuration + 2*tick)
+	h.stopProcess()
+	opened, err := store.Open(t.Context(), h.options)
+	require.NoError(t, err)
+	h.assertStored(opened.ReadSlot, duty.Attester, 4, "3 fired [1 2]")
+	require.NoError(t, opened.Close())
 }

@@ -94,6 +94,7 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	s.catalog.keyTables.setCurrent(nil)
 	s.directoryGeneration.Add(1)
 	s.catalog.pending.adoptRecords(found.pending.records)
+	s.outcomesFile = recovered.outcomesFile
 	s.catalog.runLocked(func() {
 		s.catalog.adoptSegments(found)
 		s.shared.committedFiles = slices.Concat(s.shared.committedFiles, recovered.referencedFiles)

@@ -29,6 +29,8 @@
 // a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
 // length, sequence and head slot as u64, then JSON with the spec, the sets' keys and the key tables in use.
 //
+// The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit.
+//
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.
 //

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// pendingOutcomesName is the file with one unsynced frame of the outcomes that no commit had carried at its write.
+	// pendingOutcomesName is the file with unsynced frames of the outcomes that no commit had carried at their write.
 	pendingOutcomesName = "outcomes"
 	// maxPendingCount and maxPendingRowCount bound the memory of those outcomes. One call can exceed them.
 	maxPendingCount, maxPendingRowCount = 1024, 1 << 20
@@ -36,6 +36,13 @@ type outcomeKey struct {
 	status duty.Status
 }
 
+// outcomesFile describes the valid frames of that file.
+type outcomesFile struct {
+	storeID uint64
+	length  int64
+	keys    []outcomeKey
+}
+
 // AppendOutcomes adds final states of records, and missed duties, to the next commit. Readers see them at once, and
 // an unsynced file shows them to other processes. A record with nil Rows keeps its committed rows. After an error the
 // same outcomes can be appended again.
@@ -44,19 +51,10 @@ func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 		s.outcomesFileMutex.Lock()
 		defer s.outcomesFileMutex.Unlock()
 		pending, storeID, err := s.catalog.pending.addOutcomes(outcomes)
-		if err != nil || len(pending) == 0 {
-			return err
-		}
-		writer, err := s.directory.openWriter(pendingOutcomesName)
 		if err != nil {
 			return err
 		}
-		file := frameWriter{Writer: writer, fileID: storeID}
-		encoded := file.encodeFrame(&frame.Metadata{}, nil, pending, func(rows *record.Rows) frame.EncodedRows {
-			s.PrepareRows(rows)
-			return frame.EncodeRows(rows, nil) // No segment keeps a key table for this file.
-		})
-		return errors.Join(file.writeFrame(encoded), writer.Close())
+		return s.writeOutcomes(pending, storeID)
 	})
 	if err != nil {
 		return fmt.Errorf("append outcomes: %w", err)
@@ -64,34 +62,80 @@ func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 	return nil
 }
 
-// readPendingOutcomes returns the content of the file. It is empty if the file is missing or torn.
-func (c *catalog) readPendingOutcomes() (outcomes []record.Record, storeID uint64, err error) {
+// writeOutcomes appends the pending outcomes that the file lacks. A failed write can tear what it overwrites, so the
+// file starts again only after a commit, and with a frame that holds only firings, which needs no new space.
+func (s *Store) writeOutcomes(pending []record.Record, storeID uint64) error {
+	file := &s.outcomesFile
+	if file.storeID != storeID || len(file.keys) > 0 && !slices.Contains(listKeys(pending), file.keys[0]) {
+		*file = outcomesFile{storeID: storeID}
+	}
+	var fired, others []record.Record
+	for _, outcome := range removeOutcomes(pending, file.keys) {
+		if outcome.Header.Status == duty.Fired {
+			fired = append(fired, outcome)
+		} else {
+			others = append(others, outcome)
+		}
+	}
+	if err := s.appendOutcomesFrame(fired); err != nil {
+		return err
+	}
+	return s.appendOutcomesFrame(others)
+}
+
+func (s *Store) appendOutcomesFrame(outcomes []record.Record) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	writer, err := s.directory.openWriter(pendingOutcomesName)
+	if err != nil {
+		return err
+	}
+	file := &s.outcomesFile
+	frames := frameWriter{Writer: writer, fileID: file.storeID, length: file.length}
+	encoded := frames.encodeFrame(&frame.Metadata{}, nil, outcomes, func(rows *record.Rows) frame.EncodedRows {
+		s.PrepareRows(rows)
+		return frame.EncodeRows(rows, nil) // No segment keeps a key table for this file.
+	})
+	if err := errors.Join(frames.writeFrame(encoded), writer.Close()); err != nil {
+		return err
+	}
+	file.length, file.keys = frames.length, append(file.keys, listKeys(outcomes)...)
+	return nil
+}
+
+// readPendingOutcomes returns the content of the file up to its first torn frame. A missing file is empty.
+func (c *catalog) readPendingOutcomes() (outcomes []record.Record, content outcomesFile, err error) {
 	reader := recordReader{catalog: c}
 	err = c.directory.readFile(pendingOutcomesName, func(file *fileReader) error {
-		header, err := file.readHeader(0)
-		if err != nil {
-			return err
-		}
-		// One read gives a consistent copy while a node overwrites the file.
-		file.readBytes(0, header.GetEndOffset())
-		if !file.verifyChecksums(&header, logFile) {
-			return nil
-		}
-		metadata, err := file.readMetadata(&header, logFile)
-		for _, event := range metadata.Events {
-			var rows *record.Rows
-			if event.Rows != (frame.RowsLocation{}) && err == nil {
-				rows, err = reader.decodeRows(file, event.Rows, withDefinitions, nil)
+		file.readBytes(0, file.size) // One read gives a consistent copy while a node overwrites the file.
+		for {
+			header, err := file.readHeader(content.length)
+			if err != nil || content.length > 0 && header.FileID != content.storeID || !file.verifyChecksums(&header, logFile) {
+				return err
 			}
-			outcomes = append(outcomes, event.NewRecord(rows))
+			records, err := reader.readFrameRecords(file, &header)
+			if err != nil {
+				return err
+			}
+			outcomes = append(outcomes, records...)
+			content = outcomesFile{header.FileID, header.GetEndOffset(), append(content.keys, listKeys(records)...)}
 		}
-		storeID = header.FileID
-		return err
 	})
-	if err != nil {
-		return nil, 0, ignoreCorruption(err)
+	return outcomes, content, ignoreCorruption(err)
+}
+
+// readFrameRecords reads a frame that needs no key table.
+func (r *recordReader) readFrameRecords(file *fileReader, header *frame.Header) (records []record.Record, err error) {
+	metadata, err := file.readMetadata(header, logFile)
+	for _, event := range metadata.Events {
+		var rows *record.Rows
+		if event.Rows != (frame.RowsLocation{}) && err == nil {
+			rows, err = r.decodeRows(file, event.Rows, withDefinitions, nil)
+		}
+		records = append(records, event.NewRecord(rows))
 	}
-	return outcomes, storeID, nil
+	return records, err
 }
 
 func (p *pendingOutcomes) getRecords() []record.Record {

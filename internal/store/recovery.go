@@ -34,13 +34,14 @@ type recovery struct {
 	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
 	intactLengths map[*segment]int64
+	outcomesFile  outcomesFile
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
 func recoverCatalog(c *catalog) (*recovery, error) {
 	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
 	// A running node moves outcomes from this file to the log, so the file is read first.
-	outcomes, outcomesStoreID, err := c.readPendingOutcomes()
+	outcomes, file, err := c.readPendingOutcomes()
 	if err == nil {
 		err = c.listSegments()
 	}
@@ -86,8 +87,8 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
 	}
 	c.pending.storeID = r.state.StoreID
-	if outcomesStoreID == r.state.StoreID {
-		c.pending.records = outcomes
+	if file.storeID == r.state.StoreID {
+		c.pending.records, r.outcomesFile = outcomes, file
 	}
 	// Otherwise each start of a crash loop would commit the same outcomes, and so leave a segment that is not empty.
 	if first := commits[r.checkpointSegment]; first != nil {

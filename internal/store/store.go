@@ -43,8 +43,9 @@ type Store struct {
 	// active is nil before the first commit and after a failure.
 	active *logWriter
 
-	// outcomesFileMutex serializes AppendOutcomes.
+	// outcomesFileMutex serializes AppendOutcomes, and guards outcomesFile.
 	outcomesFileMutex sync.Mutex
+	outcomesFile      outcomesFile
 
 	// Only Load, SaveState and adoptDirectory access saver.
 	saver stateSaver
@@ -178,7 +179,7 @@ func (s *Store) recoverState() error {
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)
-	s.firstOwnSegment = s.catalog.getNextNumber()
+	s.firstOwnSegment, s.outcomesFile = s.catalog.getNextNumber(), recovered.outcomesFile
 	for _, fence := range s.state.Fences {
 		s.inheritedFenceClocks = append(s.inheritedFenceClocks, fence.Clock)
 	}
