@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 )
+
+// variablePattern matches from a shell variable to the end of its path component.
+var variablePattern = regexp.MustCompile(`\$[{A-Za-z_][^/]*`)
 
 // expandPathFlags expands each flag whose usage names its value DIR, FILE or PATH.
 func expandPathFlags(flags *pflag.FlagSet) error {
@@ -29,7 +33,21 @@ func expandPathFlags(flags *pflag.FlagSet) error {
 }
 
 // ExpandPath replaces a leading ~, which no shell does in a YAML file, a unit file or --flag=~/path.
+// It refuses a $VARIABLE, unless a file has that literal name.
 func ExpandPath(path string) (string, error) {
+	path, err := expandHomeDirectory(path)
+	if err != nil {
+		return "", err
+	}
+	for _, bounds := range variablePattern.FindAllStringIndex(path, -1) {
+		if _, err := os.Lstat(path[:bounds[1]]); err != nil {
+			return "", fmt.Errorf("%q is not expanded; write the variable's value, or create a file of that name", path[bounds[0]:bounds[1]])
+		}
+	}
+	return path, nil
+}
+
+func expandHomeDirectory(path string) (string, error) {
 	first, rest, _ := strings.Cut(path, "/")
 	if !strings.HasPrefix(first, "~") && !strings.HasPrefix(first, "$") {
 		return path, nil

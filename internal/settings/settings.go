@@ -30,7 +30,7 @@ func GetVariableName(flagName string) string {
 }
 
 // LoadSources reads the values of keys from getenv and from the YAML file at configPath, which may be empty.
-// A key of the file that is not in keys is an error. An empty variable counts as unset.
+// A key of the file that is not in keys is an error. An empty value counts as unset.
 func LoadSources(keys map[string]bool, configPath string, getenv func(string) string) (*Sources, error) {
 	sources := &Sources{map[string]sourcedValue{}}
 	if configPath != "" {
@@ -59,7 +59,7 @@ func (s *Sources) loadFile(keys map[string]bool, path string) error {
 		if err != nil {
 			return fmt.Errorf("%s: %w", key.Value, err)
 		}
-		if value.ShortTag() != "!!null" {
+		if value.ShortTag() != "!!null" && text != "" {
 			s.values[key.Value] = sourcedValue{text, fmt.Sprintf("%s:%d: %s", path, key.Line, key.Value), value.Kind != yaml.ScalarNode}
 		}
 		return nil
@@ -98,9 +98,14 @@ func flattenValue(node *yaml.Node) (string, error) {
 func (s *Sources) GetValue(key string) string { return s.values[key].text }
 
 // SetFlags sets each of flags that the command line has not set and a source has. It then expands ~ in paths.
+// An empty string on the command line counts as unset.
 func (s *Sources) SetFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == "" {
+			flag.Changed = false
+			errs = append(errs, flag.Value.Set(flag.DefValue))
+		}
 		if value, found := s.values[flag.Name]; found && !flag.Changed {
 			if err := value.setFlag(flag); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", value.origin, err))

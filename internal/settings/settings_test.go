@@ -68,6 +68,36 @@ func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
 	}
 }
 
+func TestEmptyValueIsUnset(t *testing.T) {
+	for _, test := range []struct {
+		config    string
+		arguments []string
+		expected  string
+	}{
+		{"data-dir: ''\nmax-drift: \" \"\n", nil, "default 1s [] map[]"},
+		{"", []string{"--data-dir="}, "default 1s [] map[]"},
+		{"data-dir: file", []string{"--data-dir", ""}, "file 1s [] map[]"},
+	} {
+		if actual, err := resolveSettings(t, test.config, nil, test.arguments...); err != nil || actual != test.expected {
+			t.Errorf("config %q, arguments %q: settings = %q, %v; expected %q", test.config, test.arguments, actual, err, test.expected)
+		}
+	}
+}
+
+func TestVariableInAnyPathComponentIsRefusedUnlessItExists(t *testing.T) {
+	directory := t.TempDir()
+	for _, path := range []string{"$USER/data", directory + "/$USER/data", directory + "/node-${INDEX}", "~/$DUTYD_UNSET/data"} {
+		_, err := ExpandPath(path)
+		assertError(t, path, err, "is not expanded")
+	}
+	require.NoError(t, os.Mkdir(directory+"/$USER", 0o700))
+	for _, path := range []string{directory + "/$USER/data", directory + "/share$/data"} {
+		if actual, err := ExpandPath(path); err != nil || actual != path {
+			t.Errorf("ExpandPath(%q) = %q, %v; expected the same path", path, actual, err)
+		}
+	}
+}
+
 func TestInvalidSettingIsNamed(t *testing.T) {
 	for config, expected := range map[string]string{
 		"\nretension: 1h":                      `file:2: unknown key "retension"`,
