@@ -25,7 +25,7 @@ type Options struct {
 	// AuthToken is the daemon's bearer token.
 	AuthToken string
 	// MaxDrift bounds the error of this host's wall clock. An event that is received later than MaxDrift before
-	// its slot's end has passed its deadline.
+	// its slot's end has passed its deadline, unless its Deadline and the daemon's clock both show otherwise.
 	MaxDrift time.Duration
 	// HTTPClient sends the requests. Subscriptions ignore its Timeout. The default is http.DefaultClient.
 	HTTPClient *http.Client

@@ -18,10 +18,11 @@ const (
 )
 
 var (
-	// ErrProtocol ends a subscription whose response is not a dutyd event stream.
+	// ErrProtocol means that the response to Subscribe is not an event stream, or that a stream has an invalid event.
 	ErrProtocol = fmt.Errorf("%w: invalid event stream", duty.ErrUnavailable)
 
-	errRangeEnded = errors.New("the requested slot range has ended")
+	errContentType = fmt.Errorf("%w: unexpected Content-Type", ErrProtocol)
+	errRangeEnded  = errors.New("the requested slot range has ended")
 )
 
 // eventReader parses the daemon's server-sent events, each of which has one data line that includes its ID and kind.

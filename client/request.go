@@ -20,12 +20,18 @@ const (
 type Error struct {
 	Code    int    `json:"code"`
 	Message string `json:"message"`
+	// isFromProxy is true if the body is not an error of the daemon.
+	isFromProxy bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("HTTP %d: %s", e.Code, e.Message) }
 
-// Unwrap returns [duty.ErrUnavailable] if a retry can succeed, and otherwise [duty.ErrRejected].
+// Unwrap returns [duty.ErrUnavailable] if a retry can succeed, and otherwise [duty.ErrRejected]. Of a proxy's own
+// responses, only 401 is a rejection: a proxy can answer 404 while it has no backend.
 func (e *Error) Unwrap() error {
+	if e.isFromProxy && e.Code != http.StatusUnauthorized {
+		return duty.ErrUnavailable
+	}
 	if e.Code >= http.StatusInternalServerError || e.Code == http.StatusRequestTimeout || e.Code == http.StatusTooManyRequests {
 		return duty.ErrUnavailable
 	}
@@ -71,5 +77,5 @@ func checkStatus(response *http.Response) error {
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&body); err != nil || body.Message == "" {
 		body.Message = http.StatusText(response.StatusCode) // A proxy's error page is not JSON.
 	}
-	return &Error{Code: response.StatusCode, Message: body.Message}
+	return &Error{Code: response.StatusCode, Message: body.Message, isFromProxy: body.Code != response.StatusCode}
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -53,11 +56,21 @@ func buildEventsTarget(options *duty.SubscribeOptions) string {
 	return (&url.URL{Path: "/v1/events", RawQuery: query.Encode()}).String()
 }
 
-func (c *Client) openStream(ctx context.Context, target string, cursor duty.EventID) (*stream, error) {
+func (c *Client) openStream(ctx context.Context, options *duty.SubscribeOptions) (*stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	idleTimer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no data from the daemon for %s", idleTimeout)) })
+	var connection atomic.Pointer[net.Conn]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection.Store(&info.Conn) }})
+	idleTimer := time.AfterFunc(idleTimeout, func() {
+		// What silenced this connection, such as lost NAT state, can have silenced the pooled ones. With HTTP/2, cancel
+		// only resets the stream, and the next attempt would use the same connection.
+		c.options.HTTPClient.CloseIdleConnections()
+		cancel(fmt.Errorf("no data from the daemon for %s", idleTimeout))
+		if silent := connection.Load(); silent != nil {
+			(*silent).Close()
+		}
+	})
 	defer idleTimer.Stop()
-	body, err := c.requestEvents(ctx, target, cursor)
+	body, err := c.requestEvents(ctx, options)
 	if err != nil {
 		cancel(err)
 		return nil, err
@@ -65,15 +78,15 @@ func (c *Client) openStream(ctx context.Context, target string, cursor duty.Even
 	return &stream{body: body, idleTimer: idleTimer, cancel: cancel}, nil
 }
 
-func (c *Client) requestEvents(ctx context.Context, target string, cursor duty.EventID) (io.ReadCloser, error) {
-	request, err := c.newRequest(ctx, http.MethodGet, target)
+func (c *Client) requestEvents(ctx context.Context, options *duty.SubscribeOptions) (io.ReadCloser, error) {
+	request, err := c.newRequest(ctx, http.MethodGet, buildEventsTarget(options))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Accept", "text/event-stream")
 	request.Header.Set("Accept-Encoding", "identity") // A compressing proxy would buffer events.
-	if !cursor.IsZero() {
-		request.Header.Set("Last-Event-ID", cursor.String())
+	if !options.Cursor.IsZero() {
+		request.Header.Set("Last-Event-ID", options.Cursor.String())
 	}
 	httpClient := *c.options.HTTPClient
 	httpClient.Timeout = 0
@@ -81,12 +94,12 @@ func (c *Client) requestEvents(ctx context.Context, target string, cursor duty.E
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode == http.StatusNoContent { // Nothing is left up to to_slot.
+	if response.StatusCode == http.StatusNoContent && options.ToSlot != nil { // Nothing is left up to to_slot.
 		return io.NopCloser(strings.NewReader(": end\n")), response.Body.Close()
 	}
 	err = checkStatus(response)
 	if contentType := response.Header.Get("Content-Type"); err == nil && !strings.HasPrefix(contentType, "text/event-stream") {
-		err = fmt.Errorf("%w: Content-Type is %.100q, expected text/event-stream", ErrProtocol, contentType)
+		err = fmt.Errorf("%w %.100q, expected text/event-stream", errContentType, contentType)
 	}
 	if err != nil {
 		response.Body.Close()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ import (
 type scriptedResponse struct {
 	err  error
 	code int
+	// body replaces the HTML page of a response with a code.
+	body string
 	// chunks are sent chunkInterval apart. Then the body ends, unless staysOpen is set.
 	chunks    []string
 	staysOpen bool
@@ -33,16 +36,18 @@ const chunkInterval = 3 * time.Second
 type scriptedTransport struct {
 	responses []scriptedResponse
 	cursors   []string
+	queries   []string
 }
 
 func (s *scriptedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	script := s.responses[len(s.cursors)]
 	s.cursors = append(s.cursors, request.Header.Get("Last-Event-ID"))
+	s.queries = append(s.queries, request.URL.RawQuery)
 	if script.err != nil {
 		return nil, script.err
 	}
 	if script.code != 0 {
-		return &http.Response{StatusCode: script.code, Body: io.NopCloser(strings.NewReader("<html>"))}, nil
+		return &http.Response{StatusCode: script.code, Body: io.NopCloser(strings.NewReader(cmp.Or(script.body, "<html>")))}, nil
 	}
 	reader, writer := io.Pipe()
 	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Cause(request.Context())) })
@@ -73,15 +78,21 @@ func (s *scriptedTransport) openSubscription(t *testing.T) *Subscription {
 	return subscription
 }
 
-// formatEvent returns an on-time slot event for sequence 0, and otherwise a fired duty. Its slot ends in one hour.
+// formatEvent returns an on-time slot event for sequence 0, and otherwise a fired duty. Its slot starts now
+// and ends in one hour.
 func formatEvent(slot duty.Slot, sequence uint32) string {
 	event := duty.Event{
 		ID:   duty.EventID{Slot: slot, Incarnation: 1, Sequence: sequence},
-		Kind: duty.SlotEvent, Slot: slot, Status: duty.OnTime, SlotEnd: time.Now().Add(time.Hour),
+		Kind: duty.SlotEvent, Slot: slot, Status: duty.OnTime,
+		SlotStart: time.Now(), SlotEnd: time.Now().Add(time.Hour), Deadline: time.Now().Add(time.Hour - DefaultMaxDrift),
 	}
 	if sequence > 0 {
 		event.Kind, event.Status, event.Definitions = duty.DutyEvent, duty.Fired, []duty.Definition{{Slot: slot}}
 	}
+	return encodeEvent(event)
+}
+
+func encodeEvent(event duty.Event) string {
 	return fmt.Sprintf("id: %s\nevent: %s\ndata: %s\n\n", event.ID, event.Kind, event.AppendJSON(nil))
 }
 
@@ -113,7 +124,7 @@ func TestSubscriptionResumesAfterEachKindOfFailure(t *testing.T) {
 		subscription := transport.openSubscription(t)
 		expectEvent(t, subscription, "1-1-0", duty.OnTime)
 		expectEvent(t, subscription, "1-1-1", duty.Fired)
-		expectEvent(t, subscription, "2-1-0", duty.OnTime)
+		expectEvent(t, subscription, "2-1-0", duty.Late)
 		expectError(t.Context(), t, subscription, io.EOF)
 		if expected := []string{"", "1-1-0", "1-1-0", "1-1-0", "1-1-1"}; !slices.Equal(transport.cursors, expected) {
 			t.Errorf("Last-Event-ID headers %q, expected %q", transport.cursors, expected)
@@ -128,7 +139,7 @@ func TestHeartbeatsAndNextTimeoutsKeepTheConnection(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		expectError(ctx, t, subscription, context.DeadlineExceeded)
-		expectEvent(t, subscription, "1-1-0", duty.OnTime)
+		expectEvent(t, subscription, "1-1-0", duty.Late)
 		time.AfterFunc(time.Second, subscription.Close)
 		expectError(t.Context(), t, subscription, ErrSubscriptionClosed)
 	})
@@ -157,7 +168,7 @@ func TestNoticeDoesNotMoveTheCursor(t *testing.T) {
 		subscription := transport.openSubscription(t)
 		expectEvent(t, subscription, "1-1-0", duty.OnTime)
 		expectEvent(t, subscription, "0-0-0", "")
-		expectEvent(t, subscription, "2-1-0", duty.OnTime)
+		expectEvent(t, subscription, "2-1-0", duty.Late)
 		if cursor := transport.cursors[1]; cursor != "1-1-0" {
 			t.Errorf("resumed after %q, expected 1-1-0", cursor)
 		}
@@ -166,10 +177,10 @@ func TestNoticeDoesNotMoveTheCursor(t *testing.T) {
 
 func TestPermanentErrorsEndTheSubscription(t *testing.T) {
 	for messagePart, response := range map[string]scriptedResponse{
-		"HTTP 401: Unauthorized":     {code: http.StatusUnauthorized},
-		"expected text/event-stream": {code: http.StatusOK},
-		`field "slot"`:               {chunks: []string{"event: slot\ndata: {\"slot\":\"x\"}\n\n"}},
-		"slot event with an id":      {chunks: []string{"event: slot\ndata: {}\n\n"}},
+		"HTTP 401: Unauthorized":      {code: http.StatusUnauthorized},
+		"HTTP 400: unknown parameter": {code: http.StatusBadRequest, body: `{"code":400,"message":"unknown parameter"}`},
+		`field "slot"`:                {chunks: []string{"event: slot\ndata: {\"slot\":\"x\"}\n\n"}},
+		"slot event with an id":       {chunks: []string{"event: slot\ndata: {}\n\n"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			subscription := (&scriptedTransport{responses: []scriptedResponse{{}, response}}).openSubscription(t)
@@ -184,6 +195,13 @@ func TestSubscribeReportsFirstConnectionFailure(t *testing.T) {
 	client := (&scriptedTransport{responses: []scriptedResponse{{err: syscall.ECONNREFUSED}}}).newClient(t)
 	if _, err := client.Subscribe(t.Context(), duty.SubscribeOptions{}); !errors.Is(err, syscall.ECONNREFUSED) {
 		t.Errorf("Subscribe() error = %v, expected ECONNREFUSED", err)
+	}
+}
+
+func TestSubscribeRejectsAnotherContentType(t *testing.T) {
+	client := (&scriptedTransport{responses: []scriptedResponse{{code: http.StatusOK}}}).newClient(t)
+	if _, err := client.Subscribe(t.Context(), duty.SubscribeOptions{}); !errors.Is(err, ErrProtocol) || !strings.Contains(err.Error(), "expected text/event-stream") {
+		t.Errorf("Subscribe() error = %v, expected ErrProtocol that names the content type", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 //
 // EpochNotice, UpcomingNotice and HeadNotice describe the current state. A subscriber receives them when it subscribes
 // and after each change, but only while no slot or duty event is pending, so a slow subscriber skips intermediate states.
+// Over HTTP, socket buffers can still hold earlier epoch and head notices, which the present ones follow.
 const (
 	// EpochNotice says whether the duties of Type in Epoch are Resolved, with DependentRoot, or Unresolved, with Reason.
 	EpochNotice EventKind = "epoch"

@@ -52,7 +52,10 @@ func (s *clientSession) printEvents(ctx context.Context, options duty.SubscribeO
 	defer subscription.Close()
 	for {
 		event, err := subscription.Next(ctx)
-		if err != nil {
+		if errors.Is(err, duty.ErrStoreRead) {
+			s.options.Logger.Warn("events are unreadable", "error", err)
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := printEvent(s.output, &event, s.isJSON); err != nil {

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/require"
+)
+
+func TestSlotThatIsReadAfterItsDueTimeIsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		chunks := []string{formatEvent(1, 0) + formatEvent(2, 0)}
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		time.Sleep(DefaultMaxDrift + duty.LateThreshold)
+		expectEvent(t, subscription, "1-1-0", duty.OnTime)
+		time.Sleep(time.Nanosecond)
+		expectEvent(t, subscription, "2-1-0", duty.Late)
+	})
+}
+
+func TestUpcomingNoticeOfAStartedSlotIsSkipped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		formatNotice := func(slot duty.Slot, untilStart time.Duration) string {
+			return encodeEvent(duty.Event{Kind: duty.UpcomingNotice, Slot: slot, Status: duty.Assigned, SlotStart: time.Now().Add(untilStart)})
+		}
+		chunks := []string{formatNotice(1, time.Second) + formatNotice(2, 3*time.Second)}
+		subscription := (&scriptedTransport{responses: []scriptedResponse{{chunks: chunks, staysOpen: true}}}).openSubscription(t)
+		time.Sleep(2 * time.Second)
+		if event, err := subscription.Next(t.Context()); err != nil || event.Slot != 2 {
+			t.Errorf("Next() = notice of slot %d, %v; expected slot 2", event.Slot, err)
+		}
+	})
+}
+
+// formatFiring returns a fired duty whose slot's end and deadline are at these offsets from now.
+func formatFiring(untilSlotEnd, untilDeadline time.Duration) string {
+	slotEnd := time.Now().Add(untilSlotEnd)
+	return encodeEvent(duty.Event{
+		ID: duty.EventID{Slot: 1, Incarnation: 1, Sequence: 1}, Kind: duty.DutyEvent, Slot: 1, Status: duty.Fired,
+		SlotStart: slotEnd.Add(-12 * time.Second), SlotEnd: slotEnd, Deadline: time.Now().Add(untilDeadline),
+	})
+}
+
+// newStatusResponse returns the status of a daemon whose bound of true time is at latestOffset from now.
+func newStatusResponse(t *testing.T, latestOffset time.Duration) scriptedResponse {
+	body, err := json.Marshal(duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Latest: time.Now().Add(latestOffset)}})
+	require.NoError(t, err)
+	return scriptedResponse{code: http.StatusOK, body: string(body)}
+}
+
+func TestDaemonClockDecidesIfTheDeadlinesDisagree(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		untilSlotEnd, untilDeadline, latestOffset time.Duration
+		isUnreachable                             bool
+		expected                                  duty.Status
+	}{
+		"shared clock is 300 ms fast":       {360 * millisecond, 660 * millisecond, -300 * millisecond, false, duty.Fired},
+		"shared clock is 60 s fast":         {-56 * time.Second, 3500 * millisecond, -59500 * millisecond, false, duty.Fired},
+		"shared clock is 60 s slow":         {59 * time.Second, -1500 * millisecond, 60500 * millisecond, false, duty.Expired},
+		"only the daemon's clock is fast":   {-time.Second, 58500 * millisecond, 500 * millisecond, false, duty.Expired},
+		"only the daemon's clock is slow":   {4 * time.Second, -56500 * millisecond, 500 * millisecond, false, duty.Fired},
+		"the daemon's clock cannot be read": {360 * millisecond, 660 * millisecond, -300 * millisecond, true, duty.Expired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				status := newStatusResponse(t, test.latestOffset)
+				if test.isUnreachable {
+					status.err = syscall.ECONNREFUSED
+				}
+				events := scriptedResponse{chunks: []string{formatFiring(test.untilSlotEnd, test.untilDeadline)}, staysOpen: true}
+				expectEvent(t, (&scriptedTransport{responses: []scriptedResponse{events, status}}).openSubscription(t), "1-1-1", test.expected)
+			})
+		})
+	}
+}
+
+func TestTimeoutDuringTheClockRequestConsumesNoEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events := scriptedResponse{chunks: []string{formatFiring(-56*time.Second, 3500*time.Millisecond)}, staysOpen: true}
+		subscription := (&scriptedTransport{responses: []scriptedResponse{events, {staysOpen: true}, newStatusResponse(t, -59*time.Second)}}).openSubscription(t)
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		expectError(ctx, t, subscription, context.DeadlineExceeded)
+		expectEvent(t, subscription, "1-1-1", duty.Fired)
+	})
+}
