@@ -19,7 +19,8 @@ func NewZeroOffsets() map[duty.Type]time.Duration {
 }
 
 // AttestOnBlock passes a cluster's fired attester and sync message events to attest together, as soon as their slot's
-// block arrives, or at a third of the slot. The scheduler must have offsets of 0.
+// block arrives, or at a third of the slot. It drops a batch whose deadline passes meanwhile. The scheduler must have
+// offsets of 0. attest must pass each event to [StartLog.RecordStart], or a restart repeats it.
 func AttestOnBlock(ctx context.Context, source duty.Source, clusterID string, attest func(batch []duty.Event)) error {
 	options := duty.SubscribeOptions{
 		Cluster: clusterID, Types: []duty.Type{duty.Attester, duty.SyncMessage},
@@ -34,7 +35,7 @@ func AttestOnBlock(ctx context.Context, source duty.Source, clusterID string, at
 	return consumeEvents(ctx, source, options, func(event duty.Event) error {
 		switch {
 		case event.Kind == duty.SlotEvent:
-			slot = event.Slot
+			slot, batch = event.Slot, nil // A subscriber that was behind can lack the previous slot's BatchEndNotice.
 			blockCtx, signalBlock = context.WithCancel(context.Background())
 		case event.Kind == duty.HeadNotice:
 			headSlot = event.Slot
@@ -49,9 +50,10 @@ func AttestOnBlock(ctx context.Context, source duty.Source, clusterID string, at
 				case <-blockArrived:
 				case <-time.After(time.Until(start.Add(end.Sub(start) / 3))):
 				case <-ctx.Done():
-					return
 				}
-				attest(events)
+				if ctx.Err() == nil && isBeforeDeadline(events[0]) {
+					attest(events)
+				}
 			})
 		}
 		if headSlot >= slot { // The block can also precede the slot's event, which waits for max-drift.

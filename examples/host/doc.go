@@ -1,5 +1,5 @@
 // Package host shows patterns for a Go host of dutyd. Each takes a [duty.Source], so it works with the library and with
-// the daemon. docs/embedding.md lists a host's obligations.
+// the daemon. docs/embedding.md lists a host's obligations. [StartLog] keeps a restart from repeating a duty.
 //
 // # From Charon
 //

@@ -25,7 +25,9 @@ type DutyStore struct {
 
 	mutex   sync.Mutex
 	started map[dutyKey]duty.Event
-	// changed is closed and replaced at each event.
+	// runError is the result of Run, or nil until it returns.
+	runError error
+	// changed is closed and replaced at each event, and when runError changes.
 	changed chan struct{}
 }
 
@@ -35,22 +37,38 @@ func NewDutyStore(source duty.Source) *DutyStore {
 }
 
 // Run calls startDuty for the first fired event of each type and slot. After a reorg, a slot can have a second one,
-// such as a proposal of another validator, which such a host cannot run.
+// such as a proposal of another validator, which such a host cannot run. startDuty must pass the event to
+// [StartLog.RecordStart], or a restart repeats it.
 func (s *DutyStore) Run(ctx context.Context, startDuty func(duty.Event)) error {
+	s.setRunError(nil)
 	options := duty.SubscribeOptions{Notices: []duty.EventKind{duty.EpochNotice}}
-	return consumeEvents(ctx, s.source, options, func(event duty.Event) error {
+	err := consumeEvents(ctx, s.source, options, func(event duty.Event) error {
 		if s.addEvent(event) {
 			startDuty(event)
 		}
 		return nil
 	})
+	s.setRunError(err)
+	return err
+}
+
+func (s *DutyStore) setRunError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.runError = err
+	s.wakeWaiters()
+}
+
+// wakeWaiters requires the mutex.
+func (s *DutyStore) wakeWaiters() {
+	close(s.changed)
+	s.changed = make(chan struct{})
 }
 
 func (s *DutyStore) addEvent(event duty.Event) (isFirstFiring bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	close(s.changed)
-	s.changed = make(chan struct{})
+	s.wakeWaiters()
 	if event.Kind == duty.SlotEvent {
 		maps.DeleteFunc(s.started, func(_ dutyKey, started duty.Event) bool { return started.Epoch+1 < event.Epoch })
 	}
@@ -63,23 +81,28 @@ func (s *DutyStore) addEvent(event duty.Event) (isFirstFiring bool) {
 }
 
 // WaitForDefinitions returns the duties of a type and slot once they are known. The fired event takes precedence: a
-// duty fires during an outage of the upstreams, while its query is unresolved.
+// duty fires during an outage of the upstreams, while its query is unresolved. It waits through a restart of the
+// daemon, and fails once Run has returned.
 func (s *DutyStore) WaitForDefinitions(ctx context.Context, dutyType duty.Type, slot duty.Slot) ([]duty.Definition, error) {
 	for {
 		s.mutex.Lock()
 		event, isStarted := s.started[dutyKey{dutyType, slot}]
-		changed := s.changed
+		changed, runError := s.changed, s.runError
 		s.mutex.Unlock()
 		if isStarted {
 			return event.Definitions, nil
 		}
 		switch result, err := s.source.ReadDuties(ctx, dutyType, slot, ""); {
+		case errors.Is(err, duty.ErrUnavailable):
 		case err != nil:
 			return nil, err
 		case result.Status != duty.Unresolved:
 			return slices.Collect(result.Definitions.Values()), nil
 		case result.Reason == duty.ReasonPruned:
 			return nil, ErrPruned
+		}
+		if runError != nil {
+			return nil, runError
 		}
 		select {
 		case <-changed:

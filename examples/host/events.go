@@ -3,9 +3,13 @@ package host
 import (
 	"context"
 	"errors"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
+
+// readRetryDelay separates the attempts to read a slot from a failing disk.
+const readRetryDelay = 50 * time.Millisecond
 
 // consumeEvents calls handleEvent until it or the subscription fails.
 func consumeEvents(ctx context.Context, source duty.Source, options duty.SubscribeOptions, handleEvent func(duty.Event) error) error {
@@ -16,10 +20,13 @@ func consumeEvents(ctx context.Context, source duty.Source, options duty.Subscri
 	defer subscription.Close()
 	for {
 		event, err := subscription.Next(ctx)
-		if err == nil {
+		if errors.Is(err, duty.ErrStoreRead) {
+			time.Sleep(readRetryDelay)
+			continue
+		} else if err == nil {
 			err = handleEvent(event)
 		}
-		if err != nil && !errors.Is(err, duty.ErrStoreRead) {
+		if err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,8 @@ package host
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -11,25 +13,39 @@ import (
 // after a reorg.
 func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnets func([]duty.Definition)) error {
 	options := duty.SubscribeOptions{Types: []duty.Type{duty.Attester}, OmitDefinitions: true, Notices: []duty.EventKind{duty.EpochNotice}}
+	// pendingEpochs holds the epochs that have resolved and are not read yet. Each event retries them.
+	pendingEpochs := map[duty.Epoch]bool{}
 	return consumeEvents(ctx, source, options, func(event duty.Event) error {
-		if event.Status != duty.Resolved {
-			return nil
+		if event.Status == duty.Resolved {
+			pendingEpochs[event.Epoch] = true
 		}
-		status, err := source.ReadStatus(ctx)
-		if err != nil || status.Chain == nil {
-			return err
-		}
-		for slot := event.Slot; status.Chain.EpochOf(slot) == event.Epoch; slot++ {
-			result, err := source.ReadDuties(ctx, duty.Attester, slot, "")
-			if err != nil {
+		for _, epoch := range slices.Sorted(maps.Keys(pendingEpochs)) {
+			if err := readCommittees(ctx, source, epoch, subscribeToSubnets); errors.Is(err, duty.ErrUnavailable) {
+				return nil // The daemon can be restarting. If the source has stopped for good, the subscription ends.
+			} else if err != nil {
 				return err
 			}
-			if result.Status == duty.Assigned { // If the epoch is unresolved again, another notice follows.
-				subscribeToSubnets(slices.Collect(result.Definitions.Values()))
-			}
+			delete(pendingEpochs, epoch)
 		}
 		return nil
 	})
+}
+
+func readCommittees(ctx context.Context, source duty.Source, epoch duty.Epoch, subscribeToSubnets func([]duty.Definition)) error {
+	status, err := source.ReadStatus(ctx)
+	if err != nil || status.Chain == nil {
+		return err
+	}
+	for slot := status.Chain.FirstSlot(epoch); status.Chain.EpochOf(slot) == epoch; slot++ {
+		result, err := source.ReadDuties(ctx, duty.Attester, slot, "")
+		if err != nil {
+			return err
+		}
+		if result.Status == duty.Assigned { // If the epoch is unresolved again, another notice follows.
+			subscribeToSubnets(slices.Collect(result.Definitions.Values()))
+		}
+	}
+	return nil
 }
 
 // PrepareProofs calls beginProof before each slot with a proposal or an aggregation, for the RANDAO reveal or the

@@ -8,19 +8,26 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/examples/host"
 	"bifrost.internal/dutyd/scheduler"
 )
+
+// readRetryDelay separates the attempts to read a slot from a failing disk.
+const readRetryDelay = 50 * time.Millisecond
 
 // operatorNode acknowledges its scheduler's fired duties to every operator, itself included.
 type operatorNode struct {
 	index      int
 	addresses  []string
 	scheduler  *scheduler.Scheduler
+	startLog   *host.StartLog
 	collector  *quorumCollector
 	peerClient *http.Client
 }
@@ -33,7 +40,12 @@ func newOperatorNode(config scheduler.Config, index int, addresses []string, onQ
 	if err != nil {
 		return nil, err
 	}
-	return &operatorNode{index, addresses, dutyScheduler, newQuorumCollector(dutyScheduler, onQuorum), http.DefaultClient}, nil
+	// The log is beside the data directory, whose files belong to the scheduler.
+	startLog, err := host.OpenStartLog(filepath.Clean(config.DataDir) + "-started")
+	if err != nil {
+		return nil, err
+	}
+	return &operatorNode{index, addresses, dutyScheduler, startLog, newQuorumCollector(dutyScheduler, onQuorum), http.DefaultClient}, nil
 }
 
 // performDuties runs the scheduler and acts on its events until ctx is cancelled.
@@ -58,11 +70,18 @@ func (n *operatorNode) consumeEvents(ctx context.Context, subscription *schedule
 			return nil // Run reports why it stopped.
 		case errors.Is(err, duty.ErrStoreRead): // The subscription goes on with the readable events.
 			slog.Warn("events are unreadable", "operator", n.index, "error", err)
+			time.Sleep(readRetryDelay)
 		case err != nil:
 			return err
 		case event.Kind == duty.SlotEvent:
 			n.collector.pruneBefore(event.Slot)
 		case event.Status == duty.Fired:
+			if mayStart, err := n.startLog.RecordStart(event); err != nil {
+				slog.Error("duty is not started", "operator", n.index, "id", event.ID, "error", err)
+				continue
+			} else if !mayStart {
+				continue
+			}
 			// Sending in the background keeps an unreachable operator from delaying the next event.
 			for _, address := range n.addresses {
 				sends.Go(func() {
@@ -76,7 +95,8 @@ func (n *operatorNode) consumeEvents(ctx context.Context, subscription *schedule
 }
 
 func (n *operatorNode) sendAcknowledgement(ctx context.Context, address string, event *duty.Event) error {
-	ctx, cancel := context.WithDeadline(ctx, event.Deadline)
+	// The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
+	ctx, cancel := context.WithDeadline(ctx, event.Deadline.Add(event.SlotEnd.Sub(event.SlotStart)))
 	defer cancel()
 	body, err := json.Marshal(acknowledgement{n.index, event.Type, event.Slot, event.DependentRoot, event.Validators})
 	if err != nil {

@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -39,13 +41,19 @@ func newBeaconNode(t *testing.T) *beacontest.Node {
 	return node
 }
 
-// peerNetwork delivers requests in memory. A request to an operator that is not in it times out.
+// peerNetwork delivers requests in memory. A request to an operator that is not in it times out. The delay is longer
+// than an aggregation's window, and ends inside its slot.
 type peerNetwork map[string]*operatorNode
 
 func (n peerNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	node := n[request.URL.Host]
-	if node == nil {
-		<-request.Context().Done()
+	var delivery <-chan time.Time
+	if node != nil {
+		delivery = time.After(250 * time.Millisecond)
+	}
+	select {
+	case <-delivery:
+	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
 	recorder := httptest.NewRecorder()
@@ -53,15 +61,20 @@ func (n peerNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
+func createStore(t *testing.T, beacon *beacontest.Node) scheduler.Config {
+	config := scheduler.Config{
+		BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewHTTPClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+		Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
+	}
+	requireNoError(t, scheduler.InitStore(config))
+	return config
+}
+
 // runCluster returns, per running operator, how often it reported each duty's quorum inside the duty's slot.
 func runCluster(t *testing.T, beacon *beacontest.Node, runningCount int) []map[dutyID]int {
 	addresses, network, quorums := []string{"a", "b", "c", "d"}, peerNetwork{}, make([]map[dutyID]int, runningCount)
 	for index := range runningCount {
-		config := scheduler.Config{
-			BeaconNodes: []string{"http://beacon"}, HTTPClient: beacon.NewHTTPClient(), DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
-			Validators: []duty.Validator{{Index: 0}, {Index: 1}, {Index: 2}, {Index: 3}},
-		}
-		requireNoError(t, scheduler.InitStore(config))
+		config := createStore(t, beacon)
 		quorums[index] = map[dutyID]int{}
 		node, err := newOperatorNode(config, index, addresses, func(id dutyID) {
 			if id.slot >= firstSlot && id.slot == beacon.GetChain().GetSlot(beacon.Now()) {
@@ -121,4 +134,44 @@ func TestEachDutyHasAQuorumWithThreeOfFourOperators(t *testing.T) {
 			})
 		})
 	}
+}
+
+// acknowledgementRecorder passes on the bodies of the requests to operator "b".
+type acknowledgementRecorder chan string
+
+func (r acknowledgementRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
+	body, err := io.ReadAll(request.Body)
+	if request.URL.Host == "b" {
+		r <- string(body)
+	}
+	return httptest.NewRecorder().Result(), err
+}
+
+func TestRestartInsideASlotRepeatsNoDuty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		beacon := newBeaconNode(t)
+		config, recorder := createStore(t, beacon), make(acknowledgementRecorder, 1000)
+		restartTime := beacon.GetChain().GetSpec().SlotStart(firstSlot).Add(time.Second)
+		for _, stopTime := range []time.Time{restartTime, restartTime.Add(2 * time.Second)} {
+			node, err := newOperatorNode(config, 0, []string{"a", "b", "c", "d"}, func(dutyID) {})
+			requireNoError(t, err)
+			node.peerClient = &http.Client{Transport: recorder}
+			ctx, cancel := context.WithDeadline(t.Context(), stopTime)
+			requireNoError(t, node.performDuties(ctx))
+			cancel()
+		}
+		close(recorder)
+		counts, proposalCount := map[string]int{}, 0
+		for body := range recorder {
+			if counts[body]++; counts[body] > 1 {
+				t.Errorf("sent twice: %s", body)
+			}
+			if strings.Contains(body, `"proposer","slot":"102"`) || strings.Contains(body, `"proposer","slot":"103"`) {
+				proposalCount++
+			}
+		}
+		if proposalCount != 2 {
+			t.Errorf("%d proposals in the slots before and after the restart, expected 2", proposalCount)
+		}
+	})
 }

@@ -17,6 +17,7 @@ const RETRY_DELAY_MS = 100;
  * @property {string} [reason]
  * @property {string} slot_start
  * @property {string} slot_end
+ * @property {string} deadline
  * @property {Record<string, string>[]} [definitions]
  */
 
@@ -51,8 +52,7 @@ export async function followDutyEvents(options, onEvent) {
  * @returns {Promise<void>}
  */
 async function readStream({ url, token, idleTimeoutMs, signal }, onEvent) {
-  const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const request = (url.protocol === "https:" ? https : http).get(url, { headers, signal, timeout: idleTimeoutMs });
+  const request = (url.protocol === "https:" ? https : http).get(url, { headers: buildHeaders(token), signal, timeout: idleTimeoutMs });
   request.on("timeout", () => request.destroy(new Error(`no data for ${idleTimeoutMs} ms`)));
   request.on("error", () => {}); // once() or the loop below throws it.
   try {
@@ -66,4 +66,12 @@ async function readStream({ url, token, idleTimeoutMs, signal }, onEvent) {
   } finally {
     request.destroy();
   }
+}
+
+/**
+ * @param {string} token The bearer token, or "".
+ * @returns {Record<string, string>}
+ */
+export function buildHeaders(token) {
+  return token ? { authorization: `Bearer ${token}` } : {};
 }

@@ -1,7 +1,7 @@
 // One operator's signer. It follows the obligations in docs/signers.md, which also shows how to run it.
 import { readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
-import { followDutyEvents } from "./events.js";
+import { buildHeaders, followDutyEvents } from "./events.js";
 import { Signer } from "./signer.js";
 
 const { values: flags } = parseArgs({
@@ -30,7 +30,20 @@ async function performDuty(event, signal) {
   console.log(`performed ${event.type} of slot ${event.slot} for validators ${event.definitions?.map((row) => row.validator_index)}`);
 }
 
-const signer = new Signer({ statePath: flags["state-file"], maxDriftMs: 500, performDuty });
-const url = new URL(`${flags.url.replace(/\/+$/, "")}/v1/events?${new URLSearchParams({ types: flags.types, subscriber: "signer" })}`);
+const baseUrl = flags.url.replace(/\/+$/, "");
 const token = flags["auth-token-file"] ? readFileSync(flags["auth-token-file"], "utf8").trim() : "";
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<number>} dutyd's upper bound of true time, in Unix milliseconds.
+ */
+async function readLatestTime(signal) {
+  const response = await fetch(`${baseUrl}/v1/status`, { headers: buildHeaders(token), signal });
+  if (!response.ok) throw new Error(`status: HTTP ${response.status}`);
+  const { clock } = /** @type {{clock: {confirmed: boolean, latest: string}}} */ (await response.json());
+  return clock.confirmed ? Date.parse(clock.latest) : Infinity;
+}
+
+const signer = new Signer({ statePath: flags["state-file"], maxDriftMs: 500, readLatestTime, performDuty });
+const url = new URL(`${baseUrl}/v1/events?${new URLSearchParams({ types: flags.types, subscriber: "signer" })}`);
 await followDutyEvents({ url, token, idleTimeoutMs: 10_000, signal: new AbortController().signal }, (event) => void signer.handleEvent(event));

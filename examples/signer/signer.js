@@ -14,6 +14,7 @@ export class Signer {
    * @param {object} options
    * @param {string} options.statePath The file of completed events.
    * @param {number} options.maxDriftMs The bound on the error of this host's clock.
+   * @param {(signal: AbortSignal) => Promise<number>} options.readLatestTime dutyd's upper bound of true time, in Unix milliseconds.
    * @param {(event: DutyEvent, signal: AbortSignal) => Promise<void>} options.performDuty Must be idempotent: a crash
    *   between its end and the write of statePath repeats it.
    */
@@ -32,19 +33,35 @@ export class Signer {
     const name = `${event.type} of slot ${event.slot}`;
     const slotEnd = Date.parse(event.slot_end);
     if (event.status !== "fired") return console.error(`${name} is ${event.status} ${event.reason ?? ""}`);
-    if (Date.now() + this.#options.maxDriftMs >= slotEnd) return console.error(`${name} arrived after its deadline`);
 
-    // The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
     const slotDurationMs = slotEnd - Date.parse(event.slot_start);
     this.#runningIds.add(event.id);
     try {
-      await this.#options.performDuty(event, AbortSignal.timeout(slotEnd + slotDurationMs - Date.now()));
+      if (!(await this.#isBeforeDeadline(event, slotEnd, slotDurationMs))) return console.error(`${name} arrived after its deadline`);
+      // The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
+      await this.#options.performDuty(event, AbortSignal.timeout(2 * slotDurationMs));
       this.#saveCompletion(event.id, slotEnd, slotDurationMs);
     } catch (error) {
       console.error(`${name} failed: ${error}`);
     } finally {
       this.#runningIds.delete(event.id);
     }
+  }
+
+  /**
+   * The deadline field is exact on dutyd's host, and the slot's end minus maxDriftMs is safe on another. If they
+   * disagree, dutyd's clock decides.
+   * @param {DutyEvent} event
+   * @param {number} slotEnd
+   * @param {number} slotDurationMs
+   * @returns {Promise<boolean>}
+   */
+  async #isBeforeDeadline(event, slotEnd, slotDurationMs) {
+    const [now, sentAt] = [Date.now(), performance.now()];
+    const isOpen = now + this.#options.maxDriftMs < slotEnd;
+    if (isOpen === now < Date.parse(event.deadline)) return isOpen;
+    const latest = await this.#options.readLatestTime(AbortSignal.timeout(slotDurationMs));
+    return latest + performance.now() - sentAt < slotEnd;
   }
 
   /**

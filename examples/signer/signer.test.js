@@ -16,19 +16,22 @@ import { Signer } from "./signer.js";
  * @returns {DutyEvent}
  */
 function newEvent(id, remainingMs, status = "fired") {
-  const [slot_start, slot_end] = [remainingMs - 120_000, remainingMs].map((offset) => new Date(Date.now() + offset).toISOString());
-  return { id, type: "proposer", slot: "1", status, slot_start, slot_end };
+  const now = Date.now();
+  const [slot_start, slot_end, deadline] = [-120_000, 0, -500].map((offset) => new Date(now + remainingMs + offset).toISOString());
+  return { id, type: "proposer", slot: "1", status, slot_start, slot_end, deadline };
 }
 
 /**
  * Returns a function that starts a signer. All of them share one state file.
  * @param {import("node:test").TestContext} context
+ * @param {number} latestOffsetMs dutyd's upper bound of true time minus this host's clock.
  * @returns {(performDuty: (event: DutyEvent) => Promise<void>) => Signer}
  */
-function newSignerFactory(context) {
+function newSignerFactory(context, latestOffsetMs = 500) {
   const directory = mkdtempSync(join(tmpdir(), "signer-"));
   context.after(() => rmSync(directory, { recursive: true }));
-  return (performDuty) => new Signer({ statePath: join(directory, "state.json"), maxDriftMs: 500, performDuty });
+  const readLatestTime = async () => Date.now() + latestOffsetMs;
+  return (performDuty) => new Signer({ statePath: join(directory, "state.json"), maxDriftMs: 500, readLatestTime, performDuty });
 }
 
 test("the stream reconnects with its token after any status, a truncated event and a silence", { timeout: 60_000 }, async (context) => {
@@ -85,4 +88,13 @@ test("a duty starts only if it is fired and its slot has certainly not ended", a
     await signer.handleEvent(event);
   }
   assert.deepEqual(startedIds, ["open"]);
+});
+
+test("dutyd's clock decides if the deadline field and the slot's end disagree", async (context) => {
+  const event = { ...newEvent("1-a-1", -30_000), deadline: new Date(Date.now() + 30_000).toISOString() };
+  for (const [latestOffsetMs, expectedCount] of [[-60_000, 1], [500, 0]]) {
+    let startCount = 0;
+    await newSignerFactory(context, latestOffsetMs)(async () => void startCount++).handleEvent(event);
+    assert.equal(startCount, expectedCount);
+  }
 });

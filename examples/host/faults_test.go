@@ -1,0 +1,116 @@
+package host_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/examples/host"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// faultySource fails queries as a restarting daemon does, and stalls after a fired event as a paused host does.
+type faultySource struct {
+	duty.Source
+	isUnavailable atomic.Bool
+	pauseDuration time.Duration
+}
+
+func (s *faultySource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+	if s.isUnavailable.Load() {
+		return duty.SetResult{}, duty.ErrUnavailable
+	}
+	return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
+}
+
+func (s *faultySource) OpenSubscription(ctx context.Context, options duty.SubscribeOptions) (duty.Subscription, error) {
+	subscription, err := s.Source.OpenSubscription(ctx, options)
+	return pausingSubscription{subscription, s.pauseDuration}, err
+}
+
+type pausingSubscription struct {
+	duty.Subscription
+	pauseDuration time.Duration
+}
+
+func (s pausingSubscription) Next(ctx context.Context) (duty.Event, error) {
+	event, err := s.Subscription.Next(ctx)
+	if event.Kind == duty.BatchEndNotice {
+		time.Sleep(s.pauseDuration)
+	}
+	return event, err
+}
+
+func TestPausedHostStartsNoAttestationAfterItsDeadline(t *testing.T) {
+	runWithFixture(t, host.NewZeroOffsets(), func(f *fixture) {
+		takeBatches := recordCalls(f, func(ctx context.Context, attest func([]duty.Event)) error {
+			return host.AttestOnBlock(ctx, &faultySource{Source: f.source, pauseDuration: slotDuration}, "alpha", attest)
+		})
+		f.sleepUntil(startSlot+4, 0)
+		if batches := takeBatches(); len(batches) > 0 {
+			f.t.Errorf("attest was called for slot %d at %s, after a pause of a slot", batches[0].argument[0].Slot, batches[0].at)
+		}
+	})
+}
+
+func TestPatternsOutlastUnavailableQueries(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		source := &faultySource{Source: f.source}
+		source.isUnavailable.Store(true)
+		time.AfterFunc(2*slotDuration, func() { source.isUnavailable.Store(false) })
+		takeCalls := recordCalls(f, func(ctx context.Context, subscribe func([]duty.Definition)) error {
+			return host.FollowCommittees(ctx, source, subscribe)
+		})
+		store := host.NewDutyStore(source)
+		recordCalls(f, store.Run)
+		definitions, err := store.WaitForDefinitions(f.t.Context(), duty.Attester, startSlot+10)
+		require.NoError(f.t, err)
+		f.assertAssigned(duty.Attester, startSlot+10, definitions)
+		f.sleepUntil(startSlot+4, 0)
+		if callCount := len(takeCalls()); callCount < 32 {
+			f.t.Errorf("%d slots were subscribed to, expected at least the 32 of the epoch", callCount)
+		}
+	})
+}
+
+func TestWaitEndsWithRun(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		store := host.NewDutyStore(f.source)
+		runCtx, cancelRun := context.WithCancel(f.t.Context())
+		time.AfterFunc(time.Second, cancelRun)
+		go func() { _ = store.Run(runCtx, func(duty.Event) {}) }()
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		if _, err := store.WaitForDefinitions(ctx, duty.Attester, startSlot+1000); !errors.Is(err, context.Canceled) {
+			f.t.Errorf("error %v, expected that of Run", err)
+		}
+	})
+}
+
+func TestStartLogAdmitsEachEventOnceBeforeItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory := t.TempDir()
+		for _, step := range []struct {
+			slot          duty.Slot
+			untilDeadline time.Duration
+			expected      bool
+		}{{1, time.Second, true}, {1, time.Second, false}, {2, 0, false}, {3, time.Second, true}} {
+			startLog, err := host.OpenStartLog(directory)
+			require.NoError(t, err)
+			event := duty.Event{ID: duty.EventID{Slot: step.slot, Incarnation: 1, Sequence: 1}, Slot: step.slot, Deadline: time.Now().Add(step.untilDeadline)}
+			if mayStart, err := startLog.RecordStart(event); err != nil || mayStart != step.expected {
+				t.Errorf("step %+v: RecordStart() = %t, %v", step, mayStart, err)
+			}
+		}
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) != 2 {
+			t.Errorf("records %v with error %v, expected those of slots 2 and 3", entries, err)
+		}
+	})
+}
