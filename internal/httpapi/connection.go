@@ -7,10 +7,10 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 )
 
 // connection is an accepted connection. Whether it is refused is decided once, so the limit affects no earlier one.
+// A refused connection carries one request, which cannot be a subscription.
 type connection struct {
 	net.Conn
 	server    *server
@@ -20,46 +20,43 @@ type connection struct {
 	pendingBody *pagedBody
 }
 
-// limitingListener counts connections, and closes those that exceed the limit of refused ones too.
+// limitingListener counts connections, and bounds the refused ones by closing the oldest.
 type limitingListener struct {
 	net.Listener
 	server *server
 }
 
 func (l limitingListener) Accept() (net.Conn, error) {
-	for {
-		// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
-		l.server.acceptWork.yieldProcessor()
-		accepted, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		admitted := l.server.admitConnection(accepted)
-		if !admitted.isRefused || l.server.refusalCount.Load() <= l.server.limits.refusalConnections {
-			return admitted, nil
-		}
-		admitted.Close()
+	// The connections that were accepted last are served first, so a reconnect storm waits in the kernel's queue.
+	l.server.acceptWork.yieldProcessor()
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	return l.server.admitConnection(accepted), nil
 }
 
 // admitConnection must not be called concurrently with itself.
 func (s *server) admitConnection(accepted net.Conn) *connection {
 	admitted := &connection{Conn: accepted, server: s, isRefused: s.connectionCount.Load() >= s.limits.maxConnections}
-	if admitted.getCounter().Add(1) == reservedDescriptorCount/2 {
+	if admitted.isRefused {
+		if oldest := s.refused.addConnection(admitted, s.limits.refusalConnections); oldest != nil {
+			oldest.Close()
+		}
+	} else if s.connectionCount.Add(1) == reservedDescriptorCount/2 {
 		s.tableGrowth.Do(func() { go growDescriptorTable(int(s.limits.maxConnections)) })
 	}
 	return admitted
 }
 
-func (c *connection) getCounter() *atomic.Int64 {
-	if c.isRefused {
-		return &c.server.refusalCount
-	}
-	return &c.server.connectionCount
-}
-
 func (c *connection) Close() error {
-	defer c.closeOnce.Do(func() { c.getCounter().Add(-1) })
+	defer c.closeOnce.Do(func() {
+		if c.isRefused {
+			c.server.refused.removeConnection(c)
+		} else {
+			c.server.connectionCount.Add(-1)
+		}
+	})
 	return c.Conn.Close()
 }
 

@@ -21,9 +21,6 @@ func (s *server) handleDuty(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return err
 	}
-	if _, err := parseQuery(request); err != nil {
-		return err
-	}
 	result, err := s.queryValidator(dutyType, slot, request.PathValue("validator"))
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 	if err := s.streams.addStream(s.limits.maxSubscribers, opened); err != nil {
 		opened.heartbeat.Stop()
 		cursor.Close()
+		writer.Header().Set("Connection", "close") // A subscriber that retries would keep a connection that is for queries.
 		return err
 	}
 	if _, _, err := http.NewResponseController(writer).Hijack(); err != nil {

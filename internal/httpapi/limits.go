@@ -3,6 +3,8 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -18,7 +20,7 @@ const (
 type limits struct {
 	maxConnections int64
 	maxSubscribers int64
-	// refusalConnections is how many connections above maxConnections stay open to receive a 503. Further ones are closed.
+	// refusalConnections is how many connections above maxConnections can be open, each for one request.
 	refusalConnections int64
 }
 
@@ -39,16 +41,51 @@ func computeLimits(fileLimit uint64) limits {
 	return limits{maxConnections: connectionCount, maxSubscribers: connectionCount * 4 / 5, refusalConnections: refusalCount}
 }
 
+// refusedConnections holds the open connections above maxConnections, oldest first.
+type refusedConnections struct {
+	mutex       sync.Mutex
+	connections []*connection
+}
+
+// addConnection returns the connection to close if there are now over maxCount. Closing the new one instead would let
+// idle connections fail every liveness probe and query.
+func (r *refusedConnections) addConnection(added *connection, maxCount int64) (oldest *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.connections = append(r.connections, added); int64(len(r.connections)) > maxCount {
+		return r.connections[0]
+	}
+	return nil
+}
+
+func (r *refusedConnections) removeConnection(closed *connection) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.connections = slices.DeleteFunc(r.connections, func(open *connection) bool { return open == closed })
+}
+
 func (s *server) checkLimits(writer http.ResponseWriter, request *http.Request) error {
 	if getConnection(request).isRefused {
 		writer.Header().Set("Connection", "close")
-		// A liveness probe opens a new connection each time, and a 503 would get a node restarted that is firing.
-		if request.URL.Path != "/livez" {
+		if request.URL.Path == eventsPath {
 			return newError(http.StatusServiceUnavailable, "the limit of %d connections is reached", s.limits.maxConnections)
 		}
 	}
 	if length := len(request.RequestURI); length > maxTargetBytes {
 		return newError(http.StatusRequestURITooLong, "path and query have %d bytes, the limit is %d", length, maxTargetBytes)
 	}
+	// http.Server.MaxHeaderBytes is 4 KiB more lenient, which leaves room for the request line.
+	if length := countHeaderBytes(request.Header); length > maxHeaderBytes {
+		return newError(http.StatusRequestHeaderFieldsTooLarge, "the headers have %d bytes, the limit is %d", length, maxHeaderBytes)
+	}
 	return nil
+}
+
+func countHeaderBytes(header http.Header) (byteCount int) {
+	for name, values := range header {
+		for _, value := range values {
+			byteCount += len(name) + len(": \r\n") + len(value)
+		}
+	}
+	return byteCount
 }

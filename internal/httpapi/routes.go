@@ -17,6 +17,8 @@ type route struct {
 	handle  handlerFunc
 	// isPublic exempts the route from checkAccess.
 	isPublic bool
+	// hasParameters is true if handle parses the query. Otherwise any parameter is an error.
+	hasParameters bool
 }
 
 // listRoutes returns the enabled routes.
@@ -24,10 +26,10 @@ func (s *server) listRoutes() []route {
 	readMethods := []string{http.MethodGet, http.MethodHead}
 	routes := []route{
 		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}/{validator}", handle: s.handleDuty},
-		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties},
-		{methods: []string{http.MethodGet}, pattern: eventsPath, handle: s.handleEvents},
+		{methods: readMethods, pattern: "/v1/duties/{type}/{slot}", handle: s.handleDuties, hasParameters: true},
+		{methods: []string{http.MethodGet}, pattern: eventsPath, handle: s.handleEvents, hasParameters: true},
 		{methods: readMethods, pattern: "/v1/status", handle: s.handleStatus},
-		{methods: readMethods, pattern: "/v1/validators", handle: s.handleValidators},
+		{methods: readMethods, pattern: "/v1/validators", handle: s.handleValidators, hasParameters: true},
 		{methods: readMethods, pattern: "/livez", handle: handleLiveness, isPublic: true},
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
 	}
@@ -42,7 +44,7 @@ func (s *server) listRoutes() []route {
 
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range append(s.listRoutes(), route{pattern: "/", handle: handleUnknownPath}) {
+	for _, route := range append(s.listRoutes(), route{pattern: "/", handle: handleUnknownPath, hasParameters: true}) {
 		mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := s.serveRoute(&route, writer, request); err != nil {
 				writeError(writer, err)
@@ -65,6 +67,11 @@ func (s *server) serveRoute(route *route, writer http.ResponseWriter, request *h
 		allowed := strings.Join(route.methods, ", ")
 		writer.Header().Set("Allow", allowed)
 		return newError(http.StatusMethodNotAllowed, "method %.20q is not allowed for %s, expected %s", request.Method, route.pattern, allowed)
+	}
+	if !route.hasParameters {
+		if _, err := parseQuery(request); err != nil {
+			return err
+		}
 	}
 	return route.handle(writer, request)
 }

@@ -68,8 +68,9 @@ type Options struct {
 type server struct {
 	Options
 	limits limits
-	// connectionCount counts the open connections that are served, and refusalCount those that are refused.
-	connectionCount, refusalCount atomic.Int64
+	// connectionCount counts the open connections that are not in refused.
+	connectionCount atomic.Int64
+	refused         refusedConnections
 	// bulkWork writes large sets and lists. Each other kind of work has its own queue of concurrency 1, so
 	// that a health check, a replay or a new connection does not wait behind those.
 	bulkWork, statusWork, metricsWork, replayWork, acceptWork, subscribeWork lowPriorityQueue

@@ -158,11 +158,11 @@ func TestLimitsRefuseWithoutEvicting(t *testing.T) {
 	f.limits.maxConnections, f.limits.maxSubscribers = 2, 1
 	subscription := f.startServer().openSubscription(duty.SubscribeOptions{})
 	f.expectEvent(subscription, 100, duty.OnTime)
-	f.expectError(f.sendRequest(http.MethodGet, "/v1/events", "Connection", "close"), http.StatusServiceUnavailable, "limit of 1 subscribers")
+	f.expectError(f.sendRequest(http.MethodGet, "/v1/events"), http.StatusServiceUnavailable, "limit of 1 subscribers")
 
 	harness.WaitUntil(f.t, "one connection is open", func() bool { return f.connectionCount.Load() == 1 })
 	f.openConnection("")
-	f.expectError(f.sendRequest(http.MethodGet, "/v1/status"), http.StatusServiceUnavailable, "limit of 2 connections")
+	f.expectError(f.sendRequest(http.MethodGet, "/v1/events"), http.StatusServiceUnavailable, "limit of 2 connections")
 	f.node.PublishSlot(101)
 	f.expectEvent(subscription, 101, duty.OnTime)
 
@@ -188,21 +188,40 @@ func TestConnectionOverTheLimitAffectsNoOther(t *testing.T) {
 	f.limits.maxConnections, f.limits.refusalConnections = 1, 2
 	f.startServer().expectSuccess("/livez")
 	f.openConnection("")
-	if response := f.readText(f.openConnection("GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
+	if response := f.readText(f.openConnection("GET /v1/events HTTP/1.1\r\nHost: localhost\r\n\r\n")); !strings.Contains(response, "limit of 1 connections") {
 		t.Errorf("the third connection received %q, expected a refusal", response)
 	}
 	f.expectSuccess("/livez")
 	f.expectSuccess("/v1/duties/attester/1/1")
 }
 
-func TestLivenessProbeOverTheConnectionLimitIsAnsweredAndClosed(t *testing.T) {
+func TestIdleConnectionsOverTheLimitFailNoProbeOrQuery(t *testing.T) {
 	f := newFixture(t)
-	f.limits.maxConnections, f.limits.refusalConnections = 1, 1
-	f.startServer().expectSuccess("/v1/status")
-	response := f.readText(f.openConnection("GET /livez HTTP/1.1\r\nHost: localhost\r\n\r\n"))
-	if !strings.HasPrefix(response, "HTTP/1.1 200") || !strings.Contains(response, "Connection: close") {
-		t.Errorf("the second connection received %q, expected status 200 and Connection: close", response)
+	f.limits.maxConnections, f.limits.refusalConnections = 1, 2
+	f.startServer()
+	for _, path := range []string{"/livez", "/readyz", "/v1/duties/attester/1/1"} {
+		for range 3 {
+			f.openConnection("")
+		}
+		response := f.readText(f.openConnection("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n"))
+		if !strings.HasPrefix(response, "HTTP/1.1 200") || !strings.Contains(response, "Connection: close") {
+			t.Errorf("GET %s received %q, expected status 200 and Connection: close", path, response)
+		}
 	}
+}
+
+func TestEveryRouteRefusesAnUnknownParameter(t *testing.T) {
+	f := newFixture(t).startServer()
+	for _, route := range f.listRoutes() {
+		path := strings.NewReplacer("{type}", "attester", "{slot}", "1", "{validator}", "1").Replace(route.pattern)
+		f.expectError(f.sendRequest(route.methods[0], path+"?dry_run=true"), http.StatusBadRequest, `unknown parameter "dry_run"`)
+	}
+}
+
+func TestHeadersAreLimitedTo16KiB(t *testing.T) {
+	f := newFixture(t).startServer()
+	f.expectSuccess("/livez", "Padding", strings.Repeat("a", maxHeaderBytes-100))
+	f.expectError(f.sendRequest(http.MethodGet, "/livez", "Padding", strings.Repeat("a", maxHeaderBytes)), http.StatusRequestHeaderFieldsTooLarge, "the limit is 16384")
 }
 
 func TestSlowScrapeDelaysNoReadinessCheck(t *testing.T) {
