@@ -1,4 +1,5 @@
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { rename, writeFile } from "node:fs/promises";
 
 /** @import { DutyEvent } from "./events.js" */
 
@@ -8,6 +9,8 @@ export class Signer {
   #runningIds = new Set();
   /** @type {Map<string, number>} The end of each completed event's slot, in Unix milliseconds, by event ID. */
   #completed;
+  /** @type {Promise<void>} The newest write of the state file. Each starts after the previous one. */
+  #lastWrite = Promise.resolve();
   #options;
 
   /**
@@ -40,7 +43,7 @@ export class Signer {
       if (!(await this.#isBeforeDeadline(event, slotEnd, slotDurationMs))) return console.error(`${name} arrived after its deadline`);
       // The deadline bounds only the start. An operator with a slow clock can fire as late as the slot's end.
       await this.#options.performDuty(event, AbortSignal.timeout(2 * slotDurationMs));
-      this.#saveCompletion(event.id, slotEnd, slotDurationMs);
+      await this.#saveCompletion(event.id, slotEnd, slotDurationMs);
     } catch (error) {
       console.error(`${name} failed: ${error}`);
     } finally {
@@ -65,17 +68,21 @@ export class Signer {
   }
 
   /**
-   * Also forgets the events of slots before the previous one, which are past their deadline.
+   * Also forgets the events of slots before the previous one, which are past their deadline. The write is asynchronous,
+   * because a slow disk must not delay the next event.
    * @param {string} id
    * @param {number} slotEnd
    * @param {number} slotDurationMs
-   * @returns {void}
+   * @returns {Promise<void>}
    */
   #saveCompletion(id, slotEnd, slotDurationMs) {
     const recent = [...this.#completed.set(id, slotEnd)].filter(([, end]) => end >= slotEnd - slotDurationMs);
     this.#completed = new Map(recent);
     const { statePath } = this.#options;
-    writeFileSync(`${statePath}.new`, JSON.stringify(recent), { flush: true });
-    renameSync(`${statePath}.new`, statePath);
+    const writeState = async () => {
+      await writeFile(`${statePath}.new`, JSON.stringify([...this.#completed]), { flush: true });
+      await rename(`${statePath}.new`, statePath);
+    };
+    return (this.#lastWrite = this.#lastWrite.then(writeState, writeState));
   }
 }

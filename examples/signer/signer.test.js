@@ -5,6 +5,7 @@ import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { followDutyEvents } from "./events.js";
 import { Signer } from "./signer.js";
 
@@ -97,4 +98,14 @@ test("dutyd's clock decides if the deadline field and the slot's end disagree", 
     await newSignerFactory(context, latestOffsetMs)(async () => void startCount++).handleEvent(event);
     assert.equal(startCount, expectedCount);
   }
+});
+
+test("a duty starts while the previous one's completion is being written", async (context) => {
+  /** @type {string[]} */
+  const steps = [];
+  const signer = newSignerFactory(context)(async (event) => void steps.push(`start ${event.id}`));
+  const first = signer.handleEvent(newEvent("first", 60_000)).then(() => steps.push("saved first"));
+  await setImmediate();
+  await Promise.all([first, signer.handleEvent(newEvent("second", 60_000))]);
+  assert.deepEqual(steps, ["start first", "start second", "saved first"]);
 });

@@ -38,7 +38,6 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		opened.closeOnError(err)
 		return nil
 	}
-	limitRetransmissionBackoff(accepted.Conn)
 	go func() { opened.closeOnError(opened.startDelivery()) }()
 	return nil
 }

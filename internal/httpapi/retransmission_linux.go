@@ -2,19 +2,46 @@ package httpapi
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// maxRetransmissionMilliseconds is the smallest value that the kernel accepts. Its default is 120 s.
-const maxRetransmissionMilliseconds = 1000
+const (
+	// minBackoffLimit and defaultBackoffLimit are the smallest and the largest TCP_RTO_MAX_MS that the kernel accepts.
+	minBackoffLimit     = time.Second
+	defaultBackoffLimit = 120 * time.Second
+	// Linux can abort a connection whose peer has been silent for twice the limit. A check finds a silence of
+	// maxAnswerInterval before that.
+	maxAnswerInterval    = minBackoffLimit * 5 / 4
+	backoffCheckInterval = minBackoffLimit / 2
+)
 
-// limitRetransmissionBackoff bounds how long a stream stalls after a partition, or after a slow subscriber's kernel has
-// dropped a segment. It has no effect before Linux 6.15. See journal/stalled-streams.md.
-func limitRetransmissionBackoff(connection net.Conn) {
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
-		_ = controlSocket(tcpConnection, func(descriptor int) error {
-			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, maxRetransmissionMilliseconds)
-		})
+// selectBackoffLimit is short only while the peer answers retransmissions without accepting them, as a slow subscriber's
+// kernel does after it has dropped a segment. Nothing else retransmits when that subscriber reads again. A short limit
+// for a silent peer would end its stream after seconds of packet loss. See journal/bugs/stream-aborted-by-packet-loss.md.
+func selectBackoffLimit(info *unix.TCPInfo) time.Duration {
+	if info.Unacked > 0 && info.Backoff > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond < maxAnswerInterval {
+		return minBackoffLimit
 	}
+	return defaultBackoffLimit
+}
+
+// updateBackoffLimit applies selectBackoffLimit. It has no effect before Linux 6.15.
+func (s *stream) updateBackoffLimit() {
+	socket, isTCP := s.connection.Conn.(*net.TCPConn)
+	if !isTCP {
+		return
+	}
+	_ = controlSocket(socket, func(descriptor int) error {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return err
+		}
+		limit := selectBackoffLimit(info)
+		if isLimited := limit == minBackoffLimit; s.isBackoffLimited.Swap(isLimited) == isLimited {
+			return nil
+		}
+		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(limit.Milliseconds()))
+	})
 }

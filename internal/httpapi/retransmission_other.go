@@ -2,6 +2,8 @@
 
 package httpapi
 
-import "net"
+import "math"
 
-func limitRetransmissionBackoff(net.Conn) {}
+const backoffCheckInterval = math.MaxInt64
+
+func (*stream) updateBackoffLimit() {}

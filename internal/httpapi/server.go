@@ -113,7 +113,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &server{
-		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}},
+		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: newLowPriorityQueue(1, timeSlice)},
 		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0), timeSlice), statusWork: newLowPriorityQueue(1, timeSlice), metricsWork: newLowPriorityQueue(1, timeSlice),
 		replayWork: newLowPriorityQueue(1, catchUpTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice), subscribeWork: newLowPriorityQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},

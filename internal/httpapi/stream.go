@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -44,6 +45,7 @@ type stream struct {
 	name                                     string
 	isChunked, isResumed, hasHeartbeatEvents bool
 	heartbeat                                *time.Timer
+	isBackoffLimited                         atomic.Bool
 
 	writeMutex sync.Mutex
 	hasEnded   bool

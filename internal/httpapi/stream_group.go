@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 )
 
 var errDisconnected = errors.New("the subscriber closed the connection")
@@ -18,11 +19,14 @@ type streamGroup struct {
 	// disconnects is nil if the platform has none.
 	disconnects *disconnectPoller
 	watcher     sync.WaitGroup
+	backoffWork lowPriorityQueue
 
 	mutex    sync.Mutex
 	streams  map[uint64]*stream
 	lastID   uint64
 	isClosed bool
+	// backoffCheck is nil while there is no stream to check.
+	backoffCheck *time.Timer
 }
 
 // startWatcher closes each stream whose subscriber disconnects, at a low priority: thousands can do so at once.
@@ -65,7 +69,25 @@ func (g *streamGroup) addStream(maxCount int64, opened *stream) error {
 	}
 	g.lastID++
 	opened.id, g.streams[g.lastID] = g.lastID, opened
+	if g.backoffCheck == nil {
+		g.backoffCheck = time.AfterFunc(backoffCheckInterval, g.updateBackoffLimits)
+	}
 	return nil
+}
+
+// updateBackoffLimits visits each stream at a low priority, and repeats while there is one.
+func (g *streamGroup) updateBackoffLimits() {
+	g.mutex.Lock()
+	streams := slices.Collect(maps.Values(g.streams))
+	if len(streams) == 0 {
+		g.backoffCheck = nil
+	} else {
+		g.backoffCheck.Reset(backoffCheckInterval)
+	}
+	g.mutex.Unlock()
+	for _, open := range streams {
+		g.backoffWork.runTask(open.updateBackoffLimit)
+	}
 }
 
 func (g *streamGroup) findStream(id uint64) *stream {
