@@ -10,7 +10,7 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestMajorityReplacesAnUnconfirmedChainAsAfterAWipe(t *testing.T) {
+func TestMajorityReplacesAnUnconfirmedChainAndKeepsItsRecords(t *testing.T) {
 	const returnSlot = startSlot + 5
 	for name, restartsBefore := range map[string]bool{"in one process": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
@@ -57,15 +57,17 @@ func TestMajorityReplacesAnUnconfirmedChainAsAfterAWipe(t *testing.T) {
 						}
 					}
 				}
+				isStored := map[duty.EventID]bool{}
 				for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{}) {
-					if require.NoError(t, err); event.Status == duty.Fired && event.Slot < returnSlot {
-						t.Fatalf("the store holds the replaced chain's %s record of slot %d", event.Type, event.Slot)
-					}
+					require.NoError(t, err)
+					isStored[event.ID] = event.Status == duty.Fired
 				}
 				var slots []duty.Slot
 				for _, event := range f.listDeliveries() {
 					if event.Kind == duty.SlotEvent {
 						slots = append(slots, event.Slot)
+					} else if event.Status == duty.Fired && !isStored[event.ID] {
+						t.Errorf("the store lacks the delivered %s firing of slot %d", event.Type, event.Slot)
 					}
 				}
 				for index, slot := range slots {

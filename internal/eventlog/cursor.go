@@ -19,14 +19,11 @@ const clockRetryInterval = 5 * time.Millisecond
 
 // Cursor is one subscriber's position in the log. Only Close and GetStatus are safe to call concurrently with its other methods.
 type Cursor struct {
-	log      *Log
-	name     string
-	filter   filter
-	lastSlot duty.Slot
-	// position is a slot of spec. Under a new numbering of slots, it starts at requested.
+	log                 *Log
+	name                string
+	filter              filter
+	lastSlot            duty.Slot
 	position, requested position
-	spec                *duty.ChainSpec
-	otherPositions      map[slotNumbering]position
 	wait                waitState
 	replay              replayState
 	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
@@ -62,7 +59,7 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
 	if current := l.snapshot.Load(); current != nil && cursor.requested.awaitsFirstSlot {
-		cursor.spec, cursor.position = current.spec, position{slot: l.getSlotInProgress(current)}
+		cursor.position = position{slot: l.getSlotInProgress(current)}
 	}
 	if selection.cluster != allClusters {
 		l.clusterCursorCount.Add(1)
@@ -119,7 +116,6 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 // PeekEOF reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
 func (c *Cursor) PeekEOF(ctx context.Context) bool {
 	current := c.log.snapshot.Load()
-	c.applyChainChange(current)
 	start := c.position
 	switch {
 	case start.awaitsFirstSlot || start.slot < c.lastSlot:
@@ -189,7 +185,6 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
 	if c.replay.heldQueue == nil {
-		c.applyChainChange(current)
 		if current == nil || c.position.slot >= current.getOldestSlot() {
 			return c.readBatch(current, math.MaxUint64, consume)
 		}
@@ -203,25 +198,6 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 		c.log.WaitForLiveDeliveries()
 	}
 	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
-}
-
-// applyChainChange keeps a position for each numbering of slots. A chain that replaces the cursor's can be replaced
-// by the first one again, whose slots must then not be repeated.
-func (c *Cursor) applyChainChange(current *snapshot) {
-	if current == nil || current.spec == c.spec {
-		return
-	}
-	if c.spec != nil && getSlotNumbering(c.spec) != getSlotNumbering(current.spec) {
-		if c.otherPositions == nil {
-			c.otherPositions = map[slotNumbering]position{}
-		}
-		c.otherPositions[getSlotNumbering(c.spec)] = c.position
-		c.position = c.requested
-		if previous, found := c.otherPositions[getSlotNumbering(current.spec)]; found {
-			c.position = previous
-		}
-	}
-	c.spec = current.spec
 }
 
 // waitForChange returns nil if the read that found no event in previous is to be repeated, and otherwise ErrParked.

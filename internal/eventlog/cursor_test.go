@@ -334,7 +334,7 @@ func TestFilteredEventsDoNotAliasTheSelectionBuffer(t *testing.T) {
 	}
 }
 
-func TestCursorsStartAgainOnlyInAChainWithNewSlotTimes(t *testing.T) {
+func TestCursorsKeepTheirPositionsInACorrectedChain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newNode()
 		defer node.Log.Close()
@@ -344,21 +344,12 @@ func TestCursorsStartAgainOnlyInAChainWithNewSlotTimes(t *testing.T) {
 		expectEvent(t, live, duty.DutyEvent, 5000, duty.Fired, "")
 		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
 		sameTimes, otherTimes := node.Spec, node.Spec
-		sameTimes.GenesisValidatorsRoot, otherTimes.GenesisTime = duty.Root{1}, node.Spec.GenesisTime.Add(time.Hour)
+		sameTimes.GenesisValidatorsRoot, otherTimes.SlotDuration = duty.Root{1}, 2*node.Spec.SlotDuration
 		node.Log.Start(&sameTimes, &eventlogtest.Archive{})
 		node.PublishSlot(5001)
 		expectEvent(t, live, duty.SlotEvent, 5001, duty.OnTime, "")
 		expectEvent(t, ranged, duty.SlotEvent, 7, duty.Missed, duty.ReasonNoRecord)
-		time.AfterFunc(time.Second, func() {
-			node.Log.Start(&otherTimes, &eventlogtest.Archive{})
-			node.PublishSlot(7)
-		})
-		if event, err := live.Next(t.Context()); err != nil || event.Slot != 7 {
-			t.Fatalf("Next() = %s, %v; expected slot 7", event.ID, err)
-		}
-		expectEvent(t, ranged, duty.SlotEvent, 6, duty.Missed, duty.ReasonNoRecord)
-
-		node.Log.Start(&sameTimes, &eventlogtest.Archive{})
+		node.Log.Start(&otherTimes, &eventlogtest.Archive{})
 		node.PublishSlot(5003)
 		expectEvent(t, live, duty.SlotEvent, 5002, duty.Missed, duty.ReasonNoRecord)
 		expectEvent(t, ranged, duty.SlotEvent, 8, duty.Missed, duty.ReasonNoRecord)

@@ -69,8 +69,7 @@ func New(readClock func() clock.Reading) *Log {
 }
 
 // Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the log
-// becomes empty. If the slots have other times, each cursor starts again as if opened before the first Publish,
-// or where it left an earlier chain with those times.
+// becomes empty, and each cursor keeps its position.
 func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}}}
 	l.storedID.Store(&duty.EventID{})

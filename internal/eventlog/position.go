@@ -2,7 +2,6 @@ package eventlog
 
 import (
 	"math"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
@@ -20,16 +19,6 @@ type position struct {
 	isLossReported bool
 	// isBatchOpen is true if a fired event may have been delivered since the last batch_end notice.
 	isBatchOpen bool
-}
-
-// slotNumbering is equal for two chains if each slot has the same time in both.
-type slotNumbering struct {
-	genesisUnixNanoseconds int64
-	slotDuration           time.Duration
-}
-
-func getSlotNumbering(spec *duty.ChainSpec) slotNumbering {
-	return slotNumbering{spec.GenesisTime.UnixNano(), spec.SlotDuration}
 }
 
 func getRequestedPosition(options *duty.SubscribeOptions) position {

@@ -46,7 +46,6 @@ func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*
 	if current == nil {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
-	c.applyChainChange(current)
 	b := c.log.batches.Get().(*batch)
 	defer func() {
 		*b = batch{rows: b.rows}

@@ -25,7 +25,7 @@ type ListID uint64
 type Commit struct {
 	// Chain binds the store, unless it is zero. Another chain than the bound one is an error without Rebinds.
 	Chain ChainID
-	// Rebinds lets Chain replace another chain. The store then drops its records, fences, locks and list, as in a wipe.
+	// Rebinds lets Chain replace another chain. The records, fences and locks stay. The list's lookups are not loaded again.
 	Rebinds bool
 	// Earliest is the clock's lower bound. The zero value keeps the previous commit's.
 	Earliest time.Time

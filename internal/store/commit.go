@@ -69,36 +69,18 @@ func (s *Store) commitOutcomes(commit *record.Commit) error {
 	return nil
 }
 
-// bindChain sets commit.Chain to the chain that the store has after the commit. If commit.Rebinds, that can drop the history.
+// bindChain sets commit.Chain to the chain that the store has after the commit.
 func (s *Store) bindChain(commit *record.Commit) error {
 	commit.Chain = cmp.Or(commit.Chain, s.state.Chain)
-	switch bound := cmp.Or(s.state.Chain, commit.Chain); {
-	case bound == commit.Chain:
-		return nil
-	case commit.Rebinds:
-		return s.dropHistory()
-	default:
+	if bound := cmp.Or(s.state.Chain, commit.Chain); bound != commit.Chain && !commit.Rebinds {
 		return newOtherChainError(bound, commit.Chain)
 	}
+	return nil
 }
 
 func newOtherChainError(bound, requested record.ChainID) error {
 	return fmt.Errorf("%w: it has genesis validators root %s and genesis time %d, not %s and %d", ErrOtherChain,
 		bound.GenesisValidatorsRoot, bound.GenesisUnixSeconds, requested.GenesisValidatorsRoot, requested.GenesisUnixSeconds)
-}
-
-// dropHistory continues as a wiped store. The next checkpoint lists the earlier segments as empty, so Maintain deletes them.
-func (s *Store) dropHistory() error {
-	err := s.closeActiveLog()
-	s.state = frame.State{StoreID: s.directory.fileSystem.GenerateID(), NeedsFence: true}
-	s.catalog.pending.dropAll(s.state.StoreID)
-	s.catalog.runLocked(func() {
-		s.catalog.prunedBefore = 0
-		for _, dropped := range s.catalog.segments {
-			dropped.Slots, dropped.Contents = frame.NewEmptySlotRange(), frame.Contents{}
-		}
-	})
-	return err
 }
 
 func (s *Store) writeCommit(commit *record.Commit) error {
@@ -167,7 +149,7 @@ func (s *Store) newCheckpoint(chain record.ChainID) *frame.Checkpoint {
 	c := &frame.Checkpoint{State: s.state, PrunedBefore: s.catalog.prunedBefore}
 	c.Chain = chain
 	for index, earlier := range s.catalog.segments {
-		// Only its summary shows that a segment of a replaced chain is empty.
+		// Only its summary shows that a segment is empty, which an earlier release declared of a replaced chain's.
 		isListed := index+maxSummaryCount >= len(s.catalog.segments) || earlier.Slots.IsEmpty()
 		if isListed && earlier.Number < s.active.segment.Number {
 			c.EarlierSegments = append(c.EarlierSegments, earlier.SegmentSummary)

@@ -184,12 +184,6 @@ func (p *pendingOutcomes) removeCommitted(outcomes []record.Record) {
 	p.records, p.committed = removeOutcomes(p.records, committed), committed
 }
 
-func (p *pendingOutcomes) dropAll(storeID uint64) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.records, p.storeID, p.committed = nil, storeID, nil
-}
-
 // listKeys returns a slice, because a commit usually has two outcomes, and a map of them delays it measurably.
 func listKeys(records []record.Record) []outcomeKey {
 	keys := make([]outcomeKey, len(records))

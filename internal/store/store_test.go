@@ -133,11 +133,11 @@ func TestOutcomesThatNoCommitCarriesAreBounded(t *testing.T) {
 	requireEqual(t, "number of events", len(events), maxPendingCount+1)
 }
 
-func TestRebindDropsTheOtherChainsHistory(t *testing.T) {
+func TestRebindKeepsTheHistory(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	n.commitState(state)
-	n.fireSlots(1, 3)
-	rebind, kept := newFenceCommit(2), newRecord(2, duty.Proposer, newRows(2, 1))
+	earlier := n.fireSlots(1, 3)
+	rebind, kept := newFenceCommit(5), newRecord(5, duty.Proposer, newRows(5, 1))
 	rebind.Chain, rebind.Rebinds, rebind.Records = record.ChainID{GenesisUnixSeconds: 5}, true, []record.Record{kept}
 	n.failOperation(memfs.Sync, syscall.EIO)
 	requireErrorText(t, n.Commit(rebind), "input/output error")
@@ -145,12 +145,11 @@ func TestRebindDropsTheOtherChainsHistory(t *testing.T) {
 	require.NoError(t, n.Commit(rebind))
 	for range 2 {
 		n.reopenStore()
-		n.requireCompleteHistory([]duty.Event{convertToEvent(kept.Header, kept.Rows)})
+		n.requireCompleteHistory(append(earlier, convertToEvent(kept.Header, kept.Rows)))
 		start := n.loadStart()
 		requireEqual(t, "start", []any{start.Chain, start.Spec == nil, start.ListOrigin, len(start.Sets)}, []any{rebind.Chain, true, stored.ListUnknown, 0})
 		require.NoError(t, n.Maintain(0))
 	}
-	requireEqual(t, "number of segments", len(n.catalog.segments), 1)
 }
 
 func TestSharedRowsAreStoredOnce(t *testing.T) {

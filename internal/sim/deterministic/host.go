@@ -134,7 +134,7 @@ func (o *operator) listStore() {
 	for event, err := range store.ReadRecordsFrom(fileSystem, dataDirectory, store.Filter{}) {
 		if err != nil && !o.faults.ListStarted(o.now).CanLoseStore() {
 			o.failRun("unreadable store", err)
-		} else if err == nil && event.Slot >= listing.FirstSlot {
+		} else if err == nil { // A slow clock can store a slot after the last listing that must hold it.
 			o.history.Append(history.NewStored(o.index, o.now, &event, o.genesisTime))
 		}
 	}
