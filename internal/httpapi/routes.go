@@ -34,7 +34,7 @@ func (s *server) listRoutes() []route {
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
 	}
 	if s.Metrics != nil {
-		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics})
+		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, hasParameters: true})
 	}
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: "/v1/reload", handle: s.handleReload})
