@@ -80,15 +80,20 @@ func getField(fields []string, column int) string {
 	return fields[column]
 }
 
+// The names of columns, in order of preference. A public key is preferred, and the vague names come last, because such
+// a column can hold row numbers.
+var (
+	exactNames     = []string{"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex"}
+	ambiguousNames = []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
+	validatorNames = slices.Concat(exactNames, ambiguousNames)
+	clusterNames   = []string{"clusterid", "cluster", "clustername", "lockhash"}
+)
+
 // parseHeader returns the layout of a row that names a validator column.
 func parseHeader(fields []string) (layout columnLayout, isHeader bool) {
-	// A public key is preferred, and the vague names come last, because such a column can hold row numbers.
-	exactNames := []string{"distributedpublickey", "validatorpubkey", "validatorpublickey", "pubkey", "publickey", "validatorindex"}
-	ambiguousNames := []string{"validatorid", "validator", "index", "validatornumber", "validatorno", "validatoridx", "idx"}
-	validatorNames := slices.Concat(exactNames, ambiguousNames)
 	layout = columnLayout{
 		validatorColumn: findColumn(fields, validatorNames),
-		clusterColumn:   findColumn(fields, []string{"clusterid", "cluster", "clustername", "lockhash"}),
+		clusterColumn:   findColumn(fields, clusterNames),
 		columnCount:     len(fields), alternateIndexColumn: noColumn,
 	}
 	if layout.validatorColumn == noColumn {
@@ -110,7 +115,7 @@ func parseHeader(fields []string) (layout columnLayout, isHeader bool) {
 func findColumn(fields, names []string) int {
 	for _, name := range names {
 		for column, field := range fields {
-			field, _, _ = strings.Cut(field, " #")
+			field = cutComment(field, 0, func(int) bool { return true })
 			words := strings.FieldsFunc(field, func(character rune) bool { return isPadding(character) || strings.ContainsRune("_-.:#", character) })
 			if strings.EqualFold(strings.Join(words, ""), name) {
 				return column
@@ -120,11 +125,22 @@ func findColumn(fields, names []string) int {
 	return noColumn
 }
 
+// canFollowHeader reports whether a header is unmistakable after the rows of previousHeader, as in concatenated files.
+// Otherwise it can be a row without a validator, one of whose cells happens to be a column's name.
+func canFollowHeader(fields, previousHeader []string) bool {
+	return len(fields) >= min(len(previousHeader), 2) && !slices.ContainsFunc(fields, func(field string) bool {
+		return !slices.Contains(previousHeader, field) && findColumn([]string{field}, slices.Concat(validatorNames, clusterNames)) == noColumn
+	})
+}
+
 // isTitle reports whether a row is prose, which can be skipped, and not a mistyped validator.
 func isTitle(fields []string) bool {
 	words := strings.Fields(strings.Join(fields, " "))
 	if len(words) == 0 || slices.ContainsFunc(words, func(word string) bool { return len(word) > publicKeyDigitCount/2 }) {
 		return false
+	}
+	if _, err := strconv.ParseFloat(fields[0], 64); err == nil || spreadsheetError.MatchString(fields[0]) {
+		return false // A failed formula, or a missing value such as NaN.
 	}
 	// The first word is free of digits ("Validators"), or has them after a name ("Q3 validators", "Sheet1").
 	digitIndex := strings.IndexFunc(words[0], unicode.IsDigit)

@@ -150,8 +150,9 @@ func (p *jsonParser) newShareDecoders(s *share) memberDecoders {
 		"data": func() error { return p.decodeObject(memberDecoders{"ownerAddress": p.newStringDecoder(&s.owner)}) },
 		"payload": func() error {
 			return p.decodeObject(memberDecoders{
-				"publicKey":   p.newKeyDecoder(&s.jsonEntry),
-				"operatorIds": func() error { return p.decodeArray(decodeOperatorID) },
+				"ownerAddress": p.newStringDecoder(&s.owner),
+				"publicKey":    p.newKeyDecoder(&s.jsonEntry),
+				"operatorIds":  func() error { return p.decodeArray(decodeOperatorID) },
 			})
 		},
 	}
@@ -167,10 +168,10 @@ func (p *jsonParser) decodeShare() error {
 
 func (p *jsonParser) addShare(s *share) error {
 	if s.line == 0 || s.owner == "" || len(s.operatorIDs) == 0 {
-		return errors.New("a share needs payload.publicKey, payload.operatorIds and data.ownerAddress")
+		return errors.New("a share needs payload.publicKey, payload.operatorIds, and ownerAddress in data or payload")
 	}
 	if countHexDigits(s.owner) != addressDigitCount {
-		return fmt.Errorf("data.ownerAddress is not an address of %d hex digits", addressDigitCount)
+		return fmt.Errorf("ownerAddress is not an address of %d hex digits", addressDigitCount)
 	}
 	cluster := []byte(normalizeHex(s.owner))
 	slices.Sort(s.operatorIDs)

@@ -85,6 +85,9 @@ func TestTextListsLoadAsPeopleSaveThem(t *testing.T) {
 		"commented-out row":     {"index,cluster\n#1,a\n#,\"\n2,b\n", "2=b"},
 		"cluster before index":  {"cluster,index\n#a,1\nteam #blue,2\n", "2=team #blue"},
 		"line break in header":  {"\"Notes\r\n(optional)\";\"Validator\r\nIndex\"\r\n\"a\r\n\r\n7\";1\r\n", "1="},
+		"repeated header":       {"name,index\nx,1\nname,index\ny,2\n", "1=|2="},
+		"title before header":   {"Validator\nname,index\nx,1\n", "1="},
+		"title in column B":     {",Our keys\nindex,cluster\n1,a\n", "1=a"},
 		"concatenated files":    {"index,cluster\n1,a\n\ufeffcluster,index\nb,2\n", "1=a|2=b"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +105,8 @@ func TestSampleFilesOfOtherToolsLoad(t *testing.T) {
 	assertValidators(t, "testdata/deposit-data.json", "0x$a=|0x$b=")
 	paddedOwner := `{"shares":[{"data":{"ownerAddress ":" ` + owner + `"},"payload":{"publicKey":"$a","operatorIds":["1",2.0]}}]}`
 	assertValidators(t, writeFile(t, t.TempDir(), "list", paddedOwner), "0x$a="+owner+"-1-2")
+	ownerInPayload := `{"data":{"publicKey":"$a"},"payload":{"ownerAddress":"` + owner + `","publicKey":"$a","operatorIds":[1,2]}}`
+	assertValidators(t, writeFile(t, t.TempDir(), "list", ownerInPayload), "0x$a="+owner+"-1-2")
 }
 
 func TestErrorNamesFileAndLine(t *testing.T) {
@@ -124,6 +129,14 @@ func TestErrorNamesFileAndLine(t *testing.T) {
 		"unknown row numbers":    {"#,Nummer\n1,500\n", "list:2:", "either column"},
 		"two index columns":      {"Validator,Index\n7,500\n", "list:2:", "either column 1 or 2"},
 		"failed lookup":          {"index,cluster\n1,a\n#N/A,a\n", "list:3:", "column 1"},
+		"failed first lookup":    {"#N/A,a\n2,b\n", "list:1:", "column 1"},
+		"quoted failed lookup":   {"1,a\n\"#REF!\",a\n", "list:2:", "column 1"},
+		"empty first cell":       {",a\n2,b\n", "list:1:", "column 1"},
+		"missing first value":    {"NaN,a\n2,b\n", "list:1:", "column 1"},
+		"text in the first row":  {"validator 1,a\n2,b\n3,a\n", "list:1:", "column 1"},
+		"numbered name, no key":  {"name,pubkey\nValidator #1,$a\nValidator #2,#N/A\nValidator #3,$b\n", "list:3:", "column 2"},
+		"role, no first key":     {"role,pubkey\nvalidator,pending\nvalidator,$b\n", "list:2:", "column 2"},
+		"role, empty key":        {"role,pubkey\nvalidator,$a\nvalidator,\nvalidator,$b\n", "list:3:", "column 2"},
 		"open quote in a note":   {"index,cluster,note\n1,a,\"x\n2,b,\"y\"\n", "list:2:", "quote"},
 		"line after a long cell": {"index,cluster,note\n1,a,\"x\ny\"\nz\n", "list:4:", "column 1"},
 		"unknown header":         {"cluster,validators\n1,500\n", "list:2:", "either column"},

@@ -29,6 +29,11 @@ type textParser struct {
 	line                    int
 	hasValidator, hasHeader bool
 	titleCount              int
+	// header holds the fields of the newest header.
+	header []string
+	// rowLikeTitles maps the second field of a title to its error, which applies if that field is a cluster ID.
+	// The key of a title with an empty first field is "".
+	rowLikeTitles map[string]error
 	// titleErr says why the first title line is not a validator.
 	titleErr error
 	// cluster is the previous row's cluster ID, which consecutive rows share.
@@ -44,11 +49,14 @@ func parseText(reader io.Reader, size int, list *validatorList, logger *slog.Log
 		return list.locateError(1, errors.New("file is empty; for a list without validators, write a comment line such as \"# none\""))
 	}
 	list.reserveCapacity(strings.Count(text, "\n"))
-	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1}
+	parser := textParser{list: list, records: newRecordReader(), layout: getDefaultLayout(), line: 1, rowLikeTitles: map[string]error{}}
 	for text != "" {
 		length, err := parser.parseRecord(text)
 		if err != nil {
 			return list.locateError(parser.line, err)
+		}
+		if err := parser.checkTitles(); err != nil {
+			return err
 		}
 		parser.line, text = parser.line+strings.Count(text[:length], "\n"), text[length:]
 	}
@@ -94,6 +102,14 @@ func splitLines(data []byte, atEOF bool) (int, []byte, error) {
 		return index + 1, data[:index], nil
 	}
 	return advance, line, err
+}
+
+// checkTitles fails if a skipped title is a damaged row of a list without a header.
+func (p *textParser) checkTitles() error {
+	if p.hasHeader || !p.hasValidator || p.titleCount == 0 {
+		return nil
+	}
+	return cmp.Or(p.rowLikeTitles[""], p.rowLikeTitles[p.cluster])
 }
 
 // hasRow reports whether a header or a validator has been read. Title lines can only precede both.
@@ -165,11 +181,15 @@ func (p *textParser) parseHeading(text, line string, hasCommentPrefix bool, rowE
 	delimiter := findDelimiter(text, 0)
 	fields, length, err := p.records.readRecord(text, cmp.Or(delimiter, ','))
 	if layout, isHeader := parseHeader(fields); isHeader && (!hasCommentPrefix || !p.hasRow()) {
-		p.layout, p.delimiter, p.hasHeader = layout, delimiter, true
+		// A line with one field before the first validator can be a title that precedes the real header.
+		if (p.hasValidator || len(p.header) > 1) && !canFollowHeader(fields, p.header) {
+			return 0, rowErr
+		}
+		p.layout, p.delimiter, p.hasHeader, p.header = layout, delimiter, true, slices.Clone(fields)
 		return length, nil
 	}
 	switch {
-	case hasCommentPrefix && !spreadsheetError.MatchString(line):
+	case hasCommentPrefix && !spreadsheetError.MatchString(getField(fields, 0)):
 		p.layout.hasUnnamedCluster = p.layout.hasUnnamedCluster || !p.hasRow()
 		return len(line) + 1, nil
 	case err != nil || len(fields) == 0:
@@ -183,6 +203,12 @@ func (p *textParser) parseHeading(text, line string, hasCommentPrefix bool, rowE
 		return 0, fmt.Errorf("no validator or header in the first %d rows: %w", p.titleCount, rowErr)
 	}
 	p.layout.hasUnnamedCluster = len(fields) > 1
-	p.titleErr = cmp.Or(p.titleErr, p.list.locateError(p.line, rowErr))
+	rowErr = p.list.locateError(p.line, rowErr)
+	p.titleErr = cmp.Or(p.titleErr, rowErr)
+	if fields[0] == "" {
+		p.rowLikeTitles[""] = rowErr
+	} else if len(fields) == 2 {
+		p.rowLikeTitles[fields[1]] = rowErr
+	}
 	return length, nil
 }
