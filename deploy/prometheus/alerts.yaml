@@ -19,6 +19,11 @@ groups:
           group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} > 0)
           or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
           or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0)
+      # The members, and the targets that were members and have dropped a cluster which another still serves.
+      - record: dutyd:cluster_operator:known
+        expr: |
+          dutyd:cluster_operator:member
+          or (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready and on (cluster_id) dutyd:cluster_operator:member)
       # Ready operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.
       - record: dutyd:cluster_root:operators
@@ -39,8 +44,8 @@ groups:
             sum by (cluster_id) (dutyd:cluster_operator:member * on (instance) group_left dutyd:operator:ready)
             - dutyd:cluster:dissenting_operators - scalar(dutyd:threshold)
           ) and (
-            count by (cluster_id) (dutyd:cluster_operator:member)
-            + scalar(count(dutyd:operator:ready == 0 unless on (instance) dutyd:cluster_operator:member) or vector(0))
+            count by (cluster_id) (dutyd:cluster_operator:known)
+            + scalar(count(dutyd:operator:ready == 0 unless on (instance) dutyd:cluster_operator:known) or vector(0))
             >= scalar(dutyd:threshold)
           )
       - alert: DutydMarginLost
@@ -70,16 +75,31 @@ groups:
         for: 8m
         labels: {severity: critical}
         annotations: {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
+      # A process counts its downtime's misses, and can fire, before its first scrape. increase() misses those counts, so
+      # the rules also read the counters of the processes in this series.
+      - record: dutyd:process:recent
+        expr: time() - process_start_time_seconds{job="dutyd"} < 600
       - alert: DutydMissedProposal
-        expr: increase(dutyd_duties_missed_total{type="proposer",reason!~"unresolved|unknown_validator"}[10m]) > 0 or increase(dutyd_proposals_lost_unresolved_total[10m]) > 0
+        expr: |
+          increase(dutyd_duties_missed_total{type="proposer",reason!~"unresolved|unknown_validator"}[10m]) > 0
+          or dutyd_duties_missed_total{type="proposer",reason!~"unresolved|unknown_validator"} > 0 and on (instance) dutyd:process:recent
+          or increase(dutyd_proposals_lost_unresolved_total[10m]) > 0
+          or dutyd_proposals_lost_unresolved_total > 0 and on (instance) dutyd:process:recent
+          or increase(dutyd_duties_unconfirmed_total{type="proposer"}[10m]) > 0
+          or dutyd_duties_unconfirmed_total{type="proposer"} > 0 and on (instance) dutyd:process:recent
         labels: {severity: critical}
         annotations: {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
       - alert: DutydMissedDuty
-        expr: sum without (type) (increase(dutyd_duties_missed_total{reason!~"history_unknown|already_fired|unknown_validator"}[10m])) > 0
+        expr: |
+          sum without (type) (
+            increase(dutyd_duties_missed_total{reason!~"history_unknown|already_fired|unknown_validator"}[10m]) > 0
+            or dutyd_duties_missed_total{reason!~"history_unknown|already_fired|unknown_validator"} > 0 and on (instance) dutyd:process:recent)
         labels: {severity: warning}
         annotations: {summary: "Duties did not fire.", runbook_url: "docs/operations.md#dutydmissedduty"}
       - alert: DutydLateProposal
-        expr: increase(dutyd_duties_late_total{type="proposer"}[10m]) > 0
+        expr: |
+          increase(dutyd_duties_late_total{type="proposer"}[10m]) > 0
+          or dutyd_duties_late_total{type="proposer"} > 0 and on (instance) dutyd:process:recent
         labels: {severity: warning}
         annotations: {summary: "A proposal fired late.", runbook_url: "docs/operations.md#dutydlateproposal"}
       - alert: DutydNextEpochUnresolved
@@ -136,7 +156,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "An upstream answers but sends no events.", runbook_url: "docs/operations.md#dutydupstreamstreamclosed"}
       - alert: DutydUnverifiedFirings
-        expr: sum without (type) (increase(dutyd_duties_unverified_total[10m])) > 0
+        expr: |
+          sum without (type) (
+            increase(dutyd_duties_unverified_total[10m]) > 0 or dutyd_duties_unverified_total > 0 and on (instance) dutyd:process:recent)
         labels: {severity: warning}
         annotations: {summary: "Duties fired under a root that no upstream confirmed.", runbook_url: "docs/operations.md#dutydunverifiedfirings"}
       # A node cannot tell a wrong key from a deposit that is still queued, so this must not page.

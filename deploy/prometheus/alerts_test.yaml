@@ -378,3 +378,49 @@ tests:
       - alertname: DutydOperatorSplit
         eval_time: 10m
         exp_alerts: []
+  # Operators c and d drop cluster x, and all four drop cluster y.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4 4 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4 4 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
+    alert_rule_test:
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: critical}
+            exp_annotations: *DutydQuorumLost
+  # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_duties_missed_total{job="dutyd",instance="bad",type="proposer",reason="deadline"}', values: "1x20"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="bad"}', values: "0x17 1080x2"}
+      - {series: 'dutyd_duties_missed_total{job="dutyd",instance="earlier",type="proposer",reason="deadline"}', values: "1x20"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="earlier"}', values: "0x20"}
+      - {series: 'dutyd_duties_unconfirmed_total{job="dutyd",instance="bad",type="proposer"}', values: "0x17 1x2"}
+    alert_rule_test:
+      - alertname: DutydMissedProposal
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: critical, type: proposer, reason: deadline}
+            exp_annotations: *DutydMissedProposal
+          - exp_labels: {job: dutyd, instance: bad, severity: critical, type: proposer}
+            exp_annotations: *DutydMissedProposal
+      - alertname: DutydMissedDuty
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: bad, severity: warning, reason: deadline}
+            exp_annotations: *DutydMissedDuty

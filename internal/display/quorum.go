@@ -55,8 +55,10 @@ func listShortfallRows(shortfalls []inspect.Shortfall) [][]string {
 	var rows [][]string
 	for _, shortfall := range slices.Backward(shortfalls) {
 		quorumState := "lost"
-		if !shortfall.Certain {
-			quorumState = "unknown: not all operators were read"
+		if len(shortfall.Validators) == 0 {
+			quorumState = "unknown: no operator resolved these duties, so any were lost"
+		} else if !shortfall.Certain {
+			quorumState = "unknown: not every operator's outcome is known"
 		}
 		rows = append(rows, []string{
 			fmt.Sprint(shortfall.Slot), shortfall.Type.String(), cmp.Or(shortfall.Cluster, "-"), formatIndices(shortfall.Validators), strconv.Itoa(shortfall.FiredCount), quorumState,

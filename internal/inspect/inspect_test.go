@@ -1,20 +1,27 @@
 package inspect
 
 import (
+	"fmt"
+	"net/http"
 	"reflect"
 	"strconv"
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/client"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // newNodes returns a node of cluster "alpha" per character of states: a letter is a ready node on that root, "?" a
-// ready one without a confirmed root, "!" one that is not ready, and "-" one that is down.
+// ready one without a confirmed root, "!" one that is not ready, "+" a ready one whose validators are unread, and "-" one
+// that is down.
 func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeState) {
 	for index, state := range []byte(states) {
 		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}}
-		if node.hasEvents = node.Up; node.Up {
+		node.hasValidators = node.Up && state != '+'
+		if node.hasEvents = node.hasValidators; node.hasValidators {
 			node.validators = []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState}}
 		}
 		if state >= 'a' {
@@ -32,6 +39,8 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 		"aaa-": {State: ClusterNoMargin},
 		"abbb": {State: ClusterNoMargin},
 		"aa--": {State: ClusterQuorumLost, Margin: -1},
+		"a+++": {State: ClusterUnknown, Margin: -2},
+		"a+--": {State: ClusterQuorumLost, Margin: -2},
 		"aa!!": {State: ClusterQuorumLost, Margin: -1},
 		"aabb": {State: ClusterQuorumLost, Margin: -1},
 		"abc!": {State: ClusterQuorumLost, Margin: -2},
@@ -41,6 +50,16 @@ func TestMarginCountsReadyOperatorsOnOneRoot(t *testing.T) {
 		if cluster, err := quorum.Clusters[0], quorum.CheckMargins(); cluster.State != expected.State || cluster.Margin != expected.Margin || (err == nil) != (expected.Margin > 0) {
 			t.Errorf("%s: %+v and error %v, expected %s with margin %d", states, cluster, err, expected.State, expected.Margin)
 		}
+	}
+}
+
+func TestMarginCountsOnlyOperatorsThatKnowTheValidator(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aa??", duty.ValidatorActive)
+	for _, node := range nodes[2:] {
+		node.validators = []duty.ValidatorStatus{{PublicKey: duty.PublicKey{1}, Cluster: "alpha", State: duty.ValidatorUnknown}}
+	}
+	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterQuorumLost || quorum.Clusters[0].Margin != -1 {
+		t.Errorf("%+v, expected a lost quorum with margin -1", quorum.Clusters[0])
 	}
 }
 
@@ -58,6 +77,8 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		return []duty.Event{{Type: duty.Attester, Status: status, Reason: reason, Slot: slot, DependentRoot: duty.Root{root}, Validators: []duty.ValidatorIndex{7}}}
 	}
 	fired, fenced := newEvent(duty.Expired, "", 5, 'a'), newEvent(duty.Missed, duty.ReasonHistoryUnknown, 5, 'a')
+	late, unconfirmed := newEvent(duty.Missed, duty.ReasonDeadline, 5, 'a'), newEvent(duty.Unconfirmed, "", 5, 'a')
+	unresolved := []duty.Event{{Type: duty.Attester, Status: duty.Missed, Reason: duty.ReasonUnresolved, Slot: 5}}
 	onFork, moved := newEvent(duty.Fired, "", 6, 'b'), newEvent(duty.Missed, duty.ReasonAlreadyFired, 6, 'b')
 	newShortfall := func(slot duty.Slot, firedCount int, isCertain bool) []Shortfall {
 		return []Shortfall{{slot, duty.Attester, "alpha", []duty.ValidatorIndex{7}, firedCount, isCertain}}
@@ -70,9 +91,13 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		"one fenced":             {"aaa!", [][]duty.Event{fired, fired, fired, fenced}, []Shortfall{}},
 		"one on a fork":          {"aaab", [][]duty.Event{fired, fired, fired, onFork}, []Shortfall{}},
 		"moved after its firing": {"aaaa", [][]duty.Event{moved, moved, moved, moved}, []Shortfall{}},
-		"two fenced":             {"aa!!", [][]duty.Event{fired, fired, fenced, fenced}, newShortfall(5, 2, true)},
+		"two late":               {"aaaa", [][]duty.Event{fired, fired, late, late}, newShortfall(5, 2, true)},
+		"one lost its history":   {"aaaa", [][]duty.Event{fired, fired, fenced, late}, newShortfall(5, 2, false)},
+		"one unconfirmed":        {"aaaa", [][]duty.Event{fired, fired, unconfirmed, late}, newShortfall(5, 2, false)},
+		"two unresolved":         {"aaaa", [][]duty.Event{fired, fired, unresolved, unresolved}, newShortfall(5, 2, true)},
+		"all unresolved":         {"aaa-", [][]duty.Event{unresolved, unresolved, unresolved}, []Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}}},
 		"two on a fork":          {"aabb", [][]duty.Event{fired, fired, onFork, onFork}, newShortfall(6, 2, true)},
-		"all fenced":             {"!!!-", [][]duty.Event{fenced, fenced, fenced}, newShortfall(5, 0, true)},
+		"all late":               {"aaa-", [][]duty.Event{late, late, late}, newShortfall(5, 0, true)},
 		"two down":               {"aa--", [][]duty.Event{fired, fired}, newShortfall(5, 2, false)},
 	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes(test.states, duty.ValidatorActive)
@@ -81,6 +106,26 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		}
 		if quorum.summarizeNodes(nodes); !reflect.DeepEqual(quorum.DutiesWithoutQuorum, test.expected) {
 			t.Errorf("%s: %+v, expected %+v", name, quorum.DutiesWithoutQuorum, test.expected)
+		}
+	}
+}
+
+func TestSlotWithoutRecordsMakesALossUncertain(t *testing.T) {
+	for reason, isCertain := range map[duty.Reason]bool{duty.ReasonDeadline: true, duty.ReasonNoRecord: false, duty.ReasonStoreError: false} {
+		url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.Header().Set("Content-Type", "text/event-stream")
+			fmt.Fprintf(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\",\"reason\":%q}\n\n: end\n", reason)
+		}))
+		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+		for _, node := range nodes[:2] {
+			node.events = []duty.Event{{Type: duty.Proposer, Status: duty.Expired, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
+		}
+		var err error
+		nodes[2].client, err = client.New(url, client.Options{})
+		require.NoError(t, err)
+		require.NoError(t, nodes[2].fetchEvents(t.Context(), "", 5, 5))
+		if quorum.summarizeNodes(nodes); quorum.DutiesWithoutQuorum[0].Certain != isCertain {
+			t.Errorf("reason %s: %+v, expected certainty %t", reason, quorum.DutiesWithoutQuorum[0], isCertain)
 		}
 	}
 }

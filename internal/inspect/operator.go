@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -13,9 +14,9 @@ import (
 // Operator describes one node of a quorum report.
 type Operator struct {
 	URL string `json:"url"`
-	// Up is true if the node has sent its status and its validators.
+	// Up is true if the node has sent its status.
 	Up bool `json:"up"`
-	// Error is set if Up is false, or if the node's events could not be read.
+	// Error is set if Up is false, or if the node's validators or events could not be read.
 	Error           string   `json:"error,omitempty"`
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
@@ -34,10 +35,17 @@ type nodeState struct {
 	client     *client.Client
 	status     duty.NodeStatus
 	validators []duty.ValidatorStatus
+	// hasValidators is false if the node is down or its list could not be read.
+	hasValidators bool
 	// events holds the duty events of the report's slots. hasEvents is false if they could not be read.
 	events    []duty.Event
 	hasEvents bool
+	// incompleteSlots holds the slots whose records are absent or unreadable, so that events can lack a firing.
+	incompleteSlots map[duty.Slot]bool
 }
+
+// hasHistory reports whether events holds everything that the node fired in slot.
+func (n *nodeState) hasHistory(slot duty.Slot) bool { return n.hasEvents && !n.incompleteSlots[slot] }
 
 func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
 	statusContext, cancel := context.WithTimeout(ctx, options.Timeout)
@@ -50,12 +58,13 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	if wall := status.Clock.Wall; !wall.IsZero() {
 		n.ClockOffsetSeconds = wall.Sub(sentAt.Add(time.Since(sentAt) / 2)).Seconds()
 	}
-	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
-		return err
-	}
 	n.status, n.Up = status, true
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
+	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
+		return fmt.Errorf("read its validators: %w", err)
+	}
+	n.hasValidators = true
 	return nil
 }
 
@@ -68,6 +77,7 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 	}
 	defer subscription.Close()
 	var events []duty.Event
+	n.incompleteSlots = map[duty.Slot]bool{}
 	for {
 		event, err := subscription.Next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -78,6 +88,8 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 		}
 		if event.Kind == duty.DutyEvent {
 			events = append(events, event)
+		} else if event.Reason == duty.ReasonNoRecord || event.Reason == duty.ReasonStoreError {
+			n.incompleteSlots[event.Slot] = true
 		}
 	}
 }

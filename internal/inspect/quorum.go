@@ -55,6 +55,7 @@ const (
 	ClusterNoMargin   ClusterState = "no_margin"   // It needs every operator that is left.
 	ClusterQuorumLost ClusterState = "quorum_lost" // Fewer operators than the threshold can fire the same duties.
 	ClusterIdle       ClusterState = "idle"        // The operators that have looked up its validators show none active.
+	ClusterUnknown    ClusterState = "unknown"     // Its margin depends on a ready operator whose validators could not be read.
 )
 
 // Cluster describes the validators with one cluster ID. Those without an ID form the cluster "".
@@ -66,7 +67,8 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are ready, and not on another root than most of the ready ones.
+	// Available holds those of Operators that are ready, not on another root than most of the ready ones, and know
+	// the active validator that the fewest of those know.
 	Available []string `json:"available"`
 }
 
@@ -79,7 +81,9 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
 	quorum := Quorum{Threshold: options.Threshold}
 	// A node without a chain or a confirmed clock publishes no events, so its subscription would run into transferTimeout.
-	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool { return node.status.Chain == nil || !node.status.Clock.Confirmed })
+	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool {
+		return !node.hasValidators || node.status.Chain == nil || !node.status.Clock.Confirmed
+	})
 	if len(started) > 0 {
 		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
 		median := &started[(len(started)-1)/2].status
@@ -117,36 +121,54 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
-	members, hasActive := map[string][]*nodeState{}, map[string]bool{}
+	members, activeIndices := map[string][]*nodeState{}, map[string][]duty.ValidatorIndex{}
+	holders, unlistedCount := map[duty.ValidatorIndex][]*nodeState{}, 0
 	for _, node := range nodes {
 		node.DependentRoot = node.findAttesterRoot(q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
+		if node.Ready && !node.hasValidators {
+			unlistedCount++
+		}
 		for _, validator := range node.validators {
 			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
 				members[validator.Cluster] = append(listed, node)
 			}
-			hasActive[validator.Cluster] = hasActive[validator.Cluster] || validator.State == duty.ValidatorActive
+			if validator.Index != nil && validator.State != duty.ValidatorUnknown {
+				holders[*validator.Index] = append(holders[*validator.Index], node)
+			}
+			if validator.Index != nil && validator.State == duty.ValidatorActive {
+				activeIndices[validator.Cluster] = append(activeIndices[validator.Cluster], *validator.Index)
+			}
 		}
 	}
 	q.Clusters = []Cluster{}
 	for _, id := range slices.Sorted(maps.Keys(members)) {
-		q.Clusters = append(q.Clusters, newCluster(id, members[id], hasActive[id], q.Threshold))
+		cluster := newCluster(id, members[id], activeIndices[id], holders, q.Threshold)
+		if cluster.State != ClusterIdle && cluster.Margin <= 0 && unlistedCount > 0 && cluster.Margin+unlistedCount >= 0 {
+			cluster.State = ClusterUnknown
+		}
+		q.Clusters = append(q.Clusters, cluster)
 	}
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
 }
 
-func newCluster(id string, members []*nodeState, hasActiveValidator bool, threshold int) Cluster {
-	cluster, root := Cluster{ID: id, Available: []string{}}, findPluralityRoot(members)
-	for _, node := range members {
-		cluster.Operators = append(cluster.Operators, node.URL)
-		// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
-		if node.Ready && (node.DependentRoot == root || node.DependentRoot.IsZero()) {
-			cluster.Available = append(cluster.Available, node.URL)
+// newCluster takes from holders the nodes that know each validator.
+func newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState, threshold int) Cluster {
+	// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
+	root := findPluralityRoot(members)
+	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool {
+		return !node.Ready || (node.DependentRoot != root && !node.DependentRoot.IsZero())
+	})
+	available := ready
+	for _, index := range activeIndices {
+		if able := slices.DeleteFunc(slices.Clone(ready), func(node *nodeState) bool { return !slices.Contains(holders[index], node) }); len(able) < len(available) {
+			available = able
 		}
 	}
+	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}
 	cluster.Margin = len(cluster.Available) - threshold
 	switch {
-	case !hasActiveValidator && len(cluster.Available) > 0:
+	case len(activeIndices) == 0 && len(cluster.Available) > 0:
 		cluster.State = ClusterIdle
 	case cluster.Margin > 0:
 		cluster.State = ClusterHealthy
@@ -156,6 +178,14 @@ func newCluster(id string, members []*nodeState, hasActiveValidator bool, thresh
 		cluster.State = ClusterQuorumLost
 	}
 	return cluster
+}
+
+func listURLs(nodes []*nodeState) []string {
+	urls := make([]string, len(nodes))
+	for index, node := range nodes {
+		urls[index] = node.URL
+	}
+	return urls
 }
 
 // findPluralityRoot returns the root that most ready members hold.
@@ -180,6 +210,9 @@ func (q *Quorum) CheckMargins() error {
 	}
 	if counts[ClusterQuorumLost]+counts[ClusterNoMargin] > 0 {
 		return fmt.Errorf("of %d clusters, %d have no quorum and %d have no margin", len(q.Clusters), counts[ClusterQuorumLost], counts[ClusterNoMargin])
+	}
+	if counts[ClusterUnknown] > 0 {
+		return fmt.Errorf("of %d clusters, %d have an unknown margin", len(q.Clusters), counts[ClusterUnknown])
 	}
 	if len(q.Clusters) == 0 {
 		return fmt.Errorf("none of the %d operators has answered with a validator", len(q.Operators))

@@ -8,14 +8,14 @@ import (
 )
 
 // Shortfall holds a cluster's duties of one slot and type that fewer operators than the threshold are known to have
-// fired under one root.
+// fired under one root. If no operator resolved the duties, Validators is empty, and so is Cluster if several are affected.
 type Shortfall struct {
 	Slot       duty.Slot             `json:"slot"`
 	Type       duty.Type             `json:"type"`
 	Cluster    string                `json:"cluster"`
 	Validators []duty.ValidatorIndex `json:"validators"`
 	FiredCount int                   `json:"fired_count"`
-	// Certain is false if the operators that are down, or whose events are unread, can have completed the quorum.
+	// Certain is false if operators whose outcome is unknown can have completed the quorum, or if Validators is empty.
 	Certain bool `json:"certain"`
 }
 
@@ -40,10 +40,16 @@ type dutyOutcome struct {
 	firedCount int
 }
 
+// nodeDuty identifies one operator's part in a duty.
+type nodeDuty struct {
+	node *nodeState
+	dutyKey
+}
+
 func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, threshold int) []Shortfall {
 	clusters, downCount := map[duty.ValidatorIndex]string{}, 0
 	for _, node := range nodes {
-		if !node.Up {
+		if !node.hasValidators {
 			downCount++
 		}
 		for _, validator := range node.validators {
@@ -54,36 +60,43 @@ func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, thresho
 	}
 	type groupKey struct {
 		dutyOutcome
-		dutyType duty.Type
-		cluster  string
+		dutyType  duty.Type
+		cluster   string
+		isCertain bool
 	}
 	groups := map[groupKey][]duty.ValidatorIndex{}
-	for key, outcome := range countFirings(nodes) {
-		if cluster, isListed := clusters[key.validator]; isListed && outcome.firedCount < threshold {
-			group := groupKey{outcome, key.dutyType, cluster}
-			groups[group] = append(groups[group], key.validator)
+	outcomes, isKnown := countFirings(nodes)
+	for key, outcome := range outcomes {
+		cluster, isListed := clusters[key.validator]
+		if !isListed || outcome.firedCount >= threshold {
+			continue
 		}
-	}
-	shortfalls := []Shortfall{}
-	for group, validators := range groups {
-		unreadCount := downCount
-		for _, node := range members[group.cluster] {
-			if !node.hasEvents {
-				unreadCount++
+		unknownCount := downCount
+		for _, node := range members[cluster] {
+			if known, hasEvent := isKnown[nodeDuty{node, key}]; !known && (hasEvent || !node.hasHistory(outcome.slot)) {
+				unknownCount++
 			}
 		}
+		group := groupKey{outcome, key.dutyType, cluster, outcome.firedCount+unknownCount < threshold}
+		groups[group] = append(groups[group], key.validator)
+	}
+	shortfalls := append([]Shortfall{}, listUnresolvedBatches(nodes, members)...)
+	for group, validators := range groups {
 		slices.Sort(validators)
-		shortfalls = append(shortfalls, Shortfall{group.slot, group.dutyType, group.cluster, validators, group.firedCount, group.firedCount+unreadCount < threshold})
+		shortfalls = append(shortfalls, Shortfall{group.slot, group.dutyType, group.cluster, validators, group.firedCount, group.isCertain})
 	}
 	slices.SortFunc(shortfalls, func(a, b Shortfall) int {
-		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.FiredCount, b.FiredCount))
+		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Type, b.Type), cmp.Compare(a.Cluster, b.Cluster), cmp.Compare(a.FiredCount, b.FiredCount),
+			slices.Compare(a.Validators, b.Validators))
 	})
 	return shortfalls
 }
 
 // countFirings returns the outcome of each duty that an event names. A replay delivers a fired duty as expired.
-func countFirings(nodes []*nodeState) map[dutyKey]dutyOutcome {
-	firedCounts, outcomes := map[assignment]int{}, map[dutyKey]dutyOutcome{}
+// isKnown has an entry for each duty that a node has fired (true), or may have fired without a record of it (false).
+func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown map[nodeDuty]bool) {
+	firedCounts := map[assignment]int{}
+	outcomes, isKnown = map[dutyKey]dutyOutcome{}, map[nodeDuty]bool{}
 	for _, node := range nodes {
 		for _, event := range node.events {
 			if event.Reason == duty.ReasonAlreadyFired || event.Reason == duty.ReasonReorg {
@@ -97,6 +110,9 @@ func countFirings(nodes []*nodeState) map[dutyKey]dutyOutcome {
 				assigned := assignment{key, event.Slot, event.DependentRoot}
 				if event.Status == duty.Fired || event.Status == duty.Expired {
 					firedCounts[assigned]++
+					isKnown[nodeDuty{node, key}] = true
+				} else if part := (nodeDuty{node, key}); !isKnown[part] && (event.Status == duty.Unconfirmed || event.Reason == duty.ReasonHistoryUnknown) {
+					isKnown[part] = false
 				}
 				if firedCounts[assigned] >= outcomes[key].firedCount {
 					outcomes[key] = dutyOutcome{event.Slot, firedCounts[assigned]}
@@ -104,5 +120,5 @@ func countFirings(nodes []*nodeState) map[dutyKey]dutyOutcome {
 			}
 		}
 	}
-	return outcomes
+	return outcomes, isKnown
 }
