@@ -49,6 +49,7 @@ func (n *Node) buildMux() *http.ServeMux {
 	addStaticRoute("node/syncing", EndpointSyncing, buildSyncStatusBody)
 	addStaticRoute("node/version", EndpointVersion, func(nodeState) object { return object{"data": object{"version": "dutysim"}} })
 	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeaderBody)
+	addStaticRoute("beacon/headers/genesis", EndpointGenesis, buildGenesisHeaderBody)
 	addStaticRoute("beacon/states/head/finality_checkpoints", EndpointFinality, buildCheckpointsBody)
 	addRoute("GET /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
 	addRoute("POST /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)

@@ -36,9 +36,17 @@ func buildSyncStatusBody(s nodeState) object {
 }
 
 func buildHeaderBody(s nodeState) object {
-	const signatureBytes = 96
 	header, epoch := s.getHeader(), s.chain.GetEpoch(s.head.Slot)
 	proposer, _ := s.chain.GetDuties(duty.Proposer, epoch, s.chain.GetDependentRoot(duty.Proposer, epoch, s.head)).findProposer(header.Slot)
+	return convertHeader(header, proposer)
+}
+
+func buildGenesisHeaderBody(s nodeState) object {
+	return convertHeader(upstream.Header{Root: s.chain.GetAncestor(s.head, 0).Root}, 0)
+}
+
+func convertHeader(header upstream.Header, proposer duty.ValidatorIndex) object {
+	const signatureBytes = 96
 	message := object{"slot": header.Slot, "proposer_index": proposer, "parent_root": header.ParentRoot, "state_root": header.Root, "body_root": header.Root}
 	return object{"execution_optimistic": header.IsOptimistic, "finalized": false, "data": object{
 		"root": header.Root, "canonical": true, "header": object{"message": message, "signature": "0x" + strings.Repeat("00", signatureBytes)},

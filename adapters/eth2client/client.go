@@ -10,13 +10,19 @@
 //     queries can be stale, and duties of the orphaned branch can fire, until the next head event or for one lease:
 //     a slot plus 3 s. The status shows the stream as open until probes find it silent.
 //   - Its head and chain_reorg events lack execution_optimistic, so an optimistic node keeps its vote while it sends them.
-//   - It caches the genesis and the spec, and exposes neither Date nor Retry-After.
+//   - It applies the service's timeout to attester and sync committee requests, so create the service with
+//     http.WithTimeout(2*time.Minute). With the default of 2 s, a slower node's attestations never resolve.
+//   - It caches the genesis and the spec for five minutes. If the node lacks the genesis block and its address starts
+//     to serve another chain, that chain's duties can fire.
+//   - A stream that is cancelled during an outage leaves a goroutine for up to 15 minutes.
+//   - It exposes neither Date nor Retry-After.
 //   - It refuses attester and PTC requests while the node reports is_syncing, and has no GET validator lookup.
 package eth2client
 
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -40,30 +46,29 @@ type Provider interface {
 	eth2.SyncCommitteeDutiesProvider
 }
 
-type client struct{ provider Provider }
+type client struct {
+	provider Provider
+	pin      *genesisPin
+}
 
 // New returns an upstream that sends its requests through provider.
-func New(provider Provider) upstream.Client { return client{provider} }
-
-func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
-	response, err := c.provider.Genesis(ctx, &api.GenesisOpts{})
-	if err != nil {
-		return upstream.Genesis{}, convertError(err)
-	}
-	return upstream.Genesis{Time: response.Data.GenesisTime, ValidatorsRoot: duty.Root(response.Data.GenesisValidatorsRoot)}, nil
-}
+func New(provider Provider) upstream.Client { return client{provider, &genesisPin{}} }
 
 // GetSpec undoes go-eth2-client's parsing of the integers and durations. The scheduler needs no other value.
 func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
-	response, err := c.provider.Spec(ctx, &api.SpecOpts{})
+	response, err := fetchResponse(ctx, c.provider.Spec, &api.SpecOpts{Common: commonOptions})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
 	values := map[string]string{}
 	for key, value := range response.Data {
 		switch value := value.(type) {
 		case time.Duration:
 			values[key] = strconv.FormatFloat(value.Seconds(), 'f', -1, 64)
+		case float64: // An unquoted number. The far future epoch has been rounded up.
+			if values[key] = strconv.FormatFloat(value, 'f', -1, 64); value == math.MaxUint64 {
+				values[key] = fmt.Sprint(duty.FarFutureEpoch)
+			}
 		case uint64, string:
 			values[key] = fmt.Sprint(value)
 		}
@@ -72,13 +77,17 @@ func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
 }
 
 func (c client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
+	return c.getHeader(ctx, "head")
+}
+
+func (c client) getHeader(ctx context.Context, blockID string) (upstream.Header, error) {
 	provider, isSupported := c.provider.(eth2.BeaconBlockHeadersProvider)
 	if !isSupported {
 		return upstream.Header{}, upstream.ErrUnsupported
 	}
-	response, err := provider.BeaconBlockHeader(ctx, &api.BeaconBlockHeaderOpts{Block: "head"})
+	response, err := fetchObject(ctx, provider.BeaconBlockHeader, &api.BeaconBlockHeaderOpts{Common: commonOptions, Block: blockID})
 	if err != nil {
-		return upstream.Header{}, convertError(err)
+		return upstream.Header{}, err
 	}
 	header := response.Data.Header
 	if header == nil || header.Message == nil {
@@ -91,9 +100,9 @@ func (c client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
 }
 
 func (c client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
-	response, err := c.provider.NodeSyncing(ctx, &api.NodeSyncingOpts{})
+	response, err := fetchObject(ctx, c.provider.NodeSyncing, &api.NodeSyncingOpts{Common: commonOptions})
 	if err != nil {
-		return upstream.SyncStatus{}, convertError(err)
+		return upstream.SyncStatus{}, err
 	}
 	state := response.Data
 	return upstream.SyncStatus{HeadSlot: duty.Slot(state.HeadSlot), SyncDistance: uint64(state.SyncDistance), IsSyncing: state.IsSyncing, IsOptimistic: state.IsOptimistic}, nil
@@ -104,9 +113,9 @@ func (c client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCh
 	if !isSupported {
 		return upstream.FinalityCheckpoints{}, upstream.ErrUnsupported
 	}
-	response, err := provider.Finality(ctx, &api.FinalityOpts{State: "head"})
+	response, err := fetchObject(ctx, provider.Finality, &api.FinalityOpts{Common: commonOptions, State: "head"})
 	if err != nil {
-		return upstream.FinalityCheckpoints{}, convertError(err)
+		return upstream.FinalityCheckpoints{}, err
 	}
 	finality := response.Data
 	if finality.PreviousJustified == nil || finality.Justified == nil || finality.Finalized == nil {
@@ -125,7 +134,7 @@ func convertCheckpoint(checkpoint *phase0.Checkpoint) upstream.Checkpoint {
 func isOptimistic(metadata map[string]any) bool { return metadata["execution_optimistic"] == true }
 
 func (c client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
-	options := &api.ValidatorsOpts{State: "head"}
+	options := &api.ValidatorsOpts{Common: commonOptions, State: "head"}
 	for _, id := range ids {
 		if id.PublicKey.IsZero() {
 			options.Indices = append(options.Indices, phase0.ValidatorIndex(id.Index))
@@ -133,9 +142,12 @@ func (c client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, 
 			options.PubKeys = append(options.PubKeys, phase0.BLSPubKey(id.PublicKey))
 		}
 	}
-	response, err := c.provider.Validators(ctx, options)
+	response, err := fetchResponse(ctx, c.provider.Validators, options)
 	if err != nil {
-		return convertError(err)
+		return err
+	}
+	if err := checkRowCount(len(response.Data), response.Metadata); err != nil {
+		return err
 	}
 	for index, row := range response.Data {
 		if row == nil || row.Validator == nil {

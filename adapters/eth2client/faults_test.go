@@ -1,0 +1,144 @@
+package eth2client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"runtime/pprof"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	eth2http "github.com/attestantio/go-eth2-client/http"
+	"github.com/rs/zerolog"
+
+	"bifrost.internal/dutyd/adapters/eth2client"
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
+	"bifrost.internal/dutyd/upstream"
+)
+
+// newProxiedClient returns an adapter of a default service. Requests whose path contains route go to handle.
+func (f *fixture) newProxiedClient(t *testing.T, route string, handle http.HandlerFunc) upstream.Client {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if writer.Header().Set("Content-Type", "application/json"); strings.Contains(request.URL.Path, route) {
+			handle(writer, request)
+		} else {
+			f.node.ServeHTTP(writer, request)
+		}
+	}))
+	t.Cleanup(server.Close)
+	service, err := eth2http.New(f.ctx, eth2http.WithAddress(server.URL), eth2http.WithLogLevel(zerolog.Disabled))
+	require.NoError(t, err)
+	return eth2client.New(service.(eth2client.Provider))
+}
+
+func newBodyHandler(body string) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, body) }
+}
+
+// sendRequest sends the request of the method that reads route.
+func sendRequest(ctx context.Context, client upstream.Client, route string) (err error) {
+	indices, ignoreRow := []duty.ValidatorIndex{1}, func(*duty.Definition) error { return nil }
+	switch route {
+	case "beacon/genesis":
+		_, err = client.GetGenesis(ctx)
+	case "headers/head":
+		_, err = client.GetHeadHeader(ctx)
+	case "finality_checkpoints":
+		_, err = client.GetFinalityCheckpoints(ctx)
+	case "head/validators":
+		err = client.PostValidators(ctx, []upstream.ValidatorID{{Index: 1}}, func(*upstream.Validator) error { return nil })
+	case "duties/proposer":
+		_, err = client.GetProposerDutiesV1(ctx, epoch, ignoreRow)
+	case "duties/attester":
+		_, err = client.GetAttesterDuties(ctx, epoch, indices, ignoreRow)
+	case "duties/sync":
+		err = client.GetSyncDuties(ctx, epoch, indices, ignoreRow)
+	}
+	return err
+}
+
+func TestResponseWithoutDataIsAnError(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	for _, route := range []string{"beacon/genesis", "headers/head", "finality_checkpoints", "head/validators", "duties/proposer", "duties/attester", "duties/sync"} {
+		for _, body := range []string{`{"code":500,"message":"no state"}`, `{"data":null}`, `{"execution_optimistic":false,"data":[null]}`} {
+			if err := sendRequest(f.ctx, f.newProxiedClient(t, route, newBodyHandler(body)), route); err == nil {
+				t.Errorf("%s: the body %s was accepted", route, body)
+			}
+		}
+	}
+	require.NoError(t, sendRequest(f.ctx, f.newProxiedClient(t, "duties/sync", newBodyHandler(`{"execution_optimistic":false,"data":[]}`)), "duties/sync"))
+}
+
+func TestUnquotedSpecValuesAreKept(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	values, err := f.newProxiedClient(t, "config/spec", newBodyHandler(`{"data":{"ALTAIR_FORK_EPOCH":0,"GLOAS_FORK_EPOCH":18446744073709551615}}`)).GetSpec(f.ctx)
+	if err != nil || values["ALTAIR_FORK_EPOCH"] != "0" || values["GLOAS_FORK_EPOCH"] != "18446744073709551615" {
+		t.Errorf("GetSpec() = %v, %v; expected both fork epochs", values, err)
+	}
+}
+
+// checkSlowResponse requires that route can take the 3 s of an upstream's 99th percentile.
+func checkSlowResponse(t *testing.T, route string) {
+	f := newFixture(t, time.Hour)
+	client := f.newProxiedClient(t, route, func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(3 * time.Second)
+		f.node.ServeHTTP(writer, request)
+	})
+	require.NoError(t, sendRequest(f.ctx, client, route))
+}
+
+func TestLookupOutlastsTheServiceTimeout(t *testing.T) { checkSlowResponse(t, "head/validators") }
+
+func TestAttesterRequestOutlastsTheServiceTimeout(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-service-timeout", "the service's own timeout expired")
+	checkSlowResponse(t, "duties/attester")
+}
+
+// checkChainChange requires that GetGenesis does not repeat its answer once the node serves another chain.
+func checkChainChange(t *testing.T, missingRoute string) {
+	f := newFixture(t, time.Hour)
+	client := f.newProxiedClient(t, missingRoute, http.NotFound)
+	first, err := client.GetGenesis(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+	if second, err := client.GetGenesis(f.ctx); err == nil && second.ValidatorsRoot == first.ValidatorsRoot {
+		t.Error("GetGenesis returned the previous chain's genesis")
+	}
+}
+
+func TestAnotherChainIsNoticed(t *testing.T) { checkChainChange(t, "no such route") }
+
+func TestAnotherChainIsNoticedWithoutTheGenesisBlock(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-cached-genesis", "previous chain's genesis")
+	checkChainChange(t, "headers/genesis")
+}
+
+func TestNoGoroutineOutlivesAStreamThatIsCancelledDuringAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-stream-goroutine", "a goroutine of the stream remains")
+	f := newFixture(t, time.Hour)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var requestCount atomic.Int64
+	client := f.newProxiedClient(t, "events", func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 2 {
+			cancel()
+		}
+		writer.WriteHeader(http.StatusBadGateway)
+	})
+	if err := client.FollowEvents(ctx, []upstream.Topic{upstream.HeadTopic}, func() {}, func(upstream.Event) {}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("FollowEvents() = %v, expected cancellation", err)
+	}
+	time.Sleep(time.Second)
+	var stacks strings.Builder
+	require.NoError(t, pprof.Lookup("goroutine").WriteTo(&stacks, 1))
+	if strings.Contains(stacks.String(), "(*Service).Events") {
+		t.Error("a goroutine of the stream remains 1 s after the cancellation")
+	}
+}

@@ -1,0 +1,51 @@
+package eth2client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/attestantio/go-eth2-client/api"
+
+	"bifrost.internal/dutyd/upstream"
+)
+
+// commonOptions lifts the service's timeout, which is 2 s by default. The scheduler's context bounds each request.
+var commonOptions = api.CommonOpts{Timeout: math.MaxInt64}
+
+// requestFunc is a method of a go-eth2-client service.
+type requestFunc[Options, Data any] = func(context.Context, Options) (*api.Response[Data], error)
+
+// fetchResponse recovers from a panic, because go-eth2-client dereferences the null rows of a response.
+func fetchResponse[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (response *api.Response[Data], err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			response, err = nil, fmt.Errorf("%w: go-eth2-client panicked: %v", upstream.ErrInvalidResponse, cause)
+		}
+	}()
+	switch response, err = request(ctx, options); {
+	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+		return nil, fmt.Errorf("%w: the service's own timeout expired; create it with http.WithTimeout(2*time.Minute)", context.DeadlineExceeded)
+	case err != nil:
+		return nil, convertError(err)
+	}
+	return response, nil
+}
+
+func fetchObject[Options, Data any](ctx context.Context, request requestFunc[Options, *Data], options Options) (*api.Response[*Data], error) {
+	response, err := fetchResponse(ctx, request, options)
+	if err == nil && response.Data == nil {
+		return nil, newMissingError("data")
+	}
+	return response, err
+}
+
+// checkRowCount refuses an empty result unless its envelope is that of a list. go-eth2-client also returns no rows for a
+// body without data, such as an error with status 200.
+func checkRowCount(rowCount int, metadata map[string]any) error {
+	if rowCount == 0 && metadata != nil && metadata["execution_optimistic"] == nil && metadata["dependent_root"] == nil {
+		return newMissingError("data or execution_optimistic")
+	}
+	return nil
+}

@@ -1,0 +1,9 @@
+# Through the adapter, another chain's duties fired (partly open)
+
+- **Found by** a model tester.
+- **Symptom:** After the node's address began to serve another genesis, its proposals fired as verified.
+- **Cause:** go-eth2-client answers the scheduler's recheck of the genesis from a cache.
+- **Fix:** The adapter also reads the genesis block's header, which is not cached, and fails if its root changes under one cached genesis. **Open** for a node without that block: no other uncached route of the library identifies a chain.
+- **Rejected:** Clearing the cache through a failed `CheckConnectionState` would deactivate the host's shared service. `Address` masks the URL, so the adapter cannot send its own request.
+- **Cost:** One more request per genesis check.
+- **Test:** `TestAnotherChainIsNoticed` in `adapters/eth2client`; `TestAnotherChainIsNoticedWithoutTheGenesisBlock` is expected to fail.
