@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -81,4 +82,29 @@ func TestCrashLoopWithFiringsUsesLinearSpace(t *testing.T) {
 	actual, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 	require.NoError(t, err)
 	requireEqual(t, "records after the pruning", actual, events[pruneBefore-1:])
+}
+
+// Each process fires into a log that it has preallocated.
+func TestCrashLoopLeavesNoPreallocatedSpace(t *testing.T) {
+	const startCount = 20
+	n := newMemoryNode(t, 1)
+	var events []duty.Event
+	for range startCount {
+		for range 2 {
+			slot := duty.Slot(len(events) + 1)
+			events = append(events, n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, 60))))
+			require.NoError(t, n.Maintain(0))
+		}
+		requireEqual(t, "active log is preallocated", n.active.size >= chunkSize, true)
+		n.disk.KillProcess()
+		n.openStore()
+	}
+	var zeroCount int
+	for _, content := range n.disk.TakeSnapshot(testDataDir) {
+		zeroCount += len(content) - len(bytes.TrimRight(content, "\x00"))
+	}
+	if limit := 2*chunkSize + startCount*pageSize; zeroCount > limit {
+		t.Errorf("the files end in %d zeros, expected at most %d", zeroCount, limit)
+	}
+	n.requireCompleteHistory(events)
 }

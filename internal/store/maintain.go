@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
@@ -30,7 +31,7 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 		if err := s.checkDirectory(); err != nil {
 			return err
 		}
-		return errors.Join(s.pruneSegments(pruneBefore), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
+		return errors.Join(s.pruneSegments(pruneBefore), s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
 	})
 	if err != nil {
 		return fmt.Errorf("maintain store: %w", err)
@@ -139,4 +140,45 @@ func (s *Store) releaseFreeSpace(sealed *logWriter) error {
 		s.catalog.runLocked(func() { sealed.segment.fileSizes[logFile] = sealed.length })
 	}
 	return errors.Join(err, sealed.Close())
+}
+
+// trimAbandonedLogs releases the preallocated space of logs that a killed process or a failed commit has left.
+func (s *Store) trimAbandonedLogs() error {
+	// A preallocated log has a multiple of chunkSize, and Commit has left each one below firstRequiredSegment.
+	abandoned := s.catalog.selectSegments(func(candidate *segment) bool {
+		size := candidate.fileSizes[logFile]
+		isSealed := s.shared.sealedLog != nil && candidate == s.shared.sealedLog.segment
+		return candidate.Number < s.shared.firstRequiredSegment && size%chunkSize == 0 && size > candidate.DurableLength && !isSealed && !candidate.isTrimChecked
+	})
+	for _, trimmed := range abandoned[:min(len(abandoned), maxPruneCount)] {
+		if err := s.trimLog(trimmed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// trimLog removes the zeros after the last frame of a log, unless other bytes follow.
+func (s *Store) trimLog(trimmed *segment) error {
+	summary, index, err := s.catalog.loadIndex(trimmed)
+	name, length, hasOnlyZeros := fileID{summary.Number, logFile}.getName(), summary.DurableLength, false
+	if frames := index[logFile]; len(frames) > 0 && err == nil {
+		length = max(length, frames[len(frames)-1].GetEndOffset())
+		err = s.directory.readFile(name, func(reader *fileReader) error {
+			hasOnlyZeros = length < reader.size && reader.isZeroFrom(length)
+			return nil
+		})
+	}
+	if hasOnlyZeros && err == nil {
+		var writer vfs.Writer
+		if writer, err = s.directory.openWriter(name); err == nil {
+			err = errors.Join(writer.Truncate(length), writer.Close())
+		}
+	}
+	s.catalog.runLocked(func() {
+		if trimmed.isTrimChecked = true; hasOnlyZeros && err == nil {
+			trimmed.fileSizes[logFile] = length
+		}
+	})
+	return ignoreMissing(err)
 }

@@ -45,6 +45,8 @@ func parseFileName(name string) (fileID, bool) {
 type segment struct {
 	frame.SegmentSummary
 	fileSizes [fileKindCount]int64
+	// isTrimChecked is true once trimLog has run for the segment.
+	isTrimChecked bool
 	// index is nil unless the segment is being written or was read recently.
 	index *segmentIndex
 }
