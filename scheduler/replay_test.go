@@ -55,3 +55,20 @@ func TestReplayReportsACorruptRecordAndDeliversTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestReplayFlagsTheSlotsOfADeletedDirectory(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+3, 0)
+		require.NoError(t, os.RemoveAll(f.config.DataDir))
+		f.sleepUntil(startSlot+80, 0)
+		for slot, expected := range map[duty.Slot]duty.Reason{startSlot + 1: duty.ReasonNoRecord, startSlot + 5: duty.ReasonDeadline} {
+			subscription, err := f.scheduler.Subscribe(duty.SubscribeOptions{FromSlot: &slot})
+			require.NoError(t, err)
+			event, err := subscription.Next(t.Context())
+			if subscription.Close(); err != nil || event.Reason != expected {
+				t.Errorf("slot %d has reason %q and error %v, expected reason %q", slot, event.Reason, err, expected)
+			}
+		}
+	})
+}

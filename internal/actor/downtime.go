@@ -1,23 +1,20 @@
 package actor
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store"
-	"bifrost.internal/dutyd/internal/store/codec"
 )
 
-// downtimeReport reports the stored duties between the last commit and this process's first slot as missed. It is
-// immutable once it has begun. Its records follow from it and from the store, so a subscriber that resumes gets them
+// downtimeReport reports the stored duties between the store's first unreported slot and this process's first slot as missed.
+// It is immutable once it has begun. Its records follow from it and from the store, so a subscriber that resumes gets them
 // at once, and the first firing waits neither for them to be built nor for them to be written.
 type downtimeReport struct {
 	spec     *duty.ChainSpec
@@ -29,17 +26,18 @@ type downtimeReport struct {
 	fencedUntil      time.Time
 	// firstSlot and endSlot are inclusive and exclusive.
 	firstSlot, endSlot duty.Slot
-	incarnation        uint64
-	maxDrift           time.Duration
+	// firstID has the incarnation of the records, and the sequence number of the first type.
+	firstID  duty.EventID
+	maxDrift time.Duration
 }
 
 // newDowntimeReport returns nil if the store has no duty sets.
 func newDowntimeReport(start *stored.Start) *downtimeReport {
 	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
-	if start.Spec == nil || start.List.Registry == nil || start.LastEarliest.IsZero() || len(sets) == 0 {
+	if start.Spec == nil || start.List.Registry == nil || start.UnreportedSince.IsZero() || len(sets) == 0 {
 		return nil
 	}
-	r := &downtimeReport{registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.LastEarliest)}
+	r := &downtimeReport{spec: start.Spec, registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.UnreportedSince)}
 	r.isHistoryUnknown = start.HistoryLoss != ""
 	for _, fence := range start.Fences {
 		if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
@@ -71,7 +69,7 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 			continue
 		}
 		if rows := set.GetView(r.registry, slot).BuildRows(r.registry); rows != nil {
-			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.incarnation, Sequence: 1 + uint32(dutyType)})
+			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
 			header.Type, header.DependentRoot = dutyType, set.DependentRoot
 			header.Status, header.Reason = duty.Missed, reason
 			header.Deadline, header.DueAt = header.SlotEnd.Add(-r.maxDrift), header.SlotStart.Add(r.spec.Offset(dutyType, epoch))
@@ -107,57 +105,26 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return records, err
 }
 
-// beginDowntimeReport must precede the publication of firstEvent, which is the process's first slot event.
-func (a *Actor) beginDowntimeReport(firstEvent duty.EventID) {
-	report := a.downtime
-	a.downtime = nil
-	report.spec, report.maxDrift, report.incarnation = a.GetSnapshot().Spec, a.config.Machine.MaxDrift, firstEvent.Incarnation
-	if report.endSlot = min(report.endSlot, firstEvent.Slot); report.firstSlot < report.endSlot {
-		a.archive.downtime.Store(report)
-		a.downtimeWriter.slot = report.firstSlot
+// findNextSlot returns the first slot from slot on whose epoch has a set, or endSlot.
+func (r *downtimeReport) findNextSlot(slot duty.Slot) duty.Slot {
+	next := r.endSlot
+	for _, set := range r.sets {
+		// The sync committee of an epoch serves from the last slot of the one before.
+		if slot < r.spec.FirstSlot(set.Epoch+1) {
+			next = min(next, max(slot, max(r.spec.FirstSlot(set.Epoch), 1)-1))
+		}
 	}
+	return next
 }
 
-// downtimeWriter stores the downtime's records one slot per task. The store refuses them while too many wait for a
-// commit, and on a full disk, so a slot is repeated until it succeeds.
-type downtimeWriter struct {
-	slot      duty.Slot
-	isWriting bool
-	retryAt   clock.Instant
-	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
-	observedEnd duty.Slot
-	errorLog    errorLog
-}
-
-func (a *Actor) saveDowntime(now clock.Instant) {
-	report, w := a.archive.downtime.Load(), &a.downtimeWriter
-	if report == nil || w.isWriting || now < w.retryAt {
-		return
+// appendSets returns saved with the sets of the earlier epochs that the report needs from slot on.
+func (r *downtimeReport) appendSets(saved []stored.Set, slot duty.Slot) []stored.Set {
+	sets := slices.Clip(saved)
+	for _, set := range r.sets {
+		isSaved := slices.ContainsFunc(saved, func(other stored.Set) bool { return other.Endpoint == set.Endpoint && other.Epoch == set.Epoch })
+		if !isSaved && slot < r.spec.FirstSlot(set.Epoch+1) {
+			sets = append(sets, set)
+		}
 	}
-	w.isWriting = true
-	slot := w.slot
-	a.runTask(StateQueue, func() continuation {
-		// It is unknown which duties of a slot with a corrupt record fired, so that slot is skipped.
-		var missed []record.Record
-		recorded, err := a.store.ReadSlot(slot)
-		if err == nil {
-			missed = report.listMissed(slot, recorded)
-			err = a.store.AppendOutcomes(missed)
-		}
-		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed yet", err)
-		if len(missed) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {
-			a.config.ObserveDowntime(missed)
-			w.observedEnd = slot + 1
-		}
-		return func() error {
-			now := a.reading.Load().Elapsed
-			if w.isWriting = false; err != nil && !errors.Is(err, codec.ErrCorrupt) {
-				w.retryAt = now.Add(stateRetryDelay)
-			} else if w.slot++; w.slot >= report.endSlot {
-				a.archive.downtime.Store(nil)
-			}
-			a.saveDowntime(now)
-			return nil
-		}
-	})
+	return sets
 }

@@ -25,8 +25,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 	}
 	if len(effects.Publish) > 0 {
 		if a.downtime != nil {
-			a.beginDowntimeReport(effects.Publish[0].Header.ID)
+			a.beginDowntimeReport(effects.Publish[0].Header.ID, effects.Reading.Elapsed)
 		}
+		a.publishedSlotStart = effects.Publish[len(effects.Publish)-1].Header.SlotStart
 		a.log.Publish(effects.Publish)
 	}
 	if effects.Store != nil {
@@ -91,6 +92,7 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 }
 
 func (a *Actor) submitCommit(operation *record.Operation) {
+	operation.Commit.UnreportedSince = a.getUnreportedSince()
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
 		if result.Err == nil && operation.Commit.List != 0 {

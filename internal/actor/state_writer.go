@@ -57,6 +57,9 @@ func (a *Actor) saveState(now clock.Instant) {
 	}
 	w.isDirty, w.isWriting = false, true
 	state, generation := w.state, w.generation
+	if report, slot := a.getUnfinishedDowntime(); report != nil { // The next process may have to finish it.
+		state.Sets = report.appendSets(state.Sets, slot)
+	}
 	a.runTask(StateQueue, func() continuation {
 		// A list with pending validators is looked up in every epoch, and is large. It is written only if that found something.
 		if previous := w.savedList.Registry; previous != nil && generation == w.savedGeneration && state.List.Registry.HasSameLookups(previous) {

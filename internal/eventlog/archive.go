@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"container/list"
+	"errors"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
@@ -19,6 +20,7 @@ const (
 type Archive interface {
 	// ReadSlot returns a slot's records sorted by ID, without definitions. It is safe for concurrent use.
 	// If the slot is damaged, it returns the readable records and codec.ErrCorrupt. If a read fails, it returns no record.
+	// If records are pruned or deleted, it returns the others and record.ErrNoRecord.
 	ReadSlot(duty.Slot) ([]record.Record, error)
 }
 
@@ -26,8 +28,9 @@ type Archive interface {
 type slotEvents struct {
 	slot    duty.Slot
 	records []record.Record
-	// err is set if records is incomplete.
-	err error
+	// err is set if records is incomplete because of a failure, and isPruned if the store no longer has all of them.
+	err      error
+	isPruned bool
 }
 
 // slotCache holds the slots that were last read from the archive, and evicts the least recently used.
@@ -47,11 +50,24 @@ func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
 		return cached
 	}
 	records, err := c.archive.ReadSlot(slot)
-	events := slotEvents{slot, records, err}
+	events := slotEvents{slot: slot, records: records, err: err}
+	if errors.Is(err, record.ErrNoRecord) {
+		events.err, events.isPruned = nil, true
+	}
 	if len(records) > 0 {
 		c.addSlot(events)
 	}
 	return events
+}
+
+// DropCachedSlots follows a change of slots that the archive may have returned. The publisher calls it, after Start.
+func (l *Log) DropCachedSlots() {
+	c := &l.chain.cache
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.elements)
+	c.useOrder.Init()
+	c.sizeBytes = 0
 }
 
 func (c *slotCache) findSlot(slot duty.Slot) (slotEvents, bool) {

@@ -148,7 +148,7 @@ func (b *batch) generateSlotEvent() {
 	switch {
 	case b.events.err != nil:
 		reason, b.position.isLossReported = duty.ReasonStoreError, true
-	case len(b.events.records) == 0 && slot < b.current.firstSlot:
+	case b.events.isPruned, len(b.events.records) == 0 && slot < b.current.firstSlot:
 		reason = duty.ReasonNoRecord
 	}
 	b.delivery = Delivery{Event: duty.Event{

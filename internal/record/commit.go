@@ -29,6 +29,9 @@ type Commit struct {
 	Rebinds bool
 	// Earliest is the clock's lower bound. The zero value keeps the previous commit's.
 	Earliest time.Time
+	// UnreportedSince is the start of the first slot that can have a duty without a record or an outcome, in this commit
+	// or an earlier one. The zero value keeps the previous commit's.
+	UnreportedSince time.Time
 	// Records holds undecided records, and Outcomes the final state of earlier records and of missed duties.
 	Records, Outcomes []Record
 	Fences            []Fence
@@ -52,6 +55,9 @@ func AreOutcomesStored(err error) bool { return err == nil || errors.Is(err, Err
 // ErrIncompleteHistory means that requested records are corrupt, missing or pruned. After any other error of
 // LoadHistory, such as EIO, the call can be repeated.
 var ErrIncompleteHistory = errors.New("the history is incomplete")
+
+// ErrNoRecord means that the log of a slot has been pruned or deleted, so that some or all of its records are gone.
+var ErrNoRecord = errors.New("its records are pruned or deleted")
 
 // HistoryRequest selects what recovery loads.
 type HistoryRequest struct {

@@ -92,7 +92,7 @@ func TestCrashLoopLeavesNoPreallocatedSpace(t *testing.T) {
 	for range startCount {
 		for range 2 {
 			slot := duty.Slot(len(events) + 1)
-			events = append(events, n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, 60))))
+			events = append(events, n.fireRecord(newRecord(slot, duty.Attester, newRows(slot, 100))))
 			require.NoError(t, n.Maintain(0))
 		}
 		requireEqual(t, "active log is preallocated", n.active.size >= chunkSize, true)

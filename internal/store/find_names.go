@@ -87,10 +87,19 @@ func (q *query) visitKeyTables(slots frame.SlotRange, visit func(*keytable.Table
 		if table, err = q.catalog.loadKeyTable(contents.KeyTables[index]); err == nil {
 			isDone, err = visit(table)
 		} else if ignoreCorruption(err) == nil {
-			q.keyTableErr, err = err, nil
+			if id := contents.KeyTables[index]; slices.Contains(m.KeyTables, id) || q.probeKeyTableInUse(id) {
+				q.keyTableErr = err
+			}
+			err = nil
 		}
 	}
 	return isDone, err
+}
+
+// probeKeyTableInUse reports whether a log that exists refers to a key table. The tables of pruned logs are deleted.
+func (q *query) probeKeyTableInUse(id uint64) bool {
+	users := q.catalog.selectSegments(func(s *segment) bool { return slices.Contains(s.Contents.KeyTables, id) })
+	return slices.ContainsFunc(users, func(s *segment) bool { return q.probeLogExists(s.Number) })
 }
 
 // visitInlineRows calls visit for the rows of the segments with inline names until it returns true. It starts with

@@ -11,10 +11,16 @@ import (
 )
 
 // ReadSlot returns the records of slot in ID order, with their outcomes and without definitions.
-// If a record of slot may be corrupt, it returns the readable records together with an error.
+// If a record of slot may be corrupt, it returns the readable records together with an error. If some may have been
+// pruned or deleted, that error is record.ErrNoRecord.
 func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	reader := recordReader{catalog: s.catalog}
 	records, err := reader.readRecords(frame.SlotRange{First: slot, Last: slot}, func(duty.Slot) rowDetail { return withClusters })
+	var isPruned bool
+	s.catalog.runLocked(func() { isPruned = slot < s.catalog.prunedBefore }) // This follows the read, because pruning can overtake it.
+	if err == nil && (isPruned || reader.hasMissingLog) {
+		err = record.ErrNoRecord
+	}
 	if err := cmp.Or(err, reader.skippedErr); err != nil {
 		return records, fmt.Errorf("read the records of slot %d: %w", slot, err)
 	}

@@ -121,3 +121,24 @@ func TestReadRecordsRefusesADirectoryWithoutAStore(t *testing.T) {
 	_, err := collectEvents(ReadRecords(t.TempDir(), Filter{}))
 	requireErrorText(t, err, "has no store")
 }
+
+func TestKeyTableOfPrunedLogsIsNoCorruption(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	for slot := range duty.Slot(3) {
+		n.reopenStore()
+		n.commitState(newState(t, 4))
+		n.fireSlots(slot, slot)
+	}
+	tables := n.listFiles(keyTableExtension)
+	require.NoError(t, n.Maintain(2))
+	n.commitState(newState(t, 4))
+	remaining := n.listFiles(keyTableExtension)
+	requireEqual(t, "a key table is deleted", len(remaining) < len(tables), true)
+	events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Cluster: "odd"}))
+	require.NoError(t, err)
+	requireEqual(t, "number of events", len(events), 1)
+
+	require.NoError(t, n.disk.RemoveFile(testDataDir+"/"+remaining[0]))
+	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Cluster: "odd"}))
+	requireErrorText(t, err, remaining[0])
+}

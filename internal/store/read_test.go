@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -37,16 +39,20 @@ func TestReadSlotReturnsCorruptionWithTheReadableRecords(t *testing.T) {
 	}
 }
 
-func TestReadSlotAcceptsAPrunedSegmentThatTheCheckpointLists(t *testing.T) {
+func TestReadSlotReportsAPrunedSlotAlsoWhileTheCheckpointListsIt(t *testing.T) {
 	n := newMemoryNode(t, 1)
 	n.fireSlots(1, 1)
 	for slot := duty.Slot(2); slot <= 3; slot++ {
 		n.reopenStore()
 		n.fireSlots(slot, slot)
 	}
+	requireNoRecord := func() {
+		records, err := n.ReadSlot(1)
+		_, laterErr := n.ReadSlot(2)
+		requireEqual(t, "number of records and errors", []any{len(records), errors.Is(err, record.ErrNoRecord), laterErr}, []any{0, true, nil})
+	}
 	require.NoError(t, n.pruneSegments(2))
+	requireNoRecord()
 	n.reopenStore()
-	records, err := n.ReadSlot(1)
-	require.NoError(t, err)
-	requireEqual(t, "number of records", len(records), 0)
+	requireNoRecord()
 }

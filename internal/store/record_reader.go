@@ -23,6 +23,8 @@ type recordReader struct {
 	corruptions []corruption
 	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
 	skippedErr error
+	// hasMissingLog is true if a segment of the requested slots has no log.
+	hasMissingLog bool
 
 	openFiles map[string]*fileReader
 }
@@ -105,7 +107,10 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 		if log := (fileID{summary.Number, logFile}); err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
 			gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), codec.ErrCorrupt)
 			r.addCorruption(log, gapErr)
-			if index.mayLackCommit(&summary, slots) && r.probeLogExists(summary.Number) {
+			switch {
+			case !r.probeLogExists(summary.Number):
+				r.hasMissingLog = true
+			case index.mayLackCommit(&summary, slots):
 				r.skippedErr = gapErr
 			}
 		}

@@ -61,7 +61,7 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	if metadata.List != 0 {
 		state.List, state.ListOrigin = metadata.List, stored.ListLoaded
 	}
-	state.Earliest = cmp.Or(metadata.Earliest, state.Earliest)
+	state.Earliest, state.UnreportedSince = cmp.Or(metadata.Earliest, state.Earliest), cmp.Or(metadata.UnreportedSince, state.UnreportedSince)
 }
 
 // stateFileID identifies a list, or a set if list is zero. Commit tracks these instead of names, which take longer to

@@ -81,6 +81,8 @@ type Start struct {
 	Chain record.ChainID
 	// LastEarliest is the Earliest of the last commit that had one.
 	LastEarliest time.Time
+	// UnreportedSince is that of the last commit that had one, or else LastEarliest.
+	UnreportedSince time.Time
 	// HistoryLoss says why the store may lack a published record. It is empty if the history is complete.
 	HistoryLoss string
 	// BootID identifies this boot of the host.

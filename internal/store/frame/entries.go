@@ -22,6 +22,7 @@ const (
 	eventEntry         = 7
 	contentsEntry      = 8
 	fencedSegmentEntry = 9
+	unreportedEntry    = 10
 )
 
 // An event's entry has from typicalEventSize to typicalBodySize bytes.
@@ -117,6 +118,9 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 	if !c.Earliest.IsZero() {
 		buffer = codec.AppendEntry(buffer, earliestEntry, codec.AppendTimes(nil, c.Earliest))
 	}
+	if !c.UnreportedSince.IsZero() {
+		buffer = codec.AppendEntry(buffer, unreportedEntry, codec.AppendTimes(nil, c.UnreportedSince))
+	}
 	if c.FencedSegment != 0 {
 		buffer = codec.AppendEntry(buffer, fencedSegmentEntry, codec.AppendUvarints(nil, c.FencedSegment))
 	}
@@ -136,6 +140,8 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 		c.List = record.ListID(d.ReadUint64())
 	case earliestEntry:
 		d.ReadTimes(&c.Earliest)
+	case unreportedEntry:
+		d.ReadTimes(&c.UnreportedSince)
 	case fencedSegmentEntry:
 		c.FencedSegment = d.ReadUvarint()
 	}

@@ -1,0 +1,93 @@
+package actor
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+// newStoppedHost returns a host whose process has proposed in slot 0 and is killed.
+func newStoppedHost(t *testing.T) *host {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 7
+	h.runUntil(3 * tick)
+	h.killProcess()
+	return h
+}
+
+func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
+	for name, run := range map[string]func(*host){
+		"stop before the first slot event": func(h *host) {
+			h.advanceTo(4 * slotDuration)
+			h.startProcess(0)
+		},
+		"stop before the records are written": func(h *host) {
+			h.advanceTo(4*slotDuration + tick)
+			h.isHeld[StateQueue] = true
+			h.runUntil(4*slotDuration + 3*tick)
+		},
+		"stop after the sets of a later epoch are saved": func(h *host) {
+			h.advanceTo(2 * slotsPerEpoch * slotDuration)
+			h.epoch, h.now, h.bootedAt = h.epoch+2, 0, h.bootedAt-h.now
+			h.startProcess(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newStoppedHost(t)
+			epoch := h.epoch
+			run(h)
+			h.stopProcess()
+			h.runUntil(h.now + 2*slotDuration)
+			h.epoch = epoch
+			var statuses []duty.Status
+			for slotIndex := range 4 {
+				records, _ := h.actor.store.ReadSlot(h.getSlot(slotIndex))
+				for _, r := range records {
+					statuses = append(statuses, r.Header.Status)
+				}
+			}
+			if expected := []duty.Status{duty.Fired, duty.Missed, duty.Missed, duty.Missed}; !slices.Equal(statuses, expected) {
+				t.Fatalf("the proposals are stored as %v, expected %v", statuses, expected)
+			}
+		})
+	}
+}
+
+func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
+	h := newStoppedHost(t)
+	h.advanceTo(2 * time.Hour)
+	h.isHeld[StateQueue] = true
+	h.runUntil(h.now + 2*slotDuration)
+	h.isHeld[StateQueue] = false
+	h.runTasks()
+	if len(h.downtime) == 0 || h.downtime[0].Header.Slot != h.getSlot(1) {
+		t.Fatalf("the downtime's records are %q, expected them to start in slot 1", h.describeRecords(h.downtime))
+	}
+}
+
+func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
+	for expected, stop := range map[string]func(*host){"1 unconfirmed [1]": (*host).killProcess, "1 missed cancelled voided [1]": (*host).stopProcess} {
+		h := newHost(t, enableProposals)
+		h.script.attesterSlot = 7
+		h.runUntil(slotDuration)
+		h.interceptCommit = func(task Task) bool { return task.Run() != nil }
+		h.runUntil(slotDuration + 2*tick)
+		stop(h)
+		h.interceptCommit = nil
+		h.advanceTo(2*slotDuration + tick)
+		h.runUntil(3 * slotDuration)
+		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, []string{expected}) {
+			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
+		}
+	}
+}
+
+func (h *host) describeRecords(records []record.Record) (descriptions []string) {
+	for _, r := range records {
+		descriptions = append(descriptions, h.describeRecord(r))
+	}
+	return descriptions
+}

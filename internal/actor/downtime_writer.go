@@ -1,0 +1,134 @@
+package actor
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/codec"
+)
+
+// downtimeWriter stores the downtime's records one slot per task. The store refuses them while too many wait for a
+// commit, and on a full disk, so a slot is repeated until it succeeds.
+type downtimeWriter struct {
+	slot      duty.Slot
+	isWriting bool
+	retryAt   clock.Instant
+	// verificationDeadline ends the wait for the upstreams' view of the last epoch. It is zero after that wait.
+	verificationDeadline clock.Instant
+	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
+	observedEnd duty.Slot
+	errorLog    errorLog
+}
+
+// beginDowntimeReport must precede the publication of firstEvent, which is the process's first slot event.
+func (a *Actor) beginDowntimeReport(firstEvent duty.EventID, now clock.Instant) {
+	report := a.downtime
+	a.downtime = nil
+	report.spec, report.maxDrift = a.GetSnapshot().Spec, a.config.Machine.MaxDrift
+	report.firstID = duty.EventID{Incarnation: firstEvent.Incarnation, Sequence: 1}
+	if report.endSlot = min(report.endSlot, firstEvent.Slot); report.firstSlot < report.endSlot {
+		a.archive.downtime.Store(report)
+		a.downtimeWriter.slot, a.downtimeWriter.verificationDeadline = report.firstSlot, now.Add(report.spec.SlotDuration)
+	}
+}
+
+// getUnfinishedDowntime returns a report with slots that are not stored, and the first of them. The report can be nil.
+func (a *Actor) getUnfinishedDowntime() (*downtimeReport, duty.Slot) {
+	if a.downtime != nil {
+		return a.downtime, a.downtime.firstSlot
+	}
+	return a.archive.downtime.Load(), a.downtimeWriter.slot
+}
+
+// getUnreportedSince returns the value for a commit that is submitted now, which has the outcome of each published event.
+func (a *Actor) getUnreportedSince() time.Time {
+	if report, slot := a.getUnfinishedDowntime(); report != nil {
+		return report.spec.SlotStart(slot)
+	}
+	return a.publishedSlotStart
+}
+
+func (a *Actor) saveDowntime(now clock.Instant) {
+	w := &a.downtimeWriter
+	if a.archive.downtime.Load() == nil || w.isWriting || now < w.retryAt || !a.verifyDowntimeSets(now) {
+		return
+	}
+	w.isWriting = true
+	report, slot := a.archive.downtime.Load(), w.slot
+	a.runTask(StateQueue, func() continuation {
+		err := a.saveDowntimeSlot(report, slot)
+		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed yet", err)
+		return func() error {
+			now := a.reading.Load().Elapsed
+			if w.isWriting = false; err != nil && !errors.Is(err, codec.ErrCorrupt) {
+				w.retryAt = now.Add(stateRetryDelay)
+			} else if w.slot = report.findNextSlot(slot + 1); w.slot >= report.endSlot {
+				a.archive.downtime.Store(nil)
+			}
+			a.saveDowntime(now)
+			return nil
+		}
+	})
+}
+
+// saveDowntimeSlot runs in a task. It is unknown which duties of a slot with a corrupt or pruned record fired, so such a
+// slot gets no record.
+func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
+	recorded, err := a.store.ReadSlot(slot)
+	if errors.Is(err, record.ErrNoRecord) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	missed := report.listMissed(slot, recorded)
+	err = a.store.AppendOutcomes(missed)
+	// The process that a crash or a stop interrupted could not report these, and its counters are gone.
+	interrupted := slices.DeleteFunc(recorded, func(r record.Record) bool { return !r.IsUndecided() && r.Header.Reason != duty.ReasonCancelled })
+	if w, lost := &a.downtimeWriter, slices.Concat(interrupted, missed); len(lost) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {
+		a.config.ObserveDowntime(lost)
+		w.observedEnd = slot + 1
+	}
+	return err
+}
+
+// verifyDowntimeSets replaces the report's sets that a reorg has orphaned. It returns false while the machine is still
+// verifying or fetching one. Only the sets of the current epoch can be replaced, because no earlier ones are fetched.
+func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
+	w, report := &a.downtimeWriter, a.archive.downtime.Load()
+	if w.verificationDeadline == 0 {
+		return true
+	}
+	verified, slot := *report, report.endSlot-1
+	verified.sets = slices.Clone(report.sets)
+	for dutyType := range duty.TypeCount {
+		set := report.findSet(dutyType, slot)
+		if set == nil || set.DependentRoot.IsZero() {
+			continue
+		}
+		result := a.GetSnapshot().QueryDuties(now, dutyType, slot, "")
+		isPending := slices.Contains([]duty.Reason{duty.ReasonUnverified, duty.ReasonReorg, duty.ReasonFetching}, result.Reason)
+		if isPending && now < w.verificationDeadline {
+			return false
+		}
+		endpoint := dutytable.GetEndpoint(dutyType)
+		for _, current := range a.stateWriter.state.Sets {
+			isInUse := current.Endpoint == endpoint && current.Epoch == dutytable.GetSetEpoch(report.spec, endpoint, slot) && !current.IsOrphaned
+			if isInUse && current.Duties.DependentRoot != set.DependentRoot {
+				verified.sets[slices.IndexFunc(report.sets, func(other stored.Set) bool { return other.Duties == set && other.Epoch == current.Epoch })] = current
+				// A subscriber may have received the orphaned duties, and an ID has only one content.
+				verified.firstID.Sequence = report.firstID.Sequence + uint32(duty.TypeCount)
+			}
+		}
+	}
+	if w.verificationDeadline = 0; verified.firstID != report.firstID {
+		a.archive.downtime.Store(&verified)
+		a.log.DropCachedSlots()
+	}
+	return true
+}

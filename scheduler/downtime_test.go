@@ -1,0 +1,43 @@
+package scheduler_test
+
+import (
+	"slices"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// runReorgDuringDowntime stops the scheduler across a reorg of the first epoch's attestations, and starts it in restartSlot.
+// It checks the record of a slot of the downtime.
+func runReorgDuringDowntime(t *testing.T, restartSlot duty.Slot) {
+	const missedSlot = startSlot + 4
+	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.injectReorg()
+		f.sleepUntil(restartSlot, slotDuration/2)
+		f.startScheduler()
+		f.sleepUntil(restartSlot+2, 0)
+		var recorded []duty.ValidatorIndex
+		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: new(duty.Attester)}) {
+			require.NoError(t, err)
+			recorded = append(recorded, event.Validators...)
+		}
+		if expected := f.listAssigned(duty.Attester, missedSlot, f.getElapsed()); !slices.Equal(recorded, expected) {
+			t.Errorf("the downtime's record has validators %v, expected %v", recorded, expected)
+		}
+	})
+}
+
+func TestDowntimeIsRecordedUnderTheCanonicalRoot(t *testing.T) {
+	runReorgDuringDowntime(t, startSlot+6)
+}
+
+func TestDowntimeOfAnEarlierEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-records-of-earlier-epochs", "the downtime's record has validators")
+	runReorgDuringDowntime(t, boundarySlot+2)
+}
