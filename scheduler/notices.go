@@ -26,6 +26,7 @@ func (d *driver) updateNotices(status *duty.NodeStatus) <-chan time.Time {
 		notice := eventlog.Notice{Kind: duty.EpochNotice, Slot: spec.FirstSlot(epoch.Epoch), Type: epoch.Type, Status: duty.Unresolved, Reason: epoch.Reason}
 		if epoch.Resolved {
 			notice.Status, notice.Root, notice.DutyCount = duty.Resolved, epoch.DependentRoot, epoch.DutyCount
+			notice.ValidatorCount = len(d.actor.GetSnapshot().Registry.GetIndices())
 		}
 		notices = append(notices, notice)
 	}

@@ -96,7 +96,8 @@ func New(config Config) (*Scheduler, error) {
 // opened or the configuration cannot work on the upstreams' chain. It can be called once.
 //
 // Run joins its goroutines before it returns. The exception is a goroutine that is blocked in the kernel's fsync or
-// in the host's log handler: Run returns within 100 ms regardless, and that goroutine delivers nothing.
+// in the host's log handler, or that loads a validator list: Run returns within 100 ms regardless, and that goroutine
+// delivers nothing. Only a blocked write or sync keeps the data directory locked after the return.
 func (s *Scheduler) Run(ctx context.Context) error {
 	s.mutex.Lock()
 	hadStarted := s.hasStarted

@@ -19,7 +19,8 @@ type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, d
 // stays in use. An added validator may come from another node, so it fires no attestation of the epoch in progress
 // and no duty that is already due. A removed one fires nothing after the return. A removal waits until it is stored, so
 // that the validator is fenced if it returns across a restart. On a failing disk it waits for about a second, and a
-// restart before the disk recovers fences all validators.
+// restart before the disk recovers fences all validators. Before Run nothing is stored, and the start compares the
+// last list with the stored one.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	if err := checkUnsetKeys(validators); err != nil {
 		return duty.ValidatorChanges{}, err

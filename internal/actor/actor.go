@@ -57,7 +57,8 @@ type Actor struct {
 	reading    atomic.Pointer[clock.Reading]
 
 	// isListLoaded is false until Open has called Config.LoadValidators.
-	isListLoaded atomic.Bool
+	isListLoaded    atomic.Bool
+	initialRemovals initialRemovals
 
 	// Open sets these.
 	ctx         context.Context
@@ -130,8 +131,11 @@ func (a *Actor) Stop() {
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
+		if queue == ListQueue { // A large list takes long to build, and its task does not use the data directory.
+			continue
+		}
 		a.runTask(queue, func() continuation {
-			if finishedCount.Add(1) < int32(QueueCount) {
+			if finishedCount.Add(1) < int32(QueueCount)-1 {
 				return nil
 			}
 			if err := a.store.Close(); err != nil {

@@ -53,12 +53,38 @@ func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listCh
 	return change, nil
 }
 
+// initialRemovals holds the validators that SetInitialValidators has removed. The store never sees them leave, so they
+// are fenced if a later call may have added one again.
+type initialRemovals struct {
+	validators       []duty.Validator
+	hasLaterAddition bool
+}
+
+// extendFence returns a fence of validators and of those that base names. base can be nil.
+func extendFence(base *record.Fence, validators []duty.Validator) *record.Fence {
+	if base == nil {
+		return new(record.NewFence(validators))
+	} else if base.IsGlobal() {
+		return base
+	}
+	for _, index := range base.Indices {
+		validators = append(validators, duty.Validator{Index: index})
+	}
+	for _, publicKey := range base.PublicKeys {
+		validators = append(validators, duty.Validator{PublicKey: publicKey})
+	}
+	return new(record.NewFence(validators))
+}
+
 // SetInitialValidators replaces Config.Validators and Config.LoadValidators. It must precede Open.
 func (a *Actor) SetInitialValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	change, err := newListChange(a.GetSnapshot().Registry, validators)
 	if err != nil {
 		return duty.ValidatorChanges{}, err
 	}
+	removals := &a.initialRemovals
+	removals.hasLaterAddition = removals.hasLaterAddition || len(removals.validators) > 0 && change.added != nil
+	removals.validators = append(removals.validators, change.changes.Removed...)
 	a.config.Validators, a.config.LoadValidators = slices.Clone(validators), nil
 	a.publishSnapshot(core.NewSnapshot(change.registry))
 	a.isListLoaded.Store(true)

@@ -27,6 +27,8 @@ func (a *Actor) Open(ctx context.Context) (err error) {
 		return fmt.Errorf("open store: %w", err)
 	}
 	a.archive.store = a.store
+	// Cancellation does not interrupt Config.LoadValidators or the parsing of its list, and the next process needs the lock.
+	defer context.AfterFunc(ctx, func() { _ = a.store.Close() })()
 	if err := cmp.Or(a.loadMachine(openedUptime), ctx.Err()); err != nil {
 		return errors.Join(err, a.Close())
 	}
@@ -116,6 +118,10 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 			list.Registry = confirmed
 		}
 	}
+	if returned := a.initialRemovals; returned.hasLaterAddition {
+		a.firstChange.Added, hasRemovals = extendFence(a.firstChange.Added, returned.validators), true
+	}
+	a.initialRemovals = initialRemovals{}
 	if list != start.List {
 		a.firstChange.Generation = 1
 	}
@@ -149,6 +155,9 @@ func newStartChange(base *dutyset.Registry, validators []duty.Validator) (*listC
 
 // invalidateMarker makes a start fence every validator, until a commit names the list of generation or a later one.
 func (a *Actor) invalidateMarker(generation uint64) error {
+	if err := a.ctx.Err(); err != nil { // The list will never be in use.
+		return err
+	}
 	if err := a.store.EmptyMarker(generation); err != nil {
 		return fmt.Errorf("record the change of the validator list: %w", err)
 	}

@@ -17,6 +17,9 @@ import (
 // clockRetryInterval is how often a cursor that holds back a fired duty checks whether the clock is confirmed.
 const clockRetryInterval = 5 * time.Millisecond
 
+// readRetryDelay separates the attempts to read a slot from a failing disk.
+const readRetryDelay = 50 * time.Millisecond
+
 // Cursor is one subscriber's position in the log. Only Close and GetStatus are safe to call concurrently with its other methods.
 type Cursor struct {
 	log                 *Log
@@ -24,8 +27,10 @@ type Cursor struct {
 	filter              filter
 	lastSlot            duty.Slot
 	position, requested position
-	wait                waitState
-	replay              replayState
+	// retryAt is zero unless the last read has failed and will be repeated.
+	retryAt time.Time
+	wait    waitState
+	replay  replayState
 	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
 	wakeup chan struct{}
 	resume func()
@@ -163,6 +168,7 @@ func (c *Cursor) copyEvent(delivery *Delivery) duty.Event {
 // consume must not block or retain its argument or the event's slices. If NextBatch returns an error, it has not
 // called consume.
 func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) error {
+	c.waitForRetry(ctx)
 	for ctx.Err() == nil {
 		current := c.log.snapshot.Load()
 		switch err := c.readAvailable(ctx, current, consume); {
@@ -175,11 +181,28 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 			}
 		case errors.Is(err, errClockUnconfirmed):
 			time.Sleep(clockRetryInterval)
+		case errors.Is(err, duty.ErrStoreRead) && !c.position.isLossReported:
+			c.retryAt = time.Now().Add(readRetryDelay)
+			return err
 		case !errors.Is(err, errGroupEnded):
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+// waitForRetry keeps a caller that repeats a failed read at once from spinning.
+func (c *Cursor) waitForRetry(ctx context.Context) {
+	if c.retryAt.IsZero() {
+		return
+	}
+	select {
+	case <-time.After(time.Until(c.retryAt)):
+		c.retryAt = time.Time{}
+	case <-ctx.Done():
+	case <-c.closed:
+	case <-c.log.closed:
+	}
 }
 
 // readAvailable is readBatch, under the replay queue's lock if the cursor is behind the slots in memory.

@@ -194,3 +194,20 @@ func TestSubscriberFinishesARangeWhileItIsCached(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedReadOfAFailingDiskIsDelayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error { return syscall.EIO }})
+		defer node.Log.Close()
+		publishSlots(node, 10, 20)
+		cursor, start := openCursor(t, node, duty.SubscribeOptions{Cursor: duty.EventID{Slot: 10, Incarnation: 1}}), time.Now()
+		for range 21 {
+			if _, err := cursor.Next(t.Context()); !errors.Is(err, duty.ErrStoreRead) {
+				t.Fatalf("Next = %v, expected ErrStoreRead", err)
+			}
+		}
+		if elapsed := time.Since(start); elapsed != time.Second {
+			t.Errorf("20 retries took %s, expected 1s", elapsed)
+		}
+	})
+}
