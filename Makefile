@@ -112,8 +112,14 @@ bin/0.1.0/source/go.mod:
 	git archive $(RELEASE_COMMIT) | tar -x -C $(@D)
 bin/0.1.0/dutyd: bin/0.1.0/source/go.mod
 	cd $(<D) && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
-test-upgrade: build bin/0.1.0/dutyd
-	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" \
+# Builds the first release with store format 2.
+FORMAT_2_COMMIT := 90bd462
+bin/format-2/dutyd:
+	mkdir -p $(@D)/source
+	git archive $(FORMAT_2_COMMIT) | tar -x -C $(@D)/source
+	cd $(@D)/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
+test-upgrade: build bin/0.1.0/dutyd bin/format-2/dutyd
+	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" -format-2 "$(CURDIR)/bin/format-2/dutyd" \
 		-release "$(CURDIR)/bin/0.1.0/dutyd" -release-source "$(CURDIR)/bin/0.1.0/source"
 
 test-install:

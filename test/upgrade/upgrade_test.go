@@ -24,6 +24,7 @@ import (
 
 var (
 	releasePath = flag.String("release", "", "dutyd of release 0.1.0")
+	format2Path = flag.String("format-2", "", "dutyd of the first release with store format 2")
 	currentPath = flag.String("dutyd", "", "dutyd of this version")
 )
 
@@ -196,4 +197,17 @@ func TestReleaseRefusesFormat2AndIsFencedOnABackup(t *testing.T) {
 	require.NoError(t, os.Rename(backupDir, dataDir))
 	// With --trust-store, only a marker that the release can read proves the loss.
 	requireAttestations(t, n.runDaemon(*releasePath, "--trust-store"), duty.ReasonHistoryUnknown)
+}
+
+func TestUpgradeFromFormat2AndItsRollbackRepeatNothing(t *testing.T) {
+	n := newNode(t)
+	var records string
+	for _, path := range []string{*format2Path, *currentPath, *format2Path, *currentPath} {
+		requireAttestations(t, n.runDaemon(path), "")
+		next := n.runCommand(path, "records")
+		if !strings.HasPrefix(next, records) || next == records {
+			t.Fatalf("the records of %s do not extend the earlier ones:\n%.2000s", path, next)
+		}
+		records = next
+	}
 }
