@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,9 +17,6 @@ import (
 	"bifrost.internal/dutyd/examples/host"
 	"bifrost.internal/dutyd/scheduler"
 )
-
-// readRetryDelay separates the attempts to read a slot from a failing disk.
-const readRetryDelay = 50 * time.Millisecond
 
 // operatorNode acknowledges its scheduler's fired duties to every operator, itself included.
 type operatorNode struct {
@@ -70,7 +66,6 @@ func (n *operatorNode) consumeEvents(ctx context.Context, subscription *schedule
 			return nil // Run reports why it stopped.
 		case errors.Is(err, duty.ErrStoreRead): // The subscription goes on with the readable events.
 			slog.Warn("events are unreadable", "operator", n.index, "error", err)
-			time.Sleep(readRetryDelay)
 		case err != nil:
 			return err
 		case event.Kind == duty.SlotEvent:

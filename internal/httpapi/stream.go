@@ -19,8 +19,6 @@ import (
 const (
 	// heartbeatInterval is the longest time without a write. It lets a client detect a dead connection.
 	heartbeatInterval = 3 * time.Second
-	// readRetryDelay separates the attempts to read a slot from a failing disk.
-	readRetryDelay = 50 * time.Millisecond
 
 	streamHeaders = "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n" +
 		"X-Accel-Buffering: no\r\nConnection: close\r\n"
@@ -124,7 +122,6 @@ func (s *stream) writeEvents() error {
 			return s.writeEnd()
 		case errors.Is(err, duty.ErrStoreRead):
 			err = s.writeChunk(newUnnumberedEventChunk("read_error", newError(http.StatusInternalServerError, "%v", err)))
-			time.Sleep(readRetryDelay)
 		}
 		if err != nil {
 			return err
