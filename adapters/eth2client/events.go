@@ -2,6 +2,8 @@ package eth2client
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 
 	eth2 "github.com/attestantio/go-eth2-client"
@@ -12,12 +14,17 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
+var errDiscontinuity = errors.New("a head event shares no dependent root with the previous one, so go-eth2-client may have reconnected")
+
 // FollowEvents calls onOpen at the first event, the only sign that the node has accepted the subscription.
+// The scheduler takes all events of one call for one chain's, so the call ends at a head that can be another chain's.
 func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
 	provider, isSupported := c.provider.(eth2.EventsProvider)
 	if !isSupported {
 		return upstream.ErrUnsupported
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// The service calls its handler on its own goroutine, also after ctx is done.
 	events := make(chan *apiv1.Event)
 	options := &api.EventsOpts{Handler: func(event *apiv1.Event) {
@@ -33,11 +40,23 @@ func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpe
 		return convertError(err)
 	}
 	reportOpen := sync.OnceFunc(onOpen)
+	// knownRoots holds the roots of the last head event, and the blocks of the reorgs that continue it.
+	var knownRoots []duty.Root
 	for {
 		select {
-		case event := <-events:
+		case received := <-events:
+			event := convertEvent(received)
+			if event.Topic != upstream.ChainReorgTopic {
+				roots := slices.DeleteFunc([]duty.Root{event.Block, event.PreviousRoot, event.CurrentRoot}, duty.Root.IsZero)
+				if len(knownRoots) > 1 && len(roots) > 1 && !slices.ContainsFunc(roots, func(root duty.Root) bool { return slices.Contains(knownRoots, root) }) {
+					return errDiscontinuity
+				}
+				knownRoots = roots
+			} else if slices.Contains(knownRoots, event.OldHead) {
+				knownRoots = append(knownRoots, event.Block)
+			}
 			reportOpen()
-			onEvent(convertEvent(event))
+			onEvent(event)
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -142,3 +142,21 @@ func TestNoGoroutineOutlivesAStreamThatIsCancelledDuringAnOutage(t *testing.T) {
 		t.Error("a goroutine of the stream remains 1 s after the cancellation")
 	}
 }
+
+func TestStreamEndsAtTheFirstHeadOfAnotherChain(t *testing.T) {
+	f := newFixture(t, time.Second)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	changeChain := func() {
+		require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+	}
+	err := eth2client.New(f.service).FollowEvents(ctx, []upstream.Topic{upstream.HeadTopic}, changeChain, func(event upstream.Event) {
+		if _, isKnown := f.node.GetChain().FindBlock(event.Block); !isKnown {
+			t.Errorf("received the other chain's head %s", event.Block)
+			cancel()
+		}
+	})
+	if err == nil || !strings.Contains(err.Error(), "shares no dependent root") {
+		t.Errorf("FollowEvents() = %v, expected the discontinuity", err)
+	}
+}
