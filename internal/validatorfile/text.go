@@ -19,6 +19,11 @@ const maxTitleLines = 5
 // spreadsheetError matches a cell such as #N/A, #REF! or #NAME?, which is not a comment.
 var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
 
+// rowNumber matches a first cell such as #7.
+var rowNumber = regexp.MustCompile(`^#\d+$`)
+
+var errAmbiguousComment = errors.New(`a line that starts with # can be a comment or a row; write "# " before a comment, and remove the # from a row's first cell`)
+
 // textParser reads a plain list or a CSV file.
 type textParser struct {
 	list    *validatorList
@@ -29,6 +34,8 @@ type textParser struct {
 	line                    int
 	hasValidator, hasHeader bool
 	titleCount              int
+	// hasRowNumbers is true if the first cell of each row so far matches rowNumber.
+	hasRowNumbers bool
 	// header holds the fields of the newest header.
 	header []string
 	// rowLikeTitles maps the second field of a title to its error, which applies if that field is a cluster ID.
@@ -157,11 +164,14 @@ func (p *textParser) canChangeDelimiter(line string) bool {
 // canBeRecord reports whether a line that starts like a comment can be a row whose ignored first column starts with #,
 // or a header whose first column is named #.
 func (p *textParser) canBeRecord(start string) bool {
-	next, _ := strings.CutPrefix(start, "#")
+	next, hasNumberSign := strings.CutPrefix(start, "#")
+	if !hasNumberSign {
+		return false
+	}
 	if strings.IndexAny(strings.TrimPrefix(next, `"`), delimiters) == 0 && !p.hasRow() {
 		return true
 	}
-	return spreadsheetError.MatchString(start) || (p.layout.isIgnored(0) && !strings.HasPrefix(next, " ") && !strings.HasPrefix(next, "// "))
+	return spreadsheetError.MatchString(start) || (p.layout.isIgnored(0) && !strings.HasPrefix(strings.TrimLeft(next, "#"), " "))
 }
 
 func (p *textParser) parseRow(fields []string) error {
@@ -169,11 +179,29 @@ func (p *textParser) parseRow(fields []string) error {
 	if err != nil {
 		return err
 	}
+	if err := p.checkFirstCell(fields[0]); err != nil {
+		return err
+	}
 	if validator.Cluster != p.cluster {
 		p.cluster = strings.Clone(validator.Cluster) // A substring would retain the whole line.
 	}
 	validator.Cluster, p.hasValidator = p.cluster, true
 	return p.list.addValidator(validator, p.line)
+}
+
+// checkFirstCell refuses a row that can have been commented out: its validator may now run on another node.
+func (p *textParser) checkFirstCell(cell string) error {
+	if spreadsheetError.MatchString(cell) {
+		return nil
+	}
+	isRowNumber := strings.HasPrefix(cell, "#") && rowNumber.MatchString(cell)
+	if !p.hasValidator {
+		p.hasRowNumbers = isRowNumber
+	}
+	if isRowNumber != p.hasRowNumbers || (!isRowNumber && strings.HasPrefix(cell, "#")) {
+		return errAmbiguousComment
+	}
+	return nil
 }
 
 // parseHeading accepts the record at the start of text as a header, a comment or a title, and otherwise returns rowErr.
