@@ -36,8 +36,9 @@ func NewDutyStore(source duty.Source) *DutyStore {
 	return &DutyStore{source: source, started: map[dutyKey]duty.Event{}, changed: make(chan struct{})}
 }
 
-// Run calls startDuty for the first fired event of each type and slot. After a reorg, a slot can have a second one,
-// such as a proposal of another validator, which such a host cannot run. startDuty must pass the event to
+// Run calls startDuty for each fired event of a type and slot that has the first one's dependent root. A later event has
+// further validators, whose duties resolved late. One of another root, such as another validator's proposal after a
+// reorg, would need a second instance, which such a host cannot run. startDuty must pass the event to
 // [StartLog.RecordStart], or a restart repeats it.
 func (s *DutyStore) Run(ctx context.Context, startDuty func(duty.Event)) error {
 	s.setRunError(nil)
@@ -65,7 +66,7 @@ func (s *DutyStore) wakeWaiters() {
 	s.changed = make(chan struct{})
 }
 
-func (s *DutyStore) addEvent(event duty.Event) (isFirstFiring bool) {
+func (s *DutyStore) addEvent(event duty.Event) (mayStart bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.wakeWaiters()
@@ -73,9 +74,11 @@ func (s *DutyStore) addEvent(event duty.Event) (isFirstFiring bool) {
 		maps.DeleteFunc(s.started, func(_ dutyKey, started duty.Event) bool { return started.Epoch+1 < event.Epoch })
 	}
 	key := dutyKey{event.Type, event.Slot}
-	if _, isStarted := s.started[key]; isStarted || event.Status != duty.Fired {
+	started, isStarted := s.started[key]
+	if event.Status != duty.Fired || (isStarted && started.DependentRoot != event.DependentRoot) {
 		return false
 	}
+	event.Definitions = slices.Concat(started.Definitions, event.Definitions)
 	s.started[key] = event
 	return true
 }

@@ -3,6 +3,7 @@ package host_test
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -113,4 +114,38 @@ func TestStartLogAdmitsEachEventOnceBeforeItsDeadline(t *testing.T) {
 			t.Errorf("records %v with error %v, expected those of slots 2 and 3", entries, err)
 		}
 	})
+}
+
+// eventList is a source whose subscription delivers the list and ends.
+type eventList struct {
+	duty.Source
+	events []duty.Event
+}
+
+func (l *eventList) OpenSubscription(context.Context, duty.SubscribeOptions) (duty.Subscription, error) {
+	return l, nil
+}
+
+func (l *eventList) Next(context.Context) (event duty.Event, err error) {
+	if len(l.events) == 0 {
+		return event, io.EOF
+	}
+	event, l.events = l.events[0], l.events[1:]
+	return event, nil
+}
+
+func (*eventList) Close() {}
+
+func TestDutiesThatResolveLateAreStartedToo(t *testing.T) {
+	source, startCount := &eventList{}, 0
+	for index := range duty.ValidatorIndex(2) {
+		source.events = append(source.events, duty.Event{Kind: duty.DutyEvent, Type: duty.Aggregator, Status: duty.Fired, Definitions: []duty.Definition{{ValidatorIndex: index}}})
+	}
+	store := host.NewDutyStore(source)
+	if err := store.Run(t.Context(), func(event duty.Event) { startCount += len(event.Definitions) }); !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
+	if definitions, err := store.WaitForDefinitions(t.Context(), duty.Aggregator, 0); err != nil || len(definitions) != 2 || startCount != 2 {
+		t.Errorf("%d duties started, definitions %v, error %v; expected 2 of each", startCount, definitions, err)
+	}
 }
