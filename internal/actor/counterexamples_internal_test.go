@@ -20,10 +20,17 @@ func runTrace(t *testing.T, trace func(*host)) {
 	h.assertAttestationCount(testValidator, 1)
 }
 
-// startAt starts a process with a clock that is as slow as it may be, which gives the shortest fence.
+// startAt runs an unfenced process until ticks, with a clock that is as slow as it may be.
 func (h *host) startAt(ticks int) {
-	h.advanceTo(convertTicks(ticks))
 	h.startProcess(-1)
+	h.advanceTo(convertTicks(ticks))
+}
+
+// attestAfterTakeover offers the attestation in the current slot once a process that has just started with a fence may fire.
+func (h *host) attestAfterTakeover() {
+	h.script.attesterSlot = int(h.now / slotDuration)
+	h.advanceTo(h.now + takeoverDelay)
+	h.setClockError(0)
 }
 
 // attestAfterRestore restores backup, and offers the attestation in slot 1.
@@ -37,6 +44,12 @@ func (h *host) attestInSecondSlot() {
 	h.script.attesterSlot = 1
 	h.advanceTo(convertTicks(5))
 	h.offerAttestation(1)
+}
+
+func (h *host) attestInThirdSlot() {
+	h.script.attesterSlot = 2
+	h.advanceTo(convertTicks(9))
+	h.offerAttestation(2)
 }
 
 func (h *host) restartProcess() {
@@ -54,13 +67,12 @@ func hasLockEntry(isConfirmed bool) func(*record.Commit) bool {
 func runEarlyLockTrace(t *testing.T, startTicks, clockErrorTicks int) {
 	runTrace(t, func(h *host) {
 		h.startAt(startTicks)
-		h.offerLock(1, clockErrorTicks)
+		h.offerLock(2, clockErrorTicks)
 		backup := h.takeBackup()
-		h.restoreBackup(nil)
+		h.attestAfterRestore(nil)
+		h.restoreBackup(backup)
 		h.startProcess(-1)
-		h.advanceTo(convertTicks(1))
-		h.offerAttestation(0)
-		h.attestAfterRestore(backup)
+		h.attestInThirdSlot()
 	})
 }
 
@@ -74,10 +86,11 @@ func TestLockDoesNotLiftAStoredFence(t *testing.T) {
 		h.offerAttestation(0)
 		h.restoreBackup(nil)
 		h.startProcess(-1)
-		h.offerLock(1, +1)
+		h.advanceTo(h.now + takeoverDelay)
+		h.offerLock(2, +1)
 		h.rebootHost()
 		h.startProcess(-1)
-		h.attestInSecondSlot()
+		h.attestInThirdSlot()
 	})
 }
 
@@ -85,22 +98,22 @@ func TestLockIsNotConfirmedOutsideItsEpoch(t *testing.T) {
 	for _, isCorrectedByReboot := range []bool{false, true} {
 		runTrace(t, func(h *host) {
 			h.startAt(0)
-			backup := h.loseCommit(hasLockEntry(false), func() { h.offerLock(0, +1) })
-			h.spec.Offsets[duty.Attester] = tick
+			backup := h.loseCommit(hasLockEntry(false), func() { h.offerLock(2, +1) })
 			h.startProcess(-1)
+			h.advanceTo(convertTicks(1))
 			h.offerAttestation(0)
 			h.rebootHost()
 			h.restoreBackup(backup)
-			h.spec.Offsets[duty.Attester], h.clockError = 2*tick, slowClockError
+			h.clockError = slowClockError
 			h.startProcess(0)
+			h.advanceTo(h.now + takeoverDelay)
 			if isCorrectedByReboot {
 				h.rebootHost()
 				h.clockError = 0
 				h.startProcess(-1)
 			}
 			h.setClockError(-1)
-			h.advanceTo(convertTicks(1))
-			h.offerAttestation(0)
+			h.attestInThirdSlot()
 		})
 	}
 }
@@ -119,19 +132,19 @@ func TestLockBindsAProcessWithACompleteHistory(t *testing.T) {
 	runTrace(t, func(h *host) { h.attestAfterRestore(h.attestAfterLock(1)) })
 }
 
-func TestLockBindsTheOffset(t *testing.T) {
+// The lock names no offset, so the fence must cover the whole slot.
+func TestFenceCoversAnEarlierOffset(t *testing.T) {
 	runTrace(t, func(h *host) {
 		h.startAt(0)
 		h.offerLock(0, +1)
 		backup := h.takeBackup()
-		h.spec.Offsets[duty.Attester] = tick
+		h.spec.Offsets[duty.Attester] = 0
 		h.restartProcess()
 		h.offerAttestation(0)
 		h.restoreBackup(backup)
 		h.spec.Offsets[duty.Attester] = 2 * tick
 		h.startProcess(-1)
-		h.advanceTo(convertTicks(1))
-		h.offerAttestation(0)
+		h.attestAfterTakeover()
 	})
 }
 
@@ -149,12 +162,17 @@ func TestUnconfirmedLockDoesNotLiftTheFence(t *testing.T) { runLostLockEntryTrac
 
 func TestUnconfirmedLockBinds(t *testing.T) { runLostLockEntryTrace(t, true) }
 
-// The fence reaches 2 × max-drift past the slow clock of the start, which is exactly as far as the fast clock was.
+// The duty fires at the true start of its slot, and the next process has the slowest clock.
 func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
 	runTrace(t, func(h *host) {
-		h.restoreBackup(h.attestAfterLock(0))
+		h.spec.Offsets[duty.Attester] = 0
+		h.startAt(0)
+		h.offerLock(1, +1)
+		backup := h.takeBackup()
+		h.advanceTo(slotDuration)
+		h.restoreBackup(backup)
 		h.startProcess(-1)
-		h.offerAttestation(0)
+		h.attestAfterTakeover()
 	})
 }
 

@@ -24,7 +24,7 @@ func (h *host) readMarkerAge() time.Duration {
 	return h.now - h.bootedAt - start.Marker.Uptime
 }
 
-func TestMarkerIsNeverOverASlotOld(t *testing.T) {
+func TestMarkerIsAtMostAQuarterOfTheTakeoverDelayOld(t *testing.T) {
 	for name, configure := range map[string]func(*host){"idle": func(*host) {}, "firing": enableProposals} {
 		t.Run(name, func(t *testing.T) {
 			h := newHost(t, configure)
@@ -32,8 +32,8 @@ func TestMarkerIsNeverOverASlotOld(t *testing.T) {
 			for h.now < 12*slotDuration {
 				h.isHeld[CommitQueue] = h.now > 3*slotDuration && h.now < 6*slotDuration+tick/2
 				h.advanceTo(h.now + tick/5)
-				if age := h.readMarkerAge(); age > slotDuration {
-					t.Fatalf("the marker is %s old at %s, expected at most %s", age, h.now, slotDuration)
+				if age := h.readMarkerAge(); age > takeoverDelay/4 {
+					t.Fatalf("the marker is %s old at %s, expected at most %s", age, h.now, takeoverDelay/4)
 				}
 			}
 		})

@@ -85,17 +85,19 @@ func TestAttestationThatMovesAfterTheLockIsMissed(t *testing.T) {
 	h.assertEvents(duty.Attester, "2 missed epoch_locked [1 2]")
 }
 
-func TestChangedOffsetUnderALockIsReported(t *testing.T) {
+func TestChangedOffsetUnderALockCostsNoAttestation(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
 	h.offerLock(3, 0)
 	h.spec.Offsets[duty.Attester] = tick
 	h.restartProcess()
-	h.assertNotReadyReason("epoch_locked")
+	h.assertNotReadyReason("")
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 fired [1 2]")
 }
 
 func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
-	for downtime, expected := range map[time.Duration]string{slotDuration: "3 fired [1]", 2*slotDuration + tick: "3 missed history_unknown [1]"} {
+	for downtime, expected := range map[time.Duration]string{tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]"} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 5
 		h.runUntil(3*slotDuration + tick - downtime)
@@ -109,9 +111,9 @@ func TestStartAfterALongDowntimeFiresNothingThatWasDue(t *testing.T) {
 }
 
 func TestFirstStartLongAfterTheInitFiresNothingThatWasDue(t *testing.T) {
-	for slotIndex, expected := range map[int]string{0: "0 fired [1]", 3: "3 missed history_unknown [1]"} {
-		h := newHost(t, enableProposals, func(h *host) { h.skipsFirstStart = true })
-		h.advanceTo(time.Duration(slotIndex)*slotDuration + tick)
+	for delay, expected := range map[time.Duration]string{tick: "3 fired [1]", takeoverDelay: "3 missed history_unknown [1]"} {
+		h := newHost(t, enableProposals, func(h *host) { h.skipsFirstStart, h.now = true, 3*slotDuration+tick-delay })
+		h.advanceTo(h.now + delay)
 		h.runUntil(h.now + tick)
 		h.assertEvents(duty.Proposer, expected)
 	}

@@ -2,9 +2,13 @@ package actor
 
 import (
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
+
+// takeoverDelay is the shortest downtime in which a standby can fire.
+const takeoverDelay = time.Second
 
 // runDowntime stops the process in slot 1, and lets time pass until slot 4.
 func (h *host) runDowntime() {
@@ -53,9 +57,9 @@ func TestAttestationOfAStandbyIsNotRepeatedAfterAReorg(t *testing.T) {
 }
 
 func TestAttestationThatMovesFromOutsideTheDowntimeFires(t *testing.T) {
-	for _, orphanedSlot := range []int{0, 5} {
+	for _, orphanedSlot := range []int{0, 6} {
 		h := newHost(t)
-		h.script.attesterSlot = 6
+		h.script.attesterSlot = 7
 		h.runUntil(2*slotDuration + tick)
 		h.killProcess()
 		h.advanceTo(4*slotDuration + 2*tick)

@@ -74,7 +74,7 @@ func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []s
 		reasons = append(reasons, fmt.Sprintf("history_unknown: %s; all firing resumes at %s", cmp.Or(last.Cause, "an earlier process lost its history"), formatTime(last.End)))
 	}
 	if status.IsLockUnusable {
-		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a damaged duty set or another attester offset; attestations resume at %s",
+		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a damaged duty set; attestations resume at %s",
 			status.Epoch, formatTime(epochEnd)))
 	}
 	return reasons

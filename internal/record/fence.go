@@ -10,14 +10,14 @@ import (
 
 // Fence bars the duties that an earlier process or another node could have fired.
 type Fence struct {
-	// DueBefore bars each duty whose slot start plus offset is earlier.
+	// DueBefore bars each duty whose slot starts earlier.
 	DueBefore time.Time
 	// LastEpoch bars the attestations of that epoch and of earlier ones. Two epochs later the fence bars nothing.
 	LastEpoch duty.Epoch
 	// Indices and PublicKeys are sorted and name the fenced validators. If both are empty, the fence is global.
 	Indices    []duty.ValidatorIndex
 	PublicKeys []duty.PublicKey
-	// IsDueOnly disables the rule of LastEpoch, which then only limits how long the fence is stored.
+	// IsDueOnly marks the fence of a downtime. The rule of LastEpoch then applies only if FirstSlot is in an earlier epoch.
 	IsDueOnly bool
 	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node.
 	FirstSlot duty.Slot
@@ -40,14 +40,15 @@ type FenceClock struct {
 // SetDigest is the SHA-256 of a stored duty set: its endpoint, epoch, root, covered validators and duties.
 type SetDigest [32]byte
 
-// LockID names one instant in Epoch for each validator of an attester set: its slot in the set, plus Offset.
+// LockID names one slot in Epoch for each validator of an attester set. Offset is the attester offset at the time of
+// the lock, which binds only earlier releases.
 type LockID struct {
 	Epoch  duty.Epoch
 	Set    SetDigest
 	Offset time.Duration
 }
 
-// Lock is a store's promise to attest in an epoch only at the instants that LockID names.
+// Lock is a store's promise to attest in an epoch only in the slots that LockID names.
 type Lock struct {
 	LockID
 	// IsConfirmed is true in the entry that is written after the first entry's sync has returned.

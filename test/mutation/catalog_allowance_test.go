@@ -6,12 +6,12 @@ func listAllowanceMutants() []mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
 	}
 	return []mutant{
-		newMutant("attestation of a standby is repeated after a reorg", "TestPlans/reorg_before_the_return_from_a_standby",
-			"internal/core/firing/fences.go", "len(moved.Indices) > 0", "false"),
+		newMutant("attestation of a standby is repeated after a reorg", "TestPlans/standby_attests_under_a_root_that_the_primary_never_sees",
+			"internal/core/firing/fences.go", " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""),
 		newMutant("fence of moved attestations starts before the downtime", "TestPlans/set_is_orphaned_long_before_a_downtime",
-			"internal/core/firing/fences.go", "ListValidators(standby.FirstSlot, endSlot)", "ListValidators(0, endSlot)"),
+			"internal/core/firing/standby.go", "replaced.ListValidators(standby.FirstSlot, endSlot)", "replaced.ListValidators(0, endSlot)"),
 		newMutant("marker is trusted for three slots", "TestPlans/standby_lasts_just_over_two_slots",
-			"internal/core/firing/fences.go", "maxMarkerAgeSlots = 2", "maxMarkerAgeSlots = 3"),
+			"internal/core/firing/standby.go", "Sub(refreshedAt) < takeoverDelay", "Sub(refreshedAt) < 36*time.Second"),
 		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg",
 			"internal/core/chainview/evidence.go", "return root == v.regressedHead ||", "return !v.regressedHead.IsZero() ||"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
@@ -21,7 +21,7 @@ func listAllowanceMutants() []mutant {
 		newMutant("late record is voided", "TestSeeds",
 			"internal/core/firing/publish.go", "!= RootInUse {", "!= RootInUse || header.Late {"),
 		newMutant("lock bars an attestation that has not moved", "TestSeeds",
-			"internal/core/firing/locks.go", "isNamed := l.isUsable(f.spec)", "isNamed := l.isUsable(f.spec) && (set == nil || l.set.DependentRoot == set.DependentRoot)"),
+			"internal/core/firing/locks.go", "isNamed := l.set != nil", "isNamed := l.set != nil && (set == nil || l.set.DependentRoot == set.DependentRoot)"),
 		newMutant("failing upstream leaves queries unresolved", "TestSeeds",
 			"internal/core/snapshot.go", "case m.isStopped ||", "case m.isStopped || len(m.upstreams) > 1 && m.votes[0].election.Reports[1].IsFailing ||"),
 	}

@@ -11,6 +11,7 @@ type restartMutant struct {
 
 func listRestartMutants() []restartMutant {
 	const fences, locks, storage = "internal/core/firing/fences.go", "internal/core/firing/locks.go", "internal/core/firing/storage.go"
+	const standby, takeoverTest = "internal/core/firing/standby.go", "TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest"
 	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))"
 	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
 	const standbyTest = "TestAttestationOfAStandbyIsNotRepeatedAfterAReorg"
@@ -33,7 +34,9 @@ func listRestartMutants() []restartMutant {
 		{"lock does not bind a complete history", "TestLockBindsAProcessWithACompleteHistory", []replacement{
 			{fences, "f.markLocked(slot, set, exclusions)", `if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`},
 		}},
-		{"lock omits the offset", "TestLockBindsTheOffset", []replacement{{locks, " && l.Offset == spec.Offset(duty.Attester, l.Epoch)", ""}}},
+		{"fence ends at the due time", "TestFenceCoversAnEarlierOffset", []replacement{
+			{fences, "!f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType))", "!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)"},
+		}},
 		{"unconfirmed lock lifts the fence", "TestUnconfirmedLockDoesNotLiftTheFence", []replacement{
 			{locks, "loaded.IsConfirmed && loaded.Epoch", "loaded.Epoch"},
 		}},
@@ -41,12 +44,14 @@ func listRestartMutants() []restartMutant {
 			{locks, "l.commit = f.storage.getNextCommit()", "continue"},
 		}},
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
-			{fences, "	barsEpoch := ", "if isExempt { return time.Time{} }\nbarsEpoch := "},
+			{fences, "	slot := f.spec.SlotAt(fence.DueBefore)", "if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)"},
 		}},
-		{"fence's instant is the estimate", dueTest, []replacement{
-			{fences, "GetLatestAt(requestedAt)", "GetLatestAt(requestedAt).Add(-f.config.MaxDrift)"},
+		{"fence ends at the estimate", dueTest, []replacement{{fences, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
+		{"downtime never bars the epoch", "TestDowntimeAcrossAnEpochStartBarsItsAttestations", []replacement{
+			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
 		}},
-		{"fence's instant has no margin", dueTest, []replacement{{fences, "f.config.MaxDrift + time.Nanosecond", "time.Nanosecond"}}},
+		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverEnd(fence) > refreshedAt", "false"}}},
+		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, " && f.getTakeoverDelay() <= 0", ""}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
 			{fences, "fence.Clock.ClockID == clockID", "true"},
 		}},
@@ -62,8 +67,8 @@ func listRestartMutants() []restartMutant {
 		{"marker of an earlier boot counts", "TestMarkerOfAnEarlierBootDoesNotCount", []replacement{
 			{"internal/store/marker.go", "slices.Equal(d.ReadSlice(sha256.Size), f.bootDigest[:])", "!slices.Equal(d.ReadSlice(sha256.Size), nil)"},
 		}},
-		{"moved attestation of a standby is not fenced", standbyTest, []replacement{{fences, "len(moved.Indices) > 0", "false"}}},
-		{"fence of a moved attestation is not stored", standbyTest, []replacement{{fences, "moved, commit: f.storage.requestCommit()}", "moved}"}}},
+		{"moved attestation of a standby is not fenced", standbyTest, []replacement{{standby, "len(moved.Indices) > 0", "false"}}},
+		{"fence of a moved attestation is not stored", standbyTest, []replacement{{standby, "moved, commit: f.storage.requestCommit()}", "moved}"}}},
 		{"lock does not wait for a removal", "TestLockWaitsUntilARemovalIsStored", []replacement{{locks, " && f.list.isCurrent()", ""}}},
 	}
 }

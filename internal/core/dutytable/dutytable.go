@@ -11,13 +11,12 @@ import (
 )
 
 var table = [duty.TypeCount]struct {
-	endpoint              dutyset.Endpoint
-	isUniquePerEpoch      bool
-	isFencedFromSlotStart bool
+	endpoint         dutyset.Endpoint
+	isUniquePerEpoch bool
 	// isRequired refuses a configuration that leaves the type no window, instead of disabling the type.
 	isRequired bool
 }{
-	duty.Proposer:         {endpoint: dutyset.ProposerEndpoint, isRequired: true, isFencedFromSlotStart: true},
+	duty.Proposer:         {endpoint: dutyset.ProposerEndpoint, isRequired: true},
 	duty.Attester:         {endpoint: dutyset.AttesterEndpoint, isRequired: true, isUniquePerEpoch: true},
 	duty.Aggregator:       {endpoint: dutyset.AttesterEndpoint, isRequired: true},
 	duty.SyncMessage:      {endpoint: dutyset.SyncEndpoint},
@@ -30,10 +29,6 @@ func GetEndpoint(dutyType duty.Type) dutyset.Endpoint { return table[dutyType].e
 
 // IsUniquePerEpoch reports whether a duty is identified by (validator, epoch) instead of (validator, slot).
 func IsUniquePerEpoch(dutyType duty.Type) bool { return table[dutyType].isUniquePerEpoch }
-
-// IsFencedFromSlotStart reports whether a fence ignores the type's offset, because an earlier process may have had a
-// lower one and a repetition is slashable.
-func IsFencedFromSlotStart(dutyType duty.Type) bool { return table[dutyType].isFencedFromSlotStart }
 
 // Dependency says how an endpoint's duties of one epoch depend on the chain.
 type Dependency struct {

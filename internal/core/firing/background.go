@@ -71,30 +71,12 @@ type backgroundState struct {
 	// maintenanceAt is zero while no maintenance is scheduled, and maintenanceSlot is the next slot to get one.
 	maintenanceAt   clock.Instant
 	maintenanceSlot duty.Slot
-	// markedAt is the time that the last commit or refresh has put into the marker.
-	markedAt  clock.Instant
-	retention retentionClock
+	retention       retentionClock
 }
 
-// getMarkerDeadline returns the time at which the marker is one slot old.
-func (f *Firer) getMarkerDeadline() clock.Instant {
-	return f.background.markedAt.Add(f.spec.SlotDuration)
-}
-
-// refreshMarker keeps the marker at most one slot old. A commit writes it too, so a node that fires often needs no
-// refresh. From half of that age on, any step outside a firing refreshes it, so that it costs no wake-up of its own.
-func (f *Firer) refreshMarker() {
-	remaining := f.getMarkerDeadline().Sub(f.now.Elapsed)
-	isFiring := len(f.pending) > 0 || len(f.effects.Publish) > 0
-	if f.storage.hasCommitted && (remaining <= 0 || remaining <= f.spec.SlotDuration/2 && !isFiring) {
-		f.effects.RefreshesMarker, f.background.markedAt = true, f.now.Elapsed
-	}
-}
-
-// submitBackgroundWork starts the most urgent operation if the queue is idle, and keeps the marker fresh.
+// submitBackgroundWork starts the most urgent operation if the queue is idle.
 func (f *Firer) submitBackgroundWork() {
 	b := &f.background
-	f.refreshMarker()
 	f.scheduleMaintenance()
 	b.retention.anchorOnce(&f.now)
 	switch {

@@ -11,14 +11,11 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
-const (
-	// maxMarkerAgeSlots is the age of the marker from which a standby may have run instead of this node.
-	maxMarkerAgeSlots = 2
-	// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
-	fenceRetentionEpochs = 2
-)
+// fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
+const fenceRetentionEpochs = 2
 
-// fence bars duties whose history is unknown. It has no times until a clock is in use.
+// fence bars duties whose history is unknown. It has no times until a clock is in use. It bars whole slots: whatever its
+// offsets and its max-drift, another process fires only in a slot that has certainly begun.
 type fence struct {
 	record.Fence
 	commit commitNumber
@@ -45,47 +42,8 @@ func (f *Firer) loadFences() {
 		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
-	case !start.Marker.IsOfThisBoot:
-		f.requestStandbyFence(start.LastEarliest)
-	default:
-		// The time between an init and the first start counts too.
-		age := start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall) - f.now.Counter.Sub(f.startedAt)
-		if age > maxMarkerAgeSlots*f.spec.SlotDuration {
-			f.requestStandbyFence(f.now.GetLatestAt(f.startedAt).Add(-age - 2*f.config.MaxDrift))
-		}
-	}
-}
-
-// requestStandbyFence bars what a standby can have fired between stoppedAt and this start.
-func (f *Firer) requestStandbyFence(stoppedAt time.Time) {
-	f.requestFence(record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt)}, f.startedAt, "a standby may have run while this node was stopped")
-}
-
-// fenceMovedAttestations bars the validators that a set which is not in use assigns to a slot of a downtime. Example: a
-// standby attests in slot 3 under root A, this node returns in slot 5, and root B moves the attestation to slot 7.
-// The new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
-func (f *Firer) fenceMovedAttestations() {
-	for index := range f.fences {
-		if !f.fences[index].IsDueOnly {
-			continue
-		}
-		for _, set := range f.schedule.ListKnownSets() {
-			standby := &f.fences[index]
-			isCandidate := set.Endpoint == dutyset.AttesterEndpoint && set.Epoch >= f.getEpoch()
-			if !isCandidate || set.Duties == f.schedule.GetSet(duty.Attester, f.spec.FirstSlot(set.Epoch)) || slices.Contains(standby.checkedSets, set.Duties) {
-				continue
-			}
-			standby.checkedSets = append(standby.checkedSets, set.Duties)
-			endSlot := f.spec.SlotAt(standby.DueBefore.Add(-f.spec.Offset(duty.Attester, set.Epoch))) + 1
-			moved := record.Fence{DueBefore: standby.DueBefore, LastEpoch: set.Epoch, Indices: set.Duties.ListValidators(standby.FirstSlot, endSlot)}
-			isEqual := func(other fence) bool {
-				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
-			}
-			if len(moved.Indices) > 0 && !slices.ContainsFunc(f.fences, isEqual) {
-				f.fences = append(f.fences, fence{Fence: moved, commit: f.storage.requestCommit()})
-				f.restrictionVersion++
-			}
-		}
+	case !f.marker.isContinuous:
+		f.requestStandbyFence()
 	}
 }
 
@@ -116,40 +74,48 @@ func (f *Firer) assignFenceTimes() {
 	})
 }
 
-// getDueBefore returns the end of a fence that was requested at requestedAt. The other process's clock can be MaxDrift
-// fast, so it has fired what is due up to that much after latest.
+// getDueBefore returns the end of a fence that was requested at requestedAt. The margin covers another process whose time
+// sources have let it open a slot early, and lasts until takeoverDelay after the wall clock's time.
 func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
-	return f.now.GetLatestAt(requestedAt).Add(f.config.MaxDrift + time.Nanosecond)
+	margin := max(f.config.MaxDrift, takeoverDelay-f.config.MaxDrift)
+	return f.now.GetLatestAt(requestedAt).Add(margin + time.Nanosecond)
 }
 
 func (f *Firer) hasFenceWithoutTimes() bool {
 	return slices.ContainsFunc(f.fences, func(fence fence) bool { return !fence.hasTimes() })
 }
 
-// getFenceEnd returns the due time from which the fence bars no attestation. A fence from before genesis has no epoch.
-func (f *Firer) getFenceEnd(fence *fence) time.Time {
-	isExempt := fence.Exemption.Epoch == fence.LastEpoch && slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
-	barsEpoch := !fence.IsDueOnly && !isExempt && fence.DueBefore.After(f.spec.GenesisTime)
-	if epochEnd := f.spec.EpochStart(fence.LastEpoch + 1); barsEpoch && epochEnd.After(fence.DueBefore) {
-		return epochEnd
+// isExempt reports whether the store had a confirmed lock of the fence's last epoch when the fence was requested.
+func (f *Firer) isExempt(fence *fence) bool {
+	return fence.Exemption.Epoch == fence.LastEpoch && slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
+}
+
+// barsEpoch reports whether the fence bars all attestations of its last epoch. A standby that takes over inside an epoch
+// is fenced for that epoch or bound by this store's lock, but one that took over earlier can have attested under any root.
+// A fence from before genesis has no epoch.
+func (f *Firer) barsEpoch(fence *fence) bool {
+	ranAtEpochStart := fence.IsDueOnly && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)
+	return !ranAtEpochStart && !f.isExempt(fence) && fence.DueBefore.After(f.spec.GenesisTime)
+}
+
+// getFenceEnd returns the start of the first slot in which the fence bars no duty of dutyType.
+func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
+	slot := f.spec.SlotAt(fence.DueBefore)
+	if f.spec.SlotStart(slot).Before(fence.DueBefore) {
+		slot++
 	}
-	return fence.DueBefore
+	if dutytable.IsUniquePerEpoch(dutyType) && f.barsEpoch(fence) {
+		slot = max(slot, f.spec.FirstSlot(fence.LastEpoch+1))
+	}
+	return f.spec.SlotStart(slot)
 }
 
 // markFencedAndLocked excludes the rows that a fence or a lock bars. set is their source, or nil.
 func (f *Firer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows
-	dueTime := f.getIdealTime(dutyType, slot)
-	if dutytable.IsFencedFromSlotStart(dutyType) {
-		dueTime = f.spec.SlotStart(slot)
-	}
 	for index := range f.fences {
 		fence := &f.fences[index]
-		end := fence.DueBefore
-		if dutytable.IsUniquePerEpoch(dutyType) {
-			end = f.getFenceEnd(fence)
-		}
-		if !dueTime.Before(end) {
+		if !f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType)) {
 			continue
 		}
 		for rowIndex, validator := range rows.Validators {

@@ -124,6 +124,7 @@ type Firer struct {
 
 	storage    storageState
 	background backgroundState
+	marker     markerState
 	list       listState
 	chainState
 }
@@ -154,11 +155,13 @@ func New(config Config, schedule Schedule) *Firer {
 
 // BeginStep discards the effects of the last step.
 func (f *Firer) BeginStep(now clock.Reading) {
-	if f.now.Wall.IsZero() {
-		f.startedAt = now.Counter
-	}
+	isFirstStep := f.now.Wall.IsZero()
 	clear(f.effects.Publish)
 	f.effects, f.now = Effects{Publish: f.effects.Publish[:0]}, now
+	if isFirstStep {
+		f.startedAt = now.Counter
+		f.measureDowntime()
+	}
 }
 
 // ReplaceChain continues on the corrected chain that Schedule.GetSpec now returns, which has the same genesis time. The
@@ -199,10 +202,11 @@ func (f *Firer) ApplyListChange(change ListChange) {
 // Cancel is the last input. Its effects can hold one more operation for each queue, to run after the one in flight.
 func (f *Firer) Cancel() {
 	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)
+	f.effects.RefreshesMarker = f.canRefreshMarker()
 	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
 	}
-	f.effects.Background, f.effects.RefreshesMarker = f.storage.outcomes.startAppend(), f.storage.hasCommitted
+	f.effects.Background = f.storage.outcomes.startAppend()
 	if f.history.isLoaded && f.hasUnsavedState() && !f.hasFenceWithoutTimes() {
 		f.effects.Store = f.newCommit() // The commit in flight can fail, so this one repeats its content.
 	}
@@ -220,6 +224,7 @@ func (f *Firer) ProcessDueWork() {
 		f.advanceCursor()
 		f.submitBackgroundWork()
 	}
+	f.refreshMarker()
 	f.submitCommit()
 }
 
@@ -230,9 +235,9 @@ func (f *Firer) GetEffects() Effects { return f.effects }
 func (f *Firer) NextDeadline() clock.Instant {
 	next := clock.Never
 	if b := &f.background; f.cursor.state != cursorUnset {
-		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt, f.getMarkerDeadline())
+		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt)
 	}
-	return next.GetNext(f.now.Elapsed, f.storage.retryAt)
+	return next.GetNext(f.now.Elapsed, f.storage.retryAt, f.getMarkerDeadline())
 }
 
 // CheckInvariants returns an error if the current step has broken the package's invariant.

@@ -9,8 +9,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// lock restricts a store's attestations of one epoch to the instants of one set. A second attestation needs a
-// second instant, so a start that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
+// lock restricts a store's attestations of one epoch to the slots of one set. A second attestation needs a
+// second slot, so a start that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
 // a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
 type lock struct {
 	record.Lock
@@ -72,7 +72,7 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 // previous one, a wiped successor is not fenced for it. The stored list must be current: a validator that has left
 // for another node before the epoch may attest there.
 func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
-	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent()
+	return f.now.Confirmed && !f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch)) && f.list.isCurrent() && f.getTakeoverDelay() <= 0
 }
 
 // updateLocks creates the lock of the cursor's epoch, and confirms a lock whose first entry is durable.
@@ -100,20 +100,15 @@ func (f *Firer) updateLocks() {
 	}
 }
 
-// isUsable reports whether this process can attest at the instants that the lock names.
-func (l *lock) isUsable(spec *duty.ChainSpec) bool {
-	return l.set != nil && l.Offset == spec.Offset(duty.Attester, l.Epoch)
-}
-
 // markLocked excludes each attestation that a lock of its epoch does not name, also of a validator that the set lacks.
 func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	for index := range f.locks {
 		l := &f.locks[index]
-		if l.Epoch != f.spec.EpochOf(slot) || l.isUsable(f.spec) && l.set == set {
+		if l.Epoch != f.spec.EpochOf(slot) || l.set != nil && l.set == set {
 			continue
 		}
 		for rowIndex, validator := range exclusions.rows.Validators {
-			isNamed := l.isUsable(f.spec)
+			isNamed := l.set != nil
 			if isNamed {
 				_, isNamed = l.set.FindDuty(slot, validator)
 			}

@@ -56,7 +56,7 @@ func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot))
+	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
 // reportDueExclusions publishes the excluded duties that are due as missed.

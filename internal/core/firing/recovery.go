@@ -51,7 +51,7 @@ func (f *Firer) applyHistory(result record.Result) error {
 func (f *Firer) getIncarnationDelay() (delay time.Duration) {
 	for index := range f.fences {
 		if fence := &f.fences[index]; fence.IsGlobal() && !fence.IsDueOnly && f.cursor.incarnation == 0 {
-			delay = max(delay, fence.DueBefore.Add(-f.config.MaxDrift).Sub(f.now.Earliest))
+			delay = max(delay, fence.DueBefore.Sub(f.now.Earliest))
 		}
 	}
 	return min(delay, f.startedAt.Add(2*f.config.MaxDrift).Sub(f.now.Counter))

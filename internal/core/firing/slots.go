@@ -112,7 +112,7 @@ func (f *Firer) getCursorDeadline() clock.Instant {
 		return cmp.Or(f.cursor.closedAt, clock.Never)
 	}
 	now := f.now.Elapsed
-	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getDeadlineDelay(f.cursor.slot)))
+	next := clock.Never.GetNext(now, f.cursor.resumeAt, now.Add(f.getIncarnationDelay()), now.Add(f.getTakeoverDelay()), now.Add(f.getDeadlineDelay(f.cursor.slot)))
 	for _, slot := range f.listSlots() {
 		next = next.GetNext(now, now.Add(f.getStartDelay(slot)), now.Add(f.getPrepareDelay(slot)))
 		if f.getPrepareDelay(slot) > 0 {
@@ -172,9 +172,11 @@ func (f *Firer) closeSlot() {
 
 // keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
 func (f *Firer) keepDutiesBeforeAddition() {
-	dueBefore := f.getDueBefore(f.now.Counter)
+	if !f.spec.SlotStart(f.cursor.slot).Before(f.getDueBefore(f.now.Counter)) {
+		return
+	}
 	for dutyType := range duty.TypeCount {
-		if duties := f.schedule.GetDuties(dutyType, f.cursor.slot); duties.IsComplete && f.getIdealTime(dutyType, f.cursor.slot).Before(dueBefore) {
+		if duties := f.schedule.GetDuties(dutyType, f.cursor.slot); duties.IsComplete {
 			f.cursor.beforeAddition[dutyType] = duties
 		}
 	}

@@ -18,11 +18,11 @@ type Status struct {
 	Epoch       duty.Epoch
 	IsJustified bool
 	// IsLocked is true if Epoch has a lock, and IsLockConfirmed once that would exempt from the fence of a reboot.
-	// IsLockUnusable is true if it names a damaged set or another offset, and so bars all attestations.
+	// IsLockUnusable is true if it names a damaged set, and so bars all attestations.
 	IsLocked, IsLockConfirmed, IsLockUnusable bool
 }
 
-// FenceStatus describes a fence. End is the due time from which it bars no attestation.
+// FenceStatus describes a fence. End is the start of the first slot in which it bars nothing.
 type FenceStatus struct {
 	End      time.Time
 	IsGlobal bool
@@ -40,12 +40,12 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	for index := range f.fences {
-		if fence := &f.fences[index]; f.getFenceEnd(fence).After(f.now.Estimate) {
-			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence), fence.IsGlobal(), fence.cause})
+		if fence := &f.fences[index]; f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
+			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause})
 		}
 	}
 	if l := f.findLock(status.Epoch); l != nil {
-		status.IsLocked, status.IsLockConfirmed, status.IsLockUnusable = true, l.IsConfirmed && f.isDurable(l.commit), !l.isUsable(f.spec)
+		status.IsLocked, status.IsLockConfirmed, status.IsLockUnusable = true, l.IsConfirmed && f.isDurable(l.commit), l.set == nil
 	}
 	return status
 }

@@ -173,7 +173,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s.durable = s.started
 	if commit.Chain != (record.ChainID{}) {
 		s.hasCommitted, s.needsRebind = true, s.needsRebind && !commit.Rebinds
-		f.background.markedAt = s.submittedAt // A slow commit overwrites the time of a later refresh.
+		f.marker.refreshedAt = max(f.marker.refreshedAt, s.submittedAt)
 	}
 }
 

@@ -9,6 +9,13 @@ import (
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
+const (
+	// takeoverDelay is how long a fenced process fires nothing, and so the shortest downtime in which a standby can fire.
+	takeoverDelay = time.Second
+	// maxMarkerAge is the age that the marker of a running process can have.
+	maxMarkerAge = 250 * time.Millisecond
+)
+
 // fence is a period in which another process or host may have fired. P2 then bars duties.
 type fence struct {
 	// The period ends when the operator takes over again.
@@ -16,36 +23,65 @@ type fence struct {
 	// barsEpoch says that the fence also bars the attestations of its last epoch, unless they were locked by keptUntil.
 	barsEpoch bool
 	keptUntil time.Duration
-	// downSince is, without barsEpoch, the last time at which the disk can have recorded that its process ran.
+	// downSince is, without barsEpoch, the earliest time at which the marker can place the stop. The attestations of an
+	// epoch that starts later are barred too.
 	downSince time.Duration
 }
 
+// markerState is what a start learns from the marker.
+type markerState struct {
+	refreshedAt time.Duration
+	// isTakingOver is true if the last process was fenced, and ended before it had certainly outlasted takeoverDelay.
+	isTakingOver bool
+}
+
+// getStoringPeriods returns when a process can date a fence and commit it.
+func (t *timeline) getStoringPeriods() intervalSet {
+	return t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.unaccepted))
+}
+
+// addDowntimeFences follows the marker through the runs. The fences of history losses must have been added.
+func (m *model) addDowntimeFences(t *timeline) {
+	states := []markerState{{refreshedAt: m.scenario.GetLaunchTime()}} // states[i] precedes run i.
+	for index, run := range t.runs {
+		state := states[index]
+		for _, fault := range t.faults {
+			if fault.Kind == plan.FaultStandby && findSpan(t.runs, fault.End-1)+1 == index {
+				primary := states[findSpan(t.runs, fault.Start-1)+1]
+				state = markerState{min(state.refreshedAt, primary.refreshedAt), state.isTakingOver || primary.isTakingOver}
+			}
+		}
+		started := interval{run.start, run.start + m.delays.start}
+		isFenced := slices.ContainsFunc(t.fences, func(f fence) bool { return f.start == run.start })
+		if state.isTakingOver || started.end-state.refreshedAt >= takeoverDelay {
+			isFenced = true
+			m.addFence(t, fence{interval: started, downSince: state.refreshedAt - 2*m.scenario.Daemon.MaxDrift})
+		}
+		stored, _ := t.getStoringPeriods().findFirstFit(run.start, takeoverDelay+maxMarkerAge+storeSyncCount*t.getSyncLatency(run))
+		if state.isTakingOver = isFenced && stored.start+takeoverDelay+maxMarkerAge >= run.end; !state.isTakingOver {
+			markerAge := maxMarkerAge
+			if m.isEarlierRelease(t, run) {
+				markerAge = m.scenario.Chain.SlotDuration
+			}
+			state.refreshedAt = max(state.refreshedAt, t.responsive.findLastEnd(run.end-1)-markerAge)
+		}
+		states = append(states, state)
+	}
+}
+
 func (m *model) buildFences(t *timeline) {
-	// A process refreshes its marker every slot, and the next process dates it by another clock.
-	markerAge := m.scenario.Chain.SlotDuration + 2*m.scenario.Daemon.MaxDrift
-	for _, run := range t.runs {
-		stop := max(t.responsive.findLastEnd(run.start-1), m.scenario.GetLaunchTime())
-		if run.start+m.delays.start-stop > m.scenario.Chain.SlotDuration {
-			m.addFence(t, fence{interval: interval{run.start, run.start + m.delays.start}, downSince: stop - markerAge})
-		}
-	}
-	for _, fault := range t.faults {
-		if next := findSpan(t.runs, fault.End-1) + 1; fault.Kind == plan.FaultStandby && fault.End-fault.Start > m.scenario.Chain.SlotDuration && next < len(t.runs) {
-			m.addFence(t, fence{interval: interval{t.runs[next].start, t.runs[next].start + m.delays.start}, downSince: fault.Start - markerAge})
-		}
-	}
 	for _, event := range t.historyLosses {
 		// Each start meets the same loss again, until one has had the time to store its fence.
-		canStore := t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.unaccepted))
 		first := slices.IndexFunc(t.runs, func(run interval) bool { return run.start >= event.at })
 		if first < 0 {
 			continue
 		}
-		stored, _ := canStore.findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
+		stored, _ := t.getStoringPeriods().findFirstFit(t.runs[first].start, maxFiringDelay+storeSyncCount*t.getSyncLatency(t.runs[first]))
 		for _, run := range t.runs[first : max(findSpan(t.runs, stored.start), first)+1] {
 			m.addFence(t, fence{interval{run.start, run.start + m.delays.start}, true, min(event.keptUntil, run.start), -infinity})
 		}
 	}
+	m.addDowntimeFences(t)
 	// No lock binds the node that served a validator while it was not listed here.
 	for _, period := range t.unlisted {
 		m.addFence(t, fence{interval{period.end, period.end}, true, -infinity, -infinity})
@@ -63,7 +99,7 @@ func (m *model) isMovedFromDowntime(t *timeline, slot duty.Slot, root duty.Root,
 	roots := t.listOtherRoots(boundary, root, interval{m.getEpochStart(boundary) - maxDrift, end}, func(*upstreamState, duty.Root, interval) bool { return true })
 	for other := m.truth.GetFirstSlot(key.epoch); other < slot; other++ {
 		isDown := slices.ContainsFunc(t.fences, func(f fence) bool {
-			return !f.barsEpoch && f.start < end && m.getSlotInterval(other).end > f.downSince && m.truth.GetDueTime(duty.Attester, other) <= f.end+3*maxDrift
+			return !f.barsEpoch && f.start < end && m.getSlotInterval(other).end > f.downSince && m.getSlotInterval(other).start <= f.end+2*maxDrift+m.getFenceMargin()
 		})
 		if isDown && slices.ContainsFunc(roots, func(served duty.Root) bool {
 			return m.truth.GetDuties(duty.Attester, key.epoch, served).IsAssigned(other, validator)
@@ -86,16 +122,23 @@ func (m *model) addFence(t *timeline, added fence) {
 	t.fences = append(t.fences, added)
 }
 
-// getFencedPeriod returns the time from which P2 bars a duty, because it is due too soon after a fence.
+// getFenceMargin returns how far a fence reaches past the latest time of its request.
+func (m *model) getFenceMargin() time.Duration {
+	return max(m.scenario.Daemon.MaxDrift, takeoverDelay-m.scenario.Daemon.MaxDrift)
+}
+
+// getFencedPeriod returns the time from which P2 bars a duty, because its slot starts too soon after a fence.
 func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot) intervalSet {
-	idealTime, maxDrift, start := m.truth.GetDueTime(dutyType, slot), m.scenario.Daemon.MaxDrift, infinity
+	epoch, maxDrift, start := m.truth.GetEpoch(slot), m.scenario.Daemon.MaxDrift, infinity
 	for _, f := range t.fences {
 		if f.start >= m.getSlotInterval(slot).end {
 			continue
 		}
 		latest := f.end + min(max(m.plan.GetClockError(t.operator, f.end), -maxDrift), maxDrift) + maxDrift
-		isEpochBarred := dutyType == duty.Attester && f.barsEpoch && m.getEpochAt(latest) >= m.truth.GetEpoch(slot)
-		if idealTime <= f.end+3*maxDrift || isEpochBarred && m.getSettlement(t, m.getSettlementKey(dutyType, slot)).lockedAt > f.keptUntil {
+		isEpochReached := dutyType == duty.Attester && m.getEpochAt(latest) >= epoch
+		isEpochBarred := isEpochReached && !f.barsEpoch && f.downSince < m.getEpochStart(epoch) ||
+			isEpochReached && f.barsEpoch && m.getSettlement(t, m.getSettlementKey(dutyType, slot)).lockedAt > f.keptUntil
+		if m.getSlotInterval(slot).start <= f.end+2*maxDrift+m.getFenceMargin() || isEpochBarred {
 			start = min(start, f.start)
 		}
 	}

@@ -68,7 +68,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
 			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
 				continue
-			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event, validator) {
+			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) {
 				isReported = true
 				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -100,40 +100,13 @@ func (c *checker) isServedByStandby(event *observation) bool {
 	})
 }
 
-// isHiddenByStandby reports whether a standby can have fired one of two events without its primary's knowledge. The
-// primary cannot tell a standby of up to two slots from a restart. After a longer one it knows the slot of an attestation
-// only if it has the set of the standby's root.
-func (c *checker) isHiddenByStandby(first, second *observation, validator duty.ValidatorIndex) bool {
-	if second.Slot < first.Slot {
-		first, second = second, first
-	}
+// isHiddenByStandby reports whether a standby whose clock was fast by over max-drift has fired one of two events in a slot
+// that starts after its primary's fence.
+func (c *checker) isHiddenByStandby(first, second *observation) bool {
+	slotStart := c.getSlotInterval(min(first.Slot, second.Slot)).start
 	return slices.ContainsFunc(c.operators[first.operator].faults, func(fault appliedFault) bool {
-		lead := max(c.plan.GetClockError(first.operator, fault.End-1)-c.scenario.Daemon.MaxDrift, 0)
-		if fault.Kind != plan.FaultStandby || !c.getSlotInterval(first.Slot).overlaps(interval{fault.Start, fault.endedBy + lead}) || c.getSlotInterval(second.Slot).end <= fault.End {
-			return false
-		}
-		isShort := fault.End-max(fault.Start, c.scenario.GetLaunchTime()) <= 2*c.scenario.Chain.SlotDuration
-		t := c.getTimeline(first.operator, validator)
-		// Only a standby whose clock is beyond max-drift fires what is due after the primary's fence, which covers max-drift.
-		isEarly := lead > 0 && c.truth.GetDueTime(first.Type, first.Slot) > fault.End+c.scenario.Daemon.MaxDrift
-		// If an upstream has given the standby another set under the root's name, the primary's set lacks that slot.
-		isMisnamed := first.DependentRoot == second.DependentRoot &&
-			!c.truth.GetDuties(first.Type, c.truth.GetEpoch(first.Slot), first.DependentRoot).IsAssigned(first.Slot, validator)
-		isMovedUnseen := first.Slot != second.Slot && (isMisnamed || !c.mustKnowStandbySet(t, fault, first, second.Slot))
-		return isShort || isEarly || isMovedUnseen
-	})
-}
-
-// mustKnowStandbySet reports whether the primary has stored the set of the standby's event, in the last maxFiringDelay
-// before the standby took over, or after its own return and before laterSlot.
-func (c *checker) mustKnowStandbySet(t *timeline, standby appliedFault, event *observation, laterSlot duty.Slot) bool {
-	key := c.getSettlementKey(event.Type, event.Slot)
-	known := c.getSettlement(t, key).settled.intersect(t.storing).intersect(intervalSet{
-		{standby.Start - maxFiringDelay, standby.Start}, {standby.endedBy, max(standby.endedBy, c.getSlotInterval(laterSlot).start)},
-	})
-	return slices.ContainsFunc(c.truth.listBoundaryRoots(key.boundary), func(root rootPeriod) bool {
-		_, isStored := known.intersect(intervalSet{root.interval}).findFirstFit(-infinity, maxFiringDelay)
-		return root.root == event.DependentRoot && isStored
+		lead := c.plan.GetClockError(first.operator, fault.End-1) - c.scenario.Daemon.MaxDrift
+		return fault.Kind == plan.FaultStandby && lead > 0 && fault.End+c.getFenceMargin() < slotStart && slotStart < fault.endedBy+lead
 	})
 }
 

@@ -54,7 +54,8 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		c.addViolation("P1 slot_skipped", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
-	unread := interval{c.scenario.GetSlotStart(event.Slot) - c.scenario.Chain.SlotDuration, event.ReceivedAt}
+	// Under wrong time sources, the previous slot's records can be written, and lost, before its start.
+	unread := interval{c.getPermittedPeriod(max(event.Slot, 1) - 1).start, event.ReceivedAt}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
 	t := c.timelines[subscriber.Operator]

@@ -95,13 +95,11 @@ func (m *model) getTimeline(operator int, validator duty.ValidatorIndex) *timeli
 func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *timeline {
 	t := &base
 	t.settlements = map[settlementKey]*settlement{}
-	// Release 0.1.0 runs until the first terminate fault, and stores neither sets nor locks.
-	upgrade := slices.IndexFunc(t.faults, func(fault appliedFault) bool { return fault.Kind == plan.FaultTerminate })
 	for _, run := range t.runs {
 		// A process that starts at the instant at which another ends does not continue it.
 		t.running.extend(interval{run.start + max(m.delays.start, 1), run.end})
 		t.losses = append(t.losses, loss{at: run.end, keptUntil: run.end})
-		if m.isUpgrade && (upgrade < 0 || run.start < t.faults[upgrade].Start) {
+		if m.isEarlierRelease(t, run) {
 			t.losses[len(t.losses)-1].keptUntil = -infinity
 		}
 	}
@@ -131,6 +129,13 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	t.storing = t.active.subtract(t.diskBlocked)
 	m.buildFences(t)
 	return t
+}
+
+// isEarlierRelease reports whether release 0.1.0 is the process of run. It runs until the first terminate fault, stores
+// neither sets nor locks, and refreshes its marker once per slot.
+func (m *model) isEarlierRelease(t *timeline, run interval) bool {
+	upgrade := slices.IndexFunc(t.faults, func(fault appliedFault) bool { return fault.Kind == plan.FaultTerminate })
+	return m.isUpgrade && (upgrade < 0 || run.start < t.faults[upgrade].Start)
 }
 
 func (m *model) addFault(t *timeline, fault appliedFault) {

@@ -221,7 +221,7 @@ func TestBudgetAdmitsThatMuchAvoidableLoss(t *testing.T) {
 }
 
 func TestAvoidableLossIsClassedAndDescribed(t *testing.T) {
-	r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: reorg, slot: 125, offset: 11950ms, depth: 70}, {kind: kill, targets: [3], slot: 129, offset: 11s, duration: 1s}]")
+	r := generateRun(t, "chain.slot_duration=12s", "faults=[{kind: reorg, slot: 125, offset: 11950ms, depth: 70}, {kind: kill, targets: [3], slot: 129, offset: 11800ms, duration: 200ms}]")
 	r.shiftFiring(2, duty.Aggregator, 1100*time.Millisecond)
 	r.shiftFiring(1, duty.Aggregator, 1098*time.Millisecond)
 	r.removeFirings(duty.Proposer, 128, 1)

@@ -1,0 +1,139 @@
+package firing
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+const (
+	// takeoverDelay is how long a process neither fires nor locks after the request of a global fence. A process that takes
+	// over from another one has such a fence, so it cannot have acted in a shorter downtime of that other one.
+	takeoverDelay = time.Second
+	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
+	markerRefreshInterval = takeoverDelay / 4
+)
+
+// markerState tracks the time in the rollback marker, from which the next start measures its downtime.
+type markerState struct {
+	// refreshedAt is the time that the last commit or refresh has put into the marker.
+	refreshedAt clock.Instant
+	// stoppedAt is the start of the downtime. It is not valid after a history loss.
+	stoppedAt clock.Counter
+	// isContinuous is true if no other process can have fired since the previous process of this store.
+	isContinuous bool
+}
+
+// measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
+func (f *Firer) measureDowntime() {
+	start, m := &f.config.Start, &f.marker
+	refreshedAt := f.now.Counter.Add(-start.Marker.GetAge(time.Duration(f.now.Counter), f.now.Wall))
+	m.stoppedAt, m.isContinuous = refreshedAt, start.HistoryLoss == "" && clock.Counter(start.OpenedUptime).Sub(refreshedAt) < takeoverDelay
+	// If the previous process took over and stopped within takeoverDelay, its predecessor can have resumed without a
+	// fence. That run then counts as downtime.
+	for index := range start.Fences {
+		if fence := &start.Fences[index]; f.getTakeoverEnd(fence) > refreshedAt {
+			m.stoppedAt, m.isContinuous = min(m.stoppedAt, clock.Counter(fence.Clock.Counter)), false
+		}
+	}
+}
+
+// getTakeoverEnd returns zero unless fence is global and of this boot.
+func (f *Firer) getTakeoverEnd(fence *record.Fence) clock.Counter {
+	if !fence.IsGlobal() || fence.Clock.BootID != f.config.Start.BootID || fence.Clock.Counter == 0 {
+		return 0
+	}
+	return clock.Counter(fence.Clock.Counter).Add(takeoverDelay)
+}
+
+// getTakeoverDelay returns the time until the process can fire and lock. The fence itself bars that period, unless a
+// step or a time source has since corrected a slow clock.
+func (f *Firer) getTakeoverDelay() time.Duration {
+	var end clock.Counter
+	for index := range f.fences {
+		end = max(end, f.getTakeoverEnd(&f.fences[index].Fence))
+	}
+	return end.Sub(f.now.Counter)
+}
+
+// canRefreshMarker is false while a later time in the marker would hide a downtime whose fence is not durable.
+func (f *Firer) canRefreshMarker() bool { return f.storage.hasCommitted || f.marker.isContinuous }
+
+func (f *Firer) getMarkerDeadline() clock.Instant {
+	if !f.canRefreshMarker() {
+		return clock.Never
+	}
+	return f.marker.refreshedAt.Add(markerRefreshInterval)
+}
+
+// refreshMarker keeps the marker's age within markerRefreshInterval. A commit writes the marker too. From half of that
+// age on, any step outside a firing refreshes it, which saves a wake-up.
+func (f *Firer) refreshMarker() {
+	remaining := f.getMarkerDeadline().Sub(f.now.Elapsed)
+	isFiring := len(f.pending) > 0 || len(f.effects.Publish) > 0
+	if remaining <= 0 || remaining <= markerRefreshInterval/2 && !isFiring {
+		f.effects.RefreshesMarker, f.marker.refreshedAt = true, f.now.Elapsed
+	}
+}
+
+// requestStandbyFence bars what a standby can have fired since the previous process stopped.
+func (f *Firer) requestStandbyFence() {
+	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter))
+	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
+	f.requestFence(standby, f.startedAt, "a standby may have run while this node was stopped")
+}
+
+// fenceMovedAttestations bars the validators that only a set which is not in use assigns to a slot of a downtime inside
+// an unlocked epoch. Example: a standby attests in slot 3 under root A, this node returns in slot 5, and root B moves the
+// attestation to slot 7. That takes a standby without an epoch fence, such as one of an earlier release.
+// The new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
+func (f *Firer) fenceMovedAttestations() {
+	for index := range f.fences {
+		if standby := &f.fences[index]; !standby.IsDueOnly || f.barsEpoch(standby) || f.isExempt(standby) {
+			continue
+		}
+		for _, set := range f.schedule.ListKnownSets() {
+			standby := &f.fences[index]
+			if set.Endpoint != dutyset.AttesterEndpoint || set.Epoch != standby.LastEpoch || set.Epoch < f.getEpoch() || !f.isReplaced(set) || slices.Contains(standby.checkedSets, set.Duties) {
+				continue
+			}
+			standby.checkedSets = append(standby.checkedSets, set.Duties)
+			moved := record.Fence{DueBefore: standby.DueBefore, LastEpoch: set.Epoch, Indices: f.listMovedValidators(standby, set.Duties)}
+			isEqual := func(other fence) bool {
+				return other.LastEpoch == moved.LastEpoch && slices.Equal(other.Indices, moved.Indices)
+			}
+			if len(moved.Indices) > 0 && !slices.ContainsFunc(f.fences, isEqual) {
+				f.fences = append(f.fences, fence{Fence: moved, commit: f.storage.requestCommit()})
+				f.restrictionVersion++
+			}
+		}
+	}
+}
+
+// isReplaced is false for the attester set in use, and for one that has arrived before the vote on its root.
+func (f *Firer) isReplaced(set stored.Set) bool {
+	slot := f.spec.FirstSlot(set.Epoch)
+	if inUse := f.schedule.GetSet(duty.Attester, slot); inUse != nil {
+		return inUse != set.Duties
+	}
+	return f.schedule.GetRootState(duty.Attester, slot, set.Root) == RootReplaced
+}
+
+// listMovedValidators returns the validators that replaced assigns to the standby's downtime, and the set in use does not.
+func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []duty.ValidatorIndex {
+	endSlot := f.spec.SlotAt(standby.DueBefore) + 1
+	moved := replaced.ListValidators(standby.FirstSlot, endSlot)
+	if inUse := f.schedule.GetSet(duty.Attester, endSlot-1); inUse != nil {
+		unmoved := inUse.ListValidators(standby.FirstSlot, endSlot)
+		moved = slices.DeleteFunc(moved, func(index duty.ValidatorIndex) bool {
+			_, isFound := slices.BinarySearch(unmoved, index)
+			return isFound
+		})
+	}
+	return moved
+}
