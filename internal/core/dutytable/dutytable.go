@@ -3,6 +3,7 @@
 package dutytable
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -84,13 +85,16 @@ func HasWindow(spec *duty.ChainSpec, dutyType duty.Type, epoch duty.Epoch, maxDr
 	return max(spec.Offset(dutyType, epoch), maxDrift) < spec.SlotDuration-maxDrift
 }
 
+// ErrNoWindow is wrapped by the errors of CheckWindows.
+var ErrNoWindow = errors.New("have no window")
+
 // CheckWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork.
 func CheckWindows(spec *duty.ChainSpec, maxDrift time.Duration) error {
 	for _, epoch := range [...]duty.Epoch{0, duty.FarFutureEpoch - 1} {
 		for dutyType := range duty.TypeCount {
 			if table[dutyType].isRequired && !HasWindow(spec, dutyType, epoch, maxDrift) {
-				return fmt.Errorf("%s duties have no window: offset %s and max-drift %s leave no time that is certainly inside a slot of %s",
-					dutyType, spec.Offset(dutyType, epoch), maxDrift, spec.SlotDuration)
+				return fmt.Errorf("%s duties %w: offset %s and max-drift %s leave no time that is certainly inside a slot of %s",
+					dutyType, ErrNoWindow, spec.Offset(dutyType, epoch), maxDrift, spec.SlotDuration)
 			}
 		}
 	}
