@@ -123,7 +123,7 @@ func TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest(t *testing.T) {
 		}
 		primary.handOver(standby, +1)
 		standby.advanceTo(slotsPerEpoch * slotDuration)
-		standby.assertAttestationCount(testValidator, 1)
+		standby.assertAttestationCount(otherValidator, 1)
 	}
 }
 

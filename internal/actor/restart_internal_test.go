@@ -292,19 +292,20 @@ func TestLongStallQueuesABoundedNumberOfOutcomes(t *testing.T) {
 }
 
 func TestFailedReadOfTheHistoryIsRepeatedWithoutAFence(t *testing.T) {
-	h := newHost(t)
+	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
-	h.runUntil(tick)
+	h.runUntil(tick + tick/2)
 	h.killProcess()
-	h.interceptCommit = func(task Task) bool {
-		if task.Operation.Kind == record.LoadHistory {
-			h.interceptCommit = nil
-			h.stepActor(record.Result{Err: syscall.EIO})
+	var isStateLoaded bool
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if isStateLoaded = isStateLoaded || strings.HasSuffix(path, ".set"); isStateLoaded && operation == memfs.Read && strings.HasSuffix(path, ".log") {
+			return syscall.EIO
 		}
-		return h.interceptCommit == nil
-	}
+		return nil
+	})
 	h.startProcess(0)
 	h.assertNotReadyReason("store_error")
+	h.fileSystem.SetHook(nil)
 	h.runUntil(2 * slotDuration)
 	h.assertEvents(duty.Attester, "1 fired [1 2]")
 }

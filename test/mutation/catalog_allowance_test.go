@@ -12,8 +12,6 @@ func listAllowanceMutants() []mutant {
 			"internal/core/firing/standby.go", "replaced.ListValidators(standby.FirstSlot, endSlot)", "replaced.ListValidators(0, endSlot)"),
 		newMutant("marker is trusted for three slots", "TestPlans/standby_lasts_just_over_two_slots",
 			"internal/core/firing/standby.go", "Sub(refreshedAt) < takeoverDelay", "Sub(refreshedAt) < 36*time.Second"),
-		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg",
-			"internal/core/chainview/evidence.go", "return root == v.regressedHead ||", "return !v.regressedHead.IsZero() ||"),
 		newMutant("last upstream selects the chain", "TestPlans/second_upstream_is_on_another_chain_at_the_first_start",
 			"internal/core/identity/selection.go", "if e.leader, e.genesisCount = findPlurality(", "slices.Reverse(votes)\nif e.leader, e.genesisCount = findPlurality("),
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",

@@ -50,7 +50,7 @@ func listRestartMutants() []restartMutant {
 		{"downtime never bars the epoch", "TestDowntimeAcrossAnEpochStartBarsItsAttestations", []replacement{
 			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
 		}},
-		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverEnd(fence) > refreshedAt", "false"}}},
+		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}}},
 		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, " && f.getTakeoverDelay() <= 0", ""}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
 			{fences, "fence.Clock.ClockID == clockID", "true"},

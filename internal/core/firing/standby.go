@@ -37,28 +37,29 @@ func (f *Firer) measureDowntime() {
 	// If the previous process took over and stopped within takeoverDelay, its predecessor can have resumed without a
 	// fence. That run then counts as downtime.
 	for index := range start.Fences {
-		if fence := &start.Fences[index]; f.getTakeoverEnd(fence) > refreshedAt {
+		if fence := &start.Fences[index]; f.getTakeoverRemainder(fence, refreshedAt) > 0 {
 			m.stoppedAt, m.isContinuous = min(m.stoppedAt, clock.Counter(fence.Clock.Counter)), false
 		}
 	}
 }
 
-// getTakeoverEnd returns zero unless fence is global and of this boot.
-func (f *Firer) getTakeoverEnd(fence *record.Fence) clock.Counter {
-	if !fence.IsGlobal() || fence.Clock.BootID != f.config.Start.BootID || fence.Clock.Counter == 0 {
+// getTakeoverRemainder returns the part of the fence's takeoverDelay that follows at. It is not positive unless fence is
+// global and of this boot.
+func (f *Firer) getTakeoverRemainder(fence *record.Fence, at clock.Counter) time.Duration {
+	if !fence.IsGlobal() || fence.Clock.BootID != f.config.Start.BootID {
 		return 0
 	}
-	return clock.Counter(fence.Clock.Counter).Add(takeoverDelay)
+	return clock.Counter(fence.Clock.Counter).Add(takeoverDelay).Sub(at)
 }
 
 // getTakeoverDelay returns the time until the process can fire and lock. The fence itself bars that period, unless a
 // step or a time source has since corrected a slow clock.
 func (f *Firer) getTakeoverDelay() time.Duration {
-	var end clock.Counter
+	var delay time.Duration
 	for index := range f.fences {
-		end = max(end, f.getTakeoverEnd(&f.fences[index].Fence))
+		delay = max(delay, f.getTakeoverRemainder(&f.fences[index].Fence, f.now.Counter))
 	}
-	return end.Sub(f.now.Counter)
+	return delay
 }
 
 // canRefreshMarker is false while a later time in the marker would hide a downtime whose fence is not durable.
