@@ -8,9 +8,9 @@ import (
 	"bifrost.internal/dutyd/test/require"
 )
 
-func TestFirstStartAdoptsAForkThatThePreferredUpstreamLacks(t *testing.T) {
+func TestFirstStartAdoptsAForkThatOnlyThePreferredUpstreamLacks(t *testing.T) {
 	const forkEpoch duty.Epoch = 20
-	runWithFixture(t, 2, func(c *beacontest.Config) { c.Chain.GloasEpoch = forkEpoch }, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 3, func(c *beacontest.Config) { c.Chain.GloasEpoch = forkEpoch }, func(t *testing.T, f *fixture) {
 		outdatedChain := f.getChain().GetConfig()
 		outdatedChain.GloasEpoch = duty.FarFutureEpoch
 		outdatedNode, err := beacontest.New(beacontest.Config{Chain: outdatedChain})

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/core/schedule"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -54,6 +56,29 @@ func (m *Machine) updateChain() {
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getSlot()))
+	} else if len(m.votes) > 0 {
+		m.advanceEpoch(m.getEpoch()) // The schedule must follow a change of the forks.
+	}
+}
+
+// hasSlotDurationChanged reports whether the chain may have started to count slots of a duration that the spec lacks.
+func (m *Machine) hasSlotDurationChanged() bool {
+	return m.spec != nil && m.spec.SlotDurationChangeEpoch != 0 && m.spec.EpochOf(m.getSlot()) >= m.spec.SlotDurationChangeEpoch
+}
+
+// getFiringReading returns the reading for the firer, which emits nothing while the clock does not tell the slot.
+func (m *Machine) getFiringReading() clock.Reading {
+	reading := m.now
+	reading.Confirmed = reading.Confirmed && !m.hasSlotDurationChanged()
+	return reading
+}
+
+// observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec.
+func (m *Machine) observeEvent(event *exchange.Event) {
+	if event.Kind == exchange.Head {
+		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
+	} else if event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen {
+		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 	}
 }
 

@@ -52,7 +52,7 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		upstream: attempt.Upstream, since: m.now.Elapsed, attempt: attempt,
 		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
 		apply: func() {
-			m.schedule.ApplyLookup(attempt.Registry, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
+			m.schedule.ApplyLookup(&attempt.Request, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
 		},
 	})
 }

@@ -118,7 +118,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 		return &m.effects
 	}
 	m.readClock(sample, m.now.Elapsed+1)
-	m.firer.BeginStep(m.now)
+	m.firer.BeginStep(m.getFiringReading())
 	if m.identity == nil {
 		m.startIdentity()
 	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold) {
@@ -144,7 +144,7 @@ func (m *Machine) readClock(sample clock.Sample, minElapsed clock.Instant) {
 // rereadClock reflects new evidence about the clock in the reading of this step.
 func (m *Machine) rereadClock() {
 	m.readClock(m.now.Sample, m.now.Elapsed)
-	m.firer.SetReading(m.now)
+	m.firer.SetReading(m.getFiringReading())
 }
 
 func (m *Machine) handlePause() {
@@ -169,9 +169,7 @@ func (m *Machine) applyInput(input Input) {
 	case firing.StateSaved:
 		m.firer.ApplySavedState(input)
 	case exchange.Event:
-		if input.Kind == exchange.Head {
-			m.identity.ApplyHead(input.Upstream, input.Slot, &m.now)
-		}
+		m.observeEvent(&input)
 		m.applyStreamEvent(&input)
 	case exchange.Response:
 		m.applyResponse(&input)

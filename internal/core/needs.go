@@ -56,7 +56,7 @@ func newUpstreamNeed(upstream int, request exchange.Request, since, dueAt clock.
 }
 
 func (m *Machine) addIdentityNeeds(upstream int) {
-	needsGenesis, needsSpec := m.identity.GetNeeds(upstream)
+	needsGenesis, needsSpec := m.identity.GetNeeds(upstream, m.now.Elapsed)
 	if needsGenesis {
 		m.addNeed(newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchGenesis}, 0, 0, true))
 	} else if since := m.getGenesisRecheckTime(upstream); since != 0 {
@@ -119,15 +119,19 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	if len(m.votes) > 0 {
 		v = &m.votes[0]
 	}
+	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
+	need.IsOrdered = true
 	if request := &fetch.Request; request.Kind == exchange.FetchDuties {
 		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
 			v = m.findVote(dependency.Boundary)
-			need.Root, need.Scope.Since = v.choice.Root, v.replacedAt
+			need.Root, need.Scope.Since, need.IsOrdered = v.choice.Root, v.replacedAt, false
 		}
 	}
 	for upstream := range m.upstreams {
 		if m.canFetchFrom(upstream, v) {
 			need.Sources = append(need.Sources, upstream)
+		} else if need.IsOrdered && m.isFirstRootAwaited(upstream, v) {
+			need.Sources = append(need.Sources, upstream) // Its response is held until the vote is decided.
 		}
 	}
 	m.addNeed(need)
@@ -143,4 +147,13 @@ func (m *Machine) canFetchFrom(upstream int, v *rootVote) bool {
 		return isCandidate && m.identity.GetState(upstream) == identity.Matching && !m.identity.IsOnOtherFork(upstream, m.getEpoch())
 	}
 	return v.choice.Supporters.Contains(upstream)
+}
+
+// isFirstRootAwaited reports whether the upstream may turn out to support the root of v, which can be nil.
+func (m *Machine) isFirstRootAwaited(upstream int, v *rootVote) bool {
+	if v == nil || m.identity.GetState(upstream) == identity.Foreign || m.identity.IsOnOtherFork(upstream, m.getEpoch()) {
+		return false
+	}
+	report := m.views.GetUpstreamRoot(upstream, v.boundary)
+	return report.Root.IsZero() && report.LeaseState == chainview.Awaited
 }

@@ -15,8 +15,8 @@ type upstreamState struct {
 	stream stream
 	// lastFailure is cleared by the next success of the same request kind and endpoint.
 	lastFailure failure
-	// isDisconnected is true if the last request had no response.
-	isDisconnected bool
+	// isDisconnected is true if the last request had no response, and hasFailedHead if the last one for the head failed.
+	isDisconnected, hasFailedHead bool
 	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
 	// that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
@@ -109,11 +109,18 @@ func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set)
 }
 
 // recordRequestOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably restarted.
+// Behind a proxy, that shows only as an error status for its head.
 func (m *Machine) recordRequestOutcome(attempt *dispatch.Attempt, response *exchange.Response, advice exchange.Advice) {
 	u := &m.upstreams[attempt.Upstream]
 	if u.isDisconnected && response.Err == nil {
 		u.stream.backoff = dispatch.Backoff{}
 		m.identity.RequestSpec(attempt.Upstream, m.now.Elapsed)
+	}
+	if attempt.Kind == exchange.FetchHead && response.StatusCode != exchange.StatusTooManyRequests && advice != exchange.Continue {
+		if u.hasFailedHead && response.Err == nil {
+			m.identity.RequestSpec(attempt.Upstream, m.now.Elapsed)
+		}
+		u.hasFailedHead = response.Err != nil
 	}
 	u.isDisconnected = response.Err != nil && response.StatusCode == 0
 	isSameRoute := u.lastFailure.kind == attempt.Kind && u.lastFailure.endpoint == attempt.Endpoint
@@ -134,6 +141,8 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		if response.IsUnsupported() {
 			m.applyFinality(attempt, response)
 		}
+	case kind == exchange.FetchSpec && m.identity.GetUpstreamSpec(attempt.Upstream) != nil:
+		// The last spec stays in use.
 	case response.StatusCode == exchange.StatusTooManyRequests:
 		// A rate limit delays the answer, and a pending vote lasts long enough for the retry.
 	default:

@@ -63,11 +63,17 @@ func (m *Machine) getUpstreamStatus(index int) duty.UpstreamStatus {
 	case spec == nil || m.spec == nil:
 	case m.identity.GetState(index) == identity.Foreign:
 		status.LastError = fmt.Sprintf("the node serves %s, expected %s", identity.NewChain(spec), identity.NewChain(m.spec))
+	case spec.SlotDurationChangeEpoch != 0:
+		status.LastError = describeSlotDurationChange(spec)
 	case spec.FuluForkEpoch != m.spec.FuluForkEpoch || spec.GloasForkEpoch != m.spec.GloasForkEpoch:
 		status.LastError = fmt.Sprintf("FULU_FORK_EPOCH is %d and GLOAS_FORK_EPOCH is %d, but the beacon nodes' vote gives %d and %d",
 			spec.FuluForkEpoch, spec.GloasForkEpoch, m.spec.FuluForkEpoch, m.spec.GloasForkEpoch)
 	}
 	return status
+}
+
+func describeSlotDurationChange(spec *duty.ChainSpec) string {
+	return fmt.Sprintf("the spec changes the slot duration of %s in epoch %d, and this release of dutyd fires nothing from then on", spec.SlotDuration, spec.SlotDurationChangeEpoch)
 }
 
 func (m *Machine) getUpstreamState(index int) duty.UpstreamState {
@@ -166,6 +172,9 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 }
 
 func (m *Machine) listNotReadyReasons() (reasons []string) {
+	if m.hasSlotDurationChanged() {
+		return []string{"chain: " + describeSlotDurationChange(m.spec)}
+	}
 	if !m.now.Confirmed {
 		reasons = append(reasons, "clock: the beacon nodes' heads do not agree with this host's clock")
 	}

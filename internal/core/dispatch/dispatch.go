@@ -36,6 +36,8 @@ type Need struct {
 	DueAt   clock.Instant
 	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not grow.
 	IsPolled bool
+	// IsOrdered is true if a source is asked only once each earlier one has failed or timed out.
+	IsOrdered bool
 }
 
 // Scope tells needs with the same arguments apart. A need with another scope starts without attempts or backoff.
@@ -62,9 +64,9 @@ type job struct {
 	key needKey
 	// backoffs has an element per upstream.
 	backoffs []Backoff
-	// listedAt is when the need was last listed.
-	listedAt clock.Instant
-	isPolled bool
+	// createdAt and listedAt are when the need was first and last listed.
+	createdAt, listedAt clock.Instant
+	isPolled            bool
 }
 
 // Attempt is a request in flight.
@@ -110,7 +112,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
 		j := d.ensureJob(&needs[index])
-		j.listedAt, j.isPolled = now, needs[index].IsPolled
+		j.createdAt, j.listedAt, j.isPolled = cmp.Or(j.createdAt, now), now, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
@@ -165,6 +167,9 @@ func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
 func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
 	c := &d.controllers[upstream]
 	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream))
+	if need.IsOrdered {
+		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
+	}
 	last := d.findLastAttempt(j)
 	if last == nil || last.timeoutAt <= max(now, dueAt) {
 		return dueAt, false
@@ -179,6 +184,22 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	hedgeAt := last.SentAt.Add(min(c.getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost)))
 	dueAt = max(dueAt, hedgeAt, need.DueAt.Add(-hedgeHorizon))
 	return min(dueAt, last.timeoutAt), dueAt < last.timeoutAt
+}
+
+// getPrecedenceEnd returns when each source before upstream has had its turn at the need.
+func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clock.Instant) {
+	for _, earlier := range need.Sources[:slices.Index(need.Sources, upstream)] {
+		c := &d.controllers[earlier]
+		if j.backoffs[earlier].failureCount > 0 || c.isUnresponsive || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt {
+			continue
+		}
+		timeoutAt := j.createdAt.Add(minTimeout)
+		if index := slices.IndexFunc(d.attempts, func(a *Attempt) bool { return a.job == j && a.Upstream == earlier }); index >= 0 {
+			timeoutAt = d.attempts[index].timeoutAt
+		}
+		end = max(end, timeoutAt)
+	}
+	return end
 }
 
 // getConcurrencyWaitEnd returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.

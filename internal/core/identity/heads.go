@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/quorum"
 )
 
 const (
@@ -28,8 +29,18 @@ func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	if !h.isKnown || h.slot != slot {
 		*h = head{slot, now.Counter, true}
 	}
-	if t.spec != nil && isCurrent(*h, t.spec, now) {
+	if t.spec == nil {
+		return
+	}
+	isOfThisChain := t.GetState(upstream) == Matching
+	if isCurrent(*h, t.spec, now) {
 		t.newestCurrentSlot = max(t.newestCurrentSlot, slot)
+	}
+	if isOfThisChain && isPast(*h, t.spec, now) && !t.IsOnOtherFork(upstream, t.spec.EpochOf(slot)) {
+		t.newestForkSlot = max(t.newestForkSlot, slot)
+	}
+	if isOfThisChain && slot+quorum.LagLimit <= t.newestCurrentSlot {
+		t.nodes[upstream].laggingUntil = t.epoch + 2
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
+// specLifetimeEpochs is the age at which a spec is read again. A load balancer can hide an upgrade completely.
+const specLifetimeEpochs = 16
+
 // Config holds what is known about the chain before any upstream has answered.
 type Config struct {
 	UpstreamCount int
@@ -52,6 +55,10 @@ type Tracker struct {
 	// hasHadProposers and newestCurrentSlot, the newest head that was current, are the evidence for the slot parameters.
 	hasHadProposers   bool
 	newestCurrentSlot duty.Slot
+	// newestForkSlot is the newest head of an upstream that agreed on the forks up to that head.
+	newestForkSlot duty.Slot
+	// epoch is that of the last UpdateParameters.
+	epoch duty.Epoch
 	// selectionDeadline is when the wait for a majority ends.
 	selectionDeadline clock.Instant
 	err               error
@@ -70,6 +77,8 @@ type node struct {
 	specNeededSince clock.Instant
 	hasFailed       bool
 	head            head
+	// laggingUntil is the second epoch after the last one in which head lagged.
+	laggingUntil duty.Epoch
 }
 
 // New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.
@@ -78,6 +87,7 @@ func New(config Config, startedAt clock.Instant) *Tracker {
 	if config.StoredSpec != nil {
 		if t.err = t.adoptSpec(config.StoredSpec); t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot
+			t.newestForkSlot = config.StoredHeadSlot
 			t.isBound = t.isConfirmed || config.IsStoreBound
 		}
 	}
@@ -170,12 +180,17 @@ func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {
 	}
 }
 
-// GetNeeds reports which parts of the upstream's identity must be requested. Those that differ are polled.
-func (t *Tracker) GetNeeds(upstream int) (needsGenesis, needsSpec bool) {
+// GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are polled.
+func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
 	needsGenesis, needsSpec = n.genesisSentAt == 0, n.parameters == nil || n.specSentAt < n.specNeededSince
 	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.Required.matches(n.spec)) {
 		return true, needsSpec || t.spec == nil || n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot
+	}
+	if t.GetState(upstream) == Matching {
+		// No deadline is needed, because each slot has several steps.
+		expiresAt := n.specSentAt.Add(specLifetimeEpochs * time.Duration(t.spec.SlotsPerEpoch) * t.spec.SlotDuration)
+		needsSpec = needsSpec || now >= expiresAt || t.IsOnOtherFork(upstream, t.epoch)
 	}
 	return needsGenesis, needsSpec
 }

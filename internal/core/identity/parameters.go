@@ -8,51 +8,72 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// UpdateParameters takes each parameter that can differ within one chain from most of the upstreams that have a vote.
-// One that has not given its spec yet votes for the spec in use.
+// UpdateParameters takes each parameter that can differ within one chain from a vote. An upstream that has not given its
+// spec yet votes for the spec in use.
 //
-// A minority of the configured upstreams cannot take back a fork that has started by epoch. An upstream that has missed
+// The upstreams that have a vote decide the forks, because the only one that answers may announce the next. All
+// configured upstreams decide the parameters that are in effect, each with the last spec that it gave.
+//
+// A minority of the configured upstreams cannot take back a fork that has had a block. An upstream that has missed
 // the fork would otherwise, while the others restart, make them count as being on another fork.
 func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
+	t.epoch = epoch
 	isDisputed := slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec != nil && *n.spec != *t.reported })
 	if !isDisputed {
 		return
 	}
-	voterCount, knowsForks := 0, false
-	voted := t.voteOnParameters(t.reported, func(upstream int) *duty.ChainSpec {
-		if !hasVote(upstream) || t.GetState(upstream) == Foreign {
+	getLastSpec := func(upstream int) *duty.ChainSpec {
+		if t.GetState(upstream) == Foreign {
 			return nil
 		}
-		spec := cmp.Or(t.nodes[upstream].spec, t.reported)
-		voterCount, knowsForks = voterCount+1, knowsForks || countStartedForks(spec, epoch) >= countStartedForks(t.reported, epoch)
+		return cmp.Or(t.nodes[upstream].spec, t.reported)
+	}
+	voterCount, knowsForks, provenEpoch := 0, false, min(epoch, t.reported.EpochOf(t.newestForkSlot))
+	voted := *t.voteOnParameters(t.reported, func(upstream int) *duty.ChainSpec {
+		spec := getLastSpec(upstream)
+		if spec == nil || !hasVote(upstream) {
+			return nil
+		}
+		voterCount, knowsForks = voterCount+1, knowsForks || countStartedForks(spec, provenEpoch) >= countStartedForks(t.reported, provenEpoch)
 		return spec
 	})
-	if knowsForks || 2*voterCount > len(t.nodes) {
-		_ = t.adoptSpec(voted) // A spec that leaves no window does not replace one that works.
+	if !knowsForks && !t.isMajority(voterCount) {
+		return
 	}
+	configured := t.voteOnParameters(t.reported, getLastSpec)
+	voted.Offsets, voted.EpochsPerSyncCommitteePeriod = configured.Offsets, configured.EpochsPerSyncCommitteePeriod
+	if epoch >= t.reported.AltairForkEpoch {
+		voted.AltairForkEpoch = configured.AltairForkEpoch
+	}
+	if epoch >= t.reported.GloasForkEpoch {
+		voted.GloasOffsets = configured.GloasOffsets
+	}
+	_ = t.adoptSpec(&voted) // A spec that leaves no window does not replace one that works.
 }
 
-// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earlier fork
-// schedule, because an upstream that has not been upgraded does not know the next fork at all.
+// voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream that
+// has not lagged lately. One that has missed a fork falls behind, and an occasional block of its own must not restore it.
 func (t *Tracker) voteOnParameters(base *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) *duty.ChainSpec {
-	var votes []*duty.ChainSpec
+	var votes, laggingVotes []*duty.ChainSpec
 	for upstream := range t.nodes {
-		if spec := getVote(upstream); spec != nil && NewChain(spec) == NewChain(base) {
+		switch spec := getVote(upstream); {
+		case spec == nil || NewChain(spec) != NewChain(base):
+		case t.epoch < t.nodes[upstream].laggingUntil:
+			laggingVotes = append(laggingVotes, spec)
+		default:
 			votes = append(votes, spec)
 		}
 	}
-	if votes == nil {
+	if votes = append(votes, laggingVotes...); votes == nil {
 		return base
 	}
-	slices.SortStableFunc(votes, func(a, b *duty.ChainSpec) int {
-		return cmp.Or(cmp.Compare(a.AltairForkEpoch, b.AltairForkEpoch), cmp.Compare(a.FuluForkEpoch, b.FuluForkEpoch), cmp.Compare(a.GloasForkEpoch, b.GloasForkEpoch))
-	})
 	type offsets = [duty.TypeCount]time.Duration
 	voted := *base
 	voted.EpochsPerSyncCommitteePeriod = selectValue(votes, func(s *duty.ChainSpec) uint64 { return s.EpochsPerSyncCommitteePeriod })
 	voted.AltairForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.AltairForkEpoch })
 	voted.FuluForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.FuluForkEpoch })
 	voted.GloasForkEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.GloasForkEpoch })
+	voted.SlotDurationChangeEpoch = selectValue(votes, func(s *duty.ChainSpec) duty.Epoch { return s.SlotDurationChangeEpoch })
 	voted.Offsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.Offsets })
 	voted.GloasOffsets = selectValue(votes, func(s *duty.ChainSpec) offsets { return s.GloasOffsets })
 	return &voted

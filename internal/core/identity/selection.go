@@ -177,7 +177,7 @@ func (t *Tracker) FindOverrulingChain(now *clock.Reading) (served Chain, isFound
 func (t *Tracker) adoptChain(leader *duty.ChainSpec) error {
 	err := t.adoptSpec(t.voteOnParameters(leader, func(upstream int) *duty.ChainSpec { return t.nodes[upstream].spec }))
 	if err == nil {
-		t.hasHadProposers, t.newestCurrentSlot = false, 0
+		t.hasHadProposers, t.newestCurrentSlot, t.newestForkSlot = false, 0, 0
 	}
 	return err
 }

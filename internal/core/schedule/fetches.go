@@ -32,10 +32,11 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	nextDeadline = clock.Never
 	v := &s.validators
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
-	if !s.IsLookupCurrent() || len(v.recheck) > 0 {
+	// A stored lookup has no date, so a validator that it shows without an activation epoch can be active.
+	if !s.IsLookupCurrent() || len(v.recheck) > 0 || (!v.hasLookup && v.registry.NeedsRefresh()) {
 		fetches = append(fetches, lookup)
 	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch {
-		if nextDeadline = getInstant(now, s.getEpochTime(s.prefetchPhase)); nextDeadline <= now.Elapsed {
+		if nextDeadline = getInstant(now, s.getPrefetchTime()); nextDeadline <= now.Elapsed {
 			lookup.DueAt = getInstant(now, s.getEpochTime(1))
 			fetches, nextDeadline = append(fetches, lookup), clock.Never
 		}
@@ -83,7 +84,7 @@ func (s *Schedule) getPriorityEnd(duties *epochDuties) clock.Instant {
 func (s *Schedule) getFetchTime(duties *epochDuties, maxDrift time.Duration) (fetchTime time.Time) {
 	switch start := s.getEpochTime(0); {
 	case duties.epoch > s.epoch:
-		fetchTime = s.getEpochTime(s.prefetchPhase)
+		fetchTime = s.getPrefetchTime()
 	case duties.Boundary != duties.epoch || duties.epoch == 0:
 	case duties.endpoint == dutyset.PTCEndpoint:
 		// The request blocks some servers, so it follows the proposal of the fork's first slot.
@@ -116,6 +117,13 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 		fetch.Request.Indices, fetch.Request.Base = duties.activeSet.ListUncovered(registry), duties.activeSet.Set
 	}
 	return fetch
+}
+
+// getPrefetchTime returns when this process fetches the next epoch.
+func (s *Schedule) getPrefetchTime() time.Time {
+	start := s.getEpochTime(minPrefetchPhase)
+	window := min(s.getEpochTime(maxPrefetchPhase).Sub(start), maxPrefetchWindow)
+	return start.Add(time.Duration(s.prefetchPhase * float64(window)))
 }
 
 // getEpochTime returns the time at a fraction of the current epoch.

@@ -7,6 +7,7 @@ package schedule
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -21,6 +22,10 @@ const maxSetsPerEpoch = 2
 
 // The prefetch follows the epoch's first block, and leaves time for a retry in the epoch's first half.
 const minPrefetchPhase, maxPrefetchPhase = 0.03, 0.45
+
+// maxPrefetchWindow is the time over which processes spread their prefetches. An outage that starts inside it can cost
+// the next epoch. 900 processes then use half of an upstream that serves 120 requests/s (journal/bugs/late-prefetch.md).
+const maxPrefetchWindow = 45 * time.Second
 
 // Chain is what the upstreams have shown about the canonical chain. Its methods have no side effect.
 type Chain interface {
@@ -41,7 +46,7 @@ type Schedule struct {
 	spec   *duty.ChainSpec
 	epoch  duty.Epoch
 	duties []*epochDuties
-	// prefetchPhase is the fraction of each epoch after which this process fetches the next one.
+	// prefetchPhase is the fraction of the prefetch window after which this process fetches the next one.
 	prefetchPhase float64
 	validators    validatorState
 }
@@ -77,7 +82,7 @@ type keyedSet struct {
 
 // New returns a schedule without duties. phase is a random number in [0, 1).
 func New(chain Chain, registry *dutyset.Registry, phase float64) *Schedule {
-	return &Schedule{chain: chain, prefetchPhase: minPrefetchPhase + (maxPrefetchPhase-minPrefetchPhase)*phase, validators: validatorState{registry: registry}}
+	return &Schedule{chain: chain, prefetchPhase: phase, validators: validatorState{registry: registry}}
 }
 
 // SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.

@@ -1,9 +1,12 @@
 package schedule
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // lookupValidityEpochs is how long a validator that a lookup did not find certainly has no duty. An activation is
@@ -33,11 +36,14 @@ func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant
 	}
 }
 
-// ApplyLookup installs the result of a lookup of base, unless the list has changed since. It was answered in epoch by
-// an upstream whose head was in sourceEpoch.
-func (s *Schedule) ApplyLookup(base, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch) {
-	if v := &s.validators; base == v.registry {
-		*v = validatorState{registry: result, replacedAt: v.replacedAt, lookupEpoch: epoch, sourceEpoch: sourceEpoch, hasLookup: true}
+// ApplyLookup installs the result of request, unless the list has changed since. It was answered in epoch by
+// an upstream whose head was in sourceEpoch. A recheck that arose while the request was in flight remains.
+func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch) {
+	if v := &s.validators; request.Registry == v.registry {
+		v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup = result, epoch, sourceEpoch, true
+		if slices.Equal(request.Recheck, v.recheck) {
+			v.recheck = nil
+		}
 	}
 }
 
