@@ -14,7 +14,7 @@ type ChainSpec struct {
 	FuluForkEpoch   Epoch `json:"fulu_fork_epoch"`
 	GloasForkEpoch  Epoch `json:"gloas_fork_epoch"`
 	// SlotDurationChangeEpoch is the first epoch with another slot duration, or zero. Nothing fires from then on.
-	SlotDurationChangeEpoch Epoch `json:"slot_duration_change_epoch,omitzero"`
+	SlotDurationChangeEpoch Epoch `json:"-"`
 	// Offsets and GloasOffsets are each type's offset into its slot, before and from the Gloas fork.
 	Offsets      [TypeCount]time.Duration `json:"offsets_ns"`
 	GloasOffsets [TypeCount]time.Duration `json:"gloas_offsets_ns"`

@@ -1,6 +1,8 @@
 package scheduler_test
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"bifrost.internal/dutyd/beacontest"
@@ -17,14 +19,27 @@ func TestFirstStartAdoptsAForkThatOnlyThePreferredUpstreamLacks(t *testing.T) {
 		require.NoError(t, err)
 		f.config.HTTPClient.Transport.(beacontest.Transport)["beacon0.test"] = outdatedNode
 		f.startScheduler()
-		// The first spec is checked, because a later spec request would correct it.
-		spec, isKnown := f.scheduler.GetChainSpec()
-		for version := uint64(0); !isKnown; spec, isKnown = f.scheduler.GetChainSpec() {
-			version, err = f.scheduler.WaitForChange(t.Context(), version)
-			require.NoError(t, err)
-		}
+		f.sleepUntil(startSlot+1, 0)
+		spec, _ := f.scheduler.GetChainSpec()
 		if spec.GloasForkEpoch != forkEpoch {
 			t.Errorf("GloasForkEpoch is %d, expected %d", spec.GloasForkEpoch, forkEpoch)
+		}
+	})
+}
+
+func TestUpstreamThatReadsOnlyTheFirstTopicsParameterSendsBothTopics(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		var topics atomic.Value
+		f.addProxy(func(request *http.Request, _ []byte) *http.Response {
+			if first := request.URL.Query().Get("topics"); first != "" {
+				topics.Store(first)
+				request.URL.RawQuery = "topics=" + first
+			}
+			return nil
+		})
+		f.startScheduler()
+		if f.sleepUntil(startSlot+20, 0); topics.Load() != "chain_reorg,head" {
+			t.Errorf("the upstream sends the topics %q, expected chain_reorg and head", topics.Load())
 		}
 	})
 }

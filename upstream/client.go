@@ -24,7 +24,8 @@ import (
 type Client interface {
 	// GetGenesis is GET /beacon/genesis.
 	GetGenesis(ctx context.Context) (Genesis, error)
-	// GetSpec is GET /config/spec. Integers are decimal. Keys whose values are arrays or objects can be omitted.
+	// GetSpec is GET /config/spec. Integers are decimal. Keys whose values are arrays or objects can be omitted,
+	// except SlotDurationScheduleKey.
 	GetSpec(ctx context.Context) (map[string]string, error)
 
 	// GetHeadHeader is GET /beacon/headers/head. If it is unsupported, the scheduler uses GetSyncStatus.
@@ -58,6 +59,9 @@ type Client interface {
 	// usually answers with status 400.
 	FollowEvents(ctx context.Context, topics []Topic, onOpen func(), onEvent func(Event)) error
 }
+
+// SlotDurationScheduleKey is the key of GetSpec whose value is a JSON array of objects with EPOCH and SLOT_DURATION_MS.
+const SlotDurationScheduleKey = "SLOT_DURATION_SCHEDULE"
 
 // MaxQueryIDCount is the Beacon API's limit on the IDs of GetValidators.
 const MaxQueryIDCount = 64

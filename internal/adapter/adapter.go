@@ -22,10 +22,12 @@ type attempt struct {
 	// hasRows is true once the current batch has delivered a row. rowErr is the first error of its callback.
 	hasRows bool
 	rowErr  error
+	// rowCount counts the rows of all batches.
+	rowCount int
 }
 
-// Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, once per batch:
-// at its first row, or when it has succeeded without rows. The caller applies exchange.RequestTimeout through ctx.
+// Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, at each batch's
+// first row or success without rows, and as further rows arrive. The caller applies exchange.RequestTimeout through ctx.
 func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
 	a := &attempt{client: client, request: request, onStarted: onStarted, response: exchange.Response{RequestID: request.ID}}
 	err := [...]func(*attempt, context.Context) error{

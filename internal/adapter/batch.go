@@ -15,6 +15,10 @@ const (
 	maxDutyIndexCount = 1_600_000
 )
 
+// progressRowCount rows take at most 256 KiB. Reporting each such part keeps a slow response from counting as lost, which
+// would divide the link among its repetitions.
+const progressRowCount = 512
+
 func (a *attempt) getBatchSize(maxIDCount int) int {
 	return min(cmp.Or(a.request.MaxIDCount, maxIDCount), maxIDCount)
 }
@@ -41,6 +45,9 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 // recordRowResult records and returns the result of validating one row.
 func (a *attempt) recordRowResult(err error) error {
 	a.markStarted()
+	if a.rowCount++; a.rowCount%progressRowCount == 0 && a.onStarted != nil {
+		a.onStarted()
+	}
 	if a.rowErr == nil {
 		a.rowErr = err
 	}

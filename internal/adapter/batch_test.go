@@ -20,7 +20,10 @@ import (
 
 const validatorCount = 1000
 
-var errRateLimit = &upstream.StatusError{StatusCode: http.StatusTooManyRequests}
+var (
+	errRateLimit = &upstream.StatusError{StatusCode: http.StatusTooManyRequests}
+	errRejected  = &upstream.StatusError{StatusCode: http.StatusBadRequest}
+)
 
 // stubClient knows every index. Validator 0 has exited in epoch 1.
 type stubClient struct {
@@ -32,6 +35,8 @@ type stubClient struct {
 	// errors holds the results of calls by their number. isTruncated returns them after the rows.
 	errors      map[int]error
 	isTruncated bool
+	// rejected holds the indices that fail a whole request with status 400, and unscheduled those without an activation epoch.
+	rejected, unscheduled []duty.ValidatorIndex
 }
 
 func getPublicKey(index duty.ValidatorIndex) (key duty.PublicKey) {
@@ -43,6 +48,9 @@ func (c *stubClient) serveRows(indices []duty.ValidatorIndex, addRow func(duty.V
 	c.callCount++
 	if err := c.errors[c.callCount]; err != nil && !c.isTruncated {
 		return err
+	}
+	if slices.ContainsFunc(c.rejected, func(index duty.ValidatorIndex) bool { return slices.Contains(indices, index) }) {
+		return errRejected
 	}
 	c.requestedIndices = append(c.requestedIndices, indices...)
 	for _, index := range indices {
@@ -62,6 +70,8 @@ func (c *stubClient) PostValidators(_ context.Context, ids []upstream.ValidatorI
 		row := upstream.Validator{Index: index, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch}
 		if index == 0 {
 			row.ExitEpoch = 1
+		} else if slices.Contains(c.unscheduled, index) {
+			row.ActivationEpoch = duty.FarFutureEpoch
 		}
 		return addRow(&row)
 	})
@@ -158,8 +168,8 @@ func TestFallbackExcludesValidatorsThatCannotHaveTheDuty(t *testing.T) {
 	}{{dutyset.AttesterEndpoint, 0, 0}, {dutyset.AttesterEndpoint, 1, 1}, {dutyset.SyncEndpoint, 7, 0}, {dutyset.SyncEndpoint, 9, 1}} {
 		request, client := newAttesterRequest(t), &stubClient{root: duty.Root{1}}
 		request.Endpoint, request.Epoch, request.IsFallback = test.endpoint, test.epoch, true
-		if set := executeRequest(t, client, request).Set; client.requestedIndices[0] != test.firstIndex || !set.CoversRegistry(request.Registry) {
-			t.Errorf("%+v: the first index is %d, and the set covers the registry: %t", test, client.requestedIndices[0], set.CoversRegistry(request.Registry))
+		if set := executeRequest(t, client, request).Set; slices.Min(client.requestedIndices) != test.firstIndex || !set.CoversRegistry(request.Registry) {
+			t.Errorf("%+v: the first index is %d, and the set covers the registry: %t", test, slices.Min(client.requestedIndices), set.CoversRegistry(request.Registry))
 		}
 	}
 }
@@ -174,5 +184,12 @@ func TestExcludedValidatorThatTurnsOutActiveIsNotCovered(t *testing.T) {
 	registry, err := builder.BuildRegistry(t.Context())
 	if require.NoError(t, err); set.CoversValidator(registry, 0) {
 		t.Error("the set covers validator 0, which it did not request")
+	}
+}
+
+func TestArrivingRowsAreReportedRepeatedly(t *testing.T) {
+	reportCount := 0
+	if adapter.Execute(t.Context(), &stubClient{}, newLookupRequest(t), func() { reportCount++ }); reportCount != 2 {
+		t.Errorf("%d rows were reported %d times, expected at rows 1 and 512", validatorCount, reportCount)
 	}
 }

@@ -54,41 +54,76 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 }
 
 // partitionIndices separates the validators that cannot have a duty at the request's endpoint. If that is all of them,
-// one is requested anyway, for the dependent root.
+// one is requested anyway, for the dependent root. The active ones come first in included. One without an activation
+// epoch follows them, because its lookup can be old.
 func (a *attempt) partitionIndices(indices []duty.ValidatorIndex) (included, excluded []duty.ValidatorIndex) {
-	firstEpoch := a.request.Epoch
+	registry, epoch := a.request.Registry, a.request.Epoch
+	firstEpoch := epoch
 	if a.request.Endpoint == dutyset.SyncEndpoint {
 		// A committee is drawn from the validators that are active when the previous period starts.
 		firstEpoch -= min(firstEpoch, duty.Epoch(2*a.request.Spec.EpochsPerSyncCommitteePeriod))
 	}
+	var inactive []duty.ValidatorIndex
 	for position, index := range indices {
-		isLastCandidate := position == len(indices)-1 && len(included) == 0
-		if isLastCandidate || a.request.Registry.IsActiveBetween(index, firstEpoch, a.request.Epoch) {
+		switch isLastCandidate := position == len(indices)-1 && len(included)+len(inactive) == 0; {
+		case registry.IsActive(index, epoch):
 			included = append(included, index)
-		} else {
+		case isLastCandidate || registry.MayBeActiveBetween(index, firstEpoch, epoch):
+			inactive = append(inactive, index)
+		default:
 			excluded = append(excluded, index)
 		}
 	}
-	return included, excluded
+	return append(included, inactive...), excluded
 }
 
 func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorIndex, progress *exchange.Progress) error {
 	if len(indices) == 0 {
 		return errNoIndex
 	}
+	skippedCount := 0
+	sender := batchSender[duty.ValidatorIndex]{
+		attempt: a,
+		send:    func(batch []duty.ValidatorIndex) error { return a.fetchBatch(ctx, batch, progress) },
+		isRejection: func(failure *exchange.Response) bool {
+			return a.request.IsFallback && !a.request.IsRouteFailing && failure.MayRejectValidator()
+		},
+		sendControl: func() error {
+			_, err := a.requestOneValidator(ctx, a.request.Endpoint)
+			return err
+		},
+		getSplitIndex: a.getSplitIndex,
+		skip: func(batch []duty.ValidatorIndex) {
+			progress.Duties.ExcludeValidators(batch)
+			progress.IDCount, skippedCount = progress.IDCount+len(batch), skippedCount+len(batch)
+		},
+	}
 	for batch := range slices.Chunk(indices[progress.IDCount:], a.getBatchSize(maxDutyIndexCount)) {
-		if err := a.fetchBatch(ctx, batch, progress); err != nil {
+		if err := sender.sendBatch(batch); err != nil {
 			return err
 		}
 	}
+	// Without any response, only a sync committee of inactive validators is complete: it needs no root.
+	if skippedCount == len(indices) && (a.request.Endpoint != dutyset.SyncEndpoint || a.request.Registry.IsActive(indices[0], a.request.Epoch)) {
+		return sender.lastRejection
+	}
 	return nil
+}
+
+// getSplitIndex keeps the inactive validators together, because a server that rejects one of them rejects all.
+func (a *attempt) getSplitIndex(indices []duty.ValidatorIndex) int {
+	isInactive := func(index duty.ValidatorIndex) bool { return !a.request.Registry.IsActive(index, a.request.Epoch) }
+	if firstInactive := slices.IndexFunc(indices, isInactive); firstInactive >= 0 {
+		return firstInactive
+	}
+	return len(indices) / 2
 }
 
 // fetchBatch adds the duties of indices to progress. A batch that is complete but invalid leaves no progress.
 func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex, progress *exchange.Progress) error {
 	var root duty.Root
 	err := a.sendBatch(ctx, len(indices), func() (err error) {
-		root, err = a.callEndpoint(ctx, indices, func(row *duty.Definition) error { return a.recordRowResult(progress.Duties.AddDuty(row)) })
+		root, err = a.callEndpoint(ctx, a.request.Endpoint, indices, func(row *duty.Definition) error { return a.recordRowResult(progress.Duties.AddDuty(row)) })
 		return err
 	})
 	switch ignoredCount := progress.Duties.GetIgnoredCount(); {
@@ -97,7 +132,7 @@ func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex,
 		return err
 	case root.IsZero() && a.request.Endpoint != dutyset.SyncEndpoint:
 		return errZeroRoot
-	case progress.IDCount > 0 && root != progress.Root:
+	case !progress.Root.IsZero() && root != progress.Root:
 		return wrapInvalidResponse(fmt.Errorf("dependent_root changed from %s to %s between batches", progress.Root, root))
 	case ignoredCount > 0 && a.request.Endpoint != dutyset.ProposerEndpoint:
 		// Such a response answers another request, so its missing rows would become wrong "not assigned" results.
@@ -107,13 +142,13 @@ func (a *attempt) fetchBatch(ctx context.Context, indices []duty.ValidatorIndex,
 	return nil
 }
 
-func (a *attempt) callEndpoint(ctx context.Context, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
+func (a *attempt) callEndpoint(ctx context.Context, endpoint dutyset.Endpoint, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
 	switch request := &a.request; {
-	case request.Endpoint == dutyset.AttesterEndpoint:
+	case endpoint == dutyset.AttesterEndpoint:
 		return a.client.GetAttesterDuties(ctx, request.Epoch, indices, addRow)
-	case request.Endpoint == dutyset.PTCEndpoint:
+	case endpoint == dutyset.PTCEndpoint:
 		return a.client.GetPTCDuties(ctx, request.Epoch, indices, addRow)
-	case request.Endpoint == dutyset.SyncEndpoint:
+	case endpoint == dutyset.SyncEndpoint:
 		return duty.Root{}, a.client.GetSyncDuties(ctx, request.Epoch, indices, addRow)
 	case request.IsProposerV1():
 		return a.client.GetProposerDutiesV1(ctx, request.Epoch, addRow)
@@ -122,16 +157,34 @@ func (a *attempt) callEndpoint(ctx context.Context, indices []duty.ValidatorInde
 	}
 }
 
-// probeRoot names an active validator if there is one, because some servers fail a request for an exited one. Before
-// the first lookup it names validator 0, which every chain has.
 func (a *attempt) probeRoot(ctx context.Context) (err error) {
-	registry, epoch, indices := a.request.Registry, a.request.Epoch, []duty.ValidatorIndex{0}
-	if confirmed := registry.GetIndices(); len(confirmed) > 0 {
-		indices[0] = confirmed[max(slices.IndexFunc(confirmed, func(index duty.ValidatorIndex) bool { return registry.IsActive(index, epoch) }), 0)]
-	}
-	a.response.Root, err = a.client.GetAttesterDuties(ctx, epoch, indices, func(*duty.Definition) error { return nil })
+	a.response.Root, err = a.requestOneValidator(ctx, dutyset.AttesterEndpoint)
 	if err == nil && a.response.Root.IsZero() {
 		return errZeroRoot
 	}
 	return err
+}
+
+// requestOneValidator returns the dependent root of a request for the first active validator, because some servers fail
+// a request for an exited one. If that is rejected, it names the last. Before the first lookup it names validator 0,
+// which every chain has.
+func (a *attempt) requestOneValidator(ctx context.Context, endpoint dutyset.Endpoint) (duty.Root, error) {
+	send := func(index duty.ValidatorIndex) (duty.Root, error) {
+		return a.callEndpoint(ctx, endpoint, []duty.ValidatorIndex{index}, func(*duty.Definition) error { return nil })
+	}
+	confirmed := a.request.Registry.GetIndices()
+	if len(confirmed) == 0 {
+		return send(0)
+	}
+	isActive := func(index duty.ValidatorIndex) bool { return a.request.Registry.IsActive(index, a.request.Epoch) }
+	first := max(slices.IndexFunc(confirmed, isActive), 0)
+	root, err := send(confirmed[first])
+	if statusCode, _ := classifyError(err); !a.request.IsRouteFailing && (&exchange.Response{StatusCode: statusCode}).MayRejectValidator() {
+		for _, index := range slices.Backward(confirmed[first+1:]) {
+			if isActive(index) {
+				return send(index)
+			}
+		}
+	}
+	return root, err
 }

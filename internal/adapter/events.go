@@ -12,13 +12,22 @@ import (
 
 var errStreamEnded = errors.New("event stream ended")
 
+// topicJoiningClient is a client that can also name the topics as one comma-separated list.
+type topicJoiningClient interface {
+	FollowJoinedTopics(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error
+}
+
 // FollowEvents follows one connection to the event stream until it fails or ctx is cancelled. It delivers StreamOpened,
 // the events, and always exactly one StreamClosed. An invalid event ends the stream, because it could hide a reorg.
 func FollowEvents(ctx context.Context, client upstream.Client, subscription exchange.Subscription, deliver func(exchange.Event)) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	onOpen := func() { deliver(exchange.Event{Upstream: subscription.Upstream, Kind: exchange.StreamOpened}) }
-	err := client.FollowEvents(ctx, ListTopics(subscription), onOpen, func(received upstream.Event) {
+	follow := client.FollowEvents
+	if joining, ok := client.(topicJoiningClient); ok && subscription.JoinsTopics {
+		follow = joining.FollowJoinedTopics
+	}
+	err := follow(ctx, ListTopics(subscription), onOpen, func(received upstream.Event) {
 		if event, err := ConvertEvent(subscription.Upstream, received); err != nil {
 			cancel(err)
 		} else if ctx.Err() == nil {
@@ -28,13 +37,13 @@ func FollowEvents(ctx context.Context, client upstream.Client, subscription exch
 	deliver(NewClosedEvent(subscription.Upstream, addContextCause(ctx, cmp.Or(err, errStreamEnded))))
 }
 
-// ListTopics returns the topics of subscription.
+// ListTopics returns the topics of subscription. Some servers read only the first, or drop those after an unknown one.
+// The head topic is last, because only its absence shows.
 func ListTopics(subscription exchange.Subscription) []upstream.Topic {
 	if subscription.IsFallback {
-		// Lodestar 1.5.1 drops the topics after an unknown one.
 		return []upstream.Topic{upstream.ChainReorgTopic, upstream.HeadV2Topic}
 	}
-	return []upstream.Topic{upstream.HeadTopic, upstream.ChainReorgTopic}
+	return []upstream.Topic{upstream.ChainReorgTopic, upstream.HeadTopic}
 }
 
 // ConvertEvent validates an event. It accepts a zero dependent root, which Prysm sends throughout epoch 1.

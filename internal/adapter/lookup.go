@@ -2,15 +2,19 @@ package adapter
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"math"
 
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
 )
 
 // maxLookupIndex is the highest index that Teku and Nimbus accept. A higher one fails their whole response.
 const maxLookupIndex = math.MaxInt32
+
+var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id parameter", upstream.ErrUnsupported)
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (a *attempt) lookUpValidators(ctx context.Context) error {
@@ -24,19 +28,57 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	if a.request.IsFallback {
 		fetchRows, batchSize = a.client.GetValidators, a.getBatchSize(upstream.MaxQueryIDCount)
 	}
+	var rowCount int
 	addRow := func(row *upstream.Validator) error {
+		rowCount++
 		return a.recordRowResult(progress.Lookup.AddRow(dutyset.LookupRow(*row)))
 	}
+	isQueryTested := !a.request.IsFallback
+	sender := batchSender[upstream.ValidatorID]{
+		attempt: a,
+		send: func(ids []upstream.ValidatorID) error {
+			rowCount = 0
+			err := a.sendBatch(ctx, len(ids), func() error { return fetchRows(ctx, ids, addRow) })
+			if err == nil && !isQueryTested && rowCount <= 1 && len(ids) > 1 {
+				isQueryTested, err = true, a.checkRepeatedIDs(ctx)
+			}
+			if err != nil {
+				a.saveProgress(progress)
+				return err
+			}
+			progress.IDCount += len(ids)
+			return nil
+		},
+		// A skipped validator counts as unknown to the chain, so a server's own error must not skip one.
+		isRejection: func(failure *exchange.Response) bool { return failure.StatusCode == exchange.StatusBadRequest },
+		sendControl: func() error {
+			return fetchRows(ctx, []upstream.ValidatorID{{Index: 0}}, func(*upstream.Validator) error { return nil })
+		},
+		getSplitIndex: func(ids []upstream.ValidatorID) int { return len(ids) / 2 },
+		skip:          func(ids []upstream.ValidatorID) { progress.IDCount += len(ids) },
+	}
 	for ids := range a.listLookupBatches(progress.IDCount, batchSize) {
-		if err := a.sendBatch(ctx, len(ids), func() error { return fetchRows(ctx, ids, addRow) }); err != nil {
-			a.saveProgress(progress)
+		if err := sender.sendBatch(ids); err != nil {
 			return err
 		}
-		progress.IDCount += len(ids)
 	}
 	var err error
 	a.response.Registry, err = progress.Lookup.BuildRegistry(ctx)
 	return wrapInvalidResponse(err)
+}
+
+// checkRepeatedIDs returns an error unless the upstream reads more than the first ID of a query. Every chain has
+// validators 0 and 1.
+func (a *attempt) checkRepeatedIDs(ctx context.Context) error {
+	hasSecondRow := false
+	err := a.client.GetValidators(ctx, []upstream.ValidatorID{{Index: 1}, {Index: 0}}, func(row *upstream.Validator) error {
+		hasSecondRow = hasSecondRow || row.Index == 0
+		return nil
+	})
+	if err == nil && !hasSecondRow {
+		return errFirstIDOnly
+	}
+	return err
 }
 
 // listLookupBatches yields the IDs after the first skippedCount. It omits indices above maxLookupIndex, which therefore

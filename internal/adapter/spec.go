@@ -3,13 +3,18 @@ package adapter
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/upstream"
 )
 
 // Limits of a chain's parameters.
@@ -22,6 +27,8 @@ const (
 	basisPointsPerSlot  = 10_000
 	maxDueBasisPoints   = 9_900 // inside even the shortest slot after rounding
 )
+
+const slotDurationKey = "SLOT_DURATION_MS"
 
 func (a *attempt) fetchGenesis(ctx context.Context) error {
 	genesis, err := a.client.GetGenesis(ctx)
@@ -50,13 +57,19 @@ func (a *attempt) fetchSpec(ctx context.Context) error {
 // parseSpec ignores the keys that scheduling does not depend on.
 func parseSpec(values map[string]string) (*exchange.Parameters, error) {
 	parser := specParser{values: values}
+	durations := parser.listSlotDurations()
 	spec := &exchange.Parameters{
-		SlotDuration:                 parser.getSlotDuration(),
+		SlotDuration:                 cmp.Or(durations[0], parser.getSlotDuration()),
 		SlotsPerEpoch:                parser.getInteger("SLOTS_PER_EPOCH", 0, 1, maxSlotsPerEpoch),
 		EpochsPerSyncCommitteePeriod: parser.getInteger("EPOCHS_PER_SYNC_COMMITTEE_PERIOD", 256, 1, maxEpochsPerPeriod),
 		AltairForkEpoch:              parser.getForkEpoch("ALTAIR_FORK_EPOCH"),
 		FuluForkEpoch:                parser.getForkEpoch("FULU_FORK_EPOCH"),
 		GloasForkEpoch:               parser.getForkEpoch("GLOAS_FORK_EPOCH"),
+	}
+	for epoch, duration := range durations {
+		if epoch != duty.FarFutureEpoch && duration != spec.SlotDuration {
+			spec.SlotDurationChangeEpoch = min(cmp.Or(spec.SlotDurationChangeEpoch, epoch), epoch)
+		}
 	}
 	parser.setOffsets(spec)
 	switch {
@@ -96,10 +109,39 @@ func (p *specParser) getForkEpoch(key string) duty.Epoch {
 }
 
 func (p *specParser) getSlotDuration() time.Duration {
-	if milliseconds := p.getInteger("SLOT_DURATION_MS", 0, minSlotMilliseconds, 1000*maxSlotSeconds); milliseconds != 0 {
-		return time.Duration(milliseconds) * time.Millisecond
+	if duration := p.getMilliseconds(slotDurationKey); duration != 0 {
+		return duration
 	}
 	return time.Duration(p.getInteger("SECONDS_PER_SLOT", 0, 1, maxSlotSeconds)) * time.Second
+}
+
+func (p *specParser) getMilliseconds(key string) time.Duration {
+	return time.Duration(p.getInteger(key, 0, minSlotMilliseconds, 1000*maxSlotSeconds)) * time.Millisecond
+}
+
+// listSlotDurations returns the slot durations that start at an epoch: those of the schedule, and each
+// SLOT_DURATION_MS_NAME with a NAME_FORK_EPOCH.
+func (p *specParser) listSlotDurations() map[duty.Epoch]time.Duration {
+	durations := map[duty.Epoch]time.Duration{}
+	for _, key := range slices.Sorted(maps.Keys(p.values)) {
+		if fork, isOfFork := strings.CutPrefix(key, slotDurationKey+"_"); isOfFork && p.getForkEpoch(fork+"_FORK_EPOCH") != duty.FarFutureEpoch {
+			durations[p.getForkEpoch(fork+"_FORK_EPOCH")] = p.getMilliseconds(key)
+		}
+	}
+	var entries []struct {
+		Epoch        json.Number `json:"EPOCH"`
+		Milliseconds json.Number `json:"SLOT_DURATION_MS"`
+	}
+	if text, found := p.values[upstream.SlotDurationScheduleKey]; found && json.Unmarshal([]byte(text), &entries) != nil {
+		p.err = cmp.Or(p.err, fmt.Errorf("%s is not an array of objects with EPOCH and %s", upstream.SlotDurationScheduleKey, slotDurationKey))
+	}
+	const epochKey, durationKey = upstream.SlotDurationScheduleKey + ".EPOCH", upstream.SlotDurationScheduleKey + "." + slotDurationKey
+	for _, entry := range entries {
+		entryParser := specParser{values: map[string]string{epochKey: entry.Epoch.String(), durationKey: entry.Milliseconds.String()}}
+		durations[entryParser.getForkEpoch(epochKey)] = entryParser.getMilliseconds(durationKey)
+		p.err = cmp.Or(p.err, entryParser.err)
+	}
+	return durations
 }
 
 // setOffsets leaves the offset of proposals at 0.

@@ -52,19 +52,20 @@ func NewClient(rawURL string, headers http.Header, httpClient *http.Client) (*Cl
 // NewHTTPClient returns the default HTTP client, with a transport of its own. It uses HTTP/1.1, so that a hedge
 // never shares a connection with the request that it hedges. Call CloseIdleConnections to end its goroutines.
 func NewHTTPClient() *http.Client {
-	const connectTimeout, maxIdleConnectionCount = 10 * time.Second, 8
+	const connectTimeout, maxIdleConnectionCount, maxHeaderBytes = 10 * time.Second, 8, 64 << 10
 	dialer := &net.Dialer{
 		Timeout: connectTimeout,
 		// Some servers send no keep-alive comments, so only TCP can detect a dead event stream.
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 4},
 	}
 	return &http.Client{Transport: &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         dialer.DialContext,
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     time.Minute,
-		MaxIdleConnsPerHost: maxIdleConnectionCount,
-		DisableCompression:  true,
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            dialer.DialContext,
+		TLSHandshakeTimeout:    connectTimeout,
+		IdleConnTimeout:        time.Minute,
+		MaxIdleConnsPerHost:    maxIdleConnectionCount,
+		DisableCompression:     true,
+		MaxResponseHeaderBytes: maxHeaderBytes,
 	}}
 }
 

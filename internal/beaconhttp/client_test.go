@@ -142,3 +142,12 @@ func TestCancellationEndsBlockedCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestResponseHeadersAreLimited(t *testing.T) {
+	server := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Padding", strings.Repeat("a", 1<<17))
+		fmt.Fprint(w, healthBody)
+	})
+	client := newClient(t, server.URL, nil, beaconhttp.NewHTTPClient())
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 0, "headers exceeded 65536 bytes")
+}

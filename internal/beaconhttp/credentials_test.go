@@ -29,7 +29,7 @@ func TestCredentialsReachTheServer(t *testing.T) {
 		w.Header().Set("Content-Type", r.Header.Get("Accept"))
 		fmt.Fprint(w, map[string]string{
 			"/v2/path%2FS3CR3T/eth/v1/node/syncing?key=query%2BS3CR3T":                          healthBody,
-			"/v2/path%2FS3CR3T/eth/v1/events?key=query%2BS3CR3T&topics=head&topics=chain_reorg": messagesByTopic["head"],
+			"/v2/path%2FS3CR3T/eth/v1/events?key=query%2BS3CR3T&topics=chain_reorg&topics=head": messagesByTopic["head"],
 		}[r.RequestURI])
 	})
 	executeRequest(t, client, exchange.Request{Kind: exchange.FetchHead, IsFallback: true})
@@ -87,4 +87,12 @@ func TestRedactionKeepsTheRestOfTheMessage(t *testing.T) {
 	client := newClient(t, fmt.Sprintf("http://bob:qwerty@%s/path%%2Fone?key=x%%2By", server.Listener.Addr()), headers, beaconhttp.NewHTTPClient())
 	expected := `/eth/v1/node/syncing: HTTP 401: "unknown: ` + strings.Repeat("[redacted], ", 9) + `[redacted]"`
 	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil), 401, expected)
+}
+
+func TestShortQueryValueIsNotRedacted(t *testing.T) {
+	server := startServer(t, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "v1 has no epoch 100", http.StatusBadRequest)
+	})
+	client := newClient(t, server.URL+"/v1?g=0", nil, beaconhttp.NewHTTPClient())
+	checkFailure(t, client.Execute(t.Context(), exchange.Request{Kind: exchange.FetchHead}, nil), 400, "v1 has no epoch 100")
 }

@@ -19,10 +19,16 @@ func (c *Client) GetGenesis(ctx context.Context) (genesis upstream.Genesis, err 
 	return genesis, err
 }
 
-// GetSpec implements upstream.Client. It returns the keys whose values are strings or numbers.
+// GetSpec implements upstream.Client. It returns the keys whose values are strings or numbers, and the slot
+// duration schedule.
 func (c *Client) GetSpec(ctx context.Context) (map[string]string, error) {
 	values := map[string]string{}
 	readValue := func(d *jx.Decoder, key string) error {
+		if key == upstream.SlotDurationScheduleKey && d.Next() == jx.Array {
+			text, err := d.Raw()
+			values[key] = string(text)
+			return err
+		}
 		if valueType := d.Next(); valueType != jx.String && valueType != jx.Number {
 			return d.Skip()
 		}

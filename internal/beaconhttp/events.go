@@ -26,11 +26,20 @@ var errStreamClosed = errors.New("server closed the event stream")
 
 // FollowEvents implements upstream.Client. It repeats "topics=", since Lodestar ignores a list with commas.
 func (c *Client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
-	query := url.Values{}
+	return c.followEvents(ctx, "&topics=", topics, onOpen, onEvent)
+}
+
+// FollowJoinedTopics is FollowEvents with one "topics=", since Caplin reads only the first.
+func (c *Client) FollowJoinedTopics(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+	return c.followEvents(ctx, ",", topics, onOpen, onEvent)
+}
+
+func (c *Client) followEvents(ctx context.Context, separator string, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
+	var names []string
 	for _, topic := range topics {
-		query.Add("topics", string(topic))
+		names = append(names, url.QueryEscape(string(topic)))
 	}
-	return c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: query.Encode(), accept: eventStreamType}, func(response *http.Response) error {
+	return c.sendRequest(ctx, httpCall{path: "/eth/v1/events", query: "topics=" + strings.Join(names, separator), accept: eventStreamType}, func(response *http.Response) error {
 		if contentType := response.Header.Get("Content-Type"); !strings.HasPrefix(strings.ToLower(contentType), eventStreamType) {
 			return fmt.Errorf("content type is %q, expected %s", contentType, eventStreamType)
 		}

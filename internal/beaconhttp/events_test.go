@@ -50,7 +50,7 @@ func checkEvents(t *testing.T, client testClient, message string, expected ...ex
 }
 
 func TestSubscriptionListsOneHeadTopic(t *testing.T) {
-	for isFallback, expected := range map[bool][]exchange.Event{false: {openedEvent, headEvent, reorgEvent}, true: {openedEvent, reorgEvent, headEvent}} {
+	for isFallback, expected := range map[bool][]exchange.Event{false: {openedEvent, reorgEvent, headEvent}, true: {openedEvent, reorgEvent, headEvent}} {
 		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "text/event-stream; charset=utf-8")
 			for _, topic := range r.URL.Query()["topics"] {

@@ -102,3 +102,19 @@ func TestIndexAboveInt32IsNotRequested(t *testing.T) {
 		t.Errorf("counts = %+v, expected %+v", counts, expected)
 	}
 }
+
+func TestLookupThatReadsOnlyTheFirstIDIsRefused(t *testing.T) {
+	server := &lookupServer{t: t, validatorCount: 4, isGetOnly: true}
+	request := newLookupRequest(t, 4)
+	request.IsFallback = true
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		r.URL.RawQuery = "id=" + r.URL.Query().Get("id")
+		server.ServeHTTP(w, r)
+	})
+	checkFailure(t, client.Execute(t.Context(), request, nil), http.StatusNotImplemented, "reads only the first id")
+
+	server.validatorCount = 1
+	if registry := executeRequest(t, newHandlerClient(t, server.ServeHTTP), request).Registry; len(registry.GetIndices()) != 1 {
+		t.Errorf("a server that reads every ID has confirmed %v, expected validator 0", registry.GetIndices())
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// the values that they quote, so matching whole secrets is not enough.
 	secretFragmentBytes = 6
 	maxMessageBytes     = 400
+	// minURLSecretBytes is the length from which a path segment or a query value can be a credential, unlike "v1" or "0".
+	minURLSecretBytes = 3
 )
 
 // secretList holds every string that can be a credential, in each encoding in which it can be echoed.
@@ -26,15 +28,16 @@ func listSecrets(baseURL *url.URL, headers http.Header) secretList {
 		unescaped, _ := url.PathUnescape(segment)
 		values = append(values, segment, unescaped)
 	}
-	if user := baseURL.User; user != nil {
-		password, _ := user.Password()
-		values = append(values, user.Username(), password, base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
-	}
 	for parameter := range strings.SplitSeq(baseURL.RawQuery, "&") {
 		value := parameter[strings.IndexByte(parameter, '=')+1:]
 		// A value with an invalid escape sequence has only its raw form.
 		unescaped, _ := url.QueryUnescape(value)
 		values = append(values, value, unescaped)
+	}
+	values = slices.DeleteFunc(values, func(value string) bool { return len(value) < minURLSecretBytes })
+	if user := baseURL.User; user != nil {
+		password, _ := user.Password()
+		values = append(values, user.Username(), password, base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
 	for _, headerValues := range headers {
 		for _, value := range headerValues {

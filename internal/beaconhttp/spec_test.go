@@ -98,3 +98,21 @@ func TestSyncStatusStandsInForTheHeader(t *testing.T) {
 		checkFailure(t, newBodyClient(t, body).Execute(t.Context(), request, nil), 200, expected)
 	}
 }
+
+func TestScheduledSlotDurationIsParsed(t *testing.T) {
+	for members, expected := range map[string]duty.Epoch{
+		`"SLOT_DURATION_SCHEDULE":[]`: 0,
+		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"18446744073709551615","SLOT_DURATION_MS":"1000"}]`:             0,
+		`"SLOT_DURATION_SCHEDULE":[{"EPOCH":"5","SLOT_DURATION_MS":"2000"},{"EPOCH":9,"SLOT_DURATION_MS":500},{"EPOCH":7,"SLOT_DURATION_MS":1000}]`: 7,
+		`"SLOT_DURATION_MS":"1000","SLOT_DURATION_SCHEDULE":[{"EPOCH":"0","SLOT_DURATION_MS":"2000"},{"EPOCH":"7","SLOT_DURATION_MS":"1000"}]`:      7,
+		`"SLOT_DURATION_MS_EIP7782":"1000"`:                          0,
+		`"SLOT_DURATION_MS_EIP7782":"1000","EIP7782_FORK_EPOCH":"8"`: 8,
+	} {
+		response := fetchSpec(t, minimalSpec+","+members)
+		if spec := response.Parameters; response.Err != nil || spec.SlotDuration != 2*time.Second || spec.SlotDurationChangeEpoch != expected {
+			t.Errorf("%s: spec = %+v with error %v, expected 2 s slots until epoch %d", members, spec, response.Err, expected)
+		}
+	}
+	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[7]`), 200, "SLOT_DURATION_SCHEDULE is not an array of objects")
+	checkFailure(t, fetchSpec(t, minimalSpec+`,"SLOT_DURATION_SCHEDULE":[{"EPOCH":"7"}]`), 200, "SLOT_DURATION_SCHEDULE.SLOT_DURATION_MS is not an unsigned")
+}

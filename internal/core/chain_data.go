@@ -53,6 +53,9 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
 		apply: func() {
 			m.schedule.ApplyLookup(&attempt.Request, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
+			if attempt.HasOvertaken {
+				m.schedule.DoubtOmissions(registry, m.now.Elapsed)
+			}
 		},
 	})
 }

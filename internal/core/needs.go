@@ -119,18 +119,20 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	if len(m.votes) > 0 {
 		v = &m.votes[0]
 	}
-	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
-	need.IsOrdered = true
+	isRootless := true
 	if request := &fetch.Request; request.Kind == exchange.FetchDuties {
 		if dependency := dutytable.GetDependency(m.spec, request.Endpoint, request.Epoch); !dependency.IsRootless {
 			v = m.findVote(dependency.Boundary)
-			need.Root, need.Scope.Since, need.IsOrdered = v.choice.Root, v.replacedAt, false
+			need.Root, need.Scope.Since, isRootless = v.choice.Root, v.replacedAt, false
 		}
 	}
+	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
+	// A validator's first lookup may, because a row is proof. admitLookup then doubts its omissions.
+	need.IsOrdered = isRootless && (fetch.Request.Kind == exchange.FetchDuties || !fetch.Request.Registry.IsLookupPending())
 	for upstream := range m.upstreams {
 		if m.canFetchFrom(upstream, v) {
 			need.Sources = append(need.Sources, upstream)
-		} else if need.IsOrdered && m.isFirstRootAwaited(upstream, v) {
+		} else if isRootless && m.isFirstRootAwaited(upstream, v) {
 			need.Sources = append(need.Sources, upstream) // Its response is held until the vote is decided.
 		}
 	}

@@ -129,6 +129,8 @@ func (b *Builder) BuildSet(dependentRoot duty.Root) (*Set, error) {
 			return nil, err
 		}
 	}
+	slices.Sort(set.omitted)
+	set.omitted = slices.Compact(set.omitted)
 	return set, nil
 }
 
@@ -149,7 +151,6 @@ func (b *Builder) checkAttesters() error {
 			set.omitted = append(set.omitted, index)
 		}
 	}
-	slices.Sort(set.omitted)
 	return nil
 }
 

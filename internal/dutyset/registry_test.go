@@ -159,7 +159,7 @@ func TestListChangesNamesAddedRemovedAndPendingValidators(t *testing.T) {
 func TestInvalidListIsRejected(t *testing.T) {
 	registry := confirmIndices(t, newRegistry(t), 1)
 	for expected, validators := range map[string][]duty.Validator{
-		`validator 1 is listed in clusters "a" and "b"`: {{PublicKey: getPublicKey(1), Cluster: "a"}, {Index: 1, Cluster: "b"}},
+		`validator 1 is listed in clusters "a" and "b"`: {{Index: 1, Cluster: "a"}, {Index: 1, Cluster: "b"}},
 		`validator 2 is listed in clusters "a" and "b"`: {{Index: 2, Cluster: "a"}, {Index: 2, Cluster: "b"}},
 		"cluster ID of 257 bytes":                       {{Cluster: strings.Repeat("x", 257)}},
 		"2000001 validators exceed":                     make([]duty.Validator, dutyset.MaxValidatorCount+1),

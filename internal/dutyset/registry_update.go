@@ -1,6 +1,7 @@
 package dutyset
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -24,7 +25,7 @@ func NewRegistry(validators []duty.Validator) (*Registry, error) {
 
 // ReplaceValidators returns a registry of validators that keeps what r has confirmed about them, or r itself if
 // the list is unchanged.
-// A repeated validator counts once, and different clusters for it are an error, unless r already has that conflict.
+// A repeated validator counts once, and different clusters for one name are an error.
 func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, error) {
 	if len(validators) > MaxValidatorCount {
 		return nil, fmt.Errorf("%d validators exceed the limit of %d", len(validators), MaxValidatorCount)
@@ -42,13 +43,14 @@ func (r *Registry) ReplaceValidators(validators []duty.Validator) (*Registry, er
 		switch position := int(positions[listIndex]) - 1; {
 		case position < 0:
 			next.unconfirmed = append(next.unconfirmed, entry)
-		case keptNames[position] != 0 && keptClusters[position] != entry.cluster:
-			if !next.copyConflict(r, r.indices[position], keptClusters[position], entry.cluster) {
-				return nil, next.newClusterConflictError(entry, keptClusters[position])
+		case keptNames[position] != 0:
+			cluster, err := next.addRepeatedEntry(r.indices[position], keptNames[position], keptClusters[position], entry)
+			if err != nil {
+				return nil, err
 			}
-			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), r.clusters[position]
+			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), cluster
 		default:
-			keptNames[position], keptClusters[position] = keptNames[position]|entry.getKind(), entry.cluster
+			keptNames[position], keptClusters[position] = entry.getKind(), entry.cluster
 		}
 	}
 	if err := next.sortUnconfirmed(); err != nil {
@@ -88,14 +90,26 @@ func (r *Registry) ForgetLookups() *Registry {
 	return next
 }
 
-// copyConflict reports whether previous has a conflict between two different clusters of a validator, and copies it.
-func (r *Registry) copyConflict(previous *Registry, index duty.ValidatorIndex, a, b record.ClusterKey) bool {
-	conflict := previous.conflicts[index]
-	if conflict != (clusterConflict{a, b}) && conflict != (clusterConflict{b, a}) {
-		return false
+// addRepeatedEntry returns the cluster of a confirmed validator that the list has had by names in cluster, and now has as
+// entry. As in a lookup, the public key's cluster wins unless it is empty.
+func (r *Registry) addRepeatedEntry(index duty.ValidatorIndex, names nameKinds, cluster record.ClusterKey, entry listEntry) (record.ClusterKey, error) {
+	clusters, hasConflict := r.conflicts[index]
+	if !hasConflict {
+		clusters = clusterConflict{cluster, cluster}
 	}
-	r.conflicts[index] = conflict
-	return true
+	own := &clusters[0]
+	if entry.getKind() == listedByIndex {
+		own = &clusters[1]
+	}
+	if *own == entry.cluster {
+		return cluster, nil
+	}
+	if names&entry.getKind() != 0 {
+		return 0, r.newClusterConflictError(entry, *own)
+	}
+	*own = entry.cluster
+	r.conflicts[index] = clusters
+	return cmp.Or(clusters[0], clusters[1]), nil
 }
 
 // Conflict is a validator whose entries by public key and by index name different clusters.

@@ -39,7 +39,13 @@ func TestClusterConflictInUseDoesNotFailReloads(t *testing.T) {
 			t.Fatalf("%+v: %v", test, err)
 		}
 		checkOnlyValidator(t, registry, corrected)
-		_, err = registry.ReplaceValidators(validators)
-		checkError(t, err, "is listed in clusters")
+		for range 2 {
+			slices.Reverse(validators)
+			repeated, err := registry.ReplaceValidators(validators)
+			if err != nil {
+				t.Fatalf("%+v: %v", test, err)
+			}
+			checkOnlyValidator(t, repeated, duty.Validator{Index: 1, Cluster: test.expected})
+		}
 	}
 }

@@ -23,16 +23,21 @@ func (r *Registry) SelectValidators(indices []duty.ValidatorIndex) *Registry {
 	return selection
 }
 
-// IsActiveBetween reports whether the validator is managed and active in any epoch from firstEpoch to lastEpoch.
-func (r *Registry) IsActiveBetween(index duty.ValidatorIndex, firstEpoch, lastEpoch duty.Epoch) bool {
+// MayBeActiveBetween reports whether the validator is managed, and either is active in any epoch from firstEpoch to
+// lastEpoch or had no activation epoch at its lookup.
+func (r *Registry) MayBeActiveBetween(index duty.ValidatorIndex, firstEpoch, lastEpoch duty.Epoch) bool {
 	position, found := slices.BinarySearch(r.indices, index)
-	return found && r.lifetimes[position].activationEpoch <= lastEpoch && firstEpoch < r.lifetimes[position].exitEpoch
+	if !found {
+		return false
+	}
+	l := r.lifetimes[position]
+	return (l.activationEpoch <= lastEpoch || l.activationEpoch == duty.FarFutureEpoch) && firstEpoch < l.exitEpoch
 }
 
-// ExcludeValidators records that the request leaves out these inactive validators, whose indices are sorted. The set
-// covers one of them only until a lookup shows it active.
+// ExcludeValidators records that the request leaves out these validators. The set covers one of them only while the
+// registry does not show it active.
 func (b *Builder) ExcludeValidators(indices []duty.ValidatorIndex) {
-	b.set.omitted = slices.Clone(indices)
+	b.set.omitted = append(b.set.omitted, indices...)
 }
 
 // Clone returns an independent builder with the same rows.

@@ -15,6 +15,8 @@ const (
 	NegotiationLifetime = 5 * time.Minute
 	// minSplitIDCount is the size up to which a batch that is refused as too large is not split.
 	minSplitIDCount = 16
+	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails.
+	routeFailureLifetime = 10 * time.Second
 )
 
 // Advice tells the caller how to follow up a failure.
@@ -42,6 +44,10 @@ type Negotiation struct {
 	progressByKey map[progressKey]savedProgress
 	// nextRecheckEpoch is the first request epoch for which RecheckValidators has not been advised.
 	nextRecheckEpoch duty.Epoch
+	// failingUntil holds the end of each route's Request.IsRouteFailing.
+	failingUntil [RequestKindCount][dutyset.EndpointCount]time.Duration
+	// isRefusingAll is true from a refusal that no variant avoids until the next success of any request.
+	isRefusingAll bool
 }
 
 type route struct {
@@ -70,13 +76,13 @@ func getProgressKey(request *Request) progressKey {
 	return progressKey{route{request.Kind, request.Endpoint}, request.Epoch}
 }
 
-// PrepareRequest sets IsFallback, MaxIDCount and Progress. All other arguments of request must be set.
+// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount and Progress. All other arguments of request must be set.
 func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
 	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
 	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
-	request.Progress = n.findProgress(request)
+	request.IsRouteFailing, request.Progress = now < n.failingUntil[request.Kind][request.Endpoint], n.findProgress(request)
 }
 
 // findProgress returns the progress of an earlier request for the same list of validators, or nil.
@@ -94,13 +100,16 @@ func (n *Negotiation) findProgress(request *Request) *Progress {
 // caller can explain, such as status 400 for an epoch that has not started on the upstream's clock.
 func (n *Negotiation) ObserveResponse(request *Request, response *Response, now time.Duration) Advice {
 	hasAdvanced := n.saveProgress(request, response, now)
+	if response.Err == nil {
+		n.isRefusingAll, n.failingUntil[request.Kind][request.Endpoint] = false, 0
+	}
 	hasValidatorIndices := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint)
 	switch {
 	case response.isTooLarge():
 		return n.splitBatches(request, response.FailedIDCount, now)
-	case hasValidatorIndices && (response.StatusCode == StatusBadRequest || response.StatusCode == StatusInternalError):
-		return n.excludeValidators(request, now)
-	case !hasValidatorIndices && response.IsUnsupported():
+	case hasValidatorIndices && response.MayRejectValidator():
+		return n.excludeValidators(request, response, now)
+	case response.IsUnsupported():
 		return n.switchVariant(request, now)
 	case hasAdvanced:
 		return Continue
@@ -148,10 +157,15 @@ func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time
 }
 
 // switchVariant selects the fallback after the first variant is refused, and the first variant after the fallback is.
-// A proxy that answers 404 to everything while its node restarts then does not leave the fallback selected.
+// A proxy can answer 404 to everything while its node restarts. That must not leave the lookup's fallback selected,
+// which takes minutes for a long list.
 func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice {
+	if request.Kind == FetchGenesis || request.Kind == FetchSpec || (request.IsFallback && request.Kind != FetchDuties) {
+		n.isRefusingAll = true
+		delete(n.variants, route{kind: LookUpValidators})
+	}
 	isProposerV2 := request.Kind == FetchDuties && !request.IsProposerV1()
-	hasFallback := request.Kind == FetchHead || request.Kind == LookUpValidators || isProposerV2
+	hasFallback := request.Kind == FetchHead || (request.Kind == LookUpValidators && !n.isRefusingAll) || isProposerV2
 	isFallbackNext := hasFallback && !request.IsFallback
 	n.setVariant(request, isFallbackNext, 0, now)
 	if isFallbackNext {
@@ -163,12 +177,17 @@ func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice 
 // excludeValidators first leaves out the validators that are known to be inactive, as a probe always does. If that
 // request fails too, one may have exited since its lookup. An exit is scheduled five epochs ahead, so one lookup per
 // epoch finds every exit in time.
-func (n *Negotiation) excludeValidators(request *Request, now time.Duration) Advice {
+func (n *Negotiation) excludeValidators(request *Request, response *Response, now time.Duration) Advice {
 	if request.Kind == FetchDuties && !request.IsFallback {
 		n.setVariant(request, true, request.MaxIDCount, now)
 		return BackOff
 	}
-	if request.Epoch < n.nextRecheckEpoch {
+	if !request.IsRouteFailing {
+		n.failingUntil[request.Kind][request.Endpoint] = now + routeFailureLifetime
+	}
+	// The fallback isolates a rejected validator itself, so its 404 or 501 means that the route is missing.
+	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest && response.StatusCode != StatusInternalError
+	if isRouteMissing || request.Epoch < n.nextRecheckEpoch {
 		return BackOff
 	}
 	n.nextRecheckEpoch = request.Epoch + 1

@@ -49,15 +49,33 @@ func TestFallbackSurvivesARateLimitUntilItIsRefusedOrExpires(t *testing.T) {
 		var negotiation exchange.Negotiation
 		runSteps(t, &negotiation, request, 0,
 			step{statusCode: 429}, step{statusCode: 404, advice: exchange.Continue}, step{isFallback: true, statusCode: 429},
-			step{isFallback: true, statusCode: 400}, step{statusCode: 400, advice: exchange.Continue})
+			step{isFallback: true, statusCode: 400})
+		negotiation.ObserveResponse(&exchange.Request{Kind: exchange.FetchGenesis}, &exchange.Response{}, 0)
+		runSteps(t, &negotiation, request, 0, step{statusCode: 400, advice: exchange.Continue})
 		runSteps(t, &negotiation, request, exchange.NegotiationLifetime-1, step{isFallback: true})
 		runSteps(t, &negotiation, request, exchange.NegotiationLifetime, step{})
 	}
 }
 
 func TestRequestWithoutAFallbackBacksOff(t *testing.T) {
-	for _, request := range []exchange.Request{{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5), newDutyRequest(dutyset.PTCEndpoint, 6)} {
+	for _, request := range []exchange.Request{{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5)} {
 		runSteps(t, &exchange.Negotiation{}, request, 0, step{statusCode: 404}, step{statusCode: 404})
+	}
+}
+
+func TestProxyThatRefusesEveryRouteDoesNotSelectTheGetLookup(t *testing.T) {
+	var negotiation exchange.Negotiation
+	lookup := exchange.Request{Kind: exchange.LookUpValidators}
+	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404, advice: exchange.Continue}, step{isFallback: true, statusCode: 404}, step{statusCode: 404}, step{statusCode: 404})
+	negotiation = exchange.Negotiation{}
+	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404, advice: exchange.Continue})
+	runSteps(t, &negotiation, exchange.Request{Kind: exchange.FetchGenesis}, 0, step{statusCode: 404})
+	runSteps(t, &negotiation, lookup, 0, step{statusCode: 404}, step{statusCode: 404})
+}
+
+func TestEachRefusalOfADutyRequestSelectsItsFallback(t *testing.T) {
+	for _, statusCode := range []int{403, 404, 422, 501} {
+		runSteps(t, &exchange.Negotiation{}, newDutyRequest(dutyset.PTCEndpoint, 6), 0, step{statusCode: statusCode}, step{isFallback: true, statusCode: statusCode})
 	}
 }
 
@@ -97,6 +115,7 @@ func TestHeadTopicChangesOnRejectionOrOnSilenceWithoutAHead(t *testing.T) {
 		{observe(exchange.Event{Kind: exchange.StreamClosed, StatusCode: 400}), true},
 		{observe(exchange.Event{Kind: exchange.Head}), true},
 		{topics.ObserveSilence, true},
+		{topics.ObserveSilence, false},
 		{topics.ObserveSilence, false},
 		{topics.ObserveSilence, true},
 	} {

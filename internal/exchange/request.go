@@ -9,7 +9,7 @@ import (
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// RequestTimeout bounds the wait for a response's first row, and then for the rest. It does not depend on the slot
+// RequestTimeout bounds the wait for a response's first row, and then for each further part. It does not depend on the slot
 // length. The caller of the adapter applies it.
 const RequestTimeout = 60 * time.Second
 
@@ -67,8 +67,12 @@ type Request struct {
 	//	FetchHead                 /node/syncing instead of the header, which leaves both roots zero
 	//	LookUpValidators          GET instead of POST
 	//	FetchDuties of proposers  v1 instead of v2
-	//	other FetchDuties         without the validators that, according to Registry, cannot have such a duty
+	//	other FetchDuties         without the validators that, according to Registry, cannot have such a duty,
+	//	                          and without those that the upstream turns out to reject
 	IsFallback bool
+	// IsRouteFailing is true if the route has just failed whichever validators were named. A failure then causes no
+	// further request to find a rejected validator.
+	IsRouteFailing bool
 	// MaxIDCount limits the validators in one batch. Zero selects the adapter's limit.
 	MaxIDCount int
 	// Progress resumes an earlier attempt with the same arguments. It can be nil.

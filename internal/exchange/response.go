@@ -56,6 +56,11 @@ func (r *Response) IsUnsupported() bool {
 	return (isClientError && !r.isTooLarge()) || r.StatusCode == StatusNotImplemented
 }
 
+// MayRejectValidator reports whether a duty request can have failed because of one of the validators that it names.
+func (r *Response) MayRejectValidator() bool {
+	return r.IsUnsupported() || r.StatusCode == StatusInternalError
+}
+
 func (r *Response) isTooLarge() bool {
 	return r.StatusCode == StatusContentTooLarge || r.StatusCode == StatusURITooLong || r.StatusCode == StatusHeaderTooLarge
 }

@@ -64,9 +64,9 @@ type job struct {
 	key needKey
 	// backoffs has an element per upstream.
 	backoffs []Backoff
-	// createdAt and listedAt are when the need was first and last listed.
-	createdAt, listedAt clock.Instant
-	isPolled            bool
+	// listedAt is when the need was last listed.
+	listedAt clock.Instant
+	isPolled bool
 }
 
 // Attempt is a request in flight.
@@ -74,6 +74,8 @@ type Attempt struct {
 	exchange.Request
 	Root   duty.Root
 	SentAt clock.Instant
+	// HasOvertaken is true if an earlier source of the need had neither failed nor timed out at SentAt.
+	HasOvertaken bool
 
 	job *job
 	// timeoutAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
@@ -112,7 +114,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
 		j := d.ensureJob(&needs[index])
-		j.createdAt, j.listedAt, j.isPolled = cmp.Or(j.createdAt, now), now, needs[index].IsPolled
+		j.listedAt, j.isPolled = now, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
@@ -186,16 +188,19 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	return min(dueAt, last.timeoutAt), dueAt < last.timeoutAt
 }
 
-// getPrecedenceEnd returns when each source before upstream has had its turn at the need.
+// getPrecedenceEnd returns when each source before upstream has failed at the need, or has left any request unanswered
+// for too long.
 func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clock.Instant) {
 	for _, earlier := range need.Sources[:slices.Index(need.Sources, upstream)] {
 		c := &d.controllers[earlier]
-		if j.backoffs[earlier].failureCount > 0 || c.isUnresponsive || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt {
+		if j.backoffs[earlier].failureCount > 0 || c.isUnresponsive || c.medianLatency > minTimeout || c.retryAfter[j.key.kind][j.key.endpoint] > j.listedAt {
 			continue
 		}
-		timeoutAt := j.createdAt.Add(minTimeout)
-		if index := slices.IndexFunc(d.attempts, func(a *Attempt) bool { return a.job == j && a.Upstream == earlier }); index >= 0 {
-			timeoutAt = d.attempts[index].timeoutAt
+		timeoutAt := clock.Never
+		for _, a := range d.attempts {
+			if a.Upstream == earlier {
+				timeoutAt = min(timeoutAt, a.timeoutAt)
+			}
 		}
 		end = max(end, timeoutAt)
 	}
@@ -255,7 +260,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	}
 	d.lastID++
 	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
-	attempt.ID, attempt.Upstream = d.lastID, best
+	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)
 }

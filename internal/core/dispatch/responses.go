@@ -15,7 +15,7 @@ func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
 	return nil
 }
 
-// MarkStarted records that the rows of a response, or of its next batch, are arriving.
+// MarkStarted records that the first or further rows of a response are arriving.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	if a := d.FindAttempt(requestID); a != nil {
 		a.hasStarted, a.timeoutAt = true, now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))

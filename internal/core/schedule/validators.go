@@ -47,6 +47,14 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 	}
 }
 
+// DoubtOmissions has the lookup that returned result repeated, if it has left a validator unknown. Until then, that
+// validator may have duties.
+func (s *Schedule) DoubtOmissions(result *dutyset.Registry, now clock.Instant) {
+	if v := &s.validators; result == v.registry && result.GetValidatorCount() > len(result.GetIndices()) {
+		v.hasLookup, v.replacedAt = false, now
+	}
+}
+
 // RecheckValidators has these confirmed validators looked up again, because they may have exited. indices is sorted.
 func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) {
 	if len(indices) > len(s.validators.recheck) {
