@@ -18,8 +18,12 @@ type heldInput struct {
 	// since is the earliest time of that proof: when the connection opened, or when the response arrived.
 	since      clock.Instant
 	receivedAt clock.Instant
+	// isProven is true once the proof has arrived.
+	isProven bool
 	// attempt is the request that the input answers, or nil.
 	attempt *dispatch.Attempt
+	// check is the branch check that the input awaits, or nil.
+	check *branchCheck
 	// isReady, unless nil, must also hold before apply. Lookups and sync committees set it: they name no root, so no
 	// later vote can correct them.
 	isReady func() bool
@@ -31,7 +35,7 @@ func (m *Machine) admitInput(input heldInput) bool {
 	input.receivedAt = m.now.Elapsed
 	m.heldInputs = append(m.heldInputs, input)
 	m.releaseHeldInputs()
-	return !slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.receivedAt == m.now.Elapsed })
+	return !slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.receivedAt == m.now.Elapsed && h.check == input.check })
 }
 
 // releaseHeldInputs applies, in order, the held inputs that are ready, and drops those of another chain or that have
@@ -39,8 +43,13 @@ func (m *Machine) admitInput(input heldInput) bool {
 func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 	var remaining []heldInput
 	for _, h := range m.heldInputs {
+		if !h.isProven && m.identity.HasShownChain(h.upstream, h.since) {
+			if h.isProven = true; m.views != nil && h.receivedAt < m.now.Elapsed {
+				m.views.NoteProof(h.upstream)
+			}
+		}
 		switch {
-		case h.isReady != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
+		case h.isReady != nil && h.attempt != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true
@@ -60,7 +69,7 @@ func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 		m.identity.MarkShown(upstream, openedAt)
 	}
 	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
-		m.views.EndLeases(upstream, receivedAt)
+		m.views.ApplyHeldEvent(event)
 	}
 }
 

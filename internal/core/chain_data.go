@@ -5,7 +5,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
-	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -42,7 +41,7 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 		m.identity.MarkShown(upstream, sentAt)
 	}
 	if !m.admitInput(input) {
-		m.views.ApplyHeldRoot(upstream, boundary, sentAt)
+		m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)
 	}
 }
 
@@ -77,12 +76,11 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	case own == nil, m.isPredictedProposerSet(attempt, set):
 		return
 	case response.ProposerV1 && dependency.Boundary < attempt.Epoch:
-		// The response names R(e), R(e-1) or the head, so it is evidence only where it contradicts all three.
-		if held := m.views.GetUpstreamRoot(upstream, attempt.Epoch); held.IsFinal && !m.isRootKnown(root) {
-			m.views.EndLeases(upstream, attempt.SentAt)
-		}
+		m.admitV1ProposerSet(attempt, set)
+		return
 	case attempt.Endpoint == dutyset.PTCEndpoint && dependency.Boundary == attempt.Epoch:
-		set = m.keyForkPTCSet(attempt, set)
+		m.admitForkPTCSet(attempt, set)
+		return
 	case dependency.Boundary == attempt.Epoch && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(attempt.Epoch):
 		// Until the upstream has a block of the epoch, the response can be a prediction under an earlier root.
 	default:
@@ -93,16 +91,6 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 		}
 	}
 	m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, response.ProposerV1)
-}
-
-// keyForkPTCSet keys the PTC set of the Gloas fork epoch e by R(e), where the server has named R(e-1). That requires
-// the upstream to hold both, with the R(e) for which the request was sent.
-func (m *Machine) keyForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) *dutyset.Set {
-	earlier, later := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1), m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch)
-	if later.LeaseState == chainview.Leased && later.Root == attempt.Root && earlier.Root == set.DependentRoot {
-		return set.ReplaceDependentRoot(later.Root)
-	}
-	return set
 }
 
 // recordRootMismatch reports an upstream whose duty endpoints contradict its own head.

@@ -88,6 +88,10 @@ func (h *host) runNodeCommand(name string, index int, arguments []string) {
 			n.head, n.dutyHead = head, nil
 		}
 		h.sendEvent(index, n.newHeadEvent(head))
+	case "send-misnamed-head":
+		event, other := n.newHeadEvent(h.blocks.getBlock(arguments[0])), n.newHeadEvent(h.blocks.getBlock(arguments[1]))
+		event.PreviousRoot, event.CurrentRoot = other.PreviousRoot, other.CurrentRoot
+		h.sendEvent(index, event)
 	case "reorg", "send-reorg":
 		head := h.blocks.getBlock(arguments[0])
 		event := n.newReorgEvent(head)

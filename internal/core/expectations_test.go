@@ -172,6 +172,7 @@ func (h *host) formatStatus() string {
 	for _, warning := range status.Warnings {
 		text += fmt.Sprintf("warning %s: %s\n", warning.Kind, warning.Message)
 	}
+	text += fmt.Sprintf("chain-head=%s\n", status.Head.Root)
 	text += fmt.Sprintf("stored head=%d confirmed=%t\n", h.state.HeadSlot, h.state.IsSpecConfirmed)
 	return rootPattern.ReplaceAllStringFunc(text, func(hex string) string {
 		var root duty.Root

@@ -87,6 +87,7 @@ type Machine struct {
 
 	upstreams     []upstreamState
 	heldInputs    []heldInput
+	rootLink      rootLink
 	needs         needList
 	justification justification
 	// savedState is the last State effect, or else what the store held at the start.

@@ -37,6 +37,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	for index := range list.fetches {
 		m.addFetchNeed(&list.fetches[index])
 	}
+	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
 	return list.needs
 }

@@ -99,6 +99,12 @@ type node struct {
 	justifiedLag duty.Epoch
 
 	isOptimistic, knowsPending, lacksProposerV2, lacksHeader, namesAttesterRootInPTC, namesEarlierRoots bool
+	// flagsEvents sets the optimistic flag in every event. namesEarlierProbeRoots is namesEarlierRoots for one-index requests.
+	flagsEvents, namesEarlierProbeRoots bool
+	// omitsAttester leaves the last active validator out of the attester duties.
+	omitsAttester bool
+	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
+	namesHeadInV1 bool
 }
 
 func (n *node) setOption(key, value string, blocks blockTree) {
@@ -111,6 +117,8 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 	flags := map[string]*bool{
 		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2, "no-header": &n.lacksHeader,
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
+		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
+		"names-head-in-v1": &n.namesHeadInV1,
 	}
 	switch key {
 	case "head":
@@ -158,7 +166,7 @@ func (n *node) getBoundaryRoot(head *block, epoch, distance duty.Epoch) duty.Roo
 func (n *node) newHeadEvent(head *block) exchange.Event {
 	epoch := n.spec.EpochOf(head.slot)
 	return exchange.Event{
-		Kind: exchange.Head, Slot: head.slot, Block: head.getRoot(), IsOptimistic: n.isOptimistic,
+		Kind: exchange.Head, Slot: head.slot, Block: head.getRoot(), IsOptimistic: n.isOptimistic || n.flagsEvents,
 		PreviousRoot: n.getBoundaryRoot(head, epoch, 1), CurrentRoot: n.getBoundaryRoot(head, epoch, 0),
 	}
 }
@@ -203,7 +211,9 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 	case kind == exchange.FetchHead && n.lacksHeader:
 		return newFailure(exchange.StatusNotFound)
 	case kind == exchange.FetchHead:
-		return exchange.Response{Head: exchange.HeadHeader{Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), IsOptimistic: n.isOptimistic}}
+		return exchange.Response{Head: exchange.HeadHeader{
+			Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), IsOptimistic: n.isOptimistic, Date: now.Truncate(time.Second),
+		}}
 	case kind == exchange.FetchFinality:
 		epoch := n.spec.EpochOf(n.head.slot)
 		return exchange.Response{Finality: exchange.Finality{JustifiedEpoch: epoch - min(n.justifiedLag, epoch), IsOptimistic: n.isOptimistic}}
@@ -217,6 +227,8 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		return exchange.Response{Registry: dutysettest.ApplyLookup(request.Registry, rows)}
 	case request.Epoch > clockEpoch+1:
 		return newFailure(exchange.StatusBadRequest)
+	case kind == exchange.ProbeRoot && n.namesEarlierProbeRoots:
+		return exchange.Response{Root: n.getBoundaryRoot(dutyHead, request.Epoch, 2)}
 	case kind == exchange.ProbeRoot:
 		return exchange.Response{Root: n.getBoundaryRoot(dutyHead, request.Epoch, 1)}
 	case request.Endpoint == dutyset.ProposerEndpoint && n.lacksProposerV2 && !request.IsProposerV1():
@@ -236,6 +248,8 @@ func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch d
 	switch {
 	case request.Endpoint == dutyset.SyncEndpoint:
 		return head.getRoot(), duty.Root{}
+	case request.IsProposerV1() && n.namesHeadInV1:
+		return actual, n.getBoundaryRoot(head, epoch, 0)
 	case request.IsProposerV1():
 		return actual, n.getBoundaryRoot(head, min(epoch, clockEpoch), 0)
 	case n.namesEarlierRoots:
@@ -257,7 +271,9 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	validators, slotCount := []duty.ValidatorIndex{getBranchValidator(actual[0])}, duty.Slot(1)
 	switch request.Endpoint {
 	case dutyset.AttesterEndpoint:
-		validators = registry.GetIndices()
+		if validators = registry.GetIndices(); n.omitsAttester {
+			validators = validators[:len(validators)-1]
+		}
 	case dutyset.ProposerEndpoint:
 		slotCount = duty.Slot(n.spec.SlotsPerEpoch)
 	}

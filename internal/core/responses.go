@@ -20,6 +20,8 @@ type upstreamState struct {
 	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
 	// that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
+	// failedCheckCount is the number of branch checks in a row that have failed.
+	failedCheckCount int
 }
 
 type failure struct {
@@ -42,6 +44,9 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	m.recordRequestOutcome(attempt, response, advice)
 	if response.Err != nil {
 		m.applyFailure(attempt, response, advice)
+		return
+	}
+	if m.applyCheckResponse(attempt, response) {
 		return
 	}
 	upstream := attempt.Upstream
@@ -148,7 +153,11 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 	default:
 		m.identity.MarkRequestFailed(attempt.Upstream)
 		m.clock.RemoveUpstream(attempt.Upstream)
-		if m.views != nil {
+		switch {
+		case m.views == nil:
+		case response.StatusCode == exchange.StatusServiceUnavailable: // The default status of nginx's rate limit.
+			m.views.MarkProbeRefused(attempt.Upstream)
+		default:
 			m.views.MarkProbeFailed(attempt.Upstream)
 		}
 	}

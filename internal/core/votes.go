@@ -83,14 +83,36 @@ func (m *Machine) getSupporters() quorum.UpstreamSet {
 	return m.votes[0].choice.Supporters
 }
 
-// getNewestHead prefers the earliest upstream among heads of one slot.
+// getAgreeingUpstreams excludes the upstreams whose view has another root of the current epoch's attestations than
+// the one in use.
+func (m *Machine) getAgreeingUpstreams() quorum.UpstreamSet {
+	upstreams := quorum.AllUpstreams
+	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
+		if v := &m.votes[0]; v.election.Reports[upstream].Root != v.choice.Root {
+			upstreams &^= 1 << upstream
+		}
+	}
+	return upstreams
+}
+
+// getNewestHead prefers the earliest upstream among heads of one slot. It omits those that have lost the vote on the
+// newest boundary.
 func (m *Machine) getNewestHead(upstreams quorum.UpstreamSet) (newest duty.Block) {
 	for upstream := range m.upstreams {
-		if head := m.views.GetHead(upstream); upstreams.Contains(upstream) && head.Slot > newest.Slot {
+		if head := m.views.GetHead(upstream); upstreams.Contains(upstream) && head.Slot > newest.Slot && !m.isOutvoted(upstream) {
 			newest = duty.Block{Slot: head.Slot, Root: head.Block}
 		}
 	}
 	return newest
+}
+
+func (m *Machine) isOutvoted(upstream int) bool {
+	if len(m.votes) == 0 {
+		return false
+	}
+	v := &m.votes[len(m.votes)-1]
+	root := v.election.Reports[upstream].Root
+	return v.choice.Supporters != 0 && !root.IsZero() && root != v.choice.Root
 }
 
 // isRootKnown reports whether root is certainly a block of this chain.
@@ -114,11 +136,10 @@ func (m scheduleChain) GetChoice(boundary duty.Epoch) *quorum.Choice {
 }
 
 func (m scheduleChain) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
-	return m.views.FindAncestor(boundary, descendant)
-}
-
-func (m scheduleChain) HasDescendant(boundary duty.Epoch, root duty.Root) bool {
-	return m.views.HasDescendant(boundary, root)
+	if link := &m.rootLink; link.boundary == boundary && link.descendant == descendant && !descendant.IsZero() {
+		return link.ancestor
+	}
+	return m.views.FindAncestor(uint32(m.getAgreeingUpstreams()), boundary, descendant)
 }
 
 func (m scheduleChain) GetHeadSlot() duty.Slot {

@@ -3,23 +3,25 @@ package mutation
 // listVoteMutants disables each rule by which dutyd chooses a dependent root, and the failover.
 func listVoteMutants() []mutant {
 	const (
-		evidence  = "internal/core/chainview/evidence.go"
-		chainData = "internal/core/chain_data.go"
-		ballots   = "internal/core/quorum/ballots.go"
-		quorum    = "internal/core/quorum/quorum.go"
-		cases     = "TestVoteFollowsTheCanonicalRoot"
+		evidence    = "internal/core/chainview/evidence.go"
+		servedRoots = "internal/core/chainview/served_roots.go"
+		rivals      = "internal/core/quorum/rivals.go"
+		chainData   = "internal/core/chain_data.go"
+		ballots     = "internal/core/quorum/ballots.go"
+		quorum      = "internal/core/quorum/quorum.go"
+		cases       = "TestVoteFollowsTheCanonicalRoot"
 	)
 	newMutant := func(name, simulationTest, path, original, modified string) mutant {
 		return mutant{name: name, simulationTest: simulationTest, replacements: []replacement{{path, original, modified}}}
 	}
 	return []mutant{
 		newMutant("only the first upstream serves duties", seeds, "internal/core/needs.go", "if m.canFetchFrom(upstream, v) {", "if m.canFetchFrom(upstream, v) && upstream == 0 {"),
-		newMutant("response with another root ends no lease", scriptsTest, evidence, "if e.leaseEnd > s.now {\n\t\t\ts.endLeases(", "if false {\n\t\t\ts.endLeases("),
-		newMutant("held response ends no lease", scriptsTest, chainData, "m.views.ApplyHeldRoot(upstream, boundary, sentAt)", ""),
+		newMutant("response with another root ends no lease", scriptsTest, evidence, "if isLeased {", "if false && isLeased {"),
+		newMutant("held response ends no lease", scriptsTest, chainData, "m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)", ""),
 		{
 			// Either change alone serves nothing stale: the hedge overrides its probe, and a single probe changes no final root.
 			name: "probe is served although its hedge names another root", simulationTest: scriptsTest + "/evidence/hedge_that_answers_during_the_proof_of_the_chain_overrides_its_probe",
-			replacements: []replacement{{evidence, "isRival := isFinal &&", "isRival := false &&"}, {
+			replacements: []replacement{{servedRoots, "isRival := isFinal &&", "isRival := false &&"}, {
 				chainData, "input.attempt = attempt\n", "input.attempt = attempt\n" +
 					"for _, h := range m.heldInputs { if h.attempt != nil && h.attempt.Kind == attempt.Kind && h.attempt.Epoch == attempt.Epoch { return } }\n",
 			}},
@@ -27,9 +29,11 @@ func listVoteMutants() []mutant {
 		newMutant("responses count in the order of arrival", scriptsTest, evidence, "from != fromEvent && observedAt < e.observedAt;", "false;"),
 		newMutant("old root votes with a newer header", scriptsTest, "internal/core/chainview/views.go", "HeadSlot: e.headSlot", "HeadSlot: v.head.Slot"),
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
-		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate {", "if false {"),
+		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate &&", "if false &&"),
 		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
-		newMutant("regressed head is trusted", cases, evidence, "return root == v.regressedHead ||", "return false ||"),
+		newMutant("regressed head is trusted", cases, evidence, "v.regressedHead = header.Block", "v.regressedHead = duty.Root{}"),
+		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg", servedRoots,
+			"case !isFinal && root == v.regressedHead:", "case !v.regressedHead.IsZero():"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),
 		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
@@ -39,6 +43,9 @@ func listVoteMutants() []mutant {
 		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),
 		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(", "case false && e.isDisputed("),
+		newMutant("root is never suspended", scriptsTest, quorum, "case e.isSuspended(", "case false && e.isSuspended("),
+		newMutant("root is never contested", scriptsTest, rivals, "return isAwaiting && e.selectWinner", "return false && isAwaiting && e.selectWinner"),
+		newMutant("old head is never believed", scriptsTest, servedRoots, "return sentAt >= e.candidateSince", "return false && sentAt >= e.candidateSince"),
 		newMutant("due duty does not wait for the vote", cases, "internal/core/firing/publish.go", "if pendingSince == 0 {", "if true {"),
 	}
 }

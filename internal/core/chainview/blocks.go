@@ -1,10 +1,17 @@
 package chainview
 
 import (
+	"math/bits"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+)
+
+// Values of namedHead.upstreams. formerUpstreams stands for those that a reload has replaced.
+const (
+	formerUpstreams uint32 = 1 << 31
+	allUpstreams           = ^uint32(0)
 )
 
 // maxBlockCount bounds Blocks. It holds 16 slots of four upstreams on different branches.
@@ -32,50 +39,67 @@ func (h *Head) getRoot(spec *duty.ChainSpec, boundary duty.Epoch) duty.Root {
 	}
 }
 
-// Blocks holds the recently used blocks whose dependent roots an event has named. A block's roots never change, so
-// all views share it.
+// Blocks holds the recently used blocks whose dependent roots an event has named. An event can be wrong, so a view
+// takes a block's roots only from its own upstream.
 type Blocks struct {
 	spec *duty.ChainSpec
 	// heads is in the order of last use.
-	heads []Head
+	heads []namedHead
 }
 
-func (b *Blocks) addHead(head Head) {
-	if index := b.findIndex(head.Block); index >= 0 {
+type namedHead struct {
+	Head
+	// upstreams has a bit for each upstream that has named the block with these roots.
+	upstreams uint32
+}
+
+func (b *Blocks) addHead(upstream int, head Head) {
+	added := namedHead{head, 1 << upstream}
+	if index := slices.IndexFunc(b.heads, func(h namedHead) bool { return h.Head == head }); index >= 0 {
+		added.upstreams |= b.heads[index].upstreams
 		b.heads = slices.Delete(b.heads, index, index+1)
 	} else if len(b.heads) == maxBlockCount {
 		b.heads = slices.Delete(b.heads, 0, 1)
 	}
-	b.heads = append(b.heads, head)
+	b.heads = append(b.heads, added)
 }
 
-func (b *Blocks) findIndex(block duty.Root) int {
+// findIndex returns the index of the last entry for block that one of upstreams has named, or -1.
+func (b *Blocks) findIndex(upstreams uint32, block duty.Root) int {
 	for index := len(b.heads) - 1; index >= 0; index-- {
-		if b.heads[index].Block == block {
+		if b.heads[index].Block == block && b.heads[index].upstreams&upstreams != 0 {
 			return index
 		}
 	}
 	return -1
 }
 
-// resolveHead returns block with its roots, if it or its parent is known. parent can be zero.
-func (b *Blocks) resolveHead(slot duty.Slot, block, parent duty.Root) (head Head, isKnown bool) {
+// resolveHead returns block with its roots, if the upstream has named those of it or of its parent. parent can be zero.
+func (b *Blocks) resolveHead(upstream int, slot duty.Slot, block, parent duty.Root) (head Head, isKnown bool) {
 	head = Head{Slot: slot, Block: block}
-	if index := b.findIndex(block); index >= 0 {
-		head = b.heads[index]
-	} else if index = b.findIndex(parent); index >= 0 {
+	if index := b.findIndex(1<<upstream, block); index >= 0 {
+		head = b.heads[index].Head
+	} else if index = b.findIndex(1<<upstream, parent); index >= 0 {
 		epoch, known := b.spec.EpochOf(slot), &b.heads[index]
 		head.PreviousRoot, head.CurrentRoot = known.getRoot(b.spec, dutytable.GetPreviousEpoch(epoch)), known.getRoot(b.spec, epoch)
 	} else {
 		return head, false
 	}
-	b.addHead(head)
+	b.addHead(upstream, head)
 	return head, true
+}
+
+// getNamedRoot returns R(boundary) on the branch of block as any upstream has last named it, or zero.
+func (b *Blocks) getNamedRoot(block duty.Root, boundary duty.Epoch) duty.Root {
+	if index := b.findIndex(allUpstreams, block); index >= 0 {
+		return b.heads[index].getRoot(b.spec, boundary)
+	}
+	return duty.Root{}
 }
 
 // hasRoot reports whether root is a known block or a dependent root of one.
 func (b *Blocks) hasRoot(root duty.Root) bool {
-	return !root.IsZero() && slices.ContainsFunc(b.heads, func(h Head) bool {
+	return !root.IsZero() && slices.ContainsFunc(b.heads, func(h namedHead) bool {
 		return h.Block == root || h.CurrentRoot == root || h.PreviousRoot == root
 	})
 }
@@ -83,25 +107,23 @@ func (b *Blocks) hasRoot(root duty.Root) bool {
 // mayBeOldHead reports whether root is known, but not as the last block before boundary: no known block beyond the
 // boundary has it as R(boundary), and slots are left between it and the boundary.
 func (b *Blocks) mayBeOldHead(boundary duty.Epoch, root duty.Root) bool {
-	return b.hasRoot(root) && !slices.ContainsFunc(b.heads, func(h Head) bool {
+	return b.hasRoot(root) && !slices.ContainsFunc(b.heads, func(h namedHead) bool {
 		return h.Slot+1 >= b.spec.FirstSlot(boundary) && h.getRoot(b.spec, boundary) == root
 	})
 }
 
-// HasDescendant reports whether an event has named root as R(boundary) of a block that is past the next boundary.
-func (b *Blocks) HasDescendant(boundary duty.Epoch, root duty.Root) bool {
-	return slices.ContainsFunc(b.heads, func(h Head) bool { return b.spec.EpochOf(h.Slot) == boundary+1 && h.PreviousRoot == root })
-}
-
 // FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
-// It returns zero if no event has named both.
-func (b *Blocks) FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root {
-	for index := len(b.heads) - 1; index >= 0 && !descendant.IsZero(); index-- {
-		if head := &b.heads[index]; head.Block == descendant || head.getRoot(b.spec, boundary+1) == descendant {
-			if root := head.getRoot(b.spec, boundary); !root.IsZero() {
-				return root
-			}
+// It returns zero if none of upstreams has named both in one event. Where they disagree, the earliest one counts.
+func (b *Blocks) FindAncestor(upstreams uint32, boundary duty.Epoch, descendant duty.Root) (ancestor duty.Root) {
+	for index := len(b.heads) - 1; index >= 0 && upstreams != 0 && !descendant.IsZero(); index-- {
+		head := &b.heads[index]
+		if head.upstreams&upstreams == 0 || (head.Block != descendant && head.getRoot(b.spec, boundary+1) != descendant) {
+			continue
+		}
+		if root := head.getRoot(b.spec, boundary); !root.IsZero() {
+			ancestor = root
+			upstreams &= 1<<bits.TrailingZeros32(head.upstreams&upstreams) - 1
 		}
 	}
-	return duty.Root{}
+	return ancestor
 }

@@ -25,7 +25,7 @@ const (
 // so the event confirms nothing about the time since then, and a probe can be newer.
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
-	s.addHead(head)
+	s.addHead(event.Upstream, head)
 	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
@@ -35,12 +35,12 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		return
 	}
 	// The event names no parent. Without a chain_reorg, a later head on the same roots descends from the last one.
-	isChild := !followsReorg && head.Slot > v.head.Slot && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
+	isChild := !followsReorg && head.Slot > v.head.Slot && (v.isHeadAnnounced || !s.isOfOtherBranch(v, v.head.Block)) && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
 		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
 	})
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), isChild)
 	v.probeMovedHeadAt, v.regressedHead = 0, duty.Root{}
-	v.setOptimistic(event.IsOptimistic, 0)
+	v.setOptimistic(event.IsOptimistic, s.now, false)
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
@@ -48,22 +48,25 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
-	head, _ := s.resolveHead(event.Slot, event.Block, duty.Root{})
+	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
 	formerSlot, isOld := v.head.Slot, false
-	if index := s.findIndex(event.OldHead); index >= 0 {
+	if index := s.findIndex(allUpstreams, event.OldHead); index >= 0 {
 		// The stream is behind a probe if a proxy buffers it, or if it comes from a backend that is catching up.
 		formerSlot = s.heads[index].Slot
 		isOld = v.probeMovedHeadAt != 0 && formerSlot < v.head.Slot && head.Block != v.head.Block
 	} else if v.head.Block == head.Block {
 		formerSlot = v.formerSlot
+	} else if event.OldHead != v.head.Block {
+		// An unknown old head is at most the depth ahead of the new one.
+		isOld = v.probeMovedHeadAt != 0 && event.Slot < v.head.Slot && duty.Slot(event.Depth) < v.head.Slot-event.Slot
 	}
-	// Servers measure the depth from either head, so the lower one bounds the common ancestor.
-	lowerSlot := min(event.Slot, cmp.Or(formerSlot, event.Slot))
-	ancestorSlot := lowerSlot - min(duty.Slot(event.Depth), lowerSlot)
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		firstSlot := s.spec.FirstSlot(e.boundary)
-		if ancestorSlot+1 >= firstSlot {
+		if !isOld && event.Slot < firstSlot && formerSlot >= firstSlot {
+			e.isFinal, e.isReorged = false, true // Also if the new head is the root itself.
+		}
+		if !s.isWithinReach(e.boundary, event, formerSlot) {
 			continue
 		}
 		e.isReorged = e.isReorged || formerSlot >= firstSlot
@@ -85,30 +88,46 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if other := &s.views[index]; other.missedBlock.block == head.Block {
 			other.missedBlock = observedBlock{}
 		}
+		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool { return i.child.block == head.Block })
 	}
+	v.imports = nil
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})
-	v.reorg, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0
+	v.reorg, v.reorgShownAt, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0, 0
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
-	v.setOptimistic(event.IsOptimistic, 0)
+	v.missedBlock = observedBlock{} // The upstream has chosen this head over its children.
+	v.setOptimistic(event.IsOptimistic, s.now, false)
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
+}
+
+// isWithinReach reports whether a chain_reorg from a head in formerSlot, which can be zero, may have replaced the root of
+// boundary. Servers measure the depth from either head, so the lower one bounds the common ancestor.
+func (s *Views) isWithinReach(boundary duty.Epoch, event *exchange.Event, formerSlot duty.Slot) bool {
+	lowerSlot := min(event.Slot, cmp.Or(formerSlot, event.Slot))
+	return lowerSlot-min(duty.Slot(event.Depth), lowerSlot)+1 < s.spec.FirstSlot(boundary)
 }
 
 // ApplyHeader applies the first response of a probe that was sent at sentAt.
 func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
 	v := &s.views[upstream]
-	v.isFailing = false
+	v.isFailing, v.flagCheckedAt = false, s.now
 	if sentAt < v.headObservedAt {
+		if !header.IsOptimistic {
+			v.optimism, v.optimisticSince = min(v.optimism, Flagged), 0 // The flag of the later event has not lasted yet.
+		}
 		return
 	}
-	head, isKnown := s.resolveHead(header.Slot, header.Block, header.Parent)
+	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
 	if s.isHeadWithdrawn(v, &head, sentAt) {
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
 	isKnown = isKnown || (v.isHeadAnnounced && head == v.head) // A chain_reorg has named the block, though not its roots.
 	if header.Block.IsZero() && header.Slot == v.head.Slot {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
+	}
+	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
+		v.reorgShownAt = s.now
 	}
 	if header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
@@ -119,10 +138,24 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
 		v.probeMovedHeadAt = sentAt
+		if v.optimism != Validated && !header.IsOptimistic && !isKnown {
+			s.endLeases(v, s.now) // The validated head need not have the roots of the optimistic one.
+		}
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
-	v.setOptimistic(header.IsOptimistic, s.now)
+	v.setOptimistic(header.IsOptimistic, s.now, true)
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
+	step := stepHeader
+	for index := range v.evidence {
+		switch e := &v.evidence[index]; {
+		case e.candidateRoot.IsZero():
+		case header.Slot < s.spec.FirstSlot(e.boundary):
+			e.candidateRoot, e.rival.IsProvisional = duty.Root{}, true // The upstream, or one of its backends, is behind.
+		default:
+			step <<= 1
+		}
+	}
+	s.extendPendingVotes(v, step)
 	if isNewProbe {
 		v.headerReceivedAt = s.now
 		for index := range v.evidence {
@@ -131,38 +164,20 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 }
 
+// isOfOtherBranch reports whether any upstream has named block with another root than a final one of the view.
+func (s *Views) isOfOtherBranch(v *view, block duty.Root) bool {
+	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
+		root := s.getNamedRoot(block, e.boundary)
+		return e.isFinal && !root.IsZero() && root != e.root
+	})
+}
+
 // isHeadWithdrawn reports whether a probe that was sent at sentAt shows a branch that the view's stream has just left.
 func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool {
 	isReplaced := func(r observedBlock) bool { return r.block == head.Block && sentAt < r.at.Add(s.GetLeaseDuration()) }
 	hasWithdrawnRoot := func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until }
 	hasMoved := !head.Block.IsZero() && head.Block != v.head.Block
 	return hasMoved && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
-}
-
-// ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
-// for a one-index request. Any other only confirms the view's root or ends its lease, unless a probe awaits this root.
-// finalRoot is the root in use if that is final, or else zero.
-func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRoot duty.Root, sentAt clock.Instant, isProbe bool) {
-	v := &s.views[upstream]
-	e := v.findEvidence(boundary)
-	if e == nil || v.isDistrusted(boundary, root, sentAt) {
-		return // A probe repeats only this request, which another backend may answer.
-	}
-	from := fromDuties
-	if isProbe || (s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt) {
-		from, e.isRootAwaited, v.isFailing = fromProbe, e.isRootAwaited && sentAt < v.headerReceivedAt, false
-	}
-	// The header and the duties can come from different backends. One that is behind names an old head as the root.
-	isFinal := from == fromProbe && v.head.Slot >= s.spec.FirstSlot(boundary) && !s.mayBeOldHead(boundary, root)
-	// An unknown old head looks like a final root, so without a chain_reorg two probes in a row must name a new one.
-	isRival := isFinal && !finalRoot.IsZero() && !e.isWithdrawn
-	if isRival && !slices.Contains([]duty.Root{finalRoot, e.root, e.candidateRoot}, root) {
-		e.candidateRoot = root
-		s.leaveRoot(v, e, from)
-		s.endLeases(v, s.now)
-		return
-	}
-	s.applyRoot(v, e, root, isFinal, sentAt, from)
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
@@ -174,6 +189,7 @@ func (s *Views) getHeadRoot(v *view, boundary duty.Epoch) duty.Root {
 }
 
 // moveHead sets the view's head. If that is a child of its last one, other views that stay there have missed a block.
+// So has a view that arrives at a block which another has already passed.
 func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt clock.Instant, isChild bool) {
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
@@ -182,9 +198,23 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 				other.missedBlock = observedBlock{head.Block, s.now}
 			}
 		}
-		v.formerSlot, v.missedBlock = v.head.Slot, observedBlock{}
+		if isChild && !v.head.Block.IsZero() {
+			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{v.head.Block, observedBlock{head.Block, s.now}})
+		}
+		v.formerSlot, v.missedBlock = v.head.Slot, s.findMissedChild(v, head.Block)
 	}
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
+}
+
+// findMissedChild returns a child of block that another view than v has moved to, or zero.
+func (s *Views) findMissedChild(v *view, block duty.Root) observedBlock {
+	for index := range s.views {
+		other := &s.views[index]
+		if position := slices.IndexFunc(other.imports, func(i blockImport) bool { return i.parent == block }); other != v && position >= 0 {
+			return other.imports[position].child
+		}
+	}
+	return observedBlock{}
 }
 
 // hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
@@ -195,14 +225,19 @@ func (v *view) hasSameHead(other *view) bool {
 	return v.head.Slot == other.head.Slot && slices.EqualFunc(v.evidence, other.evidence, func(a, b evidence) bool { return a.root == b.root })
 }
 
-// setOptimistic applies the flag of a probe that arrived at probedAt, or of an event if that is zero.
-func (v *view) setOptimistic(isOptimistic bool, probedAt clock.Instant) {
+// setOptimistic applies the flag of a probe or of an event that has arrived at now.
+func (v *view) setOptimistic(isOptimistic bool, now clock.Instant, isProbe bool) {
 	if !isOptimistic {
 		v.optimism, v.optimisticSince = Validated, 0
 		return
 	}
-	v.optimism, v.optimisticSince = max(v.optimism, Flagged), cmp.Or(v.optimisticSince, probedAt)
-	if probedAt != 0 && probedAt >= v.optimisticSince.Add(AnswerTimeout) {
+	if v.optimism == Validated {
+		v.optimism, v.flagCheckedAt = Flagged, now
+	}
+	if !isProbe {
+		return
+	}
+	if v.optimisticSince = cmp.Or(v.optimisticSince, now); now >= v.optimisticSince.Add(AnswerTimeout) {
 		v.optimism = Optimistic
 	}
 }
@@ -219,9 +254,9 @@ func (s *Views) applyHeadRoot(v *view, e *evidence, head *Head, observedAt clock
 	}
 }
 
-// isDistrusted reports whether root is one that the stream has just left, or an old head that a probe has returned to.
-func (v *view) isDistrusted(boundary duty.Epoch, root duty.Root, observedAt clock.Instant) bool {
-	return root == v.regressedHead || slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool {
+// isRootWithdrawn reports whether root is one that the stream has just left.
+func (v *view) isRootWithdrawn(boundary duty.Epoch, root duty.Root, observedAt clock.Instant) bool {
+	return slices.ContainsFunc(v.withdrawn, func(w withdrawnRoot) bool {
 		return w.boundary == boundary && w.root == root && observedAt < w.until
 	})
 }
@@ -229,15 +264,21 @@ func (v *view) isDistrusted(boundary duty.Epoch, root duty.Root, observedAt cloc
 // applyRoot applies evidence that the upstream held root at observedAt. It is the only place that grants a lease.
 func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, observedAt clock.Instant, from evidenceSource) {
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
-	case from != fromEvent && v.isDistrusted(e.boundary, root, observedAt):
+	case from != fromEvent && (from != fromOldEvent || root == e.root) && (v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
 		return
 	case root != e.root && (isOutdated || from < fromProbe):
-		if e.leaseEnd > s.now {
+		isLeased := e.leaseEnd > s.now
+		if from == fromDuties {
+			s.setServedRival(v, e, root, observedAt)
+		}
+		if isLeased {
 			s.endLeases(v, s.now)
 		}
 		return
-	case isOutdated:
-		e.isFinal = e.isFinal || isFinal
+	case isOutdated, root == e.root && root != e.rival.Root && observedAt < e.rivalAt:
+		if e.isFinal = e.isFinal || isFinal; from == fromProbe && observedAt >= v.headObservedAt {
+			e.headSlot = v.head.Slot
+		}
 		return
 	case root != e.root:
 		if !e.root.IsZero() {
@@ -251,8 +292,21 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
 	}
-	e.isReorged, e.isWithdrawn, e.candidateRoot = e.isReorged && !e.isFinal, false, duty.Root{}
-	e.observedAt, e.leaseEnd = max(e.observedAt, observedAt), max(e.leaseEnd, observedAt.Add(s.GetLeaseDuration()))
+	if e.rival.MayBeOldHead && root != e.rival.Root {
+		v.refutedHead = e.rival.Root
+	}
+	if isFinal && root == v.regressedHead {
+		v.regressedHead = duty.Root{}
+	}
+	if e.isFinal || root != e.candidateRoot {
+		e.candidateRoot = duty.Root{}
+	}
+	e.isReorged, e.isWithdrawn, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, Rival{}, 0
+	leaseStart := observedAt
+	if from == fromDuties && v.headObservedAt != 0 {
+		leaseStart = min(observedAt, v.headObservedAt) // Repeated fetches must not replace the probes, which show the head.
+	}
+	e.observedAt, e.leaseEnd = max(e.observedAt, observedAt), max(e.leaseEnd, leaseStart.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
 		e.awaitedUntil = clock.Never
 		s.limitPendingVotes(e.boundary, observedAt)
@@ -292,7 +346,7 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 	for index := range s.views {
 		v := &s.views[index]
 		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
-			e.awaitedUntil = s.now.Add(AnswerTimeout)
+			e.awaitedUntil, e.answeredSteps = s.now.Add(AnswerTimeout), 0
 			if v.isFailing {
 				v.invalidatedAt = s.now // The vote waits for its next attempt.
 			}
@@ -300,9 +354,20 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 	}
 }
 
+// extendPendingVotes gives the view AnswerTimeout for the request that follows step. Each step counts once, so an upstream
+// that answers without ever confirming a root still loses its vote.
+func (s *Views) extendPendingVotes(v *view, step probeStep) {
+	for index := range v.evidence {
+		if e := &v.evidence[index]; e.awaitedUntil != clock.Never && e.awaitedUntil > s.now && e.answeredSteps&step == 0 {
+			e.awaitedUntil, e.answeredSteps = s.now.Add(AnswerTimeout), e.answeredSteps|step
+		}
+	}
+}
+
 // endLease ends a lease, so that only evidence from since or later renews it.
 func (s *Views) endLease(v *view, e *evidence, since clock.Instant) {
 	e.leaseEnd, e.observedAt, v.invalidatedAt = 0, since, max(v.invalidatedAt, since)
+	e.isRootAwaited = true // A probe whose header is recent enough asks for this root too.
 }
 
 // endLeases ends the view's leases that rest on evidence from before since.
@@ -318,19 +383,6 @@ func (s *Views) endLeases(v *view, since clock.Instant) {
 func (s *Views) EndLeases(upstream int, since clock.Instant) {
 	if v := &s.views[upstream]; slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.leaseEnd > s.now }) {
 		s.endLeases(v, since)
-	}
-}
-
-// ApplyHeldRoot applies a response that was sent at sentAt and whose unknown root cannot be applied yet. If the lease of
-// boundary has lapsed, the late response to an earlier request must not renew it meanwhile.
-func (s *Views) ApplyHeldRoot(upstream int, boundary duty.Epoch, sentAt clock.Instant) {
-	v := &s.views[upstream]
-	switch e := v.findEvidence(boundary); {
-	case e == nil || e.root.IsZero():
-	case e.leaseEnd > s.now:
-		s.endLeases(v, sentAt)
-	default:
-		e.observedAt = max(e.observedAt, sentAt)
 	}
 }
 

@@ -1,10 +1,23 @@
 package chainview
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+)
+
+// probeStep is a set of the answers that lead to a lease. Each can be followed by another request.
+type probeStep uint8
+
+// The steps of a probe. The views hold two boundaries, and each can need its own proof of the chain and second probe.
+const (
+	// stepHeader is shifted by the number of candidates, and those of roots by the parity of their boundary.
+	stepHeader      probeStep = 1 << 0
+	stepHeldRoot    probeStep = 1 << 3
+	stepAppliedRoot probeStep = 1 << 5
+	stepProof       probeStep = 1 << 7
 )
 
 // Probe describes the probe that one view needs.
@@ -21,11 +34,12 @@ type Probe struct {
 	IsHeaderNeeded bool
 }
 
-// GetProbe returns the probe that the upstream needs. If isLate is true, its leases are renewed only once they end.
+// GetProbe returns the probe that the upstream needs. If isLate is true, its leases are renewed only once they end,
+// or once those of the first upstream are about to.
 func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 	v := &s.views[upstream]
 	lead := v.probeLead
-	if isLate {
+	if isLate && !slices.ContainsFunc(s.views[0].evidence, func(e evidence) bool { return e.leaseEnd <= s.now.Add(failoverLead) }) {
 		lead = 0
 	}
 	// Until a head has accepted the clock there is no boundary, and without a stream only a probe can show such a head.
@@ -55,9 +69,18 @@ func (s *Views) isRootAwaited(v *view, e *evidence) bool {
 	return e.isRootAwaited && isHeaderCurrent && s.getHeadRoot(v, e.boundary).IsZero()
 }
 
-// IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts.
+// NoteProof records that the upstream has shown this chain for a held input. The proof for a held root follows it.
+func (s *Views) NoteProof(upstream int) {
+	if v := &s.views[upstream]; slices.ContainsFunc(v.evidence, func(e evidence) bool { return !e.rival.Root.IsZero() }) {
+		s.extendPendingVotes(v, stepProof)
+	}
+}
+
+// IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts,
+// or whether only events have shown it for a lease. Some servers flag every event, so events never show its start or its end.
 func (s *Views) IsFlagProbed(upstream int) bool {
-	return s.views[upstream].optimism == Flagged && s.views[upstream].optimisticSince != 0
+	v := &s.views[upstream]
+	return (v.optimism == Flagged && v.optimisticSince != 0) || (v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration()))
 }
 
 // NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
@@ -68,6 +91,9 @@ func (s *Views) NeedsStallProbe(upstream int) bool {
 
 // RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
+
+// MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.
+func (s *Views) MarkProbeRefused(upstream int) { s.views[upstream].isFailing = true }
 
 // MarkProbeFailed ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
 // from an outage of all would otherwise decide alone.

@@ -44,9 +44,12 @@ type UpstreamRoot struct {
 	IsReorged bool
 	// IsWithdrawn is true if a chain_reorg has put Root within its reach, and no evidence has confirmed a root since.
 	IsWithdrawn bool
+	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg, or zero.
+	RootAfterReorg duty.Root
 	// AdoptedSlot is the slot in which the view moved to Root, or withdrew it.
 	AdoptedSlot duty.Slot
 	LeaseEnd    clock.Instant
+	Rival       Rival
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 
@@ -70,6 +73,14 @@ type evidence struct {
 	adoptedSlot duty.Slot
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
+	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
+	servedRoot duty.Root
+	servedAt   clock.Instant
+	// candidateSince is the date of the first probe in a row that has named candidateRoot.
+	candidateSince clock.Instant
+	rival          Rival
+	// rivalAt is the date of the newest response that has named rival. Older evidence does not confirm root.
+	rivalAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
 	// adoptedAt is the date of the first evidence for root.
@@ -80,6 +91,8 @@ type evidence struct {
 	leaseEnd clock.Instant
 	// awaitedUntil ends the vote without a lease. It is clock.Never until another upstream answers.
 	awaitedUntil clock.Instant
+	// answeredSteps holds the steps that have extended awaitedUntil.
+	answeredSteps probeStep
 	// isRootAwaited is true from a header that does not determine a root that is needed, until a duty response names it.
 	isRootAwaited bool
 }

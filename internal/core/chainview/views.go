@@ -26,6 +26,10 @@ const (
 	BurstDuration = 50 * time.Millisecond
 	// propagationTime is how much later than another a healthy upstream may import a block.
 	propagationTime = time.Second
+	// failoverLead is how long before its end a lease that has not been renewed lets the fallback be probed.
+	failoverLead = time.Second
+	// maxImportCount bounds a view's imports. A view that is further behind loses its vote anyway.
+	maxImportCount = 16
 )
 
 // Views holds the views of all upstreams, for the boundaries of the current and the previous epoch.
@@ -48,14 +52,23 @@ type view struct {
 	formerSlot duty.Slot
 	// reorg is the last chain_reorg. It dates the head event of the same block.
 	reorg observedBlock
+	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
+	reorgShownAt clock.Instant
 	// missedBlock is a child of head that another view has moved to, or zero.
 	missedBlock observedBlock
+	// imports holds the last moves of head to a child, since the last chain_reorg.
+	imports []blockImport
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
+	// refutedHead is an old head that has been a rival, until the upstream confirmed the view's root again. It shows a
+	// frozen backend, so it becomes a rival again only once all responses have named it for AnswerTimeout.
+	refutedHead duty.Root
 
 	optimism Optimism
 	// optimisticSince is when a probe first showed the flag, or zero.
 	optimisticSince clock.Instant
+	// flagCheckedAt is when the flag appeared, or when the last header arrived if that is later.
+	flagCheckedAt clock.Instant
 
 	evidence  []evidence
 	withdrawn []withdrawnRoot
@@ -75,6 +88,11 @@ type view struct {
 type observedBlock struct {
 	block duty.Root
 	at    clock.Instant
+}
+
+type blockImport struct {
+	parent duty.Root
+	child  observedBlock
 }
 
 // withdrawnRoot is a root that the stream has left. The upstream's other endpoints can still serve it.
@@ -97,13 +115,25 @@ func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
 // ResetViews replaces the views by upstreamCount new ones, and keeps the known blocks. SetEpoch must follow.
 func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
 	s.views = New(s.spec, upstreamCount, random).views
+	for index := range s.heads {
+		s.heads[index].upstreams = formerUpstreams
+	}
 }
 
 // GetLeaseDuration returns how long evidence confirms a root.
 func (s *Views) GetLeaseDuration() time.Duration { return s.spec.SlotDuration + AnswerTimeout }
 
-// SetTime sets the instant and the slot that later calls refer to.
-func (s *Views) SetTime(now clock.Instant, slot duty.Slot) { s.now, s.slot = now, slot }
+// SetTime sets the instant and the slot that later calls refer to. The slot moves back when a clock step is
+// rejected, and the slots that were recorded meanwhile move with it.
+func (s *Views) SetTime(now clock.Instant, slot duty.Slot) {
+	for index := 0; index < len(s.views) && slot < s.slot; index++ {
+		for evidenceIndex := range s.views[index].evidence {
+			e := &s.views[index].evidence[evidenceIndex]
+			e.adoptedSlot, e.rival.Slot = min(e.adoptedSlot, slot), min(e.rival.Slot, slot)
+		}
+	}
+	s.now, s.slot = now, slot
+}
 
 // SetEpoch moves the boundaries forward to those of epoch and the one before. A view's head supplies its new roots.
 func (s *Views) SetEpoch(epoch duty.Epoch) {
@@ -151,18 +181,25 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 	if e == nil {
 		return UpstreamRoot{}
 	}
+	rival, rootAfterReorg := e.rival, duty.Root{}
+	if v.reorgShownAt != 0 && e.servedAt >= v.reorgShownAt {
+		rootAfterReorg = e.servedRoot
+	}
+	if rival.Root == e.servedRoot && s.isMisnamed(v, e) {
+		rival = Rival{}
+	}
 	return UpstreamRoot{
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
-		AdoptedSlot: e.adoptedSlot, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
+		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
 		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
 }
 
-// IsRootKnown reports whether an event has named root or a view holds it, so that it is a block of this chain.
+// IsRootKnown reports whether an event has named root or a view holds it or has it as a candidate, so that it is a block of this chain.
 func (s *Views) IsRootKnown(root duty.Root) bool {
 	return s.hasRoot(root) || (!root.IsZero() && slices.ContainsFunc(s.views, func(v view) bool {
-		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root })
+		return slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.root == root || e.candidateRoot == root })
 	}))
 }
 
@@ -178,9 +215,12 @@ func (s *Views) NextDeadline() clock.Instant {
 	for index := range s.views {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
+		if v.optimism != Validated {
+			next = next.GetNext(s.now, v.flagCheckedAt.Add(s.GetLeaseDuration()))
+		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd, e.awaitedUntil)
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil)
 		}
 	}
 	return next

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
@@ -46,7 +48,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		var b ballot
 		switch r := &e.Reports[index]; {
 		case e.holdsReplacedAncestor(index):
-		case isPending(r) || (hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root)):
+		case isPending(r) || (hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)):
 			b = ballot{root: e.Previous.Root, rank: rankCurrent}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
@@ -57,6 +59,13 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		ballots[index].isCounted = ballots[index].rank == topRank
 	}
 	return ballots
+}
+
+// isValidated reports whether a leased view holds root without the optimistic flag.
+func (e *Election) isValidated(root duty.Root) bool {
+	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		return r.LeaseState == chainview.Leased && r.Root == root && r.Optimism == chainview.Validated
+	})
 }
 
 // holdsReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use. Its root

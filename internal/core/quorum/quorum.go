@@ -27,7 +27,8 @@ const (
 	Unverified State = iota
 	// Awaiting means that only pending views hold the root, and that an answer is expected.
 	Awaiting
-	// Disputed means that a view has moved to another root, and that no winning view has had a block since.
+	// Disputed means that a view has moved to another root, and that no winning view has had a block since,
+	// or that the root is contested.
 	Disputed
 	// Suspended means that the root would lose the vote if the evidence against it were confirmed.
 	Suspended
@@ -50,7 +51,7 @@ type Choice struct {
 	IsContested bool
 	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
 	Ancestor duty.Root
-	// PendingSince is when the state became Awaiting or Disputed, and zero in the others.
+	// PendingSince is when the state became Awaiting, Disputed or Suspended, and zero in the others.
 	PendingSince clock.Instant
 	// LeaseEnd is when the last lease of a supporter ends.
 	LeaseEnd clock.Instant
@@ -66,6 +67,8 @@ const AllUpstreams = ^UpstreamSet(0)
 
 // Contains reports whether upstream is in the set.
 func (s UpstreamSet) Contains(upstream int) bool { return s>>upstream&1 != 0 }
+
+func (s UpstreamSet) countUpstreams() int { return bits.OnesCount32(uint32(s)) }
 
 // Election holds the inputs of the vote on one boundary.
 type Election struct {
@@ -83,7 +86,8 @@ type Election struct {
 func (e *Election) ChooseRoot() Choice {
 	var buffer [32]ballot
 	ballots := e.castBallots(buffer[:0])
-	next := Choice{Root: e.selectWinner(ballots)}
+	winner := e.selectWinner(ballots)
+	next := Choice{Root: winner}
 	if next.Root == e.Previous.Root {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
@@ -99,19 +103,32 @@ func (e *Election) ChooseRoot() Choice {
 	case isAwaiting:
 		next.State = Awaiting
 	}
-	next.IsDecided = next.Supporters != 0 && (!isAwaiting || 2*bits.OnesCount32(uint32(next.Supporters)) > bits.OnesCount32(uint32(next.Voters)))
+	next.IsDecided = next.Supporters != 0 && (!isAwaiting || 2*next.Supporters.countUpstreams() > next.Voters.countUpstreams())
 	if !next.IsDecided && (next.Root != e.Previous.Root || !e.Previous.IsFinal) {
 		next.IsFinal = false // The awaited views may yet outvote the root, also with a provisional one.
 	}
 	if next.Supporters != 0 {
 		next.Ancestor = e.Earlier.Root
+	} else if e.EarlierReports == nil && e.Previous.State == Orphaned && next.Root == e.Previous.Root {
+		next.Ancestor = unknownRoot // The vote that has replaced the ancestor has ended.
 	}
-	if isOrphaned := !next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root; isOrphaned {
+	next.IsContested = e.isContested(ballots, &next, supportedSlot)
+	switch {
+	case e.isOrphaned(&next):
 		next.State = Orphaned
-	} else if next.State == Awaiting || next.State == Disputed {
+	case e.isSuspended(ballots, winner, &next):
+		next.State = Suspended
+	case next.IsContested:
+		next.State = Disputed
+	}
+	if next.State == Awaiting || next.State == Disputed || next.State == Suspended {
 		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
 	}
 	return next
+}
+
+func (e *Election) isOrphaned(next *Choice) bool {
+	return next.Ancestor == unknownRoot || (!next.Ancestor.IsZero() && !e.Earlier.Root.IsZero() && next.Ancestor != e.Earlier.Root)
 }
 
 // countSupporters sets the voters, supporters, lease and finality of next. It returns the supporters' newest head slot,
@@ -127,7 +144,7 @@ func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlo
 			next.IsFinal, next.LeaseEnd = next.IsFinal || r.IsFinal, max(next.LeaseEnd, r.LeaseEnd)
 			supportedSlot, isReorged = max(supportedSlot, r.HeadSlot), isReorged || r.IsReorged
 		}
-		isAwaiting = isAwaiting || (b.rank == rankCurrent && !b.isLeased && r.LeaseState != chainview.Lapsed)
+		isAwaiting = isAwaiting || e.isAwaited(ballots, index)
 	}
 	return supportedSlot, isAwaiting, isReorged
 }
@@ -155,13 +172,19 @@ func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty
 	for index, b := range ballots {
 		r := &e.Reports[index]
 		isPresent := b.rank != rankAbsent || (e.Earlier.State == Disputed && e.holdsReplacedAncestor(index))
-		hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
-		isMerelyBehind := !r.IsFinal && r.HeadSlot < supportedSlot
-		if isDissenting := isPresent && hasLeft && !isMerelyBehind; isDissenting && supportedSlot <= r.AdoptedSlot {
+		hasRival := !getRivalRoot(r, next).IsZero() && !r.Rival.IsProvisional && !r.Rival.MayBeOldHead && 2*next.Supporters.countUpstreams() <= len(ballots)
+		if isPresent && ((isDissenting(r, next, supportedSlot) && supportedSlot <= r.AdoptedSlot) || (hasRival && supportedSlot <= r.Rival.Slot)) {
 			return true
 		}
 	}
 	return false
+}
+
+// isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
+func isDissenting(r *chainview.UpstreamRoot, next *Choice, supportedSlot duty.Slot) bool {
+	hasLeft := !r.Root.IsZero() && (r.Root != next.Root || r.IsWithdrawn)
+	isMerelyBehind := !r.IsFinal && r.HeadSlot < supportedSlot
+	return hasLeft && !isMerelyBehind
 }
 
 // CheckInvariants returns an error if next, the outcome of this election, has a new root that no leased view holds.

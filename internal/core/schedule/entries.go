@@ -89,7 +89,7 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 	}
 	choice, limit := s.chain.GetChoice(boundary), clock.Never
 	if choice == nil {
-		// The vote has ended. Unless an event links the set to the next root, only its last lease remains.
+		// The vote has ended. Unless an event or a branch check links the set to the next root, only its last lease remains.
 		if choice = s.chain.GetChoice(boundary + 1); choice == nil || (choice.Root != duties.activeSet.descendant && choice.Root != duties.lastNextRoot) {
 			return 0
 		} else if choice.Root != duties.activeSet.descendant {

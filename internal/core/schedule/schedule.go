@@ -31,10 +31,8 @@ const maxPrefetchWindow = 45 * time.Second
 type Chain interface {
 	// GetChoice returns the vote on boundary, or nil unless that is the current or the previous epoch's.
 	GetChoice(boundary duty.Epoch) *quorum.Choice
-	// FindAncestor returns R(boundary) on the branch of descendant, or zero if no event has named both.
+	// FindAncestor returns R(boundary) on the branch of descendant, or zero if no event or branch check has linked the two.
 	FindAncestor(boundary duty.Epoch, descendant duty.Root) duty.Root
-	// HasDescendant reports whether an event has named root as R(boundary) together with a final R(boundary+1).
-	HasDescendant(boundary duty.Epoch, root duty.Root) bool
 	// GetHeadSlot returns the slot of the canonical head.
 	GetHeadSlot() duty.Slot
 }
@@ -76,7 +74,7 @@ type keyedSet struct {
 	// isUnkeyed is true while DependentRoot is what the v1 proposer endpoint has named, a later block of the branch.
 	isUnkeyed bool
 	// descendant is zero, or the next boundary's root on the set's branch. It stands in for a vote on DependentRoot
-	// that has ended, and it must be in use too if no event has linked the two.
+	// that has ended.
 	descendant duty.Root
 }
 
@@ -137,32 +135,17 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 // keySet keys a v1 proposer response of epoch e by R(e-1), on which proposers depend after Fulu. It names R(e), the
 // head, or R(e-1) itself.
 func (s *Schedule) keySet(duties *epochDuties, k *keyedSet) {
-	own, next := s.chain.GetChoice(duties.Boundary), s.chain.GetChoice(duties.Boundary+1)
-	if own != nil && s.chain.FindAncestor(duties.Boundary, k.descendant) == k.DependentRoot {
-		k.descendant = duty.Root{} // An event has confirmed the pair, so the set outlives a reorg of the later root.
-	}
+	own := s.chain.GetChoice(duties.Boundary)
 	if !k.isUnkeyed || own == nil {
 		return
 	}
-	root := s.chain.FindAncestor(duties.Boundary, k.DependentRoot)
-	switch {
-	case k.DependentRoot == own.Root:
-		root = own.Root
-	case root.IsZero() && next != nil && k.DependentRoot == next.Root && s.mayBeOneBranch(duties, own, next):
-		root, k.descendant = own.Root, next.Root
+	root := own.Root
+	if k.DependentRoot != root {
+		root = s.chain.FindAncestor(duties.Boundary, k.DependentRoot)
 	}
 	if !root.IsZero() {
 		k.Set, k.isUnkeyed = k.ReplaceDependentRoot(root), false
 	}
-}
-
-// mayBeOneBranch reports whether own and next, which no event has named together, can be the roots of one head. They come
-// from two responses. own is of an older head unless it is final, and of another branch if either has had another partner.
-func (s *Schedule) mayBeOneBranch(duties *epochDuties, own, next *quorum.Choice) bool {
-	hasOtherPartner := s.chain.HasDescendant(duties.Boundary, own.Root) || slices.ContainsFunc(duties.sets, func(k *keyedSet) bool {
-		return k.descendant == next.Root && k.DependentRoot != own.Root
-	})
-	return own.Supporters&next.Supporters != 0 && own.IsFinal && !hasOtherPartner
 }
 
 // ApplyRootsInUse applies the roots in use to each entry.
@@ -195,7 +178,7 @@ func (s *Schedule) selectSet(duties *epochDuties) *keyedSet {
 		return s.confirmPastSet(duties, next)
 	}
 	for _, k := range slices.Backward(duties.sets) {
-		if duties.IsRootless || (own.CanFire(k.DependentRoot) && (k.descendant.IsZero() || next.CanFire(k.descendant))) {
+		if duties.IsRootless || (own.CanFire(k.DependentRoot) && !k.isUnkeyed) {
 			return k
 		}
 	}

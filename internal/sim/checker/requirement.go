@@ -9,6 +9,10 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
+// maxProbeRequestCount is the number of requests in a row that confirm an unannounced root: two probes of two requests
+// each, and the proof of the chain.
+const maxProbeRequestCount = 5
+
 // missClass says why a firing did not happen. docs/checker.md defines each.
 type missClass string
 
@@ -85,19 +89,38 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return result
 	}
 	first, _ := usable.findFirstFit(-infinity, length)
-	long, _ := usable.findFirstFit(-infinity, maxFiringDelay+syncTime)
-	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+maxFiringDelay+syncTime, first.start > result.dueTime || syncTime > 0
+	recent := interval{first.start - m.longSettleTime, first.end}
+	delay := maxFiringDelay + m.getVoteTime(t, key, root.root, recent)
+	long, _ := usable.findFirstFit(-infinity, delay+syncTime)
+	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
 	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longSettleTime, before.end})
 	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
-	// A firing may wait for up to maxFiringDelay while the upstreams cannot confirm its root. Until a fault interrupts
+	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
 	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.
-	recent := interval{first.start - m.longSettleTime, first.end}
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = "interrupted"
 	}
 	return result
+}
+
+// getVoteTime returns how long the vote on root can last beyond maxFiringDelay. It is zero unless an upstream has
+// shown another root during period. The vote then awaits the slowest upstream's probe, or its timeout.
+func (m *model) getVoteTime(t *timeline, key setKey, root duty.Root, period interval) (voteTime time.Duration) {
+	if !key.hasRoot() || !t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root, period) {
+		return 0
+	}
+	for _, u := range t.upstreams.members {
+		for _, state := range selectSpans(u.states, period) {
+			voteTime = max(voteTime, maxProbeRequestCount*min(state.ExtraLatency, probeTimeout))
+			// Such an upstream can leave a probe unanswered, or answer with a root that is not believed at once.
+			if !state.isFit || len(state.Heads) > 1 || state.abandonedSlot > 0 {
+				voteTime = max(voteTime, probeTimeout)
+			}
+		}
+	}
+	return voteTime
 }
 
 // getUnacceptedPeriods returns when, after a boot, no known head lets the clock be used for slot.

@@ -280,6 +280,8 @@ func (s *sweep) updateVoters() {
 		announcement := interval{v.state.headSince - s.longSettleTime, s.now}
 		isMisleading := len(v.roots.misnamed) > 0 && (!u.announcing.covers(announcement) || !s.active.covers(announcement))
 		v.isOpposing = v.isOpposing && v.state.abandonedSlot > 0
+		// Another chain's head event cannot be told from a deep reorg while the genesis request fails.
+		v.isOpposing = v.isOpposing || v.state.hasOtherBlocks && !v.state.AnswersAll && !v.state.isStreamSilent()
 		for position, head := range v.state.Heads {
 			v.isOpposing = v.isOpposing || isOpposing(head, v.roots.served[position]) || isMisleading && isOpposing(head, v.roots.misnamed[position])
 		}

@@ -1,0 +1,177 @@
+package core
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dispatch"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+const (
+	// checkWidth is the number of equal requests that a branch check sends together. They reach every backend of a
+	// round-robin load balancer with up to that many.
+	checkWidth = 4
+	// maxCheckRoundCount bounds the rounds of a check. Each failed check adds a round to the upstream's next one, so
+	// that repeated checks of a load balancer on two branches do not pass by chance.
+	maxCheckRoundCount = 16
+)
+
+// branchCheck finds out whether an upstream serves only one branch, right after a response that does not name its
+// own root. Two single responses can come from two backends, or from both sides of a reorg.
+type branchCheck struct {
+	since     clock.Instant
+	questions [2]checkQuestion
+	hasFailed bool
+}
+
+// checkQuestion is a request that must always give the same answer.
+type checkQuestion struct {
+	request  exchange.Request
+	expected duty.Root
+	// unanswered has a bit for each repetition that is outstanding.
+	unanswered uint64
+}
+
+func (m *Machine) newRootQuestion(boundary duty.Epoch, expected duty.Root) checkQuestion {
+	return checkQuestion{request: exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}, expected: expected}
+}
+
+// admitV1ProposerSet admits v1 proposers of an epoch e that depend on R(e-1). The response names R(e), the head or
+// R(e-1) itself. Unless an event links that block to R(e-1), a branch check must.
+func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+	upstream, boundary, named := attempt.Upstream, attempt.Epoch-1, set.DependentRoot
+	if held := m.views.GetUpstreamRoot(upstream, attempt.Epoch); held.IsFinal && !m.isRootKnown(named) {
+		m.views.ApplyHeldRoot(upstream, attempt.Epoch, named, attempt.SentAt) // It is none of the three.
+	}
+	root, later := cmp.Or(attempt.Root, m.views.GetUpstreamRoot(upstream, boundary).Root), m.newRootQuestion(attempt.Epoch, named)
+	isLinked := func() bool { return named == root || !(scheduleChain{m}).FindAncestor(boundary, named).IsZero() }
+	isAhead := attempt.Epoch > m.getEpoch()
+	if isAhead {
+		later.request = exchange.Request{Kind: exchange.FetchHead}
+	}
+	if root.IsZero() || isLinked() || (isAhead && m.views.GetHead(upstream).Block.IsZero()) {
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, true)
+		return
+	}
+	m.startBranchCheck(upstream, attempt, m.newRootQuestion(boundary, root), later, isLinked, func(hasPassed bool) {
+		if hasPassed {
+			set = set.ReplaceDependentRoot(root)
+		}
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, !hasPassed)
+	})
+}
+
+// admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named R(e-1),
+// a branch check must show that it still has the R(e) for which the request was sent.
+func (m *Machine) admitForkPTCSet(attempt *dispatch.Attempt, set *dutyset.Set) {
+	earlierRoot := m.views.GetUpstreamRoot(attempt.Upstream, attempt.Epoch-1).Root
+	switch {
+	case set.DependentRoot != earlierRoot:
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false)
+	case !attempt.Root.IsZero():
+		question := m.newRootQuestion(attempt.Epoch, attempt.Root)
+		m.startBranchCheck(attempt.Upstream, attempt, question, question, func() bool { return false }, func(hasPassed bool) {
+			if hasPassed {
+				m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set.ReplaceDependentRoot(attempt.Root), false)
+			}
+		})
+	}
+}
+
+// rootLink says that a branch check has found ancestor as R(boundary) on the branch of descendant.
+type rootLink struct {
+	boundary             duty.Epoch
+	ancestor, descendant duty.Root
+}
+
+// linkRootsInUse checks that the two roots in use are of one branch, if half an epoch has passed without an event that
+// names both. Queries for this epoch rely on that link once its boundary has no vote any more.
+func (m *Machine) linkRootsInUse(upstream int) {
+	if s := &m.upstreams[upstream].stream; s.state == streamOpen && s.silentSince == 0 {
+		return // The next block's event will do.
+	}
+	if len(m.votes) < 2 || 2*(uint64(m.getSlot())%m.spec.SlotsPerEpoch) < m.spec.SlotsPerEpoch {
+		return
+	}
+	earlier, later := &m.votes[0], &m.votes[1]
+	link := rootLink{earlier.boundary, earlier.choice.Root, later.choice.Root}
+	isLinked := func() bool { return !(scheduleChain{m}).FindAncestor(link.boundary, link.descendant).IsZero() }
+	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil })
+	if (earlier.choice.Supporters & later.choice.Supporters).Contains(upstream) && !isChecking && !isLinked() {
+		first, second := m.newRootQuestion(earlier.boundary, link.ancestor), m.newRootQuestion(later.boundary, link.descendant)
+		m.startBranchCheck(upstream, nil, first, second, isLinked, func(hasPassed bool) {
+			if hasPassed {
+				m.rootLink = link
+			}
+		})
+	}
+}
+
+// startBranchCheck calls apply once the check has ended or isRedundant holds. attempt, unless nil, is not repeated meanwhile.
+func (m *Machine) startBranchCheck(upstream int, attempt *dispatch.Attempt, first, second checkQuestion, isRedundant func() bool, apply func(hasPassed bool)) {
+	check, u := &branchCheck{since: m.now.Elapsed, questions: [2]checkQuestion{first, second}}, &m.upstreams[upstream]
+	for index := range check.questions {
+		check.questions[index].unanswered = 1<<(checkWidth*min(u.failedCheckCount+1, maxCheckRoundCount)) - 1
+	}
+	hasPassed := func() bool { return check.questions[0].unanswered|check.questions[1].unanswered == 0 }
+	m.admitInput(heldInput{
+		upstream: upstream, attempt: attempt, check: check,
+		isReady: func() bool { return hasPassed() || check.hasFailed || isRedundant() },
+		apply: func() {
+			if check.hasFailed {
+				u.failedCheckCount++
+			} else if hasPassed() {
+				u.failedCheckCount = 0
+			}
+			apply(hasPassed())
+		},
+	})
+}
+
+// listNeeds yields the needs of the next outstanding repetitions of each question, with the question and the bit.
+func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, question *checkQuestion, bit uint64)) {
+	for index := range c.questions {
+		question := &c.questions[index]
+		for remaining, count := question.unanswered, 0; remaining != 0 && count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
+			repetition := bits.TrailingZeros64(remaining)
+			// Each repetition has its own scope, so that the dispatcher sends them together.
+			yield(newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), 0, true), question, 1<<repetition)
+		}
+	}
+}
+
+func (m *Machine) addBranchCheckNeeds() {
+	for _, h := range m.heldInputs {
+		if h.check != nil {
+			h.check.listNeeds(h.upstream, func(need dispatch.Need, _ *checkQuestion, _ uint64) { m.addNeed(need) })
+		}
+	}
+}
+
+// applyCheckResponse applies a response to the branch checks that it answers. It returns true if the response was as
+// they expected, and so is no news for the views.
+func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchange.Response) (isExpected bool) {
+	for _, h := range m.heldInputs {
+		if h.check == nil || attempt.SentAt < h.check.since {
+			continue
+		}
+		h.check.listNeeds(h.upstream, func(need dispatch.Need, question *checkQuestion, bit uint64) {
+			switch {
+			case !attempt.Satisfies(&need):
+			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected):
+				question.unanswered, isExpected = question.unanswered&^bit, true
+			default:
+				h.check.hasFailed = true
+			}
+		})
+	}
+	if !isExpected && attempt.Kind == exchange.ProbeRoot {
+		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has named the head.
+	}
+	return isExpected
+}

@@ -1,0 +1,98 @@
+package chainview
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/exchange"
+)
+
+// Rival is a root that an upstream has named instead of its view's, by evidence that cannot change the view yet: it
+// awaits the proof of the chain, a probe or a repetition. The view has no lease meanwhile, so probes go on until one
+// confirms either root.
+type Rival struct {
+	// Root is zero if there is no rival.
+	Root duty.Root
+	// IsProvisional is true if the upstream's head precedes the boundary.
+	IsProvisional bool
+	// MayBeOldHead is true if Root can come from a backend that is behind, or that has not served the header.
+	MayBeOldHead bool
+	// Slot is when Root was first named.
+	Slot duty.Slot
+}
+
+// setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
+// unless they are a majority: the rival can be of another chain.
+func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot}
+	if named := s.getNamedRoot(v.head.Block, e.boundary); !v.isHeadAnnounced && !named.IsZero() && named != root {
+		rival.MayBeOldHead = true // Another upstream's event shows that the header is of another branch.
+	}
+	if root == e.rival.Root {
+		rival.Slot = e.rival.Slot
+	} else if !rival.IsProvisional && !rival.MayBeOldHead && root != e.root && 2*s.countLeases(v, e.boundary, e.root) <= len(s.views) {
+		s.leaveRoot(v, e, fromDuties)
+	}
+	e.rival, e.rivalAt, e.leaseEnd = rival, namedAt, 0
+}
+
+// countLeases returns the number of views besides v that have a lease on root.
+func (s *Views) countLeases(v *view, boundary duty.Epoch, root duty.Root) (count int) {
+	for index := range s.views {
+		if e := s.views[index].findEvidence(boundary); &s.views[index] != v && e.root == root && e.leaseEnd > s.now {
+			count++
+		}
+	}
+	return count
+}
+
+// setServedRival records the root of a response whose request was sent at sentAt, unless newer evidence exists.
+func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt clock.Instant) {
+	headSlot := v.head.Slot
+	if v.headObservedAt == 0 {
+		headSlot = s.slot
+	}
+	if sentAt >= max(e.observedAt, e.rivalAt) && !v.isRootWithdrawn(e.boundary, root, sentAt) {
+		s.setRival(v, e, root, headSlot, sentAt)
+	}
+}
+
+// ApplyHeldRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of
+// boundary has lapsed, the late response to an earlier request must not renew it meanwhile.
+func (s *Views) ApplyHeldRoot(upstream int, boundary duty.Epoch, root duty.Root, sentAt clock.Instant) {
+	v := &s.views[upstream]
+	e := v.findEvidence(boundary)
+	if e == nil {
+		return
+	}
+	e.noteServedRoot(root, sentAt)
+	switch {
+	case e.root.IsZero():
+	case e.leaseEnd > s.now:
+		s.endLeases(v, sentAt)
+	default:
+		e.observedAt = max(e.observedAt, sentAt)
+	}
+	s.setServedRival(v, e, root, sentAt)
+	s.extendPendingVotes(v, stepHeldRoot<<(boundary%2))
+}
+
+// ApplyHeldEvent applies a head or chain_reorg event that cannot be applied yet. The block of a chain_reorg stands for
+// the unknown roots within its reach.
+func (s *Views) ApplyHeldEvent(event *exchange.Event) {
+	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
+	s.EndLeases(event.Upstream, s.now)
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		root, headSlot := head.getRoot(s.spec, e.boundary), event.Slot
+		if event.Kind == exchange.ChainReorg {
+			if !s.isWithinReach(e.boundary, event, v.head.Slot) {
+				continue
+			}
+			root, headSlot = event.Block, s.slot
+		}
+		if !root.IsZero() {
+			// A stream delivers its events in order, so the next one overrides this rival whatever its date.
+			s.setRival(v, e, root, headSlot, 0)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package quorum
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/chainview"
+)
+
+// unknownRoot stands for a root that no upstream has named yet.
+var unknownRoot = duty.Root{31: 1}
+
+// getRivalRoot returns the root by which unconfirmed evidence of r contradicts next, or zero.
+func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
+	switch rival := &r.Rival; {
+	case rival.Root == next.Root && !rival.Root.IsZero():
+	case r.IsWithdrawn && (r.Root == next.Root || r.Root.IsZero()) && r.RootAfterReorg != next.Root: // A depth can overstate the reach.
+		return unknownRoot
+	case rival.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
+	case rival.MayBeOldHead && r.IsFailing: // One answer of a frozen backend must not stop the duties for a whole outage.
+	case !r.Root.IsZero() && r.Root != next.Root && (rival.MayBeOldHead || rival.Root == r.Root): // The view has left already.
+	default:
+		return rival.Root
+	}
+	return duty.Root{}
+}
+
+// isSuspended reports whether another root than winner would win if each view voted for its rival, or whether next
+// descends from a suspended root.
+func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
+	var buffer [32]ballot
+	assumed := append(buffer[:0], ballots...)
+	for index := range assumed {
+		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
+			assumed[index].root = root
+		}
+	}
+	return e.Earlier.State == Suspended || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
+}
+
+// isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
+// a contradiction, views that do not answer are an outage, which delays nothing.
+func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
+	isContested := e.Earlier.IsContested
+	for index := 0; index < len(ballots) && !isContested; index++ {
+		r := &e.Reports[index]
+		root := getRivalRoot(r, next)
+		if r.LeaseState == chainview.Leased && isDissenting(r, next, supportedSlot) && (r.IsFinal || r.IsReorged || !next.IsFinal) {
+			root = r.Root
+		}
+		isContested = !root.IsZero() && ballots[index].isCounted && e.canAwaitedViewsElect(ballots, root)
+	}
+	return isContested
+}
+
+// canAwaitedViewsElect reports whether an answer is expected from a view, and root would win with the votes of all such views.
+func (e *Election) canAwaitedViewsElect(ballots []ballot, root duty.Root) bool {
+	var buffer [32]ballot
+	assumed, isAwaiting := append(buffer[:0], ballots...), false
+	for index := range assumed {
+		if e.isAwaited(ballots, index) {
+			assumed[index].root, isAwaiting = root, true
+		}
+	}
+	return isAwaiting && e.selectWinner(assumed) == root
+}
+
+// isAwaited reports whether the upstream votes for the root in use until an answer that is expected.
+func (e *Election) isAwaited(ballots []ballot, upstream int) bool {
+	return ballots[upstream].rank == rankCurrent && !ballots[upstream].isLeased && e.Reports[upstream].LeaseState != chainview.Lapsed
+}
