@@ -143,7 +143,11 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		}
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
-	v.setOptimistic(header.IsOptimistic, s.now, true)
+	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
+	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock && s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
+	if header.IsOptimistic || !isOfOtherBackend || v.flaggedEventAt == 0 {
+		v.setOptimistic(header.IsOptimistic, s.now, true)
+	}
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
 	step := stepHeader
 	for index := range v.evidence {
@@ -228,13 +232,14 @@ func (v *view) hasSameHead(other *view) bool {
 // setOptimistic applies the flag of a probe or of an event that has arrived at now.
 func (v *view) setOptimistic(isOptimistic bool, now clock.Instant, isProbe bool) {
 	if !isOptimistic {
-		v.optimism, v.optimisticSince = Validated, 0
+		v.optimism, v.optimisticSince, v.flaggedEventAt = Validated, 0, 0
 		return
 	}
 	if v.optimism == Validated {
 		v.optimism, v.flagCheckedAt = Flagged, now
 	}
-	if !isProbe {
+	if v.flaggedBlock = v.head.Block; !isProbe {
+		v.flaggedEventAt = now
 		return
 	}
 	if v.optimisticSince = cmp.Or(v.optimisticSince, now); now >= v.optimisticSince.Add(AnswerTimeout) {

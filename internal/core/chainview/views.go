@@ -69,6 +69,9 @@ type view struct {
 	optimisticSince clock.Instant
 	// flagCheckedAt is when the flag appeared, or when the last header arrived if that is later.
 	flagCheckedAt clock.Instant
+	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has ended.
+	flaggedBlock   duty.Root
+	flaggedEventAt clock.Instant
 
 	evidence  []evidence
 	withdrawn []withdrawnRoot

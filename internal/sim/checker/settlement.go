@@ -94,14 +94,17 @@ type sweep struct {
 
 	root rootPeriod
 	// shortenedUntil is when a reorg to a shorter chain could last be mistaken for an upstream that restarted behind.
-	shortenedUntil        time.Duration
-	isShortened           bool
+	shortenedUntil time.Duration
+	isShortened    bool
+	// outvotedUntil is when the canonical root last lost the vote.
+	outvotedUntil         time.Duration
+	isOutvoted            bool
 	settled, final, known knowledge
 	result                settlement
 }
 
 func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
-	s := &sweep{model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary), result: settlement{lockedAt: infinity}}
+	s := &sweep{model: m, timeline: t, key: key, firstSlot: m.truth.GetFirstSlot(key.boundary), outvotedUntil: -infinity, result: settlement{lockedAt: infinity}}
 	facts := []*knowledge{&s.settled, &s.final, &s.known}
 	for _, fact := range facts {
 		fact.forget()
@@ -322,7 +325,12 @@ func (s *sweep) updateKnowledge() {
 	}
 	since := max(activeSince, s.root.start, s.key.earliest, s.shortenedUntil)
 	balance, tieVote := s.countVotes()
-	isDecisive := (balance > 0 || balance == 0 && tieVote > 0) && s.hasElapsed(since, s.longSettleTime)
+	// An upstream that ends a stall has the vote only once its event has arrived.
+	if s.isOutvoted {
+		s.outvotedUntil = s.now
+	}
+	s.isOutvoted = balance < 0 || balance == 0 && tieVote < 0
+	isDecisive := (balance > 0 || balance == 0 && tieVote > 0) && s.hasElapsed(since, s.longSettleTime) && s.hasElapsed(s.outvotedUntil, eventLatency)
 	settleTime := s.longSettleTime
 	if s.isFaultFree() {
 		settleTime = s.shortSettleTime
