@@ -33,6 +33,9 @@ func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slo
 		s.leaveRoot(v, e, fromDuties)
 	}
 	e.rival, e.rivalAt, e.leaseEnd = rival, namedAt, 0
+	if rival.MayBeOldHead && s.countLeases(v, e.boundary, e.root) > 0 {
+		s.limitPendingVotes(e.boundary, s.now) // The other views are not probed, so their leases are their answers.
+	}
 }
 
 // countLeases returns the number of views besides v that have a lease on root.
