@@ -1,0 +1,8 @@
+# The last process of a fleet refetches late (open)
+
+- **Found by** `TestFleetRefetchesInTimeBesideALossyUpstream`, after a change of the vote had reordered its requests.
+- **Symptom:** After a reorg, the last of 2,000 processes has the current epoch after up to 5 s, against a limit of 4.5 s. With five seeds for
+  the packet loss, the code before that change exceeded the limit twice (3.75 to 4.8 s), and the code after it twice (3.85 to 5 s). The p99 was 3.2 to 3.4 s in both.
+- **Cause:** In the traced process, both upstreams refused the request with 429 and `Retry-After`, one of them twice, and the accepted request then took 2 s.
+- **Failed attempts:** Holding back the next epoch's requests for every set of the current one lowered the p99 by 0.1 s, but not the maximum.
+- **Test:** `TestLastProcessRefetchesInTimeBesideALossyUpstream` keeps the limit, as an expected failure. The other limits still fail CI.
