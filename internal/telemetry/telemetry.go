@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"strconv"
 	"time"
 
@@ -26,12 +27,14 @@ type Telemetry struct {
 	statusLogger     statusLogger
 	subscriberLogger *subscriberLogger
 	upstreamLogger   *upstreamLogger
+	// firstSlot is that of the first slot event.
+	firstSlot duty.Slot
 }
 
 // New returns metrics that are not registered. Each scrape calls getStatus once.
 func New(logger *slog.Logger, getStatus func() duty.NodeStatus) *Telemetry {
 	return &Telemetry{
-		logger: logger, metrics: newMetrics(getStatus), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
+		firstSlot: math.MaxUint64, logger: logger, metrics: newMetrics(getStatus), lostProposals: lostProposals{unresolvedSlots: map[duty.Slot]struct{}{}},
 		eventLogger: newEventLogger(logger), statusLogger: newStatusLogger(logger), subscriberLogger: newSubscriberLogger(logger),
 		upstreamLogger: &upstreamLogger{logger: logger, routes: map[upstreamRoute]*routeFailures{}},
 	}
@@ -51,9 +54,14 @@ func (t *Telemetry) Register(registerer prometheus.Registerer) (unregister func(
 // ObserveEvent counts and logs a published slot or duty event.
 func (t *Telemetry) ObserveEvent(event record.Record) {
 	if event.Header.Kind == duty.SlotEvent {
+		t.firstSlot = min(t.firstSlot, event.Header.Slot)
 		t.metrics.slots.WithLabelValues().Inc()
 		t.eventLogger.observeSlot(&event.Header)
 		return
+	}
+	// An earlier process can have fired a duty whose slot had begun before this one started.
+	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Header.Slot <= t.firstSlot {
+		event.Header.Status = duty.Unconfirmed
 	}
 	t.metrics.observeDuty(&event)
 	t.eventLogger.observeDuty(&event)

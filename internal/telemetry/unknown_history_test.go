@@ -1,0 +1,22 @@
+package telemetry
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+)
+
+func TestFencedProposalFromBeforeTheStartIsUnconfirmed(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		for slot := range duty.Slot(3) {
+			if slot > 0 {
+				f.observeSlot(slot)
+			}
+			header := duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Slot: slot, Status: duty.Missed, Reason: duty.ReasonHistoryUnknown}
+			f.ObserveEvent(record.Record{Header: header, Rows: &record.Rows{Validators: []duty.ValidatorIndex{7}}})
+		}
+		f.assertLogs(`"proposal unconfirmed" slot=0`, `"proposal unconfirmed" slot=1`, `"proposal missed" slot=2`)
+		f.assertSamples(`dutyd_duties_missed_total{reason="history_unknown",type="proposer"} 1`, `dutyd_duties_unconfirmed_total{type="proposer"} 2`)
+	})
+}
