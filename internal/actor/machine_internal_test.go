@@ -27,6 +27,8 @@ type script struct {
 	isJustified  bool
 	isIncomplete bool
 	pendingSince clock.Instant
+	// hasNoRoot leaves the sets known, but not in use.
+	hasNoRoot bool
 }
 
 // scriptedMachine runs the real firing logic on a script. The root of its sets changes with script.attesterSlot.
@@ -151,7 +153,7 @@ func (m *scriptedMachine) GetPendingSince(duty.Type, duty.Slot) clock.Instant {
 func (m *scriptedMachine) GetDuties(dutyType duty.Type, slot duty.Slot) firing.Duties {
 	duties := firing.Duties{IsComplete: !m.script.isIncomplete, IsVerified: m.script.pendingSince == 0}
 	for _, set := range m.sets {
-		if set.Endpoint == dutytable.GetEndpoint(dutyType) && set.Epoch == m.spec.EpochOf(slot) {
+		if set.Endpoint == dutytable.GetEndpoint(dutyType) && set.Epoch == m.spec.EpochOf(slot) && !m.script.hasNoRoot {
 			duties.Set = set.Duties
 		}
 	}
@@ -159,6 +161,9 @@ func (m *scriptedMachine) GetDuties(dutyType duty.Type, slot duty.Slot) firing.D
 }
 
 func (m *scriptedMachine) GetRootState(_ duty.Type, _ duty.Slot, root duty.Root) firing.RootState {
+	if m.script.hasNoRoot {
+		return firing.RootUnknown
+	}
 	if root == m.getRoot() {
 		return firing.RootInUse
 	}

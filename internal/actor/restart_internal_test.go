@@ -83,6 +83,7 @@ func TestAttestationThatMovesAfterTheLockIsMissed(t *testing.T) {
 	h.script.attesterSlot = 2
 	h.runUntil(4 * slotDuration)
 	h.assertEvents(duty.Attester, "2 missed epoch_locked [1 2]")
+	h.assertNotReadyReason("epoch_locked")
 }
 
 func TestChangedOffsetUnderALockCostsNoAttestation(t *testing.T) {

@@ -49,6 +49,8 @@ func TestAttestationOfAStandbyIsNotRepeatedAfterAReorg(t *testing.T) {
 			returnFromStandby(h)
 			h.addAttestation(testValidator, duty.EventID{Slot: h.getSlot(standbySlot)})
 			h.script.attesterSlot = movedSlot
+			h.runUntil(movedSlot * slotDuration)
+			h.assertNotReadyReason("history_unknown")
 			h.runUntil(slotsPerEpoch * slotDuration)
 			h.assertAttestationCount(testValidator, 1)
 			h.assertEvents(duty.Attester, "7 missed history_unknown [1 2]")
@@ -68,5 +70,30 @@ func TestAttestationThatMovesFromOutsideTheDowntimeFires(t *testing.T) {
 		h.script.attesterSlot = 7
 		h.runUntil(slotsPerEpoch * slotDuration)
 		h.assertEvents(duty.Attester, "7 fired [1 2]")
+	}
+}
+
+func TestOrphanedSetCostsNoAttestationThatTheLockNames(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick / 2)
+	h.offerLock(7, +1)
+	h.runDowntime()
+	h.script.attesterSlot = 2
+	h.runUntil(5 * slotDuration)
+	h.script.attesterSlot = 7
+	h.runUntil(slotsPerEpoch * slotDuration)
+	h.assertEvents(duty.Attester, "7 fired [1 2]")
+}
+
+func TestSetThatPrecedesTheVoteOnItsRootSetsNoFence(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runDowntime()
+	h.script.hasNoRoot = true
+	h.runUntil(5 * slotDuration)
+	h.script.hasNoRoot = false
+	h.runUntil(6 * slotDuration)
+	if fencedUntil := h.actor.GetStatus().Store.FencedUntil; !fencedUntil.IsZero() {
+		t.Errorf("FencedUntil is %s, expected zero", fencedUntil)
 	}
 }

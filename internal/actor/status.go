@@ -73,8 +73,11 @@ func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []s
 	if last.IsGlobal {
 		reasons = append(reasons, fmt.Sprintf("history_unknown: %s; all firing resumes at %s", cmp.Or(last.Cause, "an earlier process lost its history"), formatTime(last.End)))
 	}
+	if status.BarsMovedAttestations {
+		reasons = append(reasons, "history_unknown: a reorg has moved attestations out of a downtime in which a standby may have run; all firing resumes at "+formatTime(epochEnd))
+	}
 	if status.IsLockUnusable {
-		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a damaged duty set; attestations resume at %s",
+		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a duty set that is damaged or that a reorg has replaced; attestations resume at %s",
 			status.Epoch, formatTime(epochEnd)))
 	}
 	return reasons

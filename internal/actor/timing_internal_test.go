@@ -53,10 +53,8 @@ func TestCommitLeadTakesTheSyncOffTheFiringPath(t *testing.T) {
 	h.runUntil(slotDuration + 3*tick)
 	h.assertFiredAt(duty.Proposer, slotDuration+tick)
 	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
-	for sequence, p := range h.published {
-		if id := p.Header.ID; id.Slot != h.getSlot(1) || id.Sequence != uint32(sequence) {
-			t.Errorf("event %d has ID %s, expected sequence %d of slot %d", sequence, id, sequence, h.getSlot(1))
-		}
+	if len(h.published) != 3 || h.published[0].Header.Kind != duty.SlotEvent || h.published[0].Header.Slot != h.getSlot(1) {
+		t.Errorf("the events are %v, expected that of slot %d and then its two firings", h.published, h.getSlot(1))
 	}
 	h.isHeld[CommitQueue] = false
 	h.runUntil(2 * slotDuration)
@@ -99,7 +97,7 @@ func TestRecordThatWasSavedAheadIsNotDeliveredAgainAfterACrash(t *testing.T) {
 	}
 }
 
-func TestRecordThatWasSavedAheadGetsANewIDAfterALaterEvent(t *testing.T) {
+func TestRecordThatWasSavedAheadFollowsAMissThatIsDueEarlier(t *testing.T) {
 	h := newHost(t, enableProposals, enableCommitLead)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration - tick/2)

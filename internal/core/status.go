@@ -186,16 +186,32 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 	}
 	switch registry := m.schedule.GetRegistry(); {
 	case len(registry.GetIndices()) > 0:
-		// An added validator does not count: it is fenced for longer than its lookup and its duties take.
-		for endpoint := range dutyset.EndpointCount {
-			if len(m.votes) > 0 && dutytable.GetDependency(m.spec, endpoint, m.getEpoch()).Exists {
-				if entry := m.schedule.FindEntry(endpoint, m.getEpoch()); entry.Reason != "" || len(entry.Set.ListOmitted(registry)) > 0 {
-					reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", endpoint, entry.Epoch))
-				}
-			}
-		}
+		reasons = append(reasons, m.listUnresolvedReasons()...)
 	case !m.schedule.IsLookupCurrent():
 		reasons = append(reasons, "validators: the lookup has not finished")
+	}
+	return reasons
+}
+
+// listUnresolvedReasons names the sets of the current epoch for which firing lacks a duty. A set that is only unverified
+// fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once its fence has ended.
+func (m *Machine) listUnresolvedReasons() (reasons []string) {
+	if len(m.votes) == 0 {
+		return nil
+	}
+	status, epoch := m.firer.GetStatus(), m.getEpoch()
+	hasAddedValidators := slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool { return !fence.IsGlobal })
+	for endpoint := range dutyset.EndpointCount {
+		// A set that depends on the epoch's own boundary cannot be fetched before the epoch, and is not due until then.
+		dependency := dutytable.GetDependency(m.spec, endpoint, epoch)
+		if !dependency.Exists || dependency.Boundary == epoch && epoch > 0 && m.now.Earliest.Before(m.spec.EpochStart(epoch)) {
+			continue
+		}
+		entry := m.schedule.FindEntry(endpoint, epoch)
+		awaitsUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout || entry.Choice != nil && entry.Choice.State == quorum.Suspended
+		if entry.Set == nil || awaitsUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 || !hasAddedValidators && !m.coversAllValidators(entry.Set) {
+			reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", endpoint, epoch))
+		}
 	}
 	return reasons
 }

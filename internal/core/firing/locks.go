@@ -18,12 +18,14 @@ type lock struct {
 	commit commitNumber
 	// set is nil while no stored set has the digest. The lock then bars every attestation of its epoch.
 	set *dutyset.Set
+	// mayBeStored is true once a commit has carried the lock, even one that failed.
+	mayBeStored bool
 }
 
 // loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
 func (f *Firer) loadLocks() {
 	for _, loaded := range f.config.Start.Locks {
-		l := lock{Lock: loaded.Lock, set: loaded.Duties}
+		l := lock{Lock: loaded.Lock, set: loaded.Duties, mayBeStored: true}
 		if !l.IsConfirmed {
 			l.commit = f.storage.getNextCommit()
 		}
@@ -55,9 +57,17 @@ func (f *Firer) NeedsJustification(epoch duty.Epoch) bool {
 	return isCurrentEpoch && f.findLock(epoch) == nil && len(f.schedule.GetRegistry().GetIndices()) > 0
 }
 
-// applySavedSets notes the attester sets that a lock can name.
+// applySavedSets notes the attester sets that a lock can name. The store has deleted each other set that no commit names,
+// so a lock on such a set is dropped, and created again.
 func (f *Firer) applySavedSets(sets []stored.Set) {
 	f.savedSets = slices.DeleteFunc(slices.Clone(sets), func(set stored.Set) bool { return set.Endpoint != dutyset.AttesterEndpoint })
+	namesDeletedSet := func(l lock) bool {
+		return !l.mayBeStored && !slices.ContainsFunc(f.savedSets, func(set stored.Set) bool { return set.Digest == l.Set })
+	}
+	if slices.ContainsFunc(f.locks, namesDeletedSet) {
+		f.locks = slices.DeleteFunc(f.locks, namesDeletedSet)
+		f.restrictionVersion++
+	}
 	for index := range f.locks {
 		for _, set := range f.savedSets {
 			if l := &f.locks[index]; l.set == nil && l.Set == set.Digest {
@@ -95,7 +105,7 @@ func (f *Firer) updateLocks() {
 	index := slices.IndexFunc(f.savedSets, func(set stored.Set) bool { return set.Duties == duties.Set })
 	if index >= 0 && duties.IsComplete && duties.IsVerified {
 		id := record.LockID{Epoch: epoch, Set: f.savedSets[index].Digest, Offset: f.spec.Offset(duty.Attester, epoch)}
-		f.locks = append(f.locks, lock{record.Lock{LockID: id}, f.storage.getNextCommit(), duties.Set})
+		f.locks = append(f.locks, lock{Lock: record.Lock{LockID: id}, commit: f.storage.getNextCommit(), set: duties.Set})
 		f.restrictionVersion++
 	}
 }

@@ -27,13 +27,13 @@ type pendingRecord struct {
 	reservedAt clock.Instant
 }
 
-// hasFinalID is false for a record that this process has saved ahead.
-func (p *pendingRecord) hasFinalID() bool { return p.isRecovered || !p.IsAhead }
+// isAhead is true for a record that this process has saved ahead.
+func (p *pendingRecord) isAhead() bool { return p.IsAhead && !p.isRecovered }
 
-// canPublishNewEvent is false while a pending record has its final ID, because events are published in the order of
-// their IDs.
+// canPublishNewEvent is false while a pending record has a lower ID than a new event would get. One that was saved ahead
+// has a higher ID.
 func (f *Firer) canPublishNewEvent() bool {
-	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return p.hasFinalID() })
+	return f.cursor.state == cursorInSlot && !slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.isAhead() })
 }
 
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
@@ -97,7 +97,17 @@ func (f *Firer) reserveRecords() {
 
 func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 	r := record.Record{Header: f.newDutyHeader(dutyType, b.key.slot), Rows: f.indexRows(dutyType, b, notExcluded, true), IsAhead: isAhead}
-	f.pending, f.storage.retryAt = append(f.pending, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed}), 0
+	index := len(f.pending)
+	if isAhead {
+		r.Header.ID = f.allocateAheadID(dutyType, b.key.slot)
+		for index > 0 && f.pending[index-1].isAhead() && f.pending[index-1].Header.ID.Compare(r.Header.ID) > 0 {
+			index--
+		}
+	} else {
+		r.Header.ID = f.allocateEventID()
+	}
+	f.pending = slices.Insert(f.pending, index, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
+	f.storage.retryAt = 0
 }
 
 // canPublishRecord reports whether a pending record of the cursor's slot can be published now.
@@ -108,16 +118,15 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return true
 	case !f.isDurable(p.commit):
 		return false
+	case f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown:
+		return false
 	case p.isRecovered:
-		registry := f.schedule.GetRegistry()
-		awaitsLookup := registry.IsLookupPending() && len(registry.GetIndices()) == 0
-		if awaitsLookup || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown {
+		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
 			return false
 		}
-	}
-	if wasDueWhenReserved := !p.isRecovered && !p.IsAhead; wasDueWhenReserved {
-		// Evidence against the root can have arrived during the sync.
-		return f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never || f.getVoteDelay(header.Type, header.Slot) <= 0
+	case !p.IsAhead && f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never:
+		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.
+		return f.getDueDelay(header.Type, header.Slot) <= 0
 	}
 	return f.getFiringDelay(header.Type, header.Slot) <= 0
 }
@@ -125,21 +134,12 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
 func (f *Firer) publishRecords() {
 	var voided []record.Record
-	for index := 0; index < len(f.pending); {
-		switch p := &f.pending[index]; {
-		case p.Header.Slot != f.cursor.slot:
-			index++
-		case f.canPublishRecord(p):
-			voided = append(voided, f.decideRecord(p)...)
-			f.pending = slices.Delete(f.pending, index, index+1)
-		case p.hasFinalID():
-			index = len(f.pending) // Events are published in the order of their IDs.
-		default:
-			index++
-		}
+	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot && f.canPublishRecord(&f.pending[0]) {
+		voided = append(voided, f.decideRecord(&f.pending[0])...)
+		f.pending = slices.Delete(f.pending, 0, 1)
 	}
 	for _, r := range voided {
-		r.Header.ID = f.allocateEventID(f.cursor.slot)
+		r.Header.ID = f.allocateEventID()
 		f.publishOutcome(r, r.Rows)
 	}
 }
@@ -224,18 +224,13 @@ func (f *Firer) isSlotOpen(slot duty.Slot) bool {
 	return f.cursor.state == cursorInSlot && slot == f.cursor.slot
 }
 
-// setDecisionTimes sets the times of the decision. A record that was saved ahead gets a new ID if a later one has been
-// published meanwhile. Its stored ID is never the higher one: after a crash the record reads as unconfirmed under that
-// ID, and a subscriber that has received the firing must be past it.
+// setDecisionTimes sets the times of the decision.
 func (f *Firer) setDecisionTimes(p *pendingRecord) {
 	header := &p.Header
 	f.updateSyncDuration(p)
 	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
-	if !p.hasFinalID() && f.isSlotOpen(header.Slot) {
+	if p.isAhead() && f.isSlotOpen(header.Slot) {
 		p.IsAhead, header.DueAt = false, f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
-		if header.ID.Sequence < f.cursor.publishedSequence {
-			p.SavedAs, header.ID = header.ID, f.allocateEventID(header.Slot)
-		}
 	}
 }
 
@@ -244,7 +239,7 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	if f.isSlotOpen(r.Header.Slot) {
 		f.effects.Publish = append(f.effects.Publish, r)
 		if id := r.Header.ID; id.Incarnation == f.cursor.incarnation {
-			f.cursor.publishedSequence = id.Sequence
+			f.cursor.sequence = max(f.cursor.sequence, id.Sequence)
 		}
 	}
 	r.Rows = outcomeRows
@@ -253,15 +248,14 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
 	missed := record.Record{Header: f.newDutyHeader(dutyType, f.cursor.slot), Rows: rows.StripDefinitions()}
-	missed.Header.Status, missed.Header.Reason, missed.Header.Late = duty.Missed, reason, false
+	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.allocateEventID(), duty.Missed, reason, false
 	f.publishOutcome(missed, missed.Rows)
 }
 
-// newDutyHeader returns an undecided header with the next ID of slot.
+// newDutyHeader returns an undecided header. The caller sets its ID.
 func (f *Firer) newDutyHeader(dutyType duty.Type, slot duty.Slot) duty.Event {
 	header, dueDelay := f.newHeader(duty.DutyEvent, slot), f.getDueDelay(dutyType, slot)
-	header.ID, header.Type = f.allocateEventID(slot), dutyType
-	header.Status, header.DueAt = duty.Unconfirmed, f.now.Wall.Add(dueDelay)
+	header.Type, header.Status, header.DueAt = dutyType, duty.Unconfirmed, f.now.Wall.Add(dueDelay)
 	header.ClockEarliest, header.ClockLatest = f.now.Earliest, f.now.Latest
 	if duties := f.schedule.GetDuties(dutyType, slot); duties.Set != nil {
 		header.DependentRoot, header.Late = duties.Set.DependentRoot, duties.UsableSince > f.now.Elapsed.Add(dueDelay)

@@ -30,10 +30,10 @@ type slotCursor struct {
 	state       cursorState
 	slot        duty.Slot
 	incarnation uint64
-	// sequences holds the last sequence number that was assigned in the slot and in the next one.
-	sequences [2]uint32
-	// publishedSequence is that of the slot's last event of this process.
-	publishedSequence uint32
+	// sequence is the highest sequence number in the slot that this process has published, or assigned without a lead.
+	sequence uint32
+	// aheadIDs holds the IDs of the records that were saved ahead for the slot and for the next one.
+	aheadIDs []duty.EventID
 	// beforeAddition holds each type's duties from before the slot's last addition whose fence bars that type.
 	beforeAddition [duty.TypeCount]Duties
 	// resumeAt is bufferedEventDelay after a pause. It is zero once the cursor has caught up.
@@ -164,7 +164,7 @@ func (f *Firer) closeSlot() {
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
-	f.cursor.sequences, f.cursor.publishedSequence = [2]uint32{f.cursor.sequences[1]}, 0
+	f.cursor.sequence, f.cursor.aheadIDs = 0, slices.DeleteFunc(f.cursor.aheadIDs, func(id duty.EventID) bool { return id.Slot <= slot })
 	f.history.recovered = slices.DeleteFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Slot <= slot })
 	clear(f.cursor.beforeAddition[:])
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
@@ -188,13 +188,6 @@ func (f *Firer) hasUnknownDuties(dutyType duty.Type, duties Duties) bool {
 	before := f.cursor.beforeAddition[dutyType]
 	hasLostSet := before.Set != nil && duties.Set == nil
 	return !duties.IsComplete && (!before.IsComplete || hasLostSet)
-}
-
-// allocateEventID returns the next ID of a duty event of slot, which is the cursor's slot or the next one.
-func (f *Firer) allocateEventID(slot duty.Slot) duty.EventID {
-	sequence := &f.cursor.sequences[slot-f.cursor.slot]
-	*sequence++
-	return duty.EventID{Slot: slot, Incarnation: f.cursor.incarnation, Sequence: *sequence}
 }
 
 // newHeader returns the header of an event of slot, with sequence number 0.

@@ -138,3 +138,17 @@ func (f *Firer) listMovedValidators(standby *fence, replaced *dutyset.Set) []dut
 	}
 	return moved
 }
+
+// barsMovedAttestations reports whether a fence of fenceMovedAttestations names a validator that has yet to attest by
+// inUse. Such a fence has no clock, and accompanies the fence of a downtime.
+func (f *Firer) barsMovedAttestations(inUse *dutyset.Set) bool {
+	epoch := f.getEpoch()
+	if !slices.ContainsFunc(f.fences, func(standby fence) bool { return standby.IsDueOnly && standby.LastEpoch == epoch }) {
+		return false
+	}
+	return slices.ContainsFunc(f.fences, func(moved fence) bool {
+		isBarred := func(index duty.ValidatorIndex) bool { return moved.CoversValidator(index, duty.PublicKey{}) }
+		return moved.Clock == (record.FenceClock{}) && !moved.IsGlobal() && moved.LastEpoch == epoch &&
+			slices.ContainsFunc(inUse.ListValidators(f.cursor.slot, f.spec.FirstSlot(epoch+1)), isBarred)
+	})
+}

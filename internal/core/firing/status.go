@@ -18,8 +18,12 @@ type Status struct {
 	Epoch       duty.Epoch
 	IsJustified bool
 	// IsLocked is true if Epoch has a lock, and IsLockConfirmed once that would exempt from the fence of a reboot.
-	// IsLockUnusable is true if it names a damaged set, and so bars all attestations.
+	// IsLockUnusable is true if it names a damaged set or another root than the one in use, and so bars attestations.
 	IsLocked, IsLockConfirmed, IsLockUnusable bool
+	// BarsMovedAttestations is true while a remaining attestation is fenced because another root put it in a downtime.
+	BarsMovedAttestations bool
+	// Uptime is the time since the first step.
+	Uptime time.Duration
 }
 
 // FenceStatus describes a fence. End is the start of the first slot in which it bars nothing.
@@ -32,6 +36,7 @@ type FenceStatus struct {
 // GetStatus returns the status as of the last step.
 func (f *Firer) GetStatus() Status {
 	status := Status{StoreError: f.storage.lastError, HasCommitted: f.storage.hasCommitted, HasStarted: f.cursor.state != cursorUnset}
+	status.Uptime = f.now.Counter.Sub(f.startedAt)
 	if f.storage.inFlight != nil {
 		status.OperationAge = f.now.Elapsed.Sub(f.storage.submittedAt)
 	}
@@ -44,8 +49,11 @@ func (f *Firer) GetStatus() Status {
 			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause})
 		}
 	}
+	inUse := f.schedule.GetSet(duty.Attester, f.cursor.slot)
 	if l := f.findLock(status.Epoch); l != nil {
-		status.IsLocked, status.IsLockConfirmed, status.IsLockUnusable = true, l.IsConfirmed && f.isDurable(l.commit), l.set == nil
+		status.IsLocked, status.IsLockConfirmed = true, l.IsConfirmed && f.isDurable(l.commit)
+		status.IsLockUnusable = l.set == nil || inUse != nil && inUse.DependentRoot != l.set.DependentRoot
 	}
+	status.BarsMovedAttestations = inUse != nil && f.barsMovedAttestations(inUse)
 	return status
 }

@@ -123,7 +123,7 @@ func (f *Firer) newCommit() *record.Operation {
 		switch l := &f.locks[index]; {
 		case f.isDurable(l.commit):
 		case f.canWriteLock(l.Epoch):
-			commit.Locks = append(commit.Locks, l.Lock)
+			commit.Locks, l.mayBeStored = append(commit.Locks, l.Lock), true
 		default:
 			l.commit = s.getNextCommit()
 		}

@@ -1,0 +1,67 @@
+package actor
+
+import (
+	"strings"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+func TestLockThatWaitsForAnAdditionNamesAStoredSet(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 5
+	h.runUntil(0)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * tick)
+	h.offerLock(5, 0)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.isHeld[CommitQueue] = false
+	h.runUntil(2 * slotDuration)
+	h.restartProcess()
+	h.script.keepsSets = true
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+}
+
+func TestAttestationThatMovesAfterTheLockFires(t *testing.T) {
+	knownbug.ExpectFailure(t, "lock-bars-moved-attestations", `missed epoch_locked`)
+	h := newHost(t)
+	h.script.attesterSlot = 3
+	h.runUntil(slotDuration)
+	h.offerLock(3, 0)
+	h.script.attesterSlot = 4
+	h.runUntil(5 * slotDuration)
+	h.assertEvents(duty.Attester, "4 fired [1 2]")
+}
+
+func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
+	knownbug.ExpectFailure(t, "corrupt-locked-set-after-removal", `missed epoch_locked`)
+	h := newHost(t)
+	h.script.attesterSlot = 3
+	h.runUntil(slotDuration)
+	h.offerLock(3, 0)
+	h.reloadValidators(testValidator)
+	h.killProcess()
+	backup := h.takeBackup()
+	for name, content := range backup {
+		if strings.HasSuffix(name, ".set") {
+			content[len(content)/2] ^= 1
+		}
+	}
+	h.restoreBackup(backup)
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 fired [1]")
+}
+
+func TestStopBeforeARemovalIsStoredFencesOnlyTheRemoved(t *testing.T) {
+	knownbug.ExpectFailure(t, "unstored-removal-fences-all", `missed history_unknown`)
+	h := newHost(t)
+	h.script.attesterSlot = 3
+	h.runUntil(slotDuration)
+	h.isHeld[StateQueue] = true
+	h.reloadValidators(testValidator)
+	h.restartProcess()
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 fired [1]")
+}

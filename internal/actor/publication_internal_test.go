@@ -1,0 +1,78 @@
+package actor
+
+import (
+	"slices"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// publishMissWithinTheLead saves the attestations of slot 1 ahead, and then publishes a fenced proposal of that slot.
+func (h *host) publishMissWithinTheLead() {
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration - tick/2)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.script.proposer = 3
+	h.runUntil(slotDuration + tick)
+	h.assertEvents(duty.Proposer, "1 missed history_unknown [3]")
+}
+
+// findAttestation returns the last published event of testValidator's attestation.
+func (h *host) findAttestation() duty.Event {
+	h.t.Helper()
+	for _, p := range slices.Backward(h.published) {
+		if p.Header.Type == duty.Attester && p.Rows != nil && slices.Contains(p.Rows.Validators, testValidator) {
+			return p.Header
+		}
+	}
+	h.t.Fatalf("the attester events %q lack validator %d", h.listEvents(duty.Attester), testValidator)
+	return duty.Event{}
+}
+
+func TestFiringThatWasSavedAheadKeepsItsIDWithoutItsOutcome(t *testing.T) {
+	h := newHost(t, enableCommitLead)
+	h.publishMissWithinTheLead()
+	h.killsAtFiring = true
+	h.runUntil(slotDuration + 2*tick)
+	fired := h.findAttestation()
+	h.runUntil(2 * slotDuration)
+	if recovered := h.findAttestation(); fired.Status != duty.Fired || recovered.Status != duty.Unconfirmed || recovered.ID != fired.ID {
+		t.Errorf("the events are %s %s and %s %s, expected fired and unconfirmed under one ID", fired.Status, fired.ID, recovered.Status, recovered.ID)
+	}
+}
+
+func TestRecordThatACrashCostsFollowsTheSubscribersCursor(t *testing.T) {
+	h := newHost(t, enableCommitLead)
+	h.publishMissWithinTheLead()
+	cursor := h.lastID
+	h.killProcess()
+	h.runUntil(2 * slotDuration)
+	if recovered := h.findAttestation(); recovered.Status != duty.Unconfirmed || recovered.ID.Compare(cursor) <= 0 {
+		t.Errorf("the event is %s %s, expected unconfirmed after cursor %s", recovered.Status, recovered.ID, cursor)
+	}
+}
+
+func TestBackwardStepDuringTheSyncFiresNothingEarly(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * tick)
+	h.setClockError(-1)
+	h.isHeld[CommitQueue] = false
+	h.runUntil(slotDuration + tick)
+	if event := h.findAttestation(); event.Status != duty.Fired || event.FiredAt.Before(event.DueAt) {
+		t.Errorf("the event is %s at %s, expected fired from %s on", event.Status, event.FiredAt, event.DueAt)
+	}
+}
+
+func TestRecordWaitsWhileNoRootIsInUse(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * tick)
+	h.isHeld[CommitQueue], h.script.hasNoRoot = false, true
+	h.runUntil(2*tick + tick/2)
+	h.script.hasNoRoot = false
+	h.wakeProcess()
+	h.assertEvents(duty.Attester, "0 fired [1 2]")
+}
