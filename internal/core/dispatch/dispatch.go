@@ -66,6 +66,7 @@ type job struct {
 	backoffs []Backoff
 	// listedAt is when the need was last listed.
 	listedAt clock.Instant
+	dueAt    clock.Instant
 	isPolled bool
 }
 
@@ -114,7 +115,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 	slices.SortStableFunc(needs, func(a, b Need) int { return cmp.Compare(a.DueAt, b.DueAt) })
 	for index := range needs {
 		j := d.ensureJob(&needs[index])
-		j.listedAt, j.isPolled = now, needs[index].IsPolled
+		j.listedAt, j.dueAt, j.isPolled = now, needs[index].DueAt, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
 	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
@@ -168,7 +169,7 @@ func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
 // getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
 func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
 	c := &d.controllers[upstream]
-	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream))
+	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream, need.DueAt))
 	if need.IsOrdered {
 		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
 	}
@@ -208,14 +209,16 @@ func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clo
 }
 
 // getConcurrencyWaitEnd returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
-func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int) clock.Instant {
-	count, nextTimeoutAt := 0, clock.Never
+// Under a reduced limit, a duty request that is due after dueAt does not count, or the next epoch would hold up the current one.
+func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int, dueAt clock.Instant) clock.Instant {
+	count, nextTimeoutAt, limit := 0, clock.Never, d.controllers[upstream].concurrencyLimit
 	for _, a := range d.attempts {
-		if a.Upstream == upstream && a.timeoutAt > now {
+		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.job.dueAt > dueAt
+		if a.Upstream == upstream && a.timeoutAt > now && !yields {
 			count, nextTimeoutAt = count+1, min(nextTimeoutAt, a.timeoutAt)
 		}
 	}
-	if count < d.controllers[upstream].concurrencyLimit {
+	if count < limit {
 		return 0
 	}
 	return nextTimeoutAt
