@@ -82,5 +82,7 @@ func (c *Client) fetchJSON(ctx context.Context, call httpCall, maxRowCount int, 
 
 // fetchDocument is fetchJSON for a response without rows.
 func (c *Client) fetchDocument(ctx context.Context, call httpCall, members ...member) error {
+	ctx, stop := watchSharedConnection(ctx)
+	defer stop()
 	return c.fetchJSON(ctx, call, 0, func(*responseBody) []member { return members })
 }
