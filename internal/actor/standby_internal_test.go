@@ -49,10 +49,10 @@ func TestAttestationOfAStandbyIsNotRepeatedAfterAReorg(t *testing.T) {
 			returnFromStandby(h)
 			h.addAttestation(testValidator, duty.EventID{Slot: h.getSlot(standbySlot)})
 			h.script.attesterSlot = movedSlot
-			h.runUntil(movedSlot * slotDuration)
+			h.runUntil(movedSlot*slotDuration + 2*tick)
+			h.assertAttestationCount(testValidator, 1)
 			h.assertNotReadyReason("history_unknown")
 			h.runUntil(slotsPerEpoch * slotDuration)
-			h.assertAttestationCount(testValidator, 1)
 			h.assertEvents(duty.Attester, "7 missed history_unknown [1 2]")
 		})
 	}
