@@ -67,10 +67,14 @@ func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Respons
 	own, root := m.findVote(dependency.Boundary), set.DependentRoot
 	switch {
 	case dependency.IsRootless:
+		since := m.now.Elapsed
+		if held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch); m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
+			since = 0 // It only confirms the committee in use.
+		}
 		m.admitInput(heldInput{
-			upstream: upstream, since: m.now.Elapsed, attempt: attempt,
+			upstream: upstream, since: since, attempt: attempt,
 			isReady: func() bool { return m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided },
-			apply:   func() { m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, false) },
+			apply:   func() { m.schedule.AddSyncSet(attempt.Epoch, set, upstream, len(m.upstreams)) },
 		})
 		return
 	case own == nil, m.isPredictedProposerSet(attempt, set):

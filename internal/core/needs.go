@@ -131,6 +131,9 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	// A validator's first lookup may, because a row is proof. admitLookup then doubts its omissions.
 	need.IsOrdered = isRootless && (fetch.Request.Kind == exchange.FetchDuties || !fetch.Request.Registry.IsLookupPending())
 	for upstream := range m.upstreams {
+		if fetch.Answered.Contains(upstream) {
+			continue
+		}
 		if m.canFetchFrom(upstream, v) {
 			need.Sources = append(need.Sources, upstream)
 		} else if isRootless && m.isFirstRootAwaited(upstream, v) {

@@ -70,6 +70,13 @@ func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
 	}
 }
 
+// HasSameSyncCommittee reports whether two sync sets have the same members at the same positions.
+func (s *Set) HasSameSyncCommittee(other *Set) bool {
+	return slices.EqualFunc(s.slots[0].rows, other.slots[0].rows, func(a, b row) bool {
+		return s.members.indices[a.position] == other.members.indices[b.position] && slices.Equal(s.syncIndices[a.position], other.syncIndices[b.position])
+	})
+}
+
 // GetDutyCount returns the number of duties in the set.
 func (s *Set) GetDutyCount() int { return s.dutyCount }
 

@@ -6,6 +6,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 )
@@ -25,6 +26,8 @@ type Fetch struct {
 	DueAt   clock.Instant
 	// Since is when the validator list was replaced. A change of it cancels the lookup of the old list.
 	Since clock.Instant
+	// Answered holds the upstreams whose response another is to confirm.
+	Answered quorum.UpstreamSet
 }
 
 // AppendFetches appends the requests that are needed now, and returns when that list next grows without an input.
@@ -61,7 +64,7 @@ func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0:
 		return false
 	case duties.activeSet != nil:
-		return !duties.activeSet.CoversRegistry(registry)
+		return !duties.activeSet.CoversRegistry(registry) || duties.syncVotes.listVoters() != 0
 	case previous != nil && previous.epoch == s.epoch && previous.activeSet == nil:
 		return false // The current epoch's committee will serve this one too.
 	default:
@@ -111,6 +114,10 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 		fetch.DueAt = dueInNextEpoch
 	default:
 		fetch.DueAt = max(getInstant(now, s.getEpochTime(0.5)), dueInNextEpoch)
+	}
+	if duties.activeSet != nil && duties.activeSet.CoversRegistry(registry) {
+		fetch.Answered = duties.syncVotes.listVoters()
+		return fetch
 	}
 	// A proposer response covers all validators anyway, and the fork's PTC response may name another root than the set.
 	if duties.activeSet != nil && duties.endpoint != dutyset.ProposerEndpoint && duties.Boundary == dutytable.GetPreviousEpoch(duties.epoch) {

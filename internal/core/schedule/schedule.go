@@ -59,6 +59,7 @@ type epochDuties struct {
 	sets []*keyedSet
 	// activeSet is an element of sets, or nil.
 	activeSet *keyedSet
+	syncVotes syncVotes
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
 	// missingSince is when the entry was first seen without a set in use. It is zero while one is.
