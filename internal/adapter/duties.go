@@ -93,9 +93,10 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 			return err
 		},
 		getSplitIndex: a.getSplitIndex,
-		skip: func(batch []duty.ValidatorIndex) {
+		skip: func(batch []duty.ValidatorIndex, _ int) bool {
 			progress.Duties.ExcludeValidators(batch)
 			progress.IDCount, skippedCount = progress.IDCount+len(batch), skippedCount+len(batch)
+			return true
 		},
 	}
 	for batch := range slices.Chunk(indices[progress.IDCount:], a.getBatchSize(maxDutyIndexCount)) {

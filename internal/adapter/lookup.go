@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
@@ -49,13 +50,25 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 			progress.IDCount += len(ids)
 			return nil
 		},
-		// A skipped validator counts as unknown to the chain, so a server's own error must not skip one.
-		isRejection: func(failure *exchange.Response) bool { return failure.StatusCode == exchange.StatusBadRequest },
+		isRejection: func(failure *exchange.Response) bool {
+			return failure.StatusCode == exchange.StatusBadRequest || failure.StatusCode == exchange.StatusInternalError
+		},
 		sendControl: func() error {
-			return fetchRows(ctx, []upstream.ValidatorID{{Index: 0}}, func(*upstream.Validator) error { return nil })
+			_, err := hasIndex(ctx, fetchRows, 0)
+			return err
 		},
 		getSplitIndex: func(ids []upstream.ValidatorID) int { return len(ids) / 2 },
-		skip:          func(ids []upstream.ValidatorID) { progress.IDCount += len(ids) },
+		skip: func(ids []upstream.ValidatorID, statusCode int) bool {
+			// A skipped validator counts as unknown, so a server's own error must not skip one. Teku fails like that
+			// for the first index that its state lacks.
+			if statusCode == exchange.StatusInternalError {
+				if hasNext, err := hasIndex(ctx, fetchRows, ids[0].Index+1); err != nil || hasNext || !ids[0].PublicKey.IsZero() {
+					return false
+				}
+			}
+			progress.IDCount++
+			return true
+		},
 	}
 	for ids := range a.listLookupBatches(progress.IDCount, batchSize) {
 		if err := sender.sendBatch(ids); err != nil {
@@ -67,14 +80,25 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	return wrapInvalidResponse(err)
 }
 
+type lookupFunc = func(context.Context, []upstream.ValidatorID, func(*upstream.Validator) error) error
+
+// hasIndex looks up indices, and reports whether the response has a row for the last one.
+func hasIndex(ctx context.Context, fetchRows lookupFunc, indices ...duty.ValidatorIndex) (hasRow bool, err error) {
+	var ids []upstream.ValidatorID
+	for _, index := range indices {
+		ids = append(ids, upstream.ValidatorID{Index: index})
+	}
+	err = fetchRows(ctx, ids, func(row *upstream.Validator) error {
+		hasRow = hasRow || row.Index == indices[len(indices)-1]
+		return nil
+	})
+	return hasRow, err
+}
+
 // checkRepeatedIDs returns an error unless the upstream reads more than the first ID of a query. Every chain has
 // validators 0 and 1.
 func (a *attempt) checkRepeatedIDs(ctx context.Context) error {
-	hasSecondRow := false
-	err := a.client.GetValidators(ctx, []upstream.ValidatorID{{Index: 1}, {Index: 0}}, func(row *upstream.Validator) error {
-		hasSecondRow = hasSecondRow || row.Index == 0
-		return nil
-	})
+	hasSecondRow, err := hasIndex(ctx, a.client.GetValidators, 1, 0)
 	if err == nil && !hasSecondRow {
 		return errFirstIDOnly
 	}

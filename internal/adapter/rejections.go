@@ -13,7 +13,8 @@ type batchSender[ID any] struct {
 	sendControl func() error
 	// getSplitIndex returns where rejected ids are split, or 0 if they are skipped together.
 	getSplitIndex func(ids []ID) int
-	skip          func(ids []ID)
+	// skip goes on without ids, unless it returns false.
+	skip func(ids []ID, statusCode int) bool
 	// lastRejection is the failure of the last IDs that were skipped.
 	lastRejection error
 }
@@ -37,7 +38,9 @@ func (s *batchSender[ID]) isolateRejected(ids []ID) error {
 		if !s.wasRejected(err) || s.sendControl() != nil {
 			return err
 		}
-		s.skip(ids)
+		if statusCode, _ := classifyError(err); !s.skip(ids, statusCode) {
+			return err
+		}
 		s.lastRejection = err
 		s.clearFailure()
 		return nil

@@ -118,3 +118,24 @@ func TestLookupThatReadsOnlyTheFirstIDIsRefused(t *testing.T) {
 		t.Errorf("a server that reads every ID has confirmed %v, expected validator 0", registry.GetIndices())
 	}
 }
+
+func TestStatus500SkipsOnlyAnIndexAtTheEndOfTheState(t *testing.T) {
+	for failingID, isSkipped := range map[string]bool{"4": true, "2": false} {
+		server := &lookupServer{t: t, validatorCount: 4, isGetOnly: true}
+		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+			if slices.Contains(r.URL.Query()["id"], failingID) {
+				http.Error(w, "index out of bounds", http.StatusInternalServerError)
+				return
+			}
+			server.ServeHTTP(w, r)
+		})
+		registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 2}, {Index: 4}})
+		require.NoError(t, err)
+		response := client.Execute(t.Context(), exchange.Request{Kind: exchange.LookUpValidators, Registry: registry, IsFallback: true}, nil)
+		if !isSkipped {
+			checkFailure(t, response, http.StatusInternalServerError, "index out of bounds")
+		} else if response.Err != nil || len(response.Registry.GetIndices()) != 2 {
+			t.Errorf("the lookup has the error %v, expected validators 1 and 2", response.Err)
+		}
+	}
+}

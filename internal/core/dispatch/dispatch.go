@@ -83,6 +83,8 @@ type Attempt struct {
 	timeoutAt clock.Instant
 	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
 	hasStarted bool
+	// isSuperseded is true if another attempt at the need is delivering a large response.
+	isSuperseded bool
 }
 
 // Satisfies reports whether the attempt was sent for need.
@@ -118,7 +120,7 @@ func (d *Dispatcher) Dispatch(now clock.Instant, needs []Need, changes *Changes)
 		j.listedAt, j.dueAt, j.isPolled = now, needs[index].DueAt, needs[index].IsPolled
 	}
 	d.jobs = slices.DeleteFunc(d.jobs, func(j *job) bool { return j.listedAt != now })
-	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now })
+	d.cancelAttempts(changes, func(a *Attempt) bool { return a.job.listedAt != now || a.isSuperseded })
 	d.deadline = clock.Never
 	for _, isRepeat := range [...]bool{false, true} { // First attempts get the concurrency limit before hedges do.
 		for index := range needs {

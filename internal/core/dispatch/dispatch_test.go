@@ -103,6 +103,21 @@ func TestHedgeGoesToAnotherSourceAndIsCancelledByTheAnswer(t *testing.T) {
 	}
 }
 
+func TestLargeResponseCancelsItsHedgesAndIsNotLostWhileItArrives(t *testing.T) {
+	f := newFixture(1)
+	f.setNeeds(newNeed(1, 0))
+	f.advanceBy(time.Second)
+	sentCount, arriving := len(f.sent), f.inFlight[1]
+	for range 20 {
+		f.dispatcher.MarkStarted(f.now, arriving.ID)
+		f.dispatchNeeds()
+		f.advanceBy(time.Second)
+	}
+	if f.assertSentCount(t, sentCount); len(f.inFlight) != 1 || f.inFlight[0].ID != arriving.ID {
+		t.Errorf("%d requests are in flight, expected only the one whose rows arrive", len(f.inFlight))
+	}
+}
+
 func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
 		"due much later":        func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },

@@ -15,9 +15,15 @@ func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
 	return nil
 }
 
-// MarkStarted records that the first or further rows of a response are arriving.
+// MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
+// which the need's other attempts would only slow down, so the next Dispatch cancels them.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	if a := d.FindAttempt(requestID); a != nil {
+		if a.hasStarted && !a.isSuperseded {
+			for _, other := range d.attempts {
+				other.isSuperseded = other.isSuperseded || (other.job == a.job && other != a)
+			}
+		}
 		a.hasStarted, a.timeoutAt = true, now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
 	}
 }
