@@ -28,7 +28,8 @@ type script struct {
 	isIncomplete bool
 	pendingSince clock.Instant
 	// hasNoRoot leaves the sets known, but not in use.
-	hasNoRoot bool
+	hasNoRoot           bool
+	isProposerContested bool
 }
 
 // scriptedMachine runs the real firing logic on a script. The root of its sets changes with script.attesterSlot.
@@ -146,7 +147,10 @@ func (m *scriptedMachine) GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Se
 	return m.GetDuties(dutyType, slot).Set
 }
 
-func (m *scriptedMachine) GetPendingSince(duty.Type, duty.Slot) clock.Instant {
+func (m *scriptedMachine) GetPendingSince(dutyType duty.Type, _ duty.Slot) clock.Instant {
+	if dutyType == duty.Proposer && m.script.isProposerContested {
+		return clock.Never
+	}
 	return m.script.pendingSince
 }
 

@@ -76,3 +76,22 @@ func TestRecordWaitsWhileNoRootIsInUse(t *testing.T) {
 	h.wakeProcess()
 	h.assertEvents(duty.Attester, "0 fired [1 2]")
 }
+
+func TestRecordThatWaitsForAVoteDelaysNoLaterOneAndKeepsItsID(t *testing.T) {
+	h := newHost(t, enableProposals, enableCommitLead)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration)
+	h.script.isProposerContested, h.published, h.isHeld[BackgroundQueue] = true, nil, true
+	h.runUntil(slotDuration + 2*tick)
+	h.assertFiredAt(duty.Attester, slotDuration+2*tick)
+	h.script.isProposerContested, h.isHeld[CommitQueue] = false, true
+	h.wakeProcess()
+	h.assertEvents(duty.Proposer, "1 fired [1]")
+	firedID := h.lastID
+	h.killProcess()
+	h.startProcess(0)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 unconfirmed [1]")
+	if h.lastID != firedID {
+		t.Errorf("the last recovered event has ID %s, expected the proposal's %s", h.lastID, firedID)
+	}
+}

@@ -142,6 +142,7 @@ func (f *Firer) publishRecords() {
 		r.Header.ID = f.allocateEventID()
 		f.publishOutcome(r, r.Rows)
 	}
+	f.renumberBlockingRecords()
 }
 
 // decideRecord publishes p. If only some of its duties can fire, it returns voided records of the others, without IDs.
