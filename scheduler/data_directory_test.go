@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -54,6 +55,18 @@ func TestReadErrorAtAStartCausesNoFence(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+5, 0)
 		f.assertFired(startSlot+3, startSlot+4, defaultTypes...)
+	})
+}
+
+func TestSlotsGoOnAtAStartOnAnUnreadableDisk(t *testing.T) {
+	knownbug.ExpectFailure(t, "start-exits-on-read-error", "Run: open store: .*input/output error")
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.setFaults(`{"read_error": true}`)
+		f.startScheduler()
+		f.sleepUntil(startSlot+3, 0)
+		if len(f.listDeliveries()) == 0 {
+			t.Error("no slot was delivered")
+		}
 	})
 }
 

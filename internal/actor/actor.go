@@ -65,6 +65,8 @@ type Actor struct {
 	store       *store.Store
 	machine     machine
 	firstChange firing.ListChange
+	// preloadedHistory is nil from the first history request on.
+	preloadedHistory *preloadedHistory
 	// downtime is nil from the first slot event on.
 	downtime *downtimeReport
 

@@ -30,7 +30,8 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.publishedSlotStart = effects.Publish[len(effects.Publish)-1].Header.SlotStart
 		a.log.Publish(effects.Publish)
 	}
-	if effects.Store != nil {
+	history, isPreloaded := a.takePreloadedResult(effects.Store)
+	if effects.Store != nil && !isPreloaded {
 		a.submitCommit(effects.Store)
 	}
 	for _, rows := range effects.Prepare {
@@ -51,6 +52,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
+	if isPreloaded && effects.Fatal == nil {
+		return a.stepMachine(history)
+	}
 	return effects.Fatal
 }
 

@@ -67,6 +67,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		return err
 	}
 	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start)
+	a.preloadedHistory = a.preloadHistory(&start)
 	a.stateWriter.setList(list, a.firstChange.Generation)
 	a.hasStoredList.Store(start.ListOrigin != stored.ListNeverUsed)
 	a.writtenClockRecord = a.store.ReadClockRecord()

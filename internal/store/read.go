@@ -51,3 +51,8 @@ func (s *Store) LoadHistory(request record.HistoryRequest) (history record.Histo
 	}
 	return history, nil
 }
+
+// HasRecords reports whether any log holds a record. It performs no I/O.
+func (s *Store) HasRecords() bool {
+	return len(s.catalog.selectSegments(func(candidate *segment) bool { return !candidate.Slots.IsEmpty() })) > 0
+}

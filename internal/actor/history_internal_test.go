@@ -1,0 +1,37 @@
+package actor
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
+	for name, stop := range map[string]func(*host){"intact store": (*host).killProcess, "wiped store": func(h *host) { h.restoreBackup(nil) }} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.script.attesterSlot = 1
+			h.runUntil(2*slotDuration + tick)
+			stop(h)
+			h.script.attesterSlot, h.published = 4, nil
+			h.isHeld = [QueueCount]bool{CommitQueue: true, BackgroundQueue: true, StateQueue: true}
+			h.runUntil(3*slotDuration + 2*tick)
+			if h.lastID.Slot != h.getSlot(3) {
+				t.Errorf("the last event is %s, expected one of slot %d", h.lastID, h.getSlot(3))
+			}
+			h.isHeld = [QueueCount]bool{}
+			h.runUntil(slotsPerEpoch * slotDuration)
+			h.assertAttestationCount(otherValidator, 1)
+		})
+	}
+}
+
+func TestFiringThatIsDeliveredBeforeAKillIsStoredAsFired(t *testing.T) {
+	knownbug.ExpectFailure(t, "delivered-firing-reads-unconfirmed", "1 unconfirmed")
+	h := newHost(t)
+	h.script.attesterSlot, h.killsAtFiring = 1, true
+	h.runUntil(3 * slotDuration)
+	h.runUntil(4 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+}
