@@ -25,10 +25,7 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 		Example: "  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators cluster-lock.json",
 		Args:    rejectArguments,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			options.ReadBeaconNodes = func() ([]string, error) { return readBeaconNodes(command) }
-			if command.Flag(beaconNodesFlag).Changed {
-				options.ReadBeaconNodes = func() ([]string, error) { return options.Scheduler.BeaconNodes, nil }
-			}
+			options.ReadBeaconNodes = newSettingsReader(command, options)
 			return applySettings(command)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,7 +33,13 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 			return daemon.Run(command.Context(), options)
 		},
 	}
-	flags := command.Flags()
+	addRunFlags(command.Flags(), &options)
+	cobra.CheckErr(command.MarkFlagRequired(beaconNodesFlag))
+	cobra.CheckErr(command.MarkFlagRequired("validators"))
+	return command
+}
+
+func addRunFlags(flags *pflag.FlagSet, options *daemon.Options) {
 	flags.SortFlags = false
 	flags.Var(settings.NewStringsValue(&options.Scheduler.BeaconNodes), beaconNodesFlag, "comma-separated `URLS` of the upstreams, in order of preference (required)")
 	flags.StringVar(&options.ValidatorsPath, "validators", "", "`PATH` of a validator list, cluster lock, keyshares or deposit data file, or of a directory of them (required)")
@@ -46,9 +49,6 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 	addSchedulerFlags(flags, &options.Scheduler)
 	flags.Var(settings.NewValue(&options.LogJSON, "text", parseLogFormat), "log-format", "`FORMAT` of the logs on stderr: text or json")
 	flags.Var(settings.NewValue(&options.LogLevel, "info", parseLogLevel), "log-level", "lowest `LEVEL` that is logged: debug, info, warn or error")
-	cobra.CheckErr(command.MarkFlagRequired(beaconNodesFlag))
-	cobra.CheckErr(command.MarkFlagRequired("validators"))
-	return command
 }
 
 func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {

@@ -2,13 +2,17 @@ package main
 
 import (
 	"cmp"
+	"errors"
+	"maps"
 	"net"
 	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/scheduler"
 )
 
 const (
@@ -26,16 +30,32 @@ func loadSources(command *cobra.Command) (*settings.Sources, error) {
 	return settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
 }
 
-// readBeaconNodes reads the setting again from the environment and the configuration file.
-func readBeaconNodes(command *cobra.Command) (urls []string, err error) {
-	sources, err := loadSources(command)
-	if err != nil {
-		return nil, err
+// newSettingsReader returns a function that reads the environment and the configuration file again, and returns the beacon
+// nodes. It refuses values that a start would refuse. commandLine must hold only the values of the flags and the defaults.
+func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func() ([]string, error) {
+	isSet, offsets := map[string]bool{}, maps.Clone(commandLine.Scheduler.DutyOffsets)
+	command.Flags().Visit(func(flag *pflag.Flag) { isSet[flag.Name] = true })
+	return func() ([]string, error) {
+		sources, err := loadSources(command)
+		if err != nil {
+			return nil, err
+		}
+		var options daemon.Options
+		var flags pflag.FlagSet
+		addRunFlags(&flags, &options)
+		boundOffsets := options.Scheduler.DutyOffsets
+		maps.Copy(boundOffsets, offsets)
+		options, options.Scheduler.DutyOffsets = commandLine, boundOffsets
+		flags.VisitAll(func(flag *pflag.Flag) { flag.Changed = isSet[flag.Name] })
+		if err := sources.SetFlags(&flags); err != nil {
+			return nil, err
+		}
+		if options.ValidatorsPath == "" {
+			return nil, errors.New("validators is not set")
+		}
+		_, err = scheduler.New(options.Scheduler)
+		return options.Scheduler.BeaconNodes, err
 	}
-	var flags pflag.FlagSet
-	flags.Var(settings.NewStringsValue(&urls), beaconNodesFlag, "")
-	err = sources.SetFlags(&flags)
-	return urls, err
 }
 
 // applySettings completes command's flags from the environment and the configuration file.

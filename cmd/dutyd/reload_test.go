@@ -1,0 +1,26 @@
+package main
+
+import (
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/test/harness"
+)
+
+func TestReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	config := harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml")) + "duty-offsets: aggregator=100ms\n"
+	n.writeFile("dutyd.yaml", config)
+	daemon, url := n.startDaemon("--log-format text")
+	harness.WaitForOK(t, url+"/readyz")
+	for line, expected := range map[string]string{"retention: 7d": "retention", "log-level: warning": "log-level", "network: mainet": "mainet"} {
+		n.writeFile("dutyd.yaml", config+line+"\n")
+		harness.AssertContains(t, n.runFailingCommand("reload"), expected)
+	}
+	n.writeFile("dutyd.yaml", config+"retention: 24h\nlog-format: overridden\n")
+	n.runCommand("reload")
+	daemon.Stop(syscall.SIGTERM)
+}

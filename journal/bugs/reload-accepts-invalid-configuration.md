@@ -1,0 +1,8 @@
+# A reload accepted a configuration file that the next start refused
+
+- **Found by** a model tester.
+- **Symptom:** `retention: 7d` passed a reload, so no alert preceded the failed restart.
+- **Cause:** A reload parsed only the value of `beacon-nodes`.
+- **Fix:** It parses all settings into a copy of the options, with the same precedence, and validates them as `scheduler.New` does. The listen address and the token file are still checked only at a start.
+- **Cost:** Such a file now also holds back a change of the validators.
+- **Test:** `TestReloadRefusesWhatAStartWouldRefuse` in `cmd/dutyd`.
