@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -93,7 +91,7 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 	}
 	var hasRemovals bool
 	if start.ListOrigin == stored.ListLoaded {
-		change, err := newStartChange(start.List.Registry, validators)
+		change, err := newListChange(start.List.Registry, validators)
 		if err != nil {
 			return list, fmt.Errorf("validators: %w", err)
 		}
@@ -130,28 +128,6 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 		err = a.invalidateMarker(a.firstChange.Generation)
 	}
 	return list, err
-}
-
-// newStartChange is newListChange for a list that has no predecessor to fall back to. If it names a validator by public
-// key and by index in different clusters, a reload is refused. A start drops the stored lookup results instead, and its
-// own lookup then reports the conflict.
-func newStartChange(base *dutyset.Registry, validators []duty.Validator) (*listChange, error) {
-	if change, err := newListChange(base, validators); err == nil {
-		return change, nil
-	}
-	registry, err := dutyset.NewRegistry(validators)
-	if err != nil {
-		return nil, err
-	}
-	names := slices.Clone(validators)
-	for index := range names {
-		names[index].Cluster = ""
-	}
-	change, err := newListChange(base, names)
-	if err == nil {
-		change.registry = registry
-	}
-	return change, err
 }
 
 // invalidateMarker makes a start fence every validator, until a commit names the list of generation or a later one.

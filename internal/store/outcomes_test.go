@@ -14,7 +14,9 @@ import (
 func TestFailedAppendKeepsTheEarlierOutcomes(t *testing.T) {
 	for seed := range uint64(20) {
 		n := newMemoryNode(t, seed)
-		expected := n.fireSlots(1, 2)
+		expected, missed := n.fireSlots(1, 2), newMissedRecord(2, duty.Aggregator, newRows(2, 2))
+		require.NoError(t, n.AppendOutcomes([]record.Record{missed}))
+		expected = append(expected, convertToEvent(missed.Header, missed.Rows))
 		for range 2 { // The second process continues the first one's file.
 			n.failOperationIn(testDataDir, memfs.Write, syscall.ENOSPC)
 			requireErrorText(t, n.AppendOutcomes([]record.Record{newMissedRecord(3, duty.Attester, newRows(3, 5000))}), "no space left")
@@ -22,7 +24,7 @@ func TestFailedAppendKeepsTheEarlierOutcomes(t *testing.T) {
 			n.reopenStore()
 			events, err := n.loadEvents(0)
 			require.NoError(t, err)
-			requireEqual(t, "firings", events[:2], expected)
+			requireEqual(t, "earlier events", events[:min(len(events), len(expected))], expected)
 		}
 	}
 }

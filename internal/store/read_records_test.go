@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -130,8 +131,7 @@ func TestKeyTableOfPrunedLogsIsNoCorruption(t *testing.T) {
 		n.fireSlots(slot, slot)
 	}
 	tables := n.listFiles(keyTableExtension)
-	require.NoError(t, n.Maintain(2))
-	n.commitState(newState(t, 4))
+	require.NoError(t, errors.Join(n.pruneSegments(2), n.SaveState(newState(t, 4)).Err))
 	remaining := n.listFiles(keyTableExtension)
 	requireEqual(t, "a key table is deleted", len(remaining) < len(tables), true)
 	events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{Cluster: "odd"}))
