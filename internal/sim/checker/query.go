@@ -101,6 +101,10 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 		})
 }
 
+// virtualReloadDuration is the longest time from a reload's request to its return in virtual time: the scheduling delays
+// of the task that builds the list and of its result. Until then the earlier list is in use.
+const virtualReloadDuration = 400 * time.Microsecond
+
 func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	if c.findSeat(query.Operator, query.Validator) < 0 || !c.truth.IsEnabled(query.Type, use.key.epoch) {
 		if query.Status == duty.Assigned {
@@ -112,8 +116,9 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	root := cmp.Or(query.DependentRoot, c.truth.getRootPeriod(use.key, query.SentAt).root)
 	duties := c.truth.GetDuties(query.Type, use.key.epoch, root)
 	status, sum := duty.NotAssigned, history.Digest(0)
+	listPeriod := c.widenPeriod(interval{use.period.start - virtualReloadDuration, use.period.end})
 	for validator := range c.listQueriedValidators(query) {
-		if t := c.getTimeline(query.Operator, validator); t.unlisted.overlaps(c.widenPeriod(use.period)) {
+		if t := c.getTimeline(query.Operator, validator); t.unlisted.overlaps(listPeriod) {
 			if !t.removed.covers(use.period) {
 				return
 			}
