@@ -28,7 +28,10 @@ func (f *fixture) assertClockSuspect(expectedPart string) {
 }
 
 func TestClockStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
-	for _, stepMilliseconds := range []int{5_000, -5_000, 14_400_000} {
+	// A step of 5 s can be a correction that the upstream lacks, and the wall clock's deadline then precedes the aggregations.
+	for stepMilliseconds, firedTypes := range map[int][]duty.Type{
+		5_000: {duty.Proposer, duty.Attester, duty.SyncMessage}, 9_000: defaultTypes, -5_000: defaultTypes, 14_400_000: defaultTypes,
+	} {
 		runWithFixture(t, 1, configureMainnetSlots, func(_ *testing.T, f *fixture) {
 			f.startScheduler()
 			for _, slot := range []duty.Slot{startSlot + 1, startSlot + 4} {
@@ -38,7 +41,10 @@ func TestClockStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
 				f.startScheduler()
 			}
 			f.sleepUntil(startSlot+7, 0)
-			f.assertFired(startSlot+1, startSlot+6, defaultTypes...)
+			f.assertFired(startSlot+1, startSlot+6, firedTypes...)
+			if len(firedTypes) < len(defaultTypes) {
+				f.assertMissed(duty.Aggregator, startSlot+5, duty.ReasonDeadline, false)
+			}
 			f.assertClockSuspect("contradict a step")
 		})
 	}

@@ -14,8 +14,6 @@ const (
 	// readPhase is the point in each second of the wall clock at which the kernel source is read: just before the kernel
 	// raises maxerror, which would add 0.5 ms to the root distance of an update in that second.
 	readPhase = 990 * time.Millisecond
-	// selectionDuration is how long slower upstreams can change the first selection after a step.
-	selectionDuration = 3 * time.Second
 	// minWindow is the shortest firing window that is enough for a commit.
 	minWindow = 100 * time.Millisecond
 )
@@ -38,7 +36,7 @@ const (
 	spanning state = "spanning"
 	// wallSelected uses the wall clock until the selection is final.
 	wallSelected state = "wall_selected"
-	// keptSelected uses the kept clock.
+	// keptSelected uses the kept clock, and the span of both until heads have refuted the wall clock.
 	keptSelected state = "kept_selected"
 	// wallReturned uses a rejected wall clock while it is inside the kept interval. A time daemon's slew can overshoot.
 	wallReturned state = "wall_returned"
@@ -60,7 +58,7 @@ type Config struct {
 // Read, and the next Read reflects it. It is deterministic and not safe for concurrent use.
 //
 // Invariant: a confirmed interval is shorter than a slot and lies inside a clock that a head has accepted, in this
-// process or an earlier one, or else it ends before the end of the epoch after the newest head.
+// process or an earlier one, or else inside one that was before getProvisionalEnd at a use since the newest head.
 type Estimator struct {
 	config Config
 	state  state
@@ -69,22 +67,39 @@ type Estimator struct {
 	wallOffset time.Duration
 	// kept is the last accepted clock. It is unused in the states provisional and accepted.
 	kept Record
-	// lastRateCheck is the rejected wall clock when its rate was last checked. isWallSteady is false if it was slewing.
+	// lastRateCheck is the wall clock when its rate was last checked. isWallSteady is false if it was slewing.
 	lastRateCheck Record
 	isWallSteady  bool
+	// isWallRefuted is true if heads have excluded the wall clock since its last step or slew.
+	isWallRefuted bool
+	// isAwaitingVotes is true while pending upstreams can reject a provisional clock.
+	isAwaitingVotes bool
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
 	sources      sourceSet
+
+	// used is the clock of the last confirmed reading, or before that the accepted one of Config.Record.
+	used             usedClock
+	hasBeenConfirmed bool
+	former           FormerClock
+	startedAt        Counter
 
 	reading Reading
 	// clockBounds is the reading's Accepted.
 	clockBounds interval
 }
 
+type usedClock struct {
+	FormerClock
+	id ID
+	// newestSlot is the newest head at the time of use.
+	newestSlot duty.Slot
+}
+
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
 func NewEstimator(config Config) *Estimator {
-	e := &Estimator{config: config, state: provisional, wall: config.Record, sources: newSourceSet(config.SourceNames)}
+	e := &Estimator{config: config, state: provisional, wall: config.Record, former: config.Record.Former, sources: newSourceSet(config.SourceNames)}
 	e.heads.upstreamDrift = max(config.MaxDrift, minUpstreamDrift)
 	e.ResetUpstreams(config.UpstreamCount)
 	if config.Record.IsAccepted {
@@ -97,16 +112,17 @@ func NewEstimator(config Config) *Estimator {
 func (e *Estimator) Read(sample Sample) Reading {
 	wallOffset := computeOffset(sample.Wall, sample.Counter)
 	if e.reading.Elapsed == 0 {
-		e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
+		e.startReading(sample)
 	}
 	hasStepped, step := sample.HasSteppedSince(e.reading.Sample), wallOffset-e.wallOffset
 	if hasStepped {
 		e.sources.observeStep(step, sample.Counter)
+		e.wall.WallLead, e.isWallRefuted = e.wallOffset-e.wall.Offset, false
 	}
 	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
 	e.sources.observeKernel(sample, wallOffset)
 	if e.wall.ID == 0 || !e.canExplainWall(e.wall) {
-		e.applyLargeStep()
+		e.applyLargeStep(hasStepped, step)
 	}
 	if hasStepped && e.hasTwoClocks() && e.canExplainWall(e.kept) {
 		e.state, e.wall = accepted, e.kept
@@ -119,17 +135,29 @@ func (e *Estimator) Read(sample Sample) Reading {
 	return e.reading
 }
 
+func (e *Estimator) startReading(sample Sample) {
+	e.reading, e.startedAt = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}, sample.Counter
+	e.heads.pendingUntil = e.reading.Elapsed.Add(answerTimeout)
+	if e.wall.IsAccepted {
+		e.used = usedClock{FormerClock{e.wall.getKeptBounds(sample.Counter, e.config.MaxDrift).upper, sample.Counter}, e.wall.ID, 0}
+	}
+}
+
 // canExplainWall reports whether the wall clock and the recorded clock can both be within MaxDrift of true time.
 func (e *Estimator) canExplainWall(record Record) bool {
 	return record.getBounds(e.reading.Counter, 2*e.config.MaxDrift+minStep).contains(e.wallOffset)
 }
 
-func (e *Estimator) applyLargeStep() {
+// applyLargeStep starts a new setting of the wall clock. hasStepped is false if a slew has led to it, or if no process ran.
+func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
 	if e.state == accepted {
 		e.kept = e.wall
 	}
-	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter}
-	e.heads.requestProbes(e.reading.Elapsed)
+	// A forward step can end a pause of the counter, which outdates the Date headers. Any other leaves a rejection standing.
+	e.heads.requestProbes(e.reading.Elapsed, e.state == provisional && (!hasStepped || step < 0))
+	isRejected := e.wall.IsRejected && !hasStepped && e.reading.Counter != e.startedAt
+	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter, IsRejected: isRejected}
+	e.isWallRefuted = false
 	if e.state != provisional {
 		e.state, e.selectionEnd = spanning, Never
 	}
@@ -141,10 +169,14 @@ func (e *Estimator) hasTwoClocks() bool { return e.state != provisional && e.sta
 func (e *Estimator) updateState() {
 	now := e.reading.Counter
 	e.wall = e.wall.followWall(e.wallOffset, now)
-	switch keptBounds := e.kept.getBounds(now, e.config.MaxDrift); e.state {
+	e.heads.expireFailedUpstreams(now, e.state == provisional)
+	isSteady := e.checkRate()
+	switch e.state {
 	case provisional:
-		if e.heads.hasCurrentHead(e.getWallBounds()) {
-			e.state, e.wall.IsAccepted = accepted, true
+		e.judgeProvisionalClock()
+	case accepted:
+		if isSteady {
+			e.wall.WallLead = e.wallOffset - e.wall.Offset
 		}
 	case wallSelected:
 		if e.reading.Elapsed >= e.selectionEnd {
@@ -152,58 +184,52 @@ func (e *Estimator) updateState() {
 		}
 	case spanning:
 		e.wall.Offset = e.wallOffset // A slew of a doubtful clock is no new step.
+		e.selectClock()
 	case keptSelected, wallReturned:
 		e.wall.Offset, e.state = e.wallOffset, keptSelected
-		if keptBounds.contains(e.wallOffset) {
+		if e.getKeptBounds().contains(e.wallOffset) {
 			e.state = wallReturned
 		}
-		// A slew has ended once the wall clock has kept the counter's rate between two checks. It then counts like a step.
-		if now.Sub(e.lastRateCheck.ValidAt) >= maxReadInterval {
-			e.isWallSteady, e.lastRateCheck = e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset), e.wall
-			if e.isWallSteady && e.canExplainWall(e.kept) {
-				e.state, e.wall = accepted, e.kept
-			}
+		if isSteady && e.canExplainWall(e.kept) {
+			e.state, e.wall = accepted, e.kept
 		}
+	}
+	if e.state == keptSelected {
+		e.refuteWall()
 	}
 }
 
-// selectClock compares the two clocks after a step. A final selection stands even if its heads grow old. It ends if the
-// heads are early on the kept clock, or if the newest head and the Date headers fit a wall clock that is not slewing:
-// the kept clock may have been wrong together with upstreams that have been corrected since.
-func (e *Estimator) selectClock() {
-	if !e.hasTwoClocks() {
-		return
+// checkRate reports whether the wall clock has kept the counter's rate since the last check, if the next one is due. A slew
+// has then ended, which counts like a step.
+func (e *Estimator) checkRate() bool {
+	now, wasSteady := e.reading.Counter, e.isWallSteady
+	if now.Sub(e.lastRateCheck.ValidAt).Abs() < maxReadInterval {
+		return false
 	}
-	now, wallBounds, keptBounds := e.reading.Counter, e.getWallBounds(), e.kept.getBounds(e.reading.Counter, e.config.MaxDrift)
-	wall, kept := e.heads.findSupport(wallBounds, keptBounds)
-	isWallOff := e.heads.areMostDatesOff(wallBounds, now)
-	// The Date of a probe that has hung fits both clocks, so it must not outweigh one that fits only the kept clock.
-	fitsDates := !isWallOff && e.heads.countFittingDates(wallBounds, now) >= max(e.heads.countFittingDates(keptBounds, now), 1)
-	isWallPreferred := wall > e.heads.newestSlot && e.isWallSteady && fitsDates
-	switch {
-	case e.reading.Elapsed >= e.selectionEnd && !isWallPreferred && !e.heads.areMostEarly(keptBounds):
-		return
-	// Both clocks have the same head if the step is shorter than two slots. One upstream whose clock is as wrong as the
-	// kept one must not reject a correction then, so the wall clock loses a tie only to most Date headers.
-	case kept > wall, kept == wall && kept > 0 && isWallOff:
-		e.state = keptSelected
-	case wall > 0:
-		e.state = wallSelected
-	default:
-		return
-	}
-	e.selectionEnd = min(e.selectionEnd, e.reading.Elapsed.Add(selectionDuration))
+	e.isWallSteady, e.lastRateCheck = e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset), Record{Offset: e.wallOffset, ValidAt: now}
+	e.isWallRefuted = e.isWallRefuted && (wasSteady || !e.isWallSteady)
+	return e.isWallSteady
+}
+
+func (e *Estimator) getKeptBounds() interval {
+	return e.kept.getKeptBounds(e.reading.Counter, e.config.MaxDrift)
+}
+
+// isAmbiguous reports whether either clock can be the right one.
+func (e *Estimator) isAmbiguous() bool {
+	return e.state == spanning || e.state == keptSelected && !e.isWallRefuted
 }
 
 func (e *Estimator) getWallBounds() interval { return newInterval(e.wallOffset, e.config.MaxDrift) }
 
 // getClockInUse returns the bounds and the identity of the clock in use, and the record for the next process.
 func (e *Estimator) getClockInUse() (interval, ID, Record) {
-	switch keptBounds := e.kept.getBounds(e.reading.Counter, e.config.MaxDrift); e.state {
-	case spanning:
-		return keptBounds.span(e.getWallBounds()), e.kept.ID, e.kept
-	case keptSelected:
-		return keptBounds, e.kept.ID, e.kept
+	switch e.state {
+	case spanning, keptSelected:
+		if e.isAmbiguous() {
+			return e.getKeptBounds().span(e.getWallBounds()), e.kept.ID, e.kept
+		}
+		return e.getKeptBounds(), e.kept.ID, e.kept
 	case wallReturned:
 		return e.getWallBounds(), e.kept.ID, e.kept
 	case wallSelected:
@@ -219,20 +245,52 @@ func (e *Estimator) updateReading() {
 	e.clockBounds = clockBounds
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
-	r.Ambiguous = e.state == spanning
+	r.Ambiguous = e.isAmbiguous()
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
-	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && !e.heads.areMostEarly(clockBounds) &&
-		(e.state != provisional || (e.heads.isPlausible(clockBounds, r.Counter) && r.Elapsed >= e.getDateDeadline()))
+	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()
+	e.updateUsedClock(id)
+	r.Record.Former = e.former
 }
 
-// getDateDeadline returns until when a provisional clock waits for the first Date, or zero. The store alone admits a
-// clock that is two epochs fast, and its first use moves the slot cursor for good. The wait costs no duty: after a
-// reboot, a fence bars those of the first 2 × MaxDrift.
-func (e *Estimator) getDateDeadline() Instant {
-	if e.heads.steppedAt == 0 || e.heads.countDates() > 0 || e.heads.countAnswering() == len(e.heads.upstreams) {
-		return 0
+// isUsable reports whether the evidence permits the use of clockBounds. It requires a spec.
+func (e *Estimator) isUsable() bool {
+	switch {
+	case e.isProvenSlow():
+		return false
+	case e.state == provisional:
+		return e.isPlausible() && (!e.isAwaitingVotes || e.isWallInUse())
+	case e.state == spanning && !e.hasBeenConfirmed:
+		// The slot cursor starts at Latest, which a selection can move back.
+		return e.countVotes().pendingCount == 0
 	}
-	return e.heads.steppedAt.Add(2 * e.config.MaxDrift)
+	return true
+}
+
+// isProvenSlow reports whether most heads are early on clockBounds. One early block can be its proposer's fault, so a clock
+// that a head has accepted needs two in a row.
+func (e *Estimator) isProvenSlow() bool {
+	if e.state == provisional {
+		return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarly)
+	}
+	return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarlyAgain)
+}
+
+// updateUsedClock keeps the latest time that a clock of this boot has shown while duties could fire on it.
+func (e *Estimator) updateUsedClock(id ID) {
+	r := &e.reading
+	if e.used.id != 0 && e.used.id != id {
+		if e.used.getLatestAt(r.Counter).After(e.former.getLatestAt(r.Counter)) {
+			e.former = e.used.FormerClock
+		}
+		e.used = usedClock{}
+	}
+	if !r.Confirmed {
+		return
+	}
+	e.hasBeenConfirmed, e.used = true, usedClock{FormerClock{e.clockBounds.upper, r.Counter}, id, e.heads.newestSlot}
+	if r.Ambiguous {
+		e.used.LatestOffset = e.getKeptBounds().upper // No duty is due on a later wall clock yet.
+	}
 }
 
 func (e *Estimator) getTime(offset time.Duration) time.Time {
@@ -261,7 +319,7 @@ func (e *Estimator) applySources(bounds interval) (earliest, estimate time.Durat
 // after a step: the host's time daemon may have followed the same wrong servers.
 func (e *Estimator) getAgreedBounds(clockBounds interval) interval {
 	agreed := e.sources.getMajorityBounds(e.reading.Counter)
-	if e.state == spanning || !agreed.overlaps(clockBounds) {
+	if e.isAmbiguous() || !agreed.overlaps(clockBounds) {
 		return interval{}
 	}
 	return agreed
@@ -289,8 +347,11 @@ func (e *Estimator) getWindowSlack() time.Duration {
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
 	s := &e.heads
 	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
-		s.newestSlot = 0
+		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected = 0, false, false
 		e.ResetUpstreams(len(s.upstreams))
+	}
+	if s.spec == nil {
+		s.pendingUntil = max(s.pendingUntil, e.reading.Elapsed.Add(time.Millisecond)) // The heads that waited for the spec arrive at this instant.
 	}
 	s.spec, s.newestSlot, s.lastCommitEarliest = spec, max(s.newestSlot, storedHead), lastCommitEarliest
 }
@@ -309,11 +370,18 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 
 // ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
-	e.heads.upstreams = make([]upstreamHead, upstreamCount)
+	e.heads.upstreams, e.heads.pendingUntil = make([]upstreamHead, upstreamCount), e.reading.Elapsed.Add(answerTimeout)
 }
 
-// RemoveUpstream discards the reports of an upstream that has failed or left the chain.
-func (e *Estimator) RemoveUpstream(upstream int) { e.heads.upstreams[upstream].reset() }
+// RemoveUpstream discards the reports of an upstream that has left the chain.
+func (e *Estimator) RemoveUpstream(upstream int) {
+	u := &e.heads.upstreams[upstream]
+	*u = upstreamHead{probeAt: u.probeAt, hasFailed: true}
+}
+
+// MarkUpstreamFailed ends the wait for an upstream. Its reports count until its head can no longer be current, so that one
+// failed request does not hand the majority to the others.
+func (e *Estimator) MarkUpstreamFailed(upstream int) { e.heads.upstreams[upstream].hasFailed = true }
 
 // NeedsProbe reports whether the clock waits for a probe of upstream. It is true until AddHead gets one that was sent
 // since it became true.
@@ -328,7 +396,10 @@ func (e *Estimator) AddMeasurement(measurement Measurement) { e.sources.addMeasu
 // NextDeadline returns when Read is to be called next.
 func (e *Estimator) NextDeadline() Instant {
 	now := e.reading.Elapsed
-	deadline := now.Add(maxReadInterval).GetNext(now, e.getDateDeadline())
+	deadline := now.Add(maxReadInterval)
+	if e.state == provisional || e.state == spanning {
+		deadline = deadline.GetNext(now, e.heads.pendingUntil, e.getVoteDeadline())
+	}
 	if e.reading.Kernel != nil {
 		deadline = deadline.GetNext(now, now.Add(time.Second-time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())))
 	}
@@ -348,8 +419,8 @@ func (e *Estimator) CheckInvariants() error {
 		return nil
 	case r.Latest.Sub(r.Earliest) >= e.heads.spec.SlotDuration:
 		return fmt.Errorf("clock: confirmed interval [%s, %s] spans a slot", r.Earliest, r.Latest)
-	case !r.Record.IsAccepted && !r.Latest.Before(e.heads.getProvisionalEnd()):
-		return fmt.Errorf("clock: latest %s of an unaccepted clock is after the epoch after head %d", r.Latest, e.heads.newestSlot)
+	case !r.Record.IsAccepted && (e.state != provisional || r.Record.IsRejected):
+		return fmt.Errorf("clock: confirmed record %+v in state %s is neither accepted nor provisional", r.Record, e.state)
 	}
 	return nil
 }

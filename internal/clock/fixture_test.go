@@ -11,8 +11,9 @@ import (
 const (
 	maxDrift = 500 * time.Millisecond
 	// startSlot is half over when a test starts.
-	startSlot duty.Slot = 10_000
-	latency             = 20 * time.Millisecond
+	startSlot     duty.Slot = 10_000
+	answerTimeout           = 3 * time.Second
+	latency                 = 20 * time.Millisecond
 )
 
 // reporter is the part of testing.T that rapid.T has too.

@@ -11,6 +11,9 @@ const (
 	earlyTolerance = time.Second
 	// maxHeadDelay is added to two slots to give the greatest age of a current head.
 	maxHeadDelay = 3 * time.Second
+	// answerTimeout is how long an upstream that has not answered counts as pending, and how long slower upstreams can change
+	// the first selection after a step.
+	answerTimeout = 3 * time.Second
 	// minUpstreamDrift is the error that an upstream's clock may have even if MaxDrift is smaller.
 	minUpstreamDrift = 500 * time.Millisecond
 	// dateProbeBurst is the number of probes without an epoch between them. Each halves the bounds on a Date's clock.
@@ -32,7 +35,12 @@ type HeadReport struct {
 // upstreamHead is the last report of one upstream.
 type upstreamHead struct {
 	isAnswering bool
-	slot        duty.Slot
+	// hasFailed is true from a failed request until the next report.
+	hasFailed bool
+	slot      duty.Slot
+	// previousSlot is the head before slot, or zero, and previousArrivedAt its first report.
+	previousSlot      duty.Slot
+	previousArrivedAt Counter
 	// arrivedAt and reportedAt are the first and the last report of slot.
 	arrivedAt, reportedAt Counter
 	// changedAt is arrivedAt on the clock that orders the requests.
@@ -43,8 +51,6 @@ type upstreamHead struct {
 	// probedAt is when the last answered probe was sent, and probeAt when the next one is needed.
 	probedAt, probeAt Instant
 }
-
-func (u *upstreamHead) reset() { *u = upstreamHead{probeAt: u.probeAt} }
 
 func (u *upstreamHead) requestProbe(now Instant) { u.probeAt = min(u.probeAt, now) }
 
@@ -59,13 +65,37 @@ type headSet struct {
 	lastCommitEarliest time.Time
 	// steppedAt is the last large step. An earlier request may have been answered before a pause of unknown length.
 	steppedAt Instant
+	// pendingUntil is answerTimeout after the start, the last large step or the last change of the upstreams.
+	pendingUntil Instant
 }
 
-func (s *headSet) requestProbes(steppedAt Instant) {
-	s.steppedAt = steppedAt
+func (s *headSet) requestProbes(steppedAt Instant, keepsDates bool) {
+	s.steppedAt, s.pendingUntil = steppedAt, steppedAt.Add(answerTimeout)
 	for index := range s.upstreams {
-		s.upstreams[index].date, s.upstreams[index].probeAt = timedBounds{}, steppedAt
+		if s.upstreams[index].probeAt = steppedAt; !keepsDates {
+			s.upstreams[index].date = timedBounds{}
+		}
 	}
+}
+
+// expireFailedUpstreams discards the reports of each failed upstream whose head can no longer be current.
+func (s *headSet) expireFailedUpstreams(now Counter, keepsDates bool) {
+	for index := range s.upstreams {
+		if u := &s.upstreams[index]; u.hasFailed && u.isAnswering && now.Sub(u.reportedAt) > s.getMaxHeadAge() {
+			date := u.date
+			if *u = (upstreamHead{probeAt: u.probeAt, hasFailed: true}); keepsDates {
+				u.date = date
+			}
+		}
+	}
+}
+
+func (s *headSet) hasAnsweredSinceStep(u *upstreamHead) bool {
+	return u.probedAt != 0 && u.probedAt >= s.steppedAt
+}
+
+func (s *headSet) isPending(u *upstreamHead, now Instant) bool {
+	return !u.hasFailed && !s.hasAnsweredSinceStep(u) && now < s.pendingUntil
 }
 
 func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interval) (isEarly bool) {
@@ -74,9 +104,10 @@ func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interva
 	// probe would count as the head's first arrival, when it is no longer early, and would accept a slow clock.
 	isOvertaken := report.SentAt != 0 && report.SentAt < u.changedAt && slot < u.slot
 	if !u.isAnswering || (u.slot != slot && !isOvertaken) {
+		u.previousSlot, u.previousArrivedAt = u.slot, u.arrivedAt
 		u.isAnswering, u.slot, u.arrivedAt, u.changedAt = true, slot, now.Counter, now.Elapsed
 	}
-	u.reportedAt, u.probedAt = now.Counter, max(u.probedAt, report.SentAt)
+	u.reportedAt, u.probedAt, u.hasFailed = now.Counter, max(u.probedAt, report.SentAt), false
 	if report.SentAt != 0 && report.SentAt >= u.probeAt {
 		u.probeAt = Never
 	}
@@ -115,20 +146,25 @@ func (s *headSet) addDate(u *upstreamHead, report HeadReport, now *Reading, cloc
 	u.probeAt = now.Elapsed.Add(delay)
 }
 
-// getLead returns how long before its slot, by the clock's Latest, the head first arrived.
-func (s *headSet) getLead(u *upstreamHead, clockBounds interval) time.Duration {
-	return computeOffset(s.spec.SlotStart(u.slot), u.arrivedAt) - clockBounds.upper
+// isBeforeSlot reports whether the counter value at is over earlyTolerance before slot, by the clock's Latest.
+func (s *headSet) isBeforeSlot(at Counter, slot duty.Slot, clockBounds interval) bool {
+	return computeOffset(s.spec.SlotStart(slot), at)-clockBounds.upper > earlyTolerance
 }
 
 // isEarly is false for the genesis block, which upstreams also report before genesis.
 func (s *headSet) isEarly(u *upstreamHead, clockBounds interval) bool {
-	return u.slot > 0 && s.getLead(u, clockBounds) > earlyTolerance
+	return u.slot > 0 && s.isBeforeSlot(u.arrivedAt, u.slot, clockBounds)
+}
+
+// isEarlyAgain reports whether the upstream's last two heads were early.
+func (s *headSet) isEarlyAgain(u *upstreamHead, clockBounds interval) bool {
+	return s.isEarly(u, clockBounds) && u.previousSlot > 0 && s.isBeforeSlot(u.previousArrivedAt, u.previousSlot, clockBounds)
 }
 
 func (s *headSet) getMaxHeadAge() time.Duration { return 2*s.spec.SlotDuration + maxHeadDelay }
 
 func (s *headSet) isCurrent(u *upstreamHead, clockBounds interval) bool {
-	return u.isAnswering && s.getLead(u, clockBounds) <= earlyTolerance &&
+	return u.isAnswering && !s.isEarly(u, clockBounds) && !s.isBeforeSlot(u.reportedAt, u.slot, clockBounds) &&
 		clockBounds.getMidpoint()-computeOffset(s.spec.SlotStart(u.slot), u.reportedAt) <= s.getMaxHeadAge()
 }
 
@@ -145,12 +181,10 @@ func (s *headSet) countAnswering() int {
 	return s.countUpstreams(func(u *upstreamHead) bool { return u.isAnswering })
 }
 
-func (s *headSet) hasCurrentHead(clockBounds interval) bool {
-	return s.countUpstreams(func(u *upstreamHead) bool { return s.isCurrent(u, clockBounds) }) > 0
-}
-
-func (s *headSet) areMostEarly(clockBounds interval) bool {
-	return isMajority(s.countUpstreams(func(u *upstreamHead) bool { return s.isEarly(u, clockBounds) }), s.countAnswering())
+// areMostEarly counts a pending upstream as not early.
+func (s *headSet) areMostEarly(clockBounds interval, now Instant, isEarly func(*upstreamHead, interval) bool) bool {
+	earlyCount := s.countUpstreams(func(u *upstreamHead) bool { return isEarly(u, clockBounds) })
+	return isMajority(earlyCount, s.countUpstreams(func(u *upstreamHead) bool { return u.isAnswering || s.isPending(u, now) }))
 }
 
 // fitsDate reports whether the upstream's Date headers and the clock can both be right at now.
@@ -168,36 +202,4 @@ func (s *headSet) countFittingDates(clockBounds interval, now Counter) int {
 
 func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
 	return isMajority(s.countDates()-s.countFittingDates(clockBounds, now), s.countDates())
-}
-
-// getProvisionalEnd returns the end of the epoch after the newest head.
-func (s *headSet) getProvisionalEnd() time.Time {
-	return s.spec.EpochStart(s.spec.EpochOf(s.newestSlot) + 2)
-}
-
-// isPlausible reports whether a clock can be used before a head has accepted it. A chain that waits for this node's
-// proposal shows no current head.
-func (s *headSet) isPlausible(clockBounds interval, now Counter) bool {
-	hasEvidence := s.newestSlot > 0 || !s.lastCommitEarliest.IsZero() || s.countAnswering() > 0
-	plausible := interval{computeOffset(s.lastCommitEarliest, now), computeOffset(s.getProvisionalEnd(), now) - 1}
-	return hasEvidence && plausible.contains(clockBounds.upper) && !s.areMostDatesOff(clockBounds.widen(s.getMaxHeadAge()), now)
-}
-
-// findSupport returns, for each clock, the slot after the newest head that is current on it, or zero. It counts only the
-// upstreams that have answered a probe since the step. The kept clock also needs a Date that fits it alone: after a
-// virtual machine's pause or a correction it is slow, and an old head is current on it.
-func (s *headSet) findSupport(wallBounds, keptBounds interval) (wall, kept duty.Slot) {
-	for index := range s.upstreams {
-		u := &s.upstreams[index]
-		if u.probedAt < s.steppedAt {
-			continue
-		}
-		if s.isCurrent(u, wallBounds) {
-			wall = max(wall, u.slot+1)
-		}
-		if s.isCurrent(u, keptBounds) && s.fitsDate(u, keptBounds, u.reportedAt) && !s.fitsDate(u, wallBounds, u.reportedAt) {
-			kept = max(kept, u.slot+1)
-		}
-	}
-	return wall, kept
 }

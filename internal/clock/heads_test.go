@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 )
 
@@ -16,22 +17,27 @@ func TestNoDateOrOldHeadStopsAnAcceptedClock(t *testing.T) {
 	}
 }
 
-func TestClockStopsOnlyWhileMostHeadsAreEarly(t *testing.T) {
-	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
-	sendFalseHead := func(upstream int) {
-		if !f.addHead(clock.HeadReport{Upstream: upstream, Slot: startSlot + 1}) || !f.NeedsProbe(upstream) {
-			t.Fatalf("a head that arrived 6 s before its slot is not early, or causes no probe")
+// sendEarlyHeads announces the next headCount slots' blocks now.
+func (f *fixture) sendEarlyHeads(upstream int, headCount duty.Slot) {
+	f.t.Helper()
+	for slot := range headCount {
+		if !f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.spec.SlotAt(f.trueTime) + slot + 1}) || !f.NeedsProbe(upstream) {
+			f.t.Fatalf("a head that arrived before its slot is not early, or causes no probe")
 		}
 	}
-	sendFalseHead(0)
+}
+
+func TestClockStopsOnlyWhileMostHeadsAreEarly(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.sendEarlyHeads(0, 2)
 	f.assertState("accepted", true)
 	f.RemoveUpstream(2)
 	f.read()
 	f.assertState("accepted", true)
-	sendFalseHead(1)
+	f.sendEarlyHeads(1, 2)
 	f.assertState("accepted", false)
 	f.assertSuspect("slow")
-	f.run(mainnetSlot)
+	f.run(2 * mainnetSlot)
 	if !f.probe(1, 0, 0) || f.NeedsProbe(1) {
 		t.Fatal("a later probe of the same head is not early, or causes another probe")
 	}
@@ -39,6 +45,34 @@ func TestClockStopsOnlyWhileMostHeadsAreEarly(t *testing.T) {
 	f.addHead(clock.HeadReport{Upstream: 1, Slot: f.getHead(0)})
 	f.assertState("accepted", true)
 	f.assertSuspect("")
+}
+
+func TestOneEarlyBlockDoesNotStopAnAcceptedClock(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.sendEarlyHeads(0, 1)
+	f.run(3*mainnetSlot, f.assertContainsTrueTime)
+	f.addHead(clock.HeadReport{Slot: startSlot + 1, SentAt: f.reading.Elapsed})
+	f.assertState("accepted", true)
+}
+
+func TestEarlyFallbackDoesNotStopTheClockWhileTheOtherUpstreamCanStillAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		loseAnswer func(*fixture)
+		timeout    time.Duration
+	}{
+		"a restart":        {func(f *fixture) { f.restart(f.reading.Record, 0, time.Time{}) }, answerTimeout},
+		"a reload":         {func(f *fixture) { f.ResetUpstreams(2) }, answerTimeout},
+		"a failed request": {func(f *fixture) { f.MarkUpstreamFailed(0) }, 2*mainnetSlot + 3*time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+			test.loseAnswer(f)
+			f.sendEarlyHeads(1, 2)
+			f.run(test.timeout-100*millisecond, f.assertContainsTrueTime)
+			f.run(200 * millisecond)
+			f.assertState("accepted", false)
+		})
+	}
 }
 
 func TestDelayedProbeDoesNotRenewTheArrivalOfAnEarlyHead(t *testing.T) {

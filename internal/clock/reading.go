@@ -74,7 +74,9 @@ func (r Reading) GetDeadline(slotEnd time.Time) time.Time {
 	return slotEnd.Add(r.Wall.Sub(r.Latest))
 }
 
-// GetLatestAt returns the accepted clock's latest time at an earlier value of this boot's counter.
+// GetLatestAt returns the latest time at an earlier value of this boot's counter, on the accepted clock or on a former one
+// that was ahead of it: duties can have fired on either.
 func (r Reading) GetLatestAt(earlier Counter) time.Time {
-	return r.Accepted.Latest.Add(-max(r.Counter.Sub(earlier), 0))
+	latest := r.Accepted.Latest.Add(-max(r.Counter.Sub(earlier), 0))
+	return latest.Add(max(r.Record.Former.getLatestAt(earlier).Sub(latest), 0))
 }

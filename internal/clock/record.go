@@ -16,15 +16,44 @@ type Record struct {
 	ValidAt Counter
 	// IsAccepted is false until a head has accepted the clock.
 	IsAccepted bool
+	// IsRejected is true from when most Date headers contradict an unaccepted clock until most support it.
+	IsRejected bool
+	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
+	WallLead time.Duration
+	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
+	Former FormerClock
+}
+
+// FormerClock is a clock on which duties can have fired. The zero value describes none.
+type FormerClock struct {
+	// LatestOffset is the offset of its latest bound, and UsedUntil the end of its use.
+	LatestOffset time.Duration
+	UsedUntil    Counter
+}
+
+// getLatestAt returns the latest time that the clock has shown while in use, up to the counter value at.
+func (c FormerClock) getLatestAt(at Counter) time.Time {
+	if c == (FormerClock{}) {
+		return time.Time{}
+	}
+	return time.Unix(0, int64(c.LatestOffset)+int64(min(at, c.UsedUntil)))
 }
 
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
-	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.ValidAt.Sub(written.ValidAt) >= recordInterval
+	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.Former != written.Former ||
+		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {
 	return newInterval(r.Offset, radius+scaleDuration(max(now.Sub(r.ValidAt), 0), maxRateError))
+}
+
+// getKeptBounds returns the bounds of the clock after a large step. Either Offset or the wall clock's last setting can be the
+// one that was within maxDrift of true time.
+func (r Record) getKeptBounds(now Counter, maxDrift time.Duration) interval {
+	bounds := r.getBounds(now, maxDrift)
+	return bounds.span(interval{bounds.lower + r.WallLead, bounds.upper + r.WallLead})
 }
 
 // followWall moves the record towards the wall clock's offset, but no faster than rate error explains. A slew or a series

@@ -44,7 +44,10 @@ func TestStoreBoundsTheClockOfARebootDuringAnOutage(t *testing.T) {
 		f.restart(clock.Record{}, startSlot-1, f.trueTime.Add(-10*time.Second))
 		f.assertState("provisional", false)
 		f.advance(2 * maxDrift)
-		f.read()
+		if f.read(); wallError > 0 {
+			f.assertState("provisional", false)
+			f.run(answerTimeout - 2*maxDrift)
+		}
 		f.assertState("provisional", isConfirmed)
 	}
 }
@@ -53,8 +56,8 @@ func TestStoreAdmitsNoClockOfARebootWhileADateCanStillContradictIt(t *testing.T)
 	for wallError, isConfirmed := range map[time.Duration]bool{0: true, 5 * time.Minute: false} {
 		f := newFixture(t, mainnetSlot, 3, wallError)
 		f.restart(clock.Record{}, startSlot-1, time.Time{})
-		f.run(300*millisecond, func() { f.assertState("provisional", false) })
-		f.assertNear("NextDeadline", f.NextDeadline().Sub(f.reading.Elapsed), 2*maxDrift-300*millisecond, 0)
+		f.run(answerTimeout-300*millisecond, func() { f.assertState("provisional", false) })
+		f.assertNear("NextDeadline", f.NextDeadline().Sub(f.reading.Elapsed), 300*millisecond, 0)
 		f.addHead(clock.HeadReport{Upstream: 0, Slot: f.getHead(time.Minute), SentAt: f.reading.Elapsed})
 		f.assertState("provisional", false)
 		f.probe(1, time.Minute, 0)
@@ -66,13 +69,6 @@ func TestStoreAdmitsNoClockOfARebootWhileADateCanStillContradictIt(t *testing.T)
 func TestProvisionalClockDoesNotWaitForADateThatNoUpstreamSends(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 1, 0)
 	f.addHead(clock.HeadReport{Slot: f.getHead(time.Minute), SentAt: f.reading.Elapsed})
-	f.assertState("provisional", true)
-}
-
-func TestNextProcessUsesARecordedProvisionalClockAtOnce(t *testing.T) {
-	f := newFixture(t, mainnetSlot, 1, 0)
-	f.sample.Monotonic = time.Nanosecond
-	f.restart(f.reading.Record, startSlot-1, time.Time{})
 	f.assertState("provisional", true)
 }
 
@@ -167,7 +163,7 @@ func TestClockThatStartsAtTheUnixEpochHasAnIdentityAndIsNotUsed(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 1, 0)
 	f.sample.Wall = time.Unix(0, int64(f.sample.Counter))
 	f.restart(clock.Record{}, 0, time.Time{})
-	f.run(2 * maxDrift)
+	f.run(answerTimeout)
 	f.assertState("provisional", false)
 	f.assertSuspect("")
 	first := f.reading.Record
@@ -180,7 +176,7 @@ func TestCommitWithoutAHeadAdmitsAClockInTheFirstEpochs(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 1, 0)
 	f.spec.GenesisTime = f.trueTime.Add(-time.Minute)
 	f.restart(clock.Record{}, 0, f.spec.GenesisTime)
-	f.run(2 * maxDrift)
+	f.run(answerTimeout)
 	f.assertState("provisional", true)
 }
 

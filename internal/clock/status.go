@@ -58,13 +58,15 @@ func (e *Estimator) describeSuspicion(clockBounds interval) string {
 	now := e.reading.Counter
 	majority := e.sources.getMajorityBounds(now)
 	switch {
-	case e.heads.areMostEarly(clockBounds):
+	case e.heads.spec != nil && e.isProvenSlow():
 		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; nothing fires until that ends"
 	case e.state == spanning:
 		return "the wall clock moved by over twice max-drift; the interval spans both clocks until a beacon node's current head selects one"
+	case e.isAmbiguous():
+		return "the Date headers contradict a step of the wall clock, but no head does; the interval spans both clocks, and duties outside the window of either are missed, until the wall clock or the beacon nodes' clocks are corrected"
 	case e.state == keptSelected:
 		return "the beacon nodes contradict a step of the wall clock; running on the clock from before it until the wall clock is corrected"
-	case e.state == provisional && e.heads.countAnswering() > 0 && !e.heads.isPlausible(clockBounds, now):
+	case e.state == provisional && e.heads.countAnswering() > 0 && !e.isPlausible():
 		return "no head is current on the wall clock, and the last commit, the newest head or the Date headers do not fit it; nothing fires until the clock is corrected or a beacon node has synced"
 	case e.heads.areMostDatesOff(clockBounds, now):
 		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: their clocks or this host's are wrong", e.config.MaxDrift+e.heads.upstreamDrift)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -12,7 +11,9 @@ import (
 
 const (
 	clockRecordExtension = ".clock"
-	clockRecordSize      = sha256.Size + 4*8 + codec.ChecksumSize
+	// clockRecordSize has 8 fields. A released record can have only the first 4.
+	clockRecordSize      = sha256.Size + 8*8 + codec.ChecksumSize
+	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
@@ -25,6 +26,10 @@ func (s *Store) ReadClockRecord() clock.Record {
 	clockRecord := clock.Record{
 		ID: clock.ID(d.ReadUint64()), Offset: time.Duration(d.ReadUint64()), ValidAt: clock.Counter(d.ReadUint64()), IsAccepted: d.ReadUint64() == 1,
 	}
+	if len(block) != shortClockRecordSize {
+		clockRecord.IsRejected, clockRecord.WallLead = d.ReadUint64() == 1, time.Duration(d.ReadUint64())
+		clockRecord.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
+	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
 	}
@@ -32,15 +37,9 @@ func (s *Store) ReadClockRecord() clock.Record {
 }
 
 // WriteClockRecord overwrites the clock record with one unsynced write.
-func (s *Store) WriteClockRecord(clockRecord clock.Record) error {
-	var acceptedFlag uint64
-	if clockRecord.IsAccepted {
-		acceptedFlag = 1
-	}
-	content := s.clockRecord.bootDigest[:]
-	for _, field := range [...]uint64{uint64(clockRecord.ID), uint64(clockRecord.Offset), uint64(clockRecord.ValidAt), acceptedFlag} {
-		content = binary.LittleEndian.AppendUint64(content, field)
-	}
+func (s *Store) WriteClockRecord(r clock.Record) error {
+	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt), codec.PackFlags(r.IsAccepted),
+		codec.PackFlags(r.IsRejected), uint64(r.WallLead), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

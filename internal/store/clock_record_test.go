@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -22,7 +23,10 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	firstReleaseFields[0] = 1
 	require.NoError(t, n.clockRecord.overwriteContent(append(n.clockRecord.bootDigest[:], firstReleaseFields...)))
 	assertRecord(clock.Record{})
-	for _, written := range []clock.Record{{ID: 3, Offset: time.Hour, ValidAt: 5}, {ID: -7, Offset: -time.Hour, ValidAt: -9, IsAccepted: true}} {
+	require.NoError(t, n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 3, uint64(time.Hour), 5, 1)))
+	assertRecord(clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsAccepted: true})
+	rejected := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsRejected: true, WallLead: -time.Second, Former: clock.FormerClock{LatestOffset: time.Minute, UsedUntil: -2}}
+	for _, written := range []clock.Record{rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, IsAccepted: true}} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)
 	}

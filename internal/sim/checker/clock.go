@@ -114,7 +114,7 @@ type clockTimeline struct {
 	// kept holds, after each step of over twice max-drift, the clock before it, until the wall clock is inside its interval.
 	kept []clockSegment
 	// beyondDrift is when its error exceeds max-drift. wrong also lasts, after a step of over twice max-drift, until a
-	// current head has accepted the clock.
+	// current head has accepted the clock, and after a correction while most upstreams keep the former error.
 	beyondDrift, wrong intervalSet
 	// unaccepted runs from a boot until a current head has accepted the clock.
 	unaccepted intervalSet
@@ -148,17 +148,20 @@ func (m *model) buildClockTimeline(t *timeline) {
 		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(intervalSet{segment.findPeriodWithin(maxDrift + baseTolerance/2)}))
 	}
 	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
+	var disputed intervalSet
 	for _, period := range c.beyondDrift {
-		// A correction against the Date of most upstreams cannot be told from a wrong step of a right clock.
+		// A correction against the Date of most upstreams cannot be told from a wrong step of a right clock. Duties
+		// can be missed then, but must not fire outside their slot.
 		// A Date fits a clock within both drifts, its truncation to seconds and the request's latency.
 		maxError := max(m.plan.GetClockError(t.operator, period.start).Abs(), m.plan.GetClockError(t.operator, period.end-1).Abs()) + 2*maxDrift + time.Second + m.plan.RequestBound
 		if shared := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool {
 			return state.ClockError.Abs() > maxDrift && state.ClockError.Abs() <= maxError && (state.ClockError > 0) == (m.plan.GetClockError(t.operator, period.end-1) > 0)
 		})); shared.contains(period.end - 1) {
-			c.beyondDrift = mergeIntervals(c.beyondDrift, []interval{{period.end, m.findSettledAt(t, evidence, shared.findNextEdge(period.end-1))}})
+			disputed = mergeIntervals(disputed, []interval{{period.end, m.findSettledAt(t, evidence, shared.findNextEdge(period.end-1))}})
 		}
 	}
-	evidence, c.wrong = evidence.subtract(mergeIntervals(c.beyondDrift, c.stepping)), c.beyondDrift
+	c.wrong = mergeIntervals(c.beyondDrift, disputed)
+	evidence = evidence.subtract(mergeIntervals(c.wrong, c.stepping))
 	for index, segment := range c.segments[1:] {
 		if keptError := c.segments[index].endError; (segment.startError - keptError).Abs() > 2*maxDrift {
 			c.wrong = mergeIntervals(c.wrong, []interval{{segment.start, m.findSettledAt(t, evidence, segment.start)}})

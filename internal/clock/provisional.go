@@ -1,0 +1,82 @@
+package clock
+
+import "time"
+
+// judgeProvisionalClock accepts or rejects a wall clock that has no record, and sets isAwaitingVotes while the pending
+// upstreams can still reject it. The store alone admits a clock that is two epochs fast, and its first use moves the slot
+// cursor for good.
+//
+// An upstream supports the clock by a current head, or by a Date within the greatest age of such a head. Any other Date objects.
+func (e *Estimator) judgeProvisionalClock() {
+	s, now, bounds := &e.heads, e.reading.Counter, e.getWallBounds()
+	if s.spec == nil {
+		return
+	}
+	var currentCount, supporterCount, objectorCount, pendingCount, outdatedCount int
+	for index := range s.upstreams {
+		switch u := &s.upstreams[index]; {
+		case s.isCurrent(u, bounds):
+			currentCount, supporterCount = currentCount+1, supporterCount+1
+		case s.isPending(u, e.reading.Elapsed):
+			pendingCount++
+		case u.date.isEmpty():
+		case s.fitsDate(u, bounds.widen(s.getMaxHeadAge()), now):
+			supporterCount++
+		case u.date.upper+s.upstreamDrift < computeOffset(s.lastCommitEarliest, e.startedAt):
+			objectorCount, outdatedCount = objectorCount+1, outdatedCount+1
+		default:
+			objectorCount++
+		}
+	}
+	// One upstream whose clock puts this start before the last commit contradicts the previous process's clock too.
+	if objectorCount == 1 {
+		objectorCount -= outdatedCount
+	}
+	isSupported := objectorCount+pendingCount <= supporterCount
+	switch {
+	case isSupported && currentCount > 0:
+		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
+	case isSupported && supporterCount > 0:
+		e.wall.IsRejected = false
+	case objectorCount > supporterCount+pendingCount:
+		e.wall.IsRejected = true
+	}
+	e.isAwaitingVotes = !isSupported && pendingCount > 0 && e.reading.Elapsed < e.getVoteDeadline()
+}
+
+// getVoteDeadline returns until when a provisional clock waits for pending upstreams. One on which the last commit is as
+// recent as a current head is no further ahead than a head would accept. It waits only for the 2 × MaxDrift that the fence
+// of a reboot bars anyway.
+func (e *Estimator) getVoteDeadline() Instant {
+	s := &e.heads
+	if s.spec != nil && e.wallOffset-computeOffset(s.lastCommitEarliest, e.startedAt) <= s.getMaxHeadAge() {
+		return s.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
+	}
+	return s.pendingUntil
+}
+
+// isPlausible reports whether the wall clock can be used before a head has accepted it. A chain that waits for this node's
+// proposal shows no current head. While no newer head arrives, the bound at the clock's last use stands: its error does
+// not grow with time.
+func (e *Estimator) isPlausible() bool {
+	s, now, bounds := &e.heads, e.reading.Counter, e.getWallBounds()
+	if e.wall.IsRejected || e.isWallInUse() && s.newestSlot == e.used.newestSlot {
+		return !e.wall.IsRejected
+	}
+	hasEvidence := s.newestSlot > 0 || !s.lastCommitEarliest.IsZero() || s.countAnswering() > 0
+	return hasEvidence && interval{computeOffset(s.lastCommitEarliest, now), computeOffset(e.getProvisionalEnd(), now) - 1}.contains(bounds.upper)
+}
+
+// getProvisionalEnd returns the end of the epoch after the newest head. Where most upstreams' Date headers fit the wall clock,
+// the last commit counts like a head, because the chain can have had no block for epochs.
+func (e *Estimator) getProvisionalEnd() time.Time {
+	s := &e.heads
+	slot := s.newestSlot
+	if isMajority(s.countFittingDates(e.getWallBounds(), e.reading.Counter), s.countDates()) {
+		slot = max(slot, s.spec.SlotAt(s.lastCommitEarliest))
+	}
+	return s.spec.EpochStart(s.spec.EpochOf(slot) + 2)
+}
+
+// isWallInUse reports whether this process has had a confirmed reading of the wall clock's current setting.
+func (e *Estimator) isWallInUse() bool { return e.hasBeenConfirmed && e.used.id == e.wall.ID }

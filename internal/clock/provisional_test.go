@@ -1,0 +1,118 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+// fastError is within the two epochs that the stored head admits.
+const fastError = 30 * mainnetSlot
+
+// newRebootedFixture starts the first process after a reboot that took downtime.
+func newRebootedFixture(t *testing.T, upstreamCount int, wallError, downtime time.Duration) *fixture {
+	f := newFixture(t, mainnetSlot, upstreamCount, wallError)
+	f.restart(clock.Record{}, startSlot-1, f.trueTime.Add(-downtime))
+	return f
+}
+
+func TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock(t *testing.T) {
+	for _, headDelay := range []time.Duration{0, -fastError} {
+		f := newRebootedFixture(t, 3, fastError, time.Second)
+		f.probe(2, headDelay, fastError)
+		for upstream := range 2 {
+			f.run(1400*millisecond, f.assertExcludesNoTrueTime)
+			f.probe(upstream, 0, 0)
+		}
+		f.run(time.Minute, f.assertExcludesNoTrueTime)
+	}
+}
+
+func TestRejectedClockStaysUnusedUntilItIsCorrected(t *testing.T) {
+	for name, trigger := range map[string]func(*fixture){
+		"a restart":      func(f *fixture) { f.restart(f.reading.Record, startSlot-1, time.Time{}) },
+		"a reload":       func(f *fixture) { f.ResetUpstreams(3) },
+		"a slew":         func(f *fixture) { f.slew = -83333e-6 },
+		"a partial step": func(f *fixture) { f.stepWall(-2 * time.Second) },
+		"an outage":      func(f *fixture) { f.MarkUpstreamFailed(0); f.MarkUpstreamFailed(1) },
+		"an outage and a partial step": func(f *fixture) {
+			f.MarkUpstreamFailed(0)
+			f.MarkUpstreamFailed(1)
+			f.run(time.Minute)
+			f.stepWall(-2 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRebootedFixture(t, 2, fastError, time.Second)
+			f.probe(0, 0, 0)
+			f.probe(1, 0, 0)
+			trigger(f)
+			f.run(time.Minute, f.assertExcludesNoTrueTime)
+			f.slew = 0
+			f.setWallError(0)
+			f.run(answerTimeout)
+			f.assertContainsTrueTime()
+		})
+	}
+}
+
+func TestSoleUpstreamWhoseDatePrecedesTheLastCommitDoesNotRejectTheClock(t *testing.T) {
+	const lag = 5 * mainnetSlot
+	for upstreamCount, isConfirmed := range map[int]bool{1: true, 2: false} {
+		f := newRebootedFixture(t, upstreamCount, 0, lag/2)
+		for upstream := range upstreamCount {
+			f.probe(upstream, lag, -lag)
+		}
+		f.run(time.Minute, func() { f.assertState("provisional", isConfirmed) })
+	}
+}
+
+func TestGenesisBlockAcceptsAClockThatStartedBeforeGenesis(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.spec.GenesisTime = f.trueTime.Add(4 * time.Second)
+	f.probe(0, 0, 0)
+	f.run(5 * time.Second)
+	f.probe(0, 0, 0)
+	f.assertState("accepted", true)
+}
+
+func TestClockOfARebootIsUsedThroughEpochsWithoutBlocks(t *testing.T) {
+	const epoch = 32 * mainnetSlot
+	for wallError, isConfirmed := range map[time.Duration]bool{0: true, 2 * epoch: false} {
+		f := newFixture(t, mainnetSlot, 1, wallError)
+		f.restart(clock.Record{}, f.getHead(3*epoch), f.trueTime.Add(-time.Minute))
+		f.probe(0, 3*epoch, wallError)
+		f.assertState("provisional", isConfirmed)
+		f.advance(3 * epoch)
+		f.read()
+		f.assertState("provisional", isConfirmed)
+	}
+}
+
+// The node observes the same as after a longer downtime with a right clock, after which it must fire.
+func TestFastClockOfARebootDuringAnOutageIsNotUsed(t *testing.T) {
+	knownbug.ExpectFailure(t, "fast-clock-at-reboot-in-outage", `interval \[5m59\.5s, 6m0\.5s\] around true time`)
+	f := newRebootedFixture(t, 1, fastError, time.Second)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
+}
+
+// The node observes the same as after a shorter downtime with a fast clock, which it must not use.
+func TestSlowUpstreamDoesNotRejectARightClockAfterADowntimeLongerThanItsError(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `confirmed false`)
+	const lag = 5 * mainnetSlot
+	f := newRebootedFixture(t, 1, 0, 2*lag)
+	f.probe(0, lag, -lag)
+	f.assertContainsTrueTime()
+}
+
+// The node observes the same as with a clock that is epochs fast, on this host and on its upstream's.
+func TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit(t *testing.T) {
+	knownbug.ExpectFailure(t, "reboot-after-empty-epochs", `confirmed false`)
+	const downtime = 3 * 32 * mainnetSlot
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.restart(clock.Record{}, f.getHead(downtime), f.trueTime.Add(-downtime))
+	f.probe(0, downtime, 0)
+	f.assertContainsTrueTime()
+}

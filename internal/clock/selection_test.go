@@ -1,0 +1,171 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+// assertExcludesNoTrueTime accepts an unconfirmed reading, on which nothing fires.
+func (f *fixture) assertExcludesNoTrueTime() {
+	f.t.Helper()
+	if f.reading.Confirmed {
+		f.assertContainsTrueTime()
+	}
+}
+
+func TestCorrectionThatOnlyDateHeadersRejectStaysInTheInterval(t *testing.T) {
+	for _, slotDuration := range []time.Duration{2 * time.Second, mainnetSlot} {
+		for _, formerError := range []time.Duration{-2500 * millisecond, 2500 * millisecond} {
+			f := newFixture(t, slotDuration, 1, formerError)
+			f.probe(0, slotDuration, formerError)
+			f.stepWall(-formerError)
+			for range 10 {
+				f.probe(0, slotDuration/2, formerError*4/3)
+				f.run(1100*millisecond, f.assertExcludesNoTrueTime)
+			}
+			f.assertState("kept_selected", slotDuration == mainnetSlot)
+			f.assertSuspect("duties outside the window of either are missed")
+		}
+	}
+}
+
+func TestOneDateHeaderOfTwoUpstreamsDoesNotRejectACorrection(t *testing.T) {
+	const formerError = -2500 * millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 2, formerError)
+	f.stepWall(-formerError)
+	f.probe(1, 0, formerError)
+	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed})
+	f.run(answerTimeout, f.assertContainsTrueTime)
+	f.assertState("accepted", true)
+}
+
+func TestKeptClockCoversTheWallClocksLastSetting(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, -900*millisecond)
+		written := f.reading.Record
+		f.slew = 0.09
+		f.run(10 * time.Second)
+		f.slew = 0
+		if f.run(3 * time.Second); f.reading.Record.Supersedes(written) {
+			written = f.reading.Record
+		}
+		if f.stepWall(time.Hour); isRestarted {
+			f.restart(written, 0, time.Time{})
+		}
+		f.probe(0, 0, 0)
+		f.assertState("kept_selected", true)
+		f.assertContainsTrueTime()
+	}
+}
+
+func TestKeptClockMakesNoDutyDueBeforeTheWallClocksLastSetting(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 300*millisecond)
+	f.stepWall(-300 * millisecond)
+	f.stepWall(time.Hour)
+	f.probe(0, 0, 0)
+	f.assertNear("the estimate's error", f.getError(), 0, millisecond)
+}
+
+func TestMinorityThatSharesAStepDoesNotSelectTheWallClock(t *testing.T) {
+	for _, upstreamCount := range []int{2, 3} {
+		// After the longer step, the upstream that shares it imports a block of its own clock's slot.
+		for step, headDelay := range map[time.Duration]time.Duration{5500 * millisecond: 0, time.Hour: -time.Hour} {
+			f := newAcceptedFixture(t, 2*time.Second, upstreamCount, 0)
+			f.stepWall(step)
+			f.probe(0, headDelay, step)
+			for upstream := 1; upstream < upstreamCount; upstream++ {
+				f.run(time.Second, f.assertExcludesNoTrueTime)
+				f.probe(upstream, 0, 0)
+			}
+			f.run(time.Minute, f.assertExcludesNoTrueTime)
+			f.stepWall(-step)
+			f.assertState("accepted", true)
+		}
+	}
+}
+
+func TestFinalSelectionOutlivesAMinoritysFutureBlock(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.stepWall(time.Hour)
+	f.probe(0, 0, time.Hour)
+	f.probe(1, 0, 0)
+	f.probe(2, 0, 0)
+	f.run(answerTimeout)
+	f.probe(0, -time.Hour, time.Hour)
+	f.run(time.Minute, f.assertContainsTrueTime)
+}
+
+func TestHungUpstreamDelaysTheSelectionOnlyUntilTheTimeout(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
+	f.stepWall(time.Hour)
+	f.probe(0, 0, 0)
+	f.assertState("spanning", false)
+	f.run(answerTimeout - latency)
+	f.assertState("kept_selected", true)
+}
+
+func TestRightWallClockIsSelectedAgainBesideAFastOscillator(t *testing.T) {
+	f := newAcceptedFixture(t, 2*time.Second, 1, 0)
+	f.rate, f.slew = 0.06, -0.06
+	for second := range time.Duration(40) {
+		f.run(time.Second, f.assertExcludesNoTrueTime)
+		f.probe(0, 0, 900*millisecond+second*60*millisecond) // This Date fits only the kept clock.
+	}
+	f.assertState("kept_selected", false)
+	f.probe(0, 0, 0)
+	f.assertState("accepted", true)
+	f.assertContainsTrueTime()
+}
+
+func TestStartOnARejectedWallClockIsUnconfirmedUntilTheSelection(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.stepWall(9 * time.Second)
+	f.probe(0, 0, 0)
+	f.restart(f.reading.Record, 0, time.Time{})
+	f.assertState("spanning", false)
+	f.probe(0, 0, 0)
+	f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), maxDrift, millisecond)
+
+	f.restart(f.reading.Record, 0, time.Time{})
+	f.run(answerTimeout)
+	f.assertState("spanning", true)
+}
+
+func TestFenceTimeCoversTheClockThatABackwardStepReplaced(t *testing.T) {
+	const step = -3400 * millisecond
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.sample.Wall = f.sample.Wall.Add(step)
+	f.restart(f.reading.Record, 0, time.Time{})
+	startedAt, expected := f.reading.Counter, f.trueTime.Add(maxDrift)
+	f.probe(0, 0, step)
+	f.assertState("wall_selected", true)
+	f.assertNear("the latest time at the start", f.reading.GetLatestAt(startedAt).Sub(expected), 0, millisecond)
+
+	f.run(answerTimeout)
+	f.restart(f.reading.Record, 0, time.Time{})
+	f.assertNear("the latest time at the next start", f.reading.GetLatestAt(f.reading.Counter).Sub(expected), 0, latency+millisecond)
+	f.run(time.Minute)
+	f.assertNear("the latest time a minute later", f.reading.GetLatestAt(f.reading.Counter).Sub(f.reading.Latest), 0, 0)
+}
+
+// The upstream holds back each block until its own clock reaches the slot, as it seems to after a wrong forward step.
+func TestCorrectionOfOver8SecondsThatMostUpstreamsLackStaysInTheInterval(t *testing.T) {
+	knownbug.ExpectFailure(t, "upstreams-keep-a-large-clock-error", `interval \[-1m0\.5\d*s, -59\.49\d*s\] around true time`)
+	f := newFixture(t, mainnetSlot, 1, -time.Minute)
+	f.probe(0, time.Minute, -time.Minute)
+	f.stepWall(time.Minute)
+	f.probe(0, time.Minute, -time.Minute)
+	f.assertExcludesNoTrueTime()
+}
+
+func TestSmallWrongStepThatNoDateShowsIsNotAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[-1\.7s, -700ms\] around true time`)
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(500 * millisecond)
+	f.stepWall(-1200 * millisecond)
+	f.probe(0, 0, 0)
+	f.assertExcludesNoTrueTime()
+}
