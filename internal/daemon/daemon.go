@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bifrost.internal/dutyd/internal/clock/host"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
@@ -141,6 +142,9 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	go d.reportStart()
 	current := d.scheduler.current.Load()
 	err := current.Run(ctx)
+	if errors.Is(err, dutytable.ErrNoWindow) {
+		return err // The settings are invalid, although only the chain's spec has shown it.
+	}
 	select {
 	case <-current.Started():
 	default:
