@@ -1,7 +1,8 @@
 # Journal
 
 One entry per design decision: the problem, the options with their figures, and what failed. An entry describes the code at the
-time of its decision. [The manual](../README.md#manual) describes the present.
+time of its decision. [The manual](../README.md#manual) describes the present. [`bugs/`](bugs) has one entry per bug: who found it, its cause,
+the fix, its cost and its test.
 
 | Area | Entry | Decision |
 |-|-|-|

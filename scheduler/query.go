@@ -6,8 +6,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// QueryDuty returns a validator's duty in slot: assigned, not assigned, or unresolved. The previous, current and
-// next epoch can be answered. It never blocks, allocates or causes a fetch.
+// QueryDuty returns a validator's duty in slot: assigned, not assigned, or unresolved. The current and the next
+// epoch can be answered, and the previous one if this process resolved it. It never blocks, allocates or causes a fetch.
 func (s *Scheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
 	return s.queryDuty(dutyType, slot, duty.Validator{Index: index})
 }

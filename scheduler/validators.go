@@ -17,10 +17,10 @@ type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, d
 
 // SetValidators replaces the validator list, and returns once the scheduler uses it. After an error the old list
 // stays in use. An added validator may come from another node, so it fires no attestation of the epoch in progress
-// and no duty that is already due. A removed one fires nothing after the return. A removal waits until it is stored, so
-// that the validator is fenced if it returns across a restart. On a failing disk it waits for about a second, and a
-// restart before the disk recovers fences all validators. Before Run nothing is stored, and the start compares the
-// last list with the stored one.
+// and no duty of a slot that starts within 3 × MaxDrift, or earlier. A removed one fires nothing after the return. A
+// removal waits until it is stored, so that the validator is fenced if it returns across a restart. On a failing disk
+// it waits for about a second, and a restart before the disk recovers fences all validators. Before Run nothing is
+// stored, and the start compares the last list with the stored one.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	if err := checkUnsetKeys(validators); err != nil {
 		return duty.ValidatorChanges{}, err

@@ -11,7 +11,7 @@ import (
 // Errors that a Client can return or wrap. Any error other than these and *StatusError means that no response arrived.
 var (
 	// ErrUnsupported means that the node or the Client lacks the endpoint. A *StatusError with status 404, 405 or 501
-	// matches it in errors.Is.
+	// matches it in errors.Is. The scheduler also uses its fallback after most other 4xx: see docs/beacon-nodes.md.
 	ErrUnsupported = errors.New("endpoint is not supported")
 	// ErrInvalidResponse means that the node accepted the request, but its response was truncated or undecodable.
 	ErrInvalidResponse = errors.New("invalid response")

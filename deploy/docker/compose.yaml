@@ -17,14 +17,14 @@ services:
     security_opt: ["no-new-privileges:true"]
     ulimits:
       nofile: 65536
-      # dutyd locks its memory only without a limit. Otherwise page cache pressure delays wake-ups and queries by seconds.
+      # dutyd locks its memory only without a limit, or with CAP_IPC_LOCK. Otherwise page cache pressure delays wake-ups and queries by seconds.
       memlock: -1
     # A beacon node is busiest at the times when duties are due. The default is 1024.
     cpu_shares: 26000
     volumes:
       - /etc/dutyd:/etc/dutyd:ro
       - /var/lib/dutyd:/var/lib/dutyd
-      # The rollback marker must outlive the container, or each upgrade costs the rest of an epoch's attestations.
+      # The rollback marker must outlive the container, or each upgrade is fenced as a reboot is.
       - /run/dutyd:/run/dutyd
     healthcheck:
       test: [CMD, dutyd, status]
