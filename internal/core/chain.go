@@ -55,7 +55,7 @@ func (m *Machine) updateChain() {
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	if m.now.Confirmed {
-		m.advanceEpoch(m.spec.EpochOf(m.getSlot()))
+		m.advanceEpoch(m.spec.EpochOf(m.getEpochSlot()))
 	} else if len(m.votes) > 0 {
 		m.advanceEpoch(m.getEpoch()) // The schedule must follow a change of the forks.
 	}
@@ -93,6 +93,15 @@ func (m *Machine) replaceChain(wasBound bool) {
 	if wasBound {
 		m.firer.ReplaceChain()
 	}
+}
+
+// getEpochSlot returns the slot that sets the machine's epoch. An epoch's votes end for good, so while two clocks are
+// possible it is that of the earlier one, but not before the cursor's.
+func (m *Machine) getEpochSlot() duty.Slot {
+	if cursorSlot, hasStarted := m.firer.GetSlot(); m.now.Ambiguous && hasStarted {
+		return max(cursorSlot, m.spec.SlotAt(m.now.Estimate.Add(m.config.MaxDrift)))
+	}
+	return m.getSlot()
 }
 
 // advanceEpoch moves the boundaries and the schedule forward to epoch. The first call loads the saved sets.

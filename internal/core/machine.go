@@ -41,7 +41,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// pauseThreshold is the wake-up delay from which the process counts as having been paused.
+// pauseThreshold is the wake-up delay from which the process counts as having been paused. A step that drift explains is
+// not counted: if it ends a pause of the virtual machine, that equals a network delay of its length, and it ages the leases.
 const pauseThreshold = 500 * time.Millisecond
 
 // Config holds the settings, and the state that a process starts with.
@@ -122,7 +123,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	m.firer.BeginStep(m.getFiringReading())
 	if m.identity == nil {
 		m.startIdentity()
-	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold) {
+	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold+m.now.SmallStep) {
 		m.handlePause()
 	}
 	m.updateChain()

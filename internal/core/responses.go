@@ -152,7 +152,7 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		// A rate limit delays the answer, and a pending vote lasts long enough for the retry.
 	default:
 		m.identity.MarkRequestFailed(attempt.Upstream)
-		m.clock.RemoveUpstream(attempt.Upstream)
+		m.clock.MarkUpstreamFailed(attempt.Upstream)
 		switch {
 		case m.views == nil:
 		case response.StatusCode == exchange.StatusServiceUnavailable: // The default status of nginx's rate limit.
