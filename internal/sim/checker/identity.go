@@ -68,7 +68,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
 			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
 				continue
-			} else if earlier != nil && !isReported && !c.isHiddenByStandby(earlier, event) {
+			} else if earlier != nil && !isReported {
 				isReported = true
 				c.addViolation("P2 fired_twice", operator, event.Slot, "validator %d is in the %s, and in the %s", validator, c.describeEvent(earlier), c.describeEvent(event))
 			}
@@ -97,16 +97,6 @@ func (c *checker) checkSingleOutcome(missed *observation, subscriber int, delive
 func (c *checker) isServedByStandby(event *observation) bool {
 	return slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
 		return fault.Kind == plan.FaultStandby && c.getSlotInterval(event.Slot).overlaps(interval{fault.Start, fault.endedBy})
-	})
-}
-
-// isHiddenByStandby reports whether a standby whose clock was fast by over max-drift has fired one of two events in a slot
-// that starts after its primary's fence.
-func (c *checker) isHiddenByStandby(first, second *observation) bool {
-	slotStart := c.getSlotInterval(min(first.Slot, second.Slot)).start
-	return slices.ContainsFunc(c.operators[first.operator].faults, func(fault appliedFault) bool {
-		lead := c.plan.GetClockError(first.operator, fault.End-1) - c.scenario.Daemon.MaxDrift
-		return fault.Kind == plan.FaultStandby && lead > 0 && fault.End+c.getFenceMargin() < slotStart && slotStart < fault.endedBy+lead
 	})
 }
 

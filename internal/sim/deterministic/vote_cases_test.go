@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -52,13 +53,19 @@ func listVoteCases(slotDuration time.Duration) []voteCase {
 }
 
 func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
-	for _, slotDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
+	// Before Fulu, an epoch's proposals depend on a root that is provisional until its first block.
+	for _, chain := range []struct {
+		slotDuration time.Duration
+		fuluEpoch    int
+	}{{2 * time.Second, 0}, {2 * time.Second, 100}, {12 * time.Second, 0}, {12 * time.Second, 100}} {
+		slotDuration, fuluEpoch := chain.slotDuration, chain.fuluEpoch
 		for _, test := range listVoteCases(slotDuration) {
-			t.Run(fmt.Sprint(test.name, "/", slotDuration), func(t *testing.T) {
+			t.Run(fmt.Sprint(test.name, "/", slotDuration, "/fulu_epoch_", fuluEpoch), func(t *testing.T) {
 				t.Parallel()
-				// Before Fulu, an epoch's proposals depend on a root that is provisional until its first block. They are fetched
-				// inside the first proposal's window, which a 2 s slot leaves too short for retries.
-				fuluEpoch := map[time.Duration]int{12 * time.Second: 100}[slotDuration]
+				// The proposals are fetched inside the first one's window, which a 2 s slot leaves too short for retries.
+				if test.name == "balancer_has_a_frozen_backend" && slotDuration == 2*time.Second && fuluEpoch > 0 {
+					knownbug.ExpectFailure(t, "first-proposal-before-fulu", `Type:proposer Slot:160 .* is lost`)
+				}
 				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: %d}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 					upstreams: {count: %d, per_operator: %[3]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
 					slotDuration, fuluEpoch, test.upstreamCount, strings.Join(test.faults, "}, {"))

@@ -1,7 +1,6 @@
 package deterministic
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/sim/checker"
 	"bifrost.internal/dutyd/internal/sim/history"
 	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -30,13 +30,11 @@ func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *pl
 	scenario, err := plan.GenerateScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
 	require.NoError(t, err)
 	scenario.Daemon.KnowsNetwork, scenario.Upstreams.SameOrder, scenario.TimeServers = true, true, nil
-	// The chain has no long gaps, because a canonical upstream is not healthy once a fork is 8 slots ahead of it.
-	scenario.Chain.EmptySlotProbability = min(scenario.Chain.EmptySlotProbability, 0.03)
 	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {
 		if fault.Kind.GetTargetClass() == plan.TargetUpstream {
 			upstreamFaults = append(upstreamFaults, fault)
 		}
-		return fault.Kind.GetTargetClass() != plan.TargetChain || fault.Kind == plan.FaultSparseBlocks
+		return fault.Kind.GetTargetClass() != plan.TargetChain
 	})
 	return scenario, upstreamFaults
 }
@@ -65,9 +63,7 @@ func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *pla
 func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
 	missing := map[checker.Firing]bool{}
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
-		// Another upstream can supply the checkpoint for an epoch lock, which bars attestations that a reorg moves.
-		// Their aggregations depend on the vote alone.
-		if firing.IsRequired && firing.Type != duty.Attester {
+		if firing.IsRequired {
 			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
 		}
 	})}})
@@ -95,22 +91,28 @@ func (s *simulation) listFirings(yield func(*history.Event) bool) {
 	})
 }
 
-func checkVoteProperty(t *testing.T, buildScenarios func(seed uint64) (reference, scenario *plan.Scenario)) {
+// checkVoteProperty runs one subtest per seed. knownBugs names the open bug of each seed that loses firings.
+func checkVoteProperty(t *testing.T, knownBugs map[uint64]string, buildScenarios func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario)) {
 	t.Parallel()
-	var errs []error
 	for seed := range *voteSeedCount {
-		reference, scenario := buildScenarios(seed)
-		err := compareFirings(t, reference, scenario)
-		if errs = append(errs, err); err != nil && *printsVotePlans {
-			document, _ := scenario.Marshal()
-			t.Logf("the plan is:\n%s", document)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if bugName, isKnown := knownBugs[seed]; isKnown {
+				knownbug.ExpectFailure(t, bugName, "required firings are lost")
+			}
+			reference, scenario := buildScenarios(t, seed)
+			err := compareFirings(t, reference, scenario)
+			if err != nil && *printsVotePlans {
+				document, _ := scenario.Marshal()
+				t.Logf("the plan is:\n%s", document)
+			}
+			require.NoError(t, err)
+		})
 	}
-	require.NoError(t, errors.Join(errs...))
 }
 
 func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
-	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+	checkVoteProperty(t, map[uint64]string{6: "fork-beside-empty-slots"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
 		scenario, faults := newVoteScenario(t, seed, 2)
 		reference = keepUpstreams(scenario, scenario.Upstreams.Nodes[0])
 		addFaults(scenario, 1, faults...)
@@ -121,7 +123,7 @@ func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
 // In the references below, a latency fault of 1 ms selects the settling time that applies while an upstream has a fault.
 
 func TestOneHealthyUpstreamIsEnough(t *testing.T) {
-	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+	checkVoteProperty(t, map[uint64]string{10: "optimistic-fork-beside-empty-slots"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
 		scenario.FirstSlot = max(scenario.FirstSlot, 32)
@@ -134,10 +136,7 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 		}
 		for upstream := range scenario.Upstreams.Count {
 			if upstream != healthy {
-				fault := faults[random.IntN(len(faults))]
-				if addFaults(scenario, upstream, fault); fault.Mode == beacontest.FaultLagging {
-					faults = faults[:len(faults)-1] // A majority that lags through a reorg looks like a sparse canonical chain.
-				}
+				addFaults(scenario, upstream, faults[random.IntN(len(faults))])
 			}
 		}
 		return reference, scenario
@@ -145,7 +144,7 @@ func TestOneHealthyUpstreamIsEnough(t *testing.T) {
 }
 
 func TestHealthyMajorityOverridesAnyMinority(t *testing.T) {
-	checkVoteProperty(t, func(seed uint64) (reference, scenario *plan.Scenario) {
+	checkVoteProperty(t, nil, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, faults := newVoteScenario(t, seed, 3+random.IntN(2))
 		faulty := random.IntN(scenario.Upstreams.Count)

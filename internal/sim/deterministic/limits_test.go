@@ -1,0 +1,50 @@
+package deterministic
+
+import (
+	"path/filepath"
+	"testing"
+
+	"bifrost.internal/dutyd/internal/sim/plan"
+	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// knownFailure is how a plan of testdata/limits fails.
+type knownFailure struct {
+	bugName string
+	// ruleName is the only rule that the plan breaks. If it is empty, the plan breaks none, and missClass is the
+	// exemption that excuses its lost firings.
+	ruleName, missClass string
+}
+
+var knownFailuresByPlan = map[string]knownFailure{
+	"standby_has_a_slow_clock":                   {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
+	"standby_has_a_clock_that_is_slots_fast":     {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
+	"majority_stands_still_on_an_orphan":         {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
+	"silent_return_from_a_fork_to_an_older_head": {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
+}
+
+func TestLimits(t *testing.T) {
+	paths, _ := filepath.Glob("testdata/limits/*.yaml")
+	if len(paths) != len(knownFailuresByPlan) {
+		t.Errorf("testdata/limits has %d plans, expected the %d of knownFailuresByPlan", len(paths), len(knownFailuresByPlan))
+	}
+	for _, path := range paths {
+		scenario, err := plan.Load(path)
+		require.NoError(t, err)
+		t.Run(scenario.Name, func(t *testing.T) {
+			failure := knownFailuresByPlan[scenario.Name]
+			pattern := `has the failures \[` + failure.ruleName + `\]`
+			if failure.ruleName == "" {
+				pattern = "firings are lost as " + failure.missClass
+			}
+			t.Parallel()
+			knownbug.ExpectFailure(t, failure.bugName, pattern)
+			result, err := Run(scenario, Options{})
+			require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
+			if count := result.MissedFirings[failure.missClass]; count > 0 {
+				t.Errorf("%d firings are lost as %s, expected 0", count, failure.missClass)
+			}
+		})
+	}
+}
