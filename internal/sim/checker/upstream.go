@@ -155,6 +155,9 @@ type upstreamList struct {
 	// Each set is when any member has the property. A current one is fit and serves a head that accepts every clock
 	// within max-drift, a foreign one is on another chain, and the Date of a misdated one contradicts a correct clock.
 	faulty, fit, current, foreign, misdated intervalSet
+	// unproven is when members that have just switched to another chain would win the vote. Until their genesis
+	// arrives, their roots cannot be told from those of a deep reorg.
+	unproven intervalSet
 }
 
 func (m *model) newUpstreamList(indices []int) *upstreamList {
@@ -168,7 +171,22 @@ func (m *model) newUpstreamList(indices []int) *upstreamList {
 	}
 	l.foreign = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.isForeign })...))
 	l.misdated = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.ClockError.Abs() > maxHeadAge })...))
+	l.unproven = m.findUnprovenPeriods(l)
 	return l
+}
+
+// findUnprovenPeriods gives each switch to another chain a lease until the next probe, and probeTimeout for the genesis.
+func (m *model) findUnprovenPeriods(l *upstreamList) intervalSet {
+	switched := l.selectPeriods(func(state *upstreamState) bool { return state.hasOtherBlocks })
+	var tieWins, earlierFit intervalSet
+	for index, periods := range switched {
+		for position, period := range periods {
+			periods[position].end = min(period.end, period.start+m.lease+probeTimeout)
+		}
+		tieWins, earlierFit = mergeIntervals(tieWins, periods.subtract(earlierFit)), mergeIntervals(earlierFit, l.members[index].fit)
+	}
+	fitMajority := findMajority(l.selectPeriods(func(state *upstreamState) bool { return state.isFit }))
+	return mergeIntervals(findMajority(switched), tieWins.subtract(fitMajority))
 }
 
 // selectPeriods returns, for each member, when its state satisfies predicate.
