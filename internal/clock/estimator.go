@@ -118,6 +118,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 	if hasStepped {
 		e.sources.observeStep(step, sample.Counter)
 		e.wall.WallLead, e.isWallRefuted = e.wallOffset-e.wall.Offset, false
+		e.lastRateCheck.Offset += step // Otherwise the next two checks would see a slew and its end.
 	}
 	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
 	e.sources.observeKernel(sample, wallOffset)

@@ -107,6 +107,17 @@ func TestHungUpstreamDelaysTheSelectionOnlyUntilTheTimeout(t *testing.T) {
 	f.assertState("kept_selected", true)
 }
 
+func TestBackwardStepStaysRefutedUntilTheNextBlock(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.run(31420 * millisecond)
+	// Only the first probe finds the head early on the wall clock, and only at that moment.
+	f.stepWall(-15 * time.Second)
+	for upstream := range 3 {
+		f.probe(upstream, 0, 0)
+	}
+	f.run(3*time.Second, f.assertContainsTrueTime)
+}
+
 func TestRightWallClockIsSelectedAgainBesideAFastOscillator(t *testing.T) {
 	f := newAcceptedFixture(t, 2*time.Second, 1, 0)
 	f.rate, f.slew = 0.06, -0.06
