@@ -51,9 +51,11 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		upstream: attempt.Upstream, since: m.now.Elapsed, attempt: attempt,
 		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
 		apply: func() {
-			m.schedule.ApplyLookup(&attempt.Request, registry, m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot))
+			epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot)
 			if attempt.HasOvertaken {
-				m.schedule.DoubtOmissions(registry, m.now.Elapsed)
+				m.schedule.ApplyOvertakingLookup(&attempt.Request, registry, epoch, sourceEpoch, m.now.Elapsed)
+			} else {
+				m.schedule.ApplyLookup(&attempt.Request, registry, epoch, sourceEpoch)
 			}
 		},
 	})

@@ -47,12 +47,25 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 	}
 }
 
-// DoubtOmissions has the lookup that returned result repeated, if it has left a validator unknown. Until then, that
-// validator may have duties.
-func (s *Schedule) DoubtOmissions(result *dutyset.Registry, now clock.Instant) {
-	if v := &s.validators; result == v.registry && result.GetValidatorCount() > len(result.GetIndices()) {
-		v.hasLookup, v.replacedAt = false, now
+// ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one. Its rows count, but its
+// omissions prove nothing: earlier ones keep their date, and after a new one the lookup is repeated at once.
+func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant) {
+	v, previous := &s.validators, s.validators
+	s.ApplyLookup(request, result, epoch, sourceEpoch)
+	if request.Registry == previous.registry && result.GetValidatorCount() > len(result.GetIndices()) {
+		v.lookupEpoch, v.sourceEpoch, v.replacedAt = previous.lookupEpoch, previous.sourceEpoch, now
+		v.hasLookup = previous.hasLookup && !hasNewOmission(previous.registry, result)
 	}
+}
+
+// hasNewOmission reports whether result lacks a validator that no earlier lookup of previous has omitted.
+func hasNewOmission(previous, result *dutyset.Registry) bool {
+	for validator := range result.GetLookupIDs(nil) {
+		if result.IsUnconfirmed(validator) && (!previous.IsUnconfirmed(validator) || previous.IsValidatorLookupPending(validator)) {
+			return true
+		}
+	}
+	return false
 }
 
 // RecheckValidators has these confirmed validators looked up again, because they may have exited. indices is sorted.

@@ -23,3 +23,28 @@ func TestStoredLookupWithoutAnActivationEpochIsRepeatedAtTheStart(t *testing.T) 
 		}
 	}
 }
+
+func TestOvertakingLookupCastsDoubtOnlyOnNewOmissions(t *testing.T) {
+	newRow := func(index duty.ValidatorIndex) dutyset.LookupRow {
+		return dutyset.LookupRow{Index: index, PublicKey: duty.PublicKey{byte(index)}, ExitEpoch: duty.FarFutureEpoch}
+	}
+	for name, test := range map[string]struct {
+		rows      []dutyset.LookupRow
+		isCurrent bool
+	}{
+		"added validator is found":   {[]dutyset.LookupRow{newRow(3)}, true},
+		"added validator is omitted": {nil, false},
+	} {
+		listed, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 2}})
+		require.NoError(t, err)
+		s := schedule.New(nil, listed, 0)
+		s.ApplyLookup(&exchange.Request{Registry: listed}, dutysettest.ApplyLookup(listed, []dutyset.LookupRow{newRow(1)}), 0, 0)
+		extended, err := s.GetRegistry().ReplaceValidators([]duty.Validator{{Index: 1}, {Index: 2}, {Index: 3}})
+		require.NoError(t, err)
+		s.ReplaceRegistry(extended, 1)
+		s.ApplyOvertakingLookup(&exchange.Request{Registry: extended}, dutysettest.ApplyLookup(extended, test.rows), 0, 0, 2)
+		if s.IsLookupCurrent() != test.isCurrent {
+			t.Errorf("%s: IsLookupCurrent is %t, expected %t", name, s.IsLookupCurrent(), test.isCurrent)
+		}
+	}
+}
