@@ -49,7 +49,7 @@ const (
 	ReasonStoreError     Reason = "store_error"     // The disk failed, was full or was stalled.
 	ReasonHistoryUnknown Reason = "history_unknown" // An earlier process could have fired the duty.
 	ReasonCancelled      Reason = "cancelled"       // The scheduler stopped while the record was being written.
-	ReasonEpochLocked    Reason = "epoch_locked"    // The attestation is not at the instant that the store has locked for its epoch.
+	ReasonEpochLocked    Reason = "epoch_locked"    // The store's lock of the epoch does not permit the attestation's slot.
 	ReasonDowntime       Reason = "downtime"        // No process was running.
 	ReasonNoRecord       Reason = "no_record"       // The slot precedes this process and the store has nothing on it.
 )

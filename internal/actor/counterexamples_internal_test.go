@@ -132,6 +132,18 @@ func TestLockBindsAProcessWithACompleteHistory(t *testing.T) {
 	runTrace(t, func(h *host) { h.attestAfterRestore(h.attestAfterLock(1)) })
 }
 
+func TestLockPermitsNoLaterSlotAfterAFencedOne(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.startAt(0)
+		h.offerLock(0, +1)
+		backup := h.takeBackup()
+		h.advanceTo(convertTicks(1))
+		h.restoreBackup(backup)
+		h.startProcess(-1)
+		h.attestInThirdSlot()
+	})
+}
+
 // The lock names no offset, so the fence must cover the whole slot.
 func TestFenceCoversAnEarlierOffset(t *testing.T) {
 	runTrace(t, func(h *host) {

@@ -24,8 +24,30 @@ func TestLockThatWaitsForAnAdditionNamesAStoredSet(t *testing.T) {
 	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
 }
 
-func TestAttestationThatMovesAfterTheLockFires(t *testing.T) {
-	knownbug.ExpectFailure(t, "lock-bars-moved-attestations", `missed epoch_locked`)
+func TestAttestationThatMovesToAnEarlierSlotAfterTheLockFires(t *testing.T) {
+	knownbug.ExpectFailure(t, "lock-bars-earlier-attestations", `missed epoch_locked`)
+	h := newHost(t)
+	h.script.attesterSlot = 4
+	h.runUntil(slotDuration)
+	h.offerLock(4, 0)
+	h.script.attesterSlot = 3
+	h.runUntil(5 * slotDuration)
+	h.assertEvents(duty.Attester, "3 fired [1 2]")
+}
+
+func TestFenceOfEarlierSlotsLetsAnAttestationMoveToALaterSlot(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(tick)
+	h.offerLock(2, 0)
+	h.rebootHost()
+	h.script.attesterSlot = 4
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.runUntil(5 * slotDuration)
+	h.assertEvents(duty.Attester, "4 missed history_unknown [3]", "4 fired [1 2]")
+}
+
+func TestAttestationThatMovesToALaterSlotAfterTheLockFires(t *testing.T) {
 	h := newHost(t)
 	h.script.attesterSlot = 3
 	h.runUntil(slotDuration)

@@ -34,6 +34,10 @@ func listRestartMutants() []restartMutant {
 		{"lock does not bind a complete history", "TestLockBindsAProcessWithACompleteHistory", []replacement{
 			{fences, "f.markLocked(slot, set, exclusions)", `if f.config.Start.HistoryLoss != "" { f.markLocked(slot, set, exclusions) }`},
 		}},
+		{"lock permits a later slot after a fenced one", "TestLockPermitsNoLaterSlotAfterAFencedOne", []replacement{
+			{locks, "f.findFirstUnfencedSlot(slot)", "0"},
+		}},
+		{"lock permits an earlier slot", "TestLockBindsAProcessWithACompleteHistory", []replacement{{locks, "slot+1)", "slot+2)"}}},
 		{"fence ends at the due time", "TestFenceCoversAnEarlierOffset", []replacement{
 			{fences, "!f.spec.SlotStart(slot).Before(f.getFenceEnd(fence, dutyType))", "!f.getIdealTime(dutyType, slot).Before(fence.DueBefore)"},
 		}},

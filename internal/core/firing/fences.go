@@ -110,6 +110,16 @@ func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	return f.spec.SlotStart(slot)
 }
 
+// findFirstUnfencedSlot returns the latest end among the fences that bar no attestation in slot.
+func (f *Firer) findFirstUnfencedSlot(slot duty.Slot) (firstSlot duty.Slot) {
+	for index := range f.fences {
+		if endSlot := f.spec.SlotAt(f.getFenceEnd(&f.fences[index], duty.Attester)); endSlot <= slot {
+			firstSlot = max(firstSlot, endSlot)
+		}
+	}
+	return firstSlot
+}
+
 // markFencedAndLocked excludes the rows that a fence or a lock bars. set is their source, or nil.
 func (f *Firer) markFencedAndLocked(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	rows := exclusions.rows

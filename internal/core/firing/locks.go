@@ -9,8 +9,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// lock restricts a store's attestations of one epoch to the slots of one set. A second attestation needs a
-// second slot, so a start that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
+// lock gives each validator the first slot in which a store can attest in one epoch. A start that fences that slot does
+// not attest at all, so one that finds a confirmed lock needs no fence for the rest of the epoch, even if its store is
 // a restored backup. journal/epoch-lock.md has the counterexample to each simpler rule.
 type lock struct {
 	record.Lock
@@ -97,7 +97,7 @@ func (f *Firer) updateLocks() {
 			l.IsConfirmed, l.commit = true, f.storage.getNextCommit()
 		}
 	}
-	// An assignment that changes after the lock costs all operators the same attestations, so a lock requires justification.
+	// An assignment that moves to an earlier slot after the lock is lost on all operators, so a lock requires justification.
 	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
@@ -110,19 +110,21 @@ func (f *Firer) updateLocks() {
 	}
 }
 
-// markLocked excludes each attestation that a lock of its epoch does not name, also of a validator that the set lacks.
+// markLocked excludes each attestation that a lock of its epoch does not permit, also of a validator that the set lacks.
+// A lock permits the slot that it names, and a later one unless a fence bars the named slot. Every process that starts
+// after such an attestation has its record, or a fence that bars the named slot.
 func (f *Firer) markLocked(slot duty.Slot, set *dutyset.Set, exclusions *exclusionList) {
 	for index := range f.locks {
 		l := &f.locks[index]
 		if l.Epoch != f.spec.EpochOf(slot) || l.set != nil && l.set == set {
 			continue
 		}
+		var permitted []duty.ValidatorIndex
+		if l.set != nil {
+			permitted = l.set.ListValidators(f.findFirstUnfencedSlot(slot), slot+1)
+		}
 		for rowIndex, validator := range exclusions.rows.Validators {
-			isNamed := l.set != nil
-			if isNamed {
-				_, isNamed = l.set.FindDuty(slot, validator)
-			}
-			if !isNamed {
+			if _, isPermitted := slices.BinarySearch(permitted, validator); !isPermitted {
 				exclusions.markRow(rowIndex, excludedByLock)
 			}
 		}

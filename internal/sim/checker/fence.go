@@ -162,6 +162,20 @@ func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, insta
 	})
 }
 
+// isPermittedByLock reports whether root assigns the validator's attestation to slot, or to an earlier slot that no fence
+// can bar by the end of slot.
+func (m *model) isPermittedByLock(t *timeline, root duty.Root, slot duty.Slot, validator duty.ValidatorIndex) bool {
+	epoch := m.truth.GetEpoch(slot)
+	for lockedSlot := m.truth.GetFirstSlot(epoch); lockedSlot <= slot; lockedSlot++ {
+		if m.truth.GetDuties(duty.Attester, epoch, root).IsAssigned(lockedSlot, validator) {
+			return lockedSlot == slot || !slices.ContainsFunc(t.fences, func(f fence) bool {
+				return f.start < m.getSlotInterval(slot).end && m.getSlotInterval(lockedSlot).start <= f.end+2*m.scenario.Daemon.MaxDrift+m.getFenceMargin()
+			})
+		}
+	}
+	return false
+}
+
 // listOtherRoots returns the values of R(boundary) other than root that an upstream served to a running process in
 // period, and that pass filter.
 func (t *timeline) listOtherRoots(boundary duty.Epoch, root duty.Root, period interval, filter func(*upstreamState, duty.Root, interval) bool) (roots []duty.Root) {

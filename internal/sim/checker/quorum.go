@@ -216,9 +216,8 @@ func (q *quorumCheck) findExcuse(counts *tally, validator duty.ValidatorIndex, s
 	case q.attestations != nil && counts.lockableRoots == nil:
 		counts.lockableRoots = new(q.listLockableRoots(counts.timeline, q.key, q.root.root, counts.requiredAt))
 	}
-	// A lock names a slot for each validator, so it does not bar one that has the same slot under both roots.
 	if q.attestations != nil && slices.ContainsFunc(*counts.lockableRoots, func(root duty.Root) bool {
-		return !q.truth.GetDuties(duty.Attester, q.key.epoch, root).IsAssigned(q.slot, validator)
+		return !q.isPermittedByLock(counts.timeline, root, q.slot, validator)
 	}) {
 		return "moved_after_lock"
 	}

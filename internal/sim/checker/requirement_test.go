@@ -73,7 +73,7 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"no fault", "", "", duty.Attester, ""},
 		{"reorg", reorg, "", duty.Aggregator, "140-140 unsettled_after_reorg"},
 		{"reorg and sync duties", reorg, "", duty.SyncMessage, ""},
-		{"reorg of a justified checkpoint", reorg, "", duty.Attester, "140-140 unsettled_after_reorg, 141-159 moved_after_lock"},
+		{"reorg of a justified checkpoint", reorg, "", duty.Attester, "140-140 unsettled_after_reorg, 143-143 moved_after_lock, 145-147 moved_after_lock, 149-149 moved_after_lock, 151-152 moved_after_lock, 154-155 moved_after_lock"},
 		{"reorg without justification", reorg + "," + unjustified, "", duty.Attester, "140-140 unsettled_after_reorg"},
 		{"reorg with a slower request bound", reorg, "request_bound=2s", duty.Aggregator, "140-142 unsettled_after_reorg"},
 		{"reorg beside a fault", reorg + "," + secondNode + "hang, slot: 130}", two, duty.Aggregator, "140-145 unsettled_after_reorg"},
