@@ -24,6 +24,7 @@ func (a *attempt) fetchHead(ctx context.Context) error {
 
 func (a *attempt) fetchFinality(ctx context.Context) error {
 	checkpoints, err := a.client.GetFinalityCheckpoints(ctx)
+	a.response.Root = checkpoints.CurrentJustified.Root
 	a.response.Finality = exchange.Finality{JustifiedEpoch: checkpoints.CurrentJustified.Epoch, IsOptimistic: checkpoints.IsOptimistic}
 	return err
 }

@@ -1,13 +1,15 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // justification finds out whether the epoch before epoch is justified on the branch of root, on which the epoch's
-// attestations depend. The answer names no root, so it counts only from an upstream whose head is known to have root.
+// attestations depend. The answer does not name root, so it counts only from an upstream whose head is known to have it.
 type justification struct {
 	epoch       duty.Epoch
 	root        duty.Root
@@ -62,15 +64,43 @@ func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Re
 	if attempt.Epoch != j.epoch || j.retries == nil || !m.canShowJustification(attempt.Upstream) {
 		return
 	}
-	retry, firstSlot := &j.retries[attempt.Upstream], m.spec.FirstSlot(j.epoch)
+	retry := &j.retries[attempt.Upstream]
 	switch {
 	case response.Err != nil:
 		retry.headSlot = m.spec.FirstSlot(j.epoch + 1)
 	case response.Finality.JustifiedEpoch+1 < j.epoch:
-		retry.headSlot = 2*m.views.GetHead(attempt.Upstream).Slot - firstSlot + 1
+		m.postponeFinalityRequest(attempt.Upstream)
 	case response.Finality.IsOptimistic:
 		retry.backoff.AddFailure(m.now.Elapsed, m.random, dispatch.MinBackoff, m.spec.SlotDuration)
 	default:
-		j.isJustified = true
+		m.admitCheckpoint(attempt, response.Root)
 	}
+}
+
+func (m *Machine) postponeFinalityRequest(upstream int) {
+	j := &m.justification
+	j.retries[upstream].headSlot = 2*m.views.GetHead(upstream).Slot - m.spec.FirstSlot(j.epoch) + 1
+}
+
+// admitCheckpoint admits the justified block. A load balancer can answer from a backend on another branch, so unless an
+// event links that block to the root in use, a branch check must show that every backend names it.
+func (m *Machine) admitCheckpoint(attempt *dispatch.Attempt, checkpoint duty.Root) {
+	j, root, boundary := &m.justification, m.justification.root, m.votes[0].boundary
+	isLinked := func() bool {
+		return boundary == 0 || checkpoint == root || (scheduleChain{m}).FindAncestor(boundary, checkpoint) == root
+	}
+	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil && h.attempt != nil && h.attempt.Kind == attempt.Kind })
+	if j.isJustified = j.isJustified || isLinked(); j.isJustified || isChecking {
+		return
+	}
+	question := checkQuestion{request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}, expected: checkpoint}
+	m.startBranchCheck(attempt.Upstream, attempt, question, question, isLinked, func(hasPassed bool) {
+		switch {
+		case j.epoch != attempt.Epoch || j.root != root || !m.canShowJustification(attempt.Upstream):
+		case hasPassed || isLinked():
+			j.isJustified = true
+		default:
+			m.postponeFinalityRequest(attempt.Upstream)
+		}
+	})
 }

@@ -20,15 +20,6 @@ func runCommands(lines ...string) *host {
 	return h
 }
 
-// A balancer takes the root from a backend whose branch is not justified, and the checkpoints from one on another branch.
-func TestJustificationOfAnotherBranchPermitsNoLock(t *testing.T) {
-	knownbug.ExpectFailure(t, "justification-of-another-backend", "counts as justified")
-	h := runCommands("init 1", "import 351 0:a", "set 0 justified-lag=2", "hold finality", "import 352 0:a", "answer finality head=b352 justified-lag=1")
-	if status := h.machine.GetFiringStatus(); status.IsJustified {
-		t.Errorf("the epoch before %d counts as justified", status.Epoch)
-	}
-}
-
 func TestValidatorThatIsAddedJustBeforeTheDeadlineHasAMiss(t *testing.T) {
 	knownbug.ExpectFailure(t, "added-validator-miss-unreported", "has no missed event")
 	h := runCommands("init 1", "validators 1,2,3,4,5,9:main", "advance 341+11s", "reset", "hold validators", "validators 1,2,3,4,5,6,9:main", "advance 342+0s")

@@ -216,7 +216,9 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		}}
 	case kind == exchange.FetchFinality:
 		epoch := n.spec.EpochOf(n.head.slot)
-		return exchange.Response{Finality: exchange.Finality{JustifiedEpoch: epoch - min(n.justifiedLag, epoch), IsOptimistic: n.isOptimistic}}
+		epoch -= min(n.justifiedLag, epoch)
+		checkpoint := n.head.findLastBefore(n.spec.FirstSlot(epoch) + 1)
+		return exchange.Response{Root: checkpoint.getRoot(), Finality: exchange.Finality{JustifiedEpoch: epoch, IsOptimistic: n.isOptimistic}}
 	case kind == exchange.LookUpValidators:
 		var rows []dutyset.LookupRow
 		for validator := range request.Registry.GetLookupIDs(request.Recheck) {

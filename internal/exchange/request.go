@@ -30,7 +30,7 @@ const (
 	FetchGenesis
 	// FetchHead fetches Response.Head.
 	FetchHead
-	// FetchFinality fetches Response.Finality.
+	// FetchFinality fetches Response.Finality, and the justified block as Response.Root.
 	FetchFinality
 
 	// RequestKindCount is the number of kinds.
