@@ -75,15 +75,3 @@ func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
 	h.runUntil(4 * slotDuration)
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }
-
-func TestStopBeforeARemovalIsStoredFencesOnlyTheRemoved(t *testing.T) {
-	knownbug.ExpectFailure(t, "unstored-removal-fences-all", `missed history_unknown`)
-	h := newHost(t)
-	h.script.attesterSlot = 3
-	h.runUntil(slotDuration)
-	h.isHeld[StateQueue] = true
-	h.reloadValidators(testValidator)
-	h.restartProcess()
-	h.runUntil(4 * slotDuration)
-	h.assertEvents(duty.Attester, "3 fired [1]")
-}

@@ -13,10 +13,10 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, a restart is fenced.
+// removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory has them.
 const removalTimeout = time.Second
 
-// reloadAwaitingCommit is a reload whose list is in use, and whose marker is empty.
+// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored.
 type reloadAwaitingCommit struct {
 	changes    duty.ValidatorChanges
 	generation uint64
@@ -37,8 +37,8 @@ type Reload struct {
 type listChange struct {
 	registry *dutyset.Registry
 	changes  duty.ValidatorChanges
-	// added is nil if the change adds no validator.
-	added *record.Fence
+	// added and removed are nil if they would name no validator.
+	added, removed *record.Fence
 }
 
 func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listChange, error) {
@@ -50,6 +50,9 @@ func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listCh
 	if len(change.changes.Added) > 0 {
 		change.added = new(record.NewFence(change.changes.Added))
 	}
+	if len(change.changes.Removed) > 0 {
+		change.removed = new(record.NewFence(change.changes.Removed))
+	}
 	return change, nil
 }
 
@@ -58,22 +61,6 @@ func newListChange(base *dutyset.Registry, validators []duty.Validator) (*listCh
 type initialRemovals struct {
 	validators       []duty.Validator
 	hasLaterAddition bool
-}
-
-// extendFence returns a fence of validators and of those that base names. base can be nil.
-func extendFence(base *record.Fence, validators []duty.Validator) *record.Fence {
-	if base == nil {
-		return new(record.NewFence(validators))
-	} else if base.IsGlobal() {
-		return base
-	}
-	for _, index := range base.Indices {
-		validators = append(validators, duty.Validator{Index: index})
-	}
-	for _, publicKey := range base.PublicKeys {
-		validators = append(validators, duty.Validator{PublicKey: publicKey})
-	}
-	return new(record.NewFence(validators))
 }
 
 // SetInitialValidators replaces Config.Validators and Config.LoadValidators. It must precede Open.
@@ -98,31 +85,32 @@ func (a *Actor) enqueueReload(reload Reload) {
 }
 
 // buildListChange builds the registry of the first reload in a task, and then installs it.
-// It empties the marker for a removal, because the validator may attest on another node as soon as the
-// reload has returned, and return before this node has stored that it left. The same holds for an addition while the
-// store has no list, since a start then counts no validator as added.
+// It first records a removal in the runtime directory, because the validator may attest on another node as soon as the
+// reload has returned, and return before this node has stored that it left. An addition while the store has no list is
+// recorded as a removal of all, since a start then counts no validator as added.
 func (a *Actor) buildListChange() {
 	reload, base, sets, generation := a.reloads[0], a.GetSnapshot().Registry, a.stateWriter.state.Sets, a.stateWriter.generation+1
 	a.runTask(ListQueue, func() continuation {
 		change, err := newListChange(base, reload.Validators)
-		var isEmptied bool
+		var removed *record.Fence
 		if err == nil {
 			for _, set := range sets {
 				set.Duties.Prepare(change.registry)
 			}
-			if isEmptied = len(change.changes.Removed) > 0 || change.added != nil && !a.hasStoredList.Load(); isEmptied {
-				err = a.invalidateMarker(generation)
+			if removed = change.removed; change.added != nil && !a.hasStoredList.Load() {
+				removed = &record.Fence{}
 			}
+			err = a.recordRemovals(generation, removed)
 		}
 		return func() error {
 			switch {
-			case err != nil: // This attempt or an earlier one may have emptied the marker, and only a commit of this generation writes it again.
+			case err != nil: // This attempt or an earlier one may have recorded removals, and only a commit of this generation clears them.
 				defer a.finishReload(duty.ValidatorChanges{}, err)
 				return a.installList(a.stateWriter.state.List, nil)
 			case a.GetSnapshot().Registry != base:
 				a.buildListChange()
 				return nil
-			case isEmptied:
+			case removed != nil:
 				a.reloadAwaitingCommit = &reloadAwaitingCommit{change.changes, generation, a.ReadClock().Elapsed.Add(removalTimeout)}
 			default:
 				defer a.finishReload(change.changes, nil)

@@ -64,6 +64,9 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	if err != nil {
 		return err
 	}
+	if removed := start.UnstoredRemovals; removed != nil { // They can have been on another node since, so they count as added.
+		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
+	}
 	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start)
 	a.preloadedHistory = a.preloadHistory(&start)
 	a.stateWriter.setList(list, a.firstChange.Generation)
@@ -89,13 +92,13 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 			return start.List, nil
 		}
 	}
-	var hasRemovals bool
+	var removed *record.Fence
 	if start.ListOrigin == stored.ListLoaded {
 		change, err := newListChange(start.List.Registry, validators)
 		if err != nil {
 			return list, fmt.Errorf("validators: %w", err)
 		}
-		list.Registry, a.firstChange.Added, hasRemovals = change.registry, change.added, len(change.changes.Removed) > 0
+		list.Registry, a.firstChange.Added, removed = change.registry, change.added, change.removed
 	} else if list.Registry = a.GetSnapshot().Registry; a.config.LoadValidators != nil {
 		if list.Registry, err = dutyset.NewRegistry(validators); err != nil {
 			return list, fmt.Errorf("validators: %w", err)
@@ -105,7 +108,9 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 	case stored.ListUnknown:
 		a.firstChange.Added = &record.Fence{}
 	case stored.ListImported:
-		hasRemovals = len(start.ImportedNames.Intersect(dutyset.NewListDigest(validators))) < len(start.ImportedNames)
+		if len(start.ImportedNames.Intersect(dutyset.NewListDigest(validators))) < len(start.ImportedNames) {
+			removed = &record.Fence{} // That list record has only digests of the names.
+		}
 		if a.firstChange.Added, err = start.ImportedNames.NewFenceOfAdded(a.ctx, list.Registry); err != nil {
 			return list, err
 		}
@@ -118,24 +123,26 @@ func (a *Actor) loadList(start *stored.Start) (list stored.List, err error) {
 		}
 	}
 	if returned := a.initialRemovals; returned.hasLaterAddition {
-		a.firstChange.Added, hasRemovals = extendFence(a.firstChange.Added, returned.validators), true
+		fence := record.NewFence(returned.validators)
+		a.firstChange.Added, removed = record.UniteFences(a.firstChange.Added, fence), record.UniteFences(removed, fence)
 	}
 	a.initialRemovals = initialRemovals{}
 	if list != start.List {
 		a.firstChange.Generation = 1
 	}
-	if hasRemovals {
-		err = a.invalidateMarker(a.firstChange.Generation)
-	}
-	return list, err
+	return list, a.recordRemovals(a.firstChange.Generation, removed)
 }
 
-// invalidateMarker makes a start fence every validator, until a commit names the list of generation or a later one.
-func (a *Actor) invalidateMarker(generation uint64) error {
+// recordRemovals makes a start fence the validators of removed, until a commit names the list of generation or a later
+// one. removed can be nil.
+func (a *Actor) recordRemovals(generation uint64, removed *record.Fence) error {
+	if removed == nil {
+		return nil
+	}
 	if err := a.ctx.Err(); err != nil { // The list will never be in use.
 		return err
 	}
-	if err := a.store.EmptyMarker(generation); err != nil {
+	if err := a.store.RecordRemovals(generation, *removed); err != nil {
 		return fmt.Errorf("record the change of the validator list: %w", err)
 	}
 	return nil

@@ -70,6 +70,19 @@ func NewFence(validators []duty.Validator) Fence {
 	return fence
 }
 
+// UniteFences returns a fence without times that covers the validators of both. first can be nil.
+func UniteFences(first *Fence, second Fence) *Fence {
+	if first == nil {
+		return &second
+	} else if first.IsGlobal() || second.IsGlobal() {
+		return &Fence{}
+	}
+	indices, publicKeys := slices.Concat(first.Indices, second.Indices), slices.Concat(first.PublicKeys, second.PublicKeys)
+	slices.Sort(indices)
+	slices.SortFunc(publicKeys, comparePublicKeys)
+	return &Fence{Indices: slices.Compact(indices), PublicKeys: slices.Compact(publicKeys)}
+}
+
 // IsGlobal reports whether the fence covers every validator.
 func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys) == 0 }
 

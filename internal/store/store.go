@@ -23,6 +23,7 @@ type Store struct {
 	directory               *dataDirectory
 	catalog                 *catalog
 	markers                 *markerSet
+	removals                removalRecord
 	clockRecord, listRecord *runtimeFile
 
 	// Open sets these.
@@ -94,6 +95,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		directory:   directory,
 		catalog:     &catalog{directory: directory},
 		markers:     newMarkerSet(baseFile, configuredPath),
+		removals:    removalRecord{file: baseFile.appendExtension(removalRecordExtension)},
 		clockRecord: baseFile.appendExtension(clockRecordExtension),
 		listRecord:  baseFile.appendExtension(listRecordExtension),
 		state:       frame.State{StoreID: fileSystem.GenerateID()},
@@ -142,7 +144,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 	case err == nil:
 		err = s.recoverState()
 	}
-	if err != nil {
+	if err = cmp.Or(err, s.removals.readFile()); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
 	}
 	s.state.NeedsFence, s.catalog.pending.storeID = s.historyLoss != "", s.state.StoreID

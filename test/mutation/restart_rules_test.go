@@ -60,7 +60,7 @@ func listRestartMutants() []restartMutant {
 			{fences, "fence.Clock.ClockID == clockID", "true"},
 		}},
 		{"removal is stored in the background", "TestRemovalIsRecordedBeforeTheReloadReturns", []replacement{
-			{"internal/actor/reload.go", "len(change.changes.Removed) > 0 || ", ""},
+			{"internal/actor/reload.go", "removed = change.removed;", "removed = nil;"},
 		}},
 		{"list is stored before its fence", "TestAdditionIsStoredWithItsFence", []replacement{
 			{storage, "!f.isDurable(fence.commit) {", "!f.isDurable(fence.commit) && fence.IsGlobal() {"},

@@ -92,6 +92,8 @@ type Start struct {
 	Marker       Marker
 	Fences       []record.Fence
 	Locks        []LoadedLock
+	// UnstoredRemovals, unless nil, covers the validators that an earlier process has removed, but that List can still have.
+	UnstoredRemovals *record.Fence
 }
 
 // LoadedLock is a stored lock with the set that it names.

@@ -130,7 +130,9 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"addition after the lock", operator + "remove_validators, duration: 2s, validators: " + allValidators + "}", "", duty.Attester,
 			"140-140 validator_unlisted, 141-159 history_unknown"},
 		{"stop before a removal is stored", "{kind: stalled_disk, targets: [0], slot: 139, duration: 3s}," + operator + "remove_validators, validators: [0]}," +
-			operator + "kill, offset: 500ms, duration: 1500ms}", "", duty.Attester, "139-139 disk_fault, 140-140 operator_down, 141-159 history_unknown"},
+			operator + "kill, offset: 500ms, duration: 1500ms}", "", duty.Attester, "139-139 disk_fault, 140-140 operator_down, 141-141 history_unknown, 155-155 validator_unlisted"},
+		{"reboot before a removal is stored", "{kind: stalled_disk, targets: [0], slot: 139, duration: 3s}," + operator + "remove_validators, validators: [0]}," +
+			operator + "reboot, offset: 500ms, duration: 1500ms}", "", duty.Attester, "139-139 disk_fault, 140-140 operator_down, 141-159 history_unknown"},
 		{"standby", operator + "standby, duration: 20s}", "", duty.Aggregator, "140-140 history_unknown, 150-150 history_unknown"},
 		{"new disk beside another chain", operator + "wipe, duration: 2s}," + firstNode + "other_chain, slot: 139, duration: 10s}", "", duty.Aggregator,
 			"139-139 unsettled_upstream_fault, 140-140 operator_down, 141-163 chain_unknown"},

@@ -107,7 +107,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 		m.addFault(t, fault)
 	}
 	t.responsive = t.running.subtract(t.paused)
-	m.addInterruptedRemovals(t)
+	m.addInterruptedRemovals(t, isRemoved)
 	m.deferLossesToPrimary(t)
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
@@ -172,15 +172,17 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 	}
 }
 
-// addInterruptedRemovals covers a process that ends before it can have stored a removal. The removal has emptied the
-// marker, which names no validator, and no lock binds the node that has served the removed ones since.
-func (m *model) addInterruptedRemovals(t *timeline) {
+// addInterruptedRemovals covers a process that ends before it can have stored a removal. No lock binds the node that
+// has served the removed validators since. The others are fenced only if a power loss can have torn the record of the names.
+func (m *model) addInterruptedRemovals(t *timeline, isRemoved func(*plan.Fault) bool) {
 	for _, fault := range t.faults {
 		if fault.Kind != plan.FaultRemoveValidators || !t.running.contains(fault.Start) {
 			continue
 		}
 		stored, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(fault.startedBy, m.delays.start+minActionTime+storeSyncCount*t.getSyncLatency(interval{fault.Start, fault.End}))
-		if end := getSpan(t.runs, fault.Start).end; end <= stored.start {
+		end := getSpan(t.runs, fault.Start).end
+		mayBeTorn := slices.ContainsFunc(t.historyLosses, func(event loss) bool { return end <= event.at && event.at <= stored.start })
+		if end <= stored.start && (isRemoved(fault.Fault) || mayBeTorn) {
 			t.historyLosses = append(t.historyLosses, loss{at: end, keptUntil: -infinity})
 		}
 	}

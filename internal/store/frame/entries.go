@@ -107,7 +107,7 @@ func readContents(d *codec.Decoder) Contents {
 
 func appendChanges(buffer []byte, c *Changes) []byte {
 	for index := range c.Fences {
-		buffer = codec.AppendEntry(buffer, fenceEntry, encodeFence(&c.Fences[index]))
+		buffer = codec.AppendEntry(buffer, fenceEntry, EncodeFence(&c.Fences[index]))
 	}
 	for _, lock := range c.Locks {
 		buffer = codec.AppendEntry(buffer, lockEntry, codec.AppendUvarints(appendLockID(nil, lock.LockID), codec.PackFlags(lock.IsConfirmed)))
@@ -131,7 +131,7 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 	switch kind {
 	case fenceEntry:
-		c.Fences = append(c.Fences, readFence(d))
+		c.Fences = append(c.Fences, ReadFence(d))
 	case lockEntry:
 		lock := record.Lock{LockID: readLockID(d)}
 		d.ReadFlags(&lock.IsConfirmed)
@@ -158,14 +158,16 @@ func readLockID(d *codec.Decoder) record.LockID {
 	return id
 }
 
-func encodeFence(fence *record.Fence) []byte {
+// EncodeFence returns the body of a fence entry.
+func EncodeFence(fence *record.Fence) []byte {
 	body := codec.AppendTimes(nil, fence.DueBefore)
 	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), codec.PackFlags(fence.IsDueOnly), fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
 	body = appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
 	return codec.AppendUvarints(body, uint64(fence.FirstSlot))
 }
 
-func readFence(d *codec.Decoder) (fence record.Fence) {
+// ReadFence decodes the result of EncodeFence.
+func ReadFence(d *codec.Decoder) (fence record.Fence) {
 	d.ReadTimes(&fence.DueBefore)
 	fence.LastEpoch = duty.Epoch(d.ReadUvarint())
 	d.ReadFlags(&fence.IsDueOnly)

@@ -1,0 +1,76 @@
+package actor
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+// stopBeforeRemovalIsStored removes otherValidator in slot 1, and kills the process before it has saved that list.
+func (h *host) stopBeforeRemovalIsStored() {
+	h.script.attesterSlot = 3
+	h.runUntil(slotDuration)
+	h.isHeld[StateQueue] = true
+	h.reloadValidators(testValidator)
+	h.killProcess()
+}
+
+func TestStopBeforeARemovalIsStoredFencesOnlyTheRemoved(t *testing.T) {
+	h := newHost(t)
+	h.stopBeforeRemovalIsStored()
+	h.reloadValidators(testValidator, otherValidator)
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 missed history_unknown [2]", "3 fired [1]")
+	for name := range h.fileSystem.TakeSnapshot(runtimeDirectory) {
+		if strings.HasSuffix(name, ".removed") {
+			t.Errorf("the runtime directory still has %s, although the list is stored", name)
+		}
+	}
+}
+
+func TestRemovalsOfSeveralProcessesAreAllFenced(t *testing.T) {
+	h := newHost(t)
+	h.stopBeforeRemovalIsStored()
+	h.reloadValidators(otherValidator)
+	h.isHeld[StateQueue], h.isHeld[CommitQueue] = true, true
+	h.startProcess(0)
+	h.killProcess()
+	h.reloadValidators(testValidator, otherValidator)
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
+}
+
+func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
+	for name, runFault := range map[string]func(*host){
+		"full runtime directory": func(h *host) {
+			h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.Write && strings.HasSuffix(path, ".removed") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			h.stopBeforeRemovalIsStored()
+		},
+		"torn file": func(h *host) {
+			h.stopBeforeRemovalIsStored()
+			files := h.fileSystem.TakeSnapshot(runtimeDirectory)
+			for name, content := range files {
+				if strings.HasSuffix(name, ".removed") {
+					files[name] = content[:len(content)-1]
+				}
+			}
+			h.fileSystem.RestoreSnapshot(runtimeDirectory, files)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			runFault(h)
+			h.reloadValidators(testValidator, otherValidator)
+			h.runUntil(4 * slotDuration)
+			h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
+		})
+	}
+}
