@@ -92,7 +92,8 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 			_, err := a.requestOneValidator(ctx, a.request.Endpoint)
 			return err
 		},
-		getSplitIndex: a.getSplitIndex,
+		getSplitIndex:    a.getSplitIndex,
+		isHarmlessToSkip: func(batch []duty.ValidatorIndex) bool { return !a.request.Registry.IsActive(batch[0], a.request.Epoch) },
 		skip: func(batch []duty.ValidatorIndex, _ int) bool {
 			progress.Duties.ExcludeValidators(batch)
 			progress.IDCount, skippedCount = progress.IDCount+len(batch), skippedCount+len(batch)

@@ -1,6 +1,7 @@
 package adapter_test
 
 import (
+	"math/bits"
 	"net/http"
 	"slices"
 	"testing"
@@ -20,8 +21,8 @@ func newFallbackRequest(t *testing.T, endpoint dutyset.Endpoint) exchange.Reques
 func TestRejectedIDDoesNotFailTheLookupOfTheOthers(t *testing.T) {
 	client := &stubClient{rejected: []duty.ValidatorIndex{1, 500, validatorCount - 1}}
 	response := executeRequest(t, client, newLookupRequest(t))
-	if counts := response.Registry.CountValidators(0); counts.Active != validatorCount-3 || counts.Unknown != 3 || response.Progress != nil || client.callCount > 70 {
-		t.Errorf("counts = %+v after %d calls with progress %v, expected 3 unknown validators after at most 70", counts, client.callCount, response.Progress)
+	if counts := response.Registry.CountValidators(0); counts.Active != validatorCount-3 || counts.Unknown != 3 || response.Progress != nil || client.callCount > 100 {
+		t.Errorf("counts = %+v after %d calls with progress %v, expected 3 unknown validators after at most 100", counts, client.callCount, response.Progress)
 	}
 }
 
@@ -60,6 +61,23 @@ func TestOutageSkipsNoValidator(t *testing.T) {
 				if count := countResults(response); count != validatorCount-1-exitedCount {
 					t.Fatalf("%s: %d results with an outage of %d calls from call %d", request.Kind, count, callCount, firstCall)
 				}
+			}
+		}
+	}
+}
+
+func TestBackendThatRefusesTheRouteSkipsNoValidator(t *testing.T) {
+	for exitedCount, request := range []exchange.Request{newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint)} {
+		// Each bit of refusingMask below its highest one is a backend of a round robin.
+		for refusingMask := uint(4); refusingMask < 1<<7; refusingMask++ {
+			client := &stubClient{root: duty.Root{1}, errors: map[int]error{}}
+			for call := range 1000 {
+				if refusingMask>>(call%(bits.Len(refusingMask)-1))&1 == 1 {
+					client.errors[call] = errRejected
+				}
+			}
+			if response := adapter.Execute(t.Context(), client, request, nil); response.Err == nil && countResults(response) != validatorCount-exitedCount {
+				t.Fatalf("%s: %d results with the backends %b", request.Kind, countResults(response), refusingMask)
 			}
 		}
 	}

@@ -81,9 +81,11 @@ type Attempt struct {
 	job *job
 	// timeoutAt is when the attempt stops counting against the concurrency limit, and another is due without budget.
 	timeoutAt clock.Instant
+	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row postpones that.
+	yieldsAt clock.Instant
 	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
 	hasStarted bool
-	// isSuperseded is true if another attempt at the need is delivering a large response.
+	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response.
 	isSuperseded bool
 }
 
@@ -175,20 +177,25 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	if need.IsOrdered {
 		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
 	}
+	for _, a := range d.attempts {
+		if a.job == j && a.Upstream == upstream && a.hasStarted {
+			dueAt = max(dueAt, a.timeoutAt)
+		}
+	}
 	last := d.findLastAttempt(j)
-	if last == nil || last.timeoutAt <= max(now, dueAt) {
+	if last == nil || last.yieldsAt <= max(now, dueAt) {
 		return dueAt, false
 	}
 	// A PTC request blocks some servers for as long as it runs.
 	isBlocking := j.key.endpoint == dutyset.PTCEndpoint && d.countAttempts(j, upstream) > 0
 	isAffordable := c.tokens >= 1 && d.countAttempts(j, anyUpstream) < maxAttemptsPerNeed
 	if !isAffordable || isBlocking || last.hasStarted {
-		return last.timeoutAt, false
+		return last.yieldsAt, false
 	}
 	cost := getSizeLatency(&need.Request)
 	hedgeAt := last.SentAt.Add(min(c.getHedgeDelay(cost), d.controllers[last.Upstream].getHedgeDelay(cost)))
 	dueAt = max(dueAt, hedgeAt, need.DueAt.Add(-hedgeHorizon))
-	return min(dueAt, last.timeoutAt), dueAt < last.timeoutAt
+	return min(dueAt, last.yieldsAt), dueAt < last.yieldsAt
 }
 
 // getPrecedenceEnd returns when each source before upstream has failed at the need, or has left any request unanswered
@@ -202,7 +209,7 @@ func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clo
 		timeoutAt := clock.Never
 		for _, a := range d.attempts {
 			if a.Upstream == earlier {
-				timeoutAt = min(timeoutAt, a.timeoutAt)
+				timeoutAt = min(timeoutAt, a.yieldsAt)
 			}
 		}
 		end = max(end, timeoutAt)
@@ -256,7 +263,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	c, last := &d.controllers[best], d.findLastAttempt(j)
 	if isBestHedge {
 		c.tokens, c.hedgeCount = c.tokens-1, c.hedgeCount+1
-	} else if last != nil {
+	} else if last != nil && last.timeoutAt <= now {
 		d.controllers[last.Upstream].isUnresponsive = true
 	}
 	if d.countAttempts(j, anyUpstream) == maxAttemptsPerNeed {
@@ -265,6 +272,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	}
 	d.lastID++
 	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
+	attempt.yieldsAt = attempt.timeoutAt
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)

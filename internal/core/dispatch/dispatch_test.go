@@ -118,6 +118,25 @@ func TestLargeResponseCancelsItsHedgesAndIsNotLostWhileItArrives(t *testing.T) {
 	}
 }
 
+func TestSlowlyArrivingResponseDoesNotHoldUpAnotherUpstream(t *testing.T) {
+	for name, hedgeTime := range map[string]time.Duration{"asked before the first row": time.Second, "not asked yet": 0} {
+		f := newFixture(2)
+		f.setNeeds(newNeed(1, 0, 1))
+		f.advanceBy(hedgeTime)
+		arriving, earlierAttempts := f.inFlight[0], slices.Clone(f.inFlight)
+		for range 5 {
+			f.dispatcher.MarkStarted(f.now, arriving.ID)
+			f.dispatchNeeds()
+			f.advanceBy(time.Second)
+		}
+		isOther := func(r exchange.Request) bool { return r.Upstream != arriving.Upstream }
+		actual, earlier := slices.IndexFunc(f.inFlight, isOther), slices.IndexFunc(earlierAttempts, isOther)
+		if actual < 0 || (earlier >= 0 && f.inFlight[actual].ID != earlierAttempts[earlier].ID) {
+			t.Errorf("%s: the other upstream's first request is not in flight", name)
+		}
+	}
+}
+
 func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
 		"due much later":        func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },

@@ -26,6 +26,7 @@ type head struct {
 // ApplyHead records the slot of the upstream's head, whichever chain that is of.
 func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	h := &t.nodes[upstream].head
+	followsClosely := h.isKnown && h.slot < slot && slot < h.slot+quorum.LagLimit
 	if !h.isKnown || h.slot != slot {
 		*h = head{slot, now.Counter, true}
 	}
@@ -41,6 +42,8 @@ func (t *Tracker) ApplyHead(upstream int, slot duty.Slot, now *clock.Reading) {
 	}
 	if isOfThisChain && slot+quorum.LagLimit <= t.newestCurrentSlot {
 		t.nodes[upstream].laggingUntil = t.epoch + 2
+	} else if followsClosely && isCurrent(*h, t.spec, now) {
+		t.nodes[upstream].laggingUntil = 0 // It has caught up, as after a restart.
 	}
 }
 

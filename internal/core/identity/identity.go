@@ -77,7 +77,7 @@ type node struct {
 	specNeededSince clock.Instant
 	hasFailed       bool
 	head            head
-	// laggingUntil is the second epoch after the last one in which head lagged.
+	// laggingUntil is the second epoch after the last one in which head lagged, or zero once it keeps up again.
 	laggingUntil duty.Epoch
 }
 

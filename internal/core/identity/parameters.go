@@ -28,16 +28,14 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 		}
 		return cmp.Or(t.nodes[upstream].spec, t.reported)
 	}
-	voterCount, knowsForks, provenEpoch := 0, false, min(epoch, t.reported.EpochOf(t.newestForkSlot))
-	voted := *t.voteOnParameters(t.reported, func(upstream int) *duty.ChainSpec {
-		spec := getLastSpec(upstream)
-		if spec == nil || !hasVote(upstream) {
+	getVote := func(upstream int) *duty.ChainSpec {
+		if !hasVote(upstream) {
 			return nil
 		}
-		voterCount, knowsForks = voterCount+1, knowsForks || countStartedForks(spec, provenEpoch) >= countStartedForks(t.reported, provenEpoch)
-		return spec
-	})
-	if !knowsForks && !t.isMajority(voterCount) {
+		return getLastSpec(upstream)
+	}
+	voted := *t.voteOnParameters(t.reported, getVote)
+	if t.takesBackForkByMinority(&voted, getVote) {
 		return
 	}
 	configured := t.voteOnParameters(t.reported, getLastSpec)
@@ -49,6 +47,22 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 		voted.GloasOffsets = configured.GloasOffsets
 	}
 	_ = t.adoptSpec(&voted) // A spec that leaves no window does not replace one that works.
+}
+
+// takesBackForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
+// upstreams does.
+func (t *Tracker) takesBackForkByMinority(voted *duty.ChainSpec, getVote func(upstream int) *duty.ChainSpec) bool {
+	provenEpoch := min(t.epoch, t.reported.EpochOf(t.newestForkSlot))
+	lacksFork := func(spec *duty.ChainSpec) bool {
+		return spec != nil && countStartedForks(spec, provenEpoch) < countStartedForks(t.reported, provenEpoch)
+	}
+	lackingCount := 0
+	for upstream := range t.nodes {
+		if lacksFork(getVote(upstream)) {
+			lackingCount++
+		}
+	}
+	return lacksFork(voted) && !t.isMajority(lackingCount)
 }
 
 // voteOnParameters returns base with the parameters of most voters of its chain. A tie goes to the earliest upstream that
