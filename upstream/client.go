@@ -53,10 +53,10 @@ type Client interface {
 	// GetSyncDuties is POST /validator/duties/sync/{epoch}.
 	GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow AddDutyFunc) error
 
-	// FollowEvents is GET /events. It calls onOpen once when the node has accepted the subscription, then onEvent for
+	// FollowEvents is GET /events. It calls onOpen when the node has accepted the subscription, then onEvent for
 	// each event of topics. It returns a non-nil error when the connection ends, and must not reconnect or skip an
-	// event: the scheduler has to know that it can have missed a reorg. A node that does not know one of topics
-	// usually answers with status 400.
+	// event: the scheduler has to know that it can have missed a reorg. If a library below it may have reconnected, it
+	// calls onOpen again before the next event. A node that does not know one of topics usually answers with status 400.
 	FollowEvents(ctx context.Context, topics []Topic, onOpen func(), onEvent func(Event)) error
 }
 

@@ -13,6 +13,9 @@ var (
 	// ErrUnsupported means that the node or the Client lacks the endpoint. A *StatusError with status 404, 405 or 501
 	// matches it in errors.Is. The scheduler also uses its fallback after most other 4xx: see docs/beacon-nodes.md.
 	ErrUnsupported = errors.New("endpoint is not supported")
+	// ErrOtherChain, from GetGenesis, means that the node no longer serves the genesis that the Client has cached, and
+	// that the Client cannot read the new one.
+	ErrOtherChain = errors.New("the node serves another chain")
 	// ErrInvalidResponse means that the node accepted the request, but its response was truncated or undecodable.
 	ErrInvalidResponse = errors.New("invalid response")
 )

@@ -14,6 +14,7 @@
 //     http.WithTimeout(2*time.Minute). With the default of 2 s, a slower node's attestations never resolve.
 //   - It caches the genesis and the spec for five minutes. If the node lacks the genesis block and its address starts
 //     to serve another chain, that chain's duties can fire.
+//   - It returns no rows for an envelope without data, so two such responses in a row mean that there are no duties.
 //   - A stream that is cancelled during an outage leaves a goroutine for up to 15 minutes.
 //   - It exposes neither Date nor Retry-After.
 //   - It refuses attester and PTC requests while the node reports is_syncing, and has no GET validator lookup.
@@ -21,6 +22,7 @@ package eth2client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -28,6 +30,7 @@ import (
 
 	eth2 "github.com/attestantio/go-eth2-client"
 	"github.com/attestantio/go-eth2-client/api"
+	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"bifrost.internal/dutyd/duty"
@@ -54,7 +57,7 @@ type client struct {
 // New returns an upstream that sends its requests through provider.
 func New(provider Provider) upstream.Client { return client{provider, &genesisPin{}} }
 
-// GetSpec undoes go-eth2-client's parsing of the integers and durations. The scheduler needs no other value.
+// GetSpec undoes go-eth2-client's parsing of the integers, the durations and their schedule. The scheduler needs no other value.
 func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
 	response, err := fetchResponse(ctx, c.provider.Spec, &api.SpecOpts{Common: commonOptions})
 	if err != nil {
@@ -71,6 +74,14 @@ func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
 			}
 		case uint64, string:
 			values[key] = fmt.Sprint(value)
+		case []any:
+			if key == upstream.SlotDurationScheduleKey {
+				text, err := json.Marshal(value)
+				if err != nil {
+					return nil, fmt.Errorf("%w: %s: %w", upstream.ErrInvalidResponse, key, err)
+				}
+				values[key] = string(text)
+			}
 		}
 	}
 	return values, nil
@@ -142,11 +153,8 @@ func (c client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, 
 			options.PubKeys = append(options.PubKeys, phase0.BLSPubKey(id.PublicKey))
 		}
 	}
-	response, err := fetchResponse(ctx, c.provider.Validators, options)
+	response, err := fetchRows(ctx, c.provider.Validators, options, func(rows map[phase0.ValidatorIndex]*apiv1.Validator) int { return len(rows) })
 	if err != nil {
-		return err
-	}
-	if err := checkRowCount(len(response.Data), response.Metadata); err != nil {
 		return err
 	}
 	for index, row := range response.Data {

@@ -2,9 +2,7 @@ package eth2client
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
 
 	eth2 "github.com/attestantio/go-eth2-client"
 	"github.com/attestantio/go-eth2-client/api"
@@ -14,10 +12,8 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-var errDiscontinuity = errors.New("a head event shares no dependent root with the previous one, so go-eth2-client may have reconnected")
-
 // FollowEvents calls onOpen at the first event, the only sign that the node has accepted the subscription.
-// The scheduler takes all events of one call for one chain's, so the call ends at a head that can be another chain's.
+// The scheduler takes all events since onOpen for one chain's, so a head that can be another chain's calls it again.
 func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpen func(), onEvent func(upstream.Event)) error {
 	provider, isSupported := c.provider.(eth2.EventsProvider)
 	if !isSupported {
@@ -39,7 +35,7 @@ func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpe
 	if err := provider.Events(ctx, options); err != nil {
 		return convertError(err)
 	}
-	reportOpen := sync.OnceFunc(onOpen)
+	isOpen := false
 	// knownRoots holds the roots of the last head event, and the blocks of the reorgs that continue it.
 	var knownRoots []duty.Root
 	for {
@@ -49,13 +45,16 @@ func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpe
 			if event.Topic != upstream.ChainReorgTopic {
 				roots := slices.DeleteFunc([]duty.Root{event.Block, event.PreviousRoot, event.CurrentRoot}, duty.Root.IsZero)
 				if len(knownRoots) > 1 && len(roots) > 1 && !slices.ContainsFunc(roots, func(root duty.Root) bool { return slices.Contains(knownRoots, root) }) {
-					return errDiscontinuity
+					isOpen = false
 				}
 				knownRoots = roots
 			} else if slices.Contains(knownRoots, event.OldHead) {
 				knownRoots = append(knownRoots, event.Block)
 			}
-			reportOpen()
+			if !isOpen {
+				isOpen = true
+				onOpen()
+			}
 			onEvent(event)
 		case <-ctx.Done():
 			return ctx.Err()

@@ -84,6 +84,37 @@ func TestUnquotedSpecValuesAreKept(t *testing.T) {
 	}
 }
 
+func TestSlotDurationScheduleIsKept(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	values, err := f.newProxiedClient(t, "config/spec", newBodyHandler(`{"data":{"SLOT_DURATION_SCHEDULE":[{"EPOCH":"4","SLOT_DURATION_MS":"1500"}]}}`)).GetSpec(f.ctx)
+	if expected := `[{"EPOCH":4,"SLOT_DURATION_MS":1500}]`; err != nil || values[upstream.SlotDurationScheduleKey] != expected {
+		t.Errorf("GetSpec() = %v, %v; expected the schedule %s", values, err, expected)
+	}
+}
+
+// checkEnvelopesWithoutData requires that the first responseCount responses, which lack data, do not mean "no duties".
+func checkEnvelopesWithoutData(t *testing.T, responseCount int64) {
+	f := newFixture(t, time.Hour)
+	var requestCount atomic.Int64
+	client := f.newProxiedClient(t, "duties/sync", func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= responseCount {
+			newBodyHandler(`{"execution_optimistic":false}`)(writer, request)
+		} else {
+			f.node.ServeHTTP(writer, request)
+		}
+	})
+	if err := sendRequest(f.ctx, client, "duties/sync"); err == nil && requestCount.Load() <= responseCount {
+		t.Error("an envelope without data was accepted")
+	}
+}
+
+func TestOneEnvelopeWithoutDataIsNotAccepted(t *testing.T) { checkEnvelopesWithoutData(t, 1) }
+
+func TestRepeatedEnvelopeWithoutDataIsNotAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-missing-data", "an envelope without data was accepted")
+	checkEnvelopesWithoutData(t, 100)
+}
+
 // checkSlowResponse requires that route can take the 3 s of an upstream's 99th percentile.
 func checkSlowResponse(t *testing.T, route string) {
 	f := newFixture(t, time.Hour)
@@ -108,8 +139,8 @@ func checkChainChange(t *testing.T, missingRoute string) {
 	first, err := client.GetGenesis(f.ctx)
 	require.NoError(t, err)
 	require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
-	if second, err := client.GetGenesis(f.ctx); err == nil && second.ValidatorsRoot == first.ValidatorsRoot {
-		t.Error("GetGenesis returned the previous chain's genesis")
+	if second, err := client.GetGenesis(f.ctx); !errors.Is(err, upstream.ErrOtherChain) && (err != nil || second.ValidatorsRoot == first.ValidatorsRoot) {
+		t.Errorf("GetGenesis returned the previous chain's genesis, or an error that names no other chain: %v", err)
 	}
 }
 
@@ -143,20 +174,23 @@ func TestNoGoroutineOutlivesAStreamThatIsCancelledDuringAnOutage(t *testing.T) {
 	}
 }
 
-func TestStreamEndsAtTheFirstHeadOfAnotherChain(t *testing.T) {
+func TestStreamOpensAgainBeforeTheFirstHeadOfAnotherChain(t *testing.T) {
 	f := newFixture(t, time.Second)
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
+	openCount, foreignHeadCount := 0, 0
 	changeChain := func() {
-		require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		if openCount++; openCount == 1 {
+			require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+		}
 	}
 	err := eth2client.New(f.service).FollowEvents(ctx, []upstream.Topic{upstream.HeadTopic}, changeChain, func(event upstream.Event) {
 		if _, isKnown := f.node.GetChain().FindBlock(event.Block); !isKnown {
-			t.Errorf("received the other chain's head %s", event.Block)
+			foreignHeadCount++
 			cancel()
 		}
 	})
-	if err == nil || !strings.Contains(err.Error(), "shares no dependent root") {
-		t.Errorf("FollowEvents() = %v, expected the discontinuity", err)
+	if openCount != 2 || foreignHeadCount == 0 {
+		t.Errorf("FollowEvents() = %v after %d openings and %d heads of the other chain, expected a second opening and then such a head", err, openCount, foreignHeadCount)
 	}
 }

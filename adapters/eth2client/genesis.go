@@ -47,8 +47,7 @@ func (p *genesisPin) checkBlock(cached *apiv1.Genesis, blockRoot duty.Root, requ
 	case requestErr != nil:
 		return requestErr
 	case blockRoot != p.blockRoot:
-		return fmt.Errorf("%w: the genesis block changed from %s to %s, so the node serves another chain than go-eth2-client has cached",
-			upstream.ErrInvalidResponse, p.blockRoot, blockRoot)
+		return fmt.Errorf("%w: its genesis block changed from %s to %s", upstream.ErrOtherChain, p.blockRoot, blockRoot)
 	}
 	return nil
 }

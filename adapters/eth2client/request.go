@@ -41,11 +41,20 @@ func fetchObject[Options, Data any](ctx context.Context, request requestFunc[Opt
 	return response, err
 }
 
-// checkRowCount refuses an empty result unless its envelope is that of a list. go-eth2-client also returns no rows for a
-// body without data, such as an error with status 200.
-func checkRowCount(rowCount int, metadata map[string]any) error {
-	if rowCount == 0 && metadata != nil && metadata["execution_optimistic"] == nil && metadata["dependent_root"] == nil {
-		return newMissingError("data or execution_optimistic")
+// fetchRows accepts an empty result only if it repeats, in the envelope of a list. go-eth2-client also returns no rows for
+// a body without data, such as an error with status 200.
+func fetchRows[Options, Rows any](ctx context.Context, request requestFunc[Options, Rows], options Options, countRows func(Rows) int) (response *api.Response[Rows], err error) {
+	for range 2 {
+		if response, err = fetchResponse(ctx, request, options); err != nil || countRows(response.Data) > 0 {
+			return response, err
+		}
+		if metadata := response.Metadata; metadata != nil && metadata["execution_optimistic"] == nil && metadata["dependent_root"] == nil {
+			return nil, newMissingError("data or execution_optimistic")
+		}
 	}
-	return nil
+	return response, nil
+}
+
+func fetchDuties[Options, Row any](ctx context.Context, request requestFunc[Options, []*Row], options Options) (*api.Response[[]*Row], error) {
+	return fetchRows(ctx, request, options, func(rows []*Row) int { return len(rows) })
 }

@@ -33,6 +33,8 @@ const slotDurationKey = "SLOT_DURATION_MS"
 func (a *attempt) fetchGenesis(ctx context.Context) error {
 	genesis, err := a.client.GetGenesis(ctx)
 	switch seconds := genesis.Time.Unix(); {
+	case errors.Is(err, upstream.ErrOtherChain):
+		return nil // The zero genesis is that of no chain in use.
 	case err != nil:
 		return err
 	case seconds <= 0 || seconds > maxGenesisSeconds:

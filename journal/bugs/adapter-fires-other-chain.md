@@ -3,7 +3,7 @@
 - **Found by** a model tester.
 - **Symptom:** After the node's address began to serve another genesis, its proposals fired as verified.
 - **Cause:** go-eth2-client answers the scheduler's recheck of the genesis from a cache. It also reconnects the stream silently, so no recheck was requested: the first fix, of the cache alone, changed nothing.
-- **Fix:** The adapter ends the stream at a head that shares no root with the previous one. It also reads the genesis block's header, which is not cached, and fails if its root changes under one cached genesis. **Open** for a node without that block: no other uncached route of the library identifies a chain.
+- **Fix:** The adapter [reports a new connection](adapter-drops-reorg-events.md) before a head that shares no root with the previous one. It also reads the genesis block's header, which is not cached, and returns `upstream.ErrOtherChain` if its root changes under one cached genesis. A plain error left the stored duties suspended. **Open** for a node without that block: no other uncached route of the library identifies a chain.
 - **Rejected:** Clearing the cache through a failed `CheckConnectionState` would deactivate the host's shared service. `Address` masks the URL, so the adapter cannot send its own request.
-- **Cost:** One more request per genesis check. A reorg of both dependent roots whose head precedes its `chain_reorg` is learned by a probe.
-- **Test:** `TestStreamEndsAtTheFirstHeadOfAnotherChain` and `TestAnotherChainIsNoticed` in `adapters/eth2client`; `TestAnotherChainIsNoticedWithoutTheGenesisBlock` is expected to fail.
+- **Cost:** One more request per genesis check.
+- **Test:** `TestStreamOpensAgainBeforeTheFirstHeadOfAnotherChain` and `TestAnotherChainIsNoticed` in `adapters/eth2client`; `TestAnotherChainIsNoticedWithoutTheGenesisBlock` is expected to fail.

@@ -143,7 +143,7 @@ func (t *Tracker) MarkShown(upstream int, shownAt clock.Instant) {
 	t.nodes[upstream].shownAt = max(t.nodes[upstream].shownAt, shownAt)
 }
 
-// ApplyGenesis applies the response to a request that was sent at sentAt.
+// ApplyGenesis applies the response to a request that was sent at sentAt. A zero genesis stands for an unknown chain.
 func (t *Tracker) ApplyGenesis(upstream int, genesis exchange.Genesis, sentAt clock.Instant) {
 	n := &t.nodes[upstream]
 	if sentAt < n.genesisSentAt {
@@ -165,7 +165,7 @@ func (t *Tracker) ApplyParameters(upstream int, parameters *exchange.Parameters,
 }
 
 func (n *node) combineSpec() {
-	if n.genesisSentAt != 0 && n.parameters != nil {
+	if !n.genesis.ValidatorsRoot.IsZero() && n.parameters != nil {
 		n.spec = exchange.CombineSpec(n.genesis, n.parameters)
 	}
 }
@@ -183,7 +183,7 @@ func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {
 // GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are polled.
 func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
-	needsGenesis, needsSpec = n.genesisSentAt == 0, n.parameters == nil || n.specSentAt < n.specNeededSince
+	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), n.parameters == nil || n.specSentAt < n.specNeededSince
 	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.Required.matches(n.spec)) {
 		return true, needsSpec || t.spec == nil || n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot
 	}
