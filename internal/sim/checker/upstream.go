@@ -170,7 +170,14 @@ func (m *model) newUpstreamList(indices []int) *upstreamList {
 		l.members, l.faulty, l.fit, l.current = append(l.members, u), mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, current)
 	}
 	l.foreign = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.isForeign })...))
-	l.misdated = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.ClockError.Abs() > maxHeadAge })...))
+	// Any backend can answer a probe, and its Date stands until the next one.
+	for _, period := range slices.Concat(l.selectPeriods(func(state *upstreamState) bool {
+		return state.ClockError.Abs() > maxHeadAge || slices.ContainsFunc(state.Faults, func(fault *beacontest.Fault) bool {
+			return fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() > maxHeadAge
+		})
+	})...) {
+		l.misdated = mergeIntervals(l.misdated, []interval{{period.start, min(period.end, infinity-m.lease) + m.lease}})
+	}
 	l.unproven = m.findUnprovenPeriods(l)
 	return l
 }
