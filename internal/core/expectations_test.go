@@ -172,6 +172,9 @@ func (h *host) formatStatus() string {
 	for _, warning := range status.Warnings {
 		text += fmt.Sprintf("warning %s: %s\n", warning.Kind, warning.Message)
 	}
+	for _, set := range status.Epochs {
+		text += fmt.Sprintf("set %s/%d root=%s\n", set.Type, set.Epoch, set.DependentRoot)
+	}
 	text += fmt.Sprintf("chain-head=%s\n", status.Head.Root)
 	text += fmt.Sprintf("stored head=%d confirmed=%t\n", h.state.HeadSlot, h.state.IsSpecConfirmed)
 	return rootPattern.ReplaceAllStringFunc(text, func(hex string) string {

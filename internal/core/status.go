@@ -152,12 +152,17 @@ func (m *Machine) getHeadAge() duty.Slot {
 
 func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	statuses := make([]duty.EpochStatus, 0, 2*duty.TypeCount)
+	// The machine's epoch follows Latest, and that of the status follows the estimate.
+	firstEpoch := min(m.getEpoch(), max(m.spec.EpochOf(m.spec.SlotAt(m.now.Estimate)), m.getAttesterBoundary()))
 	for entry := range m.schedule.ListEntries() {
 		for dutyType := range duty.TypeCount {
-			if dutytable.GetEndpoint(dutyType) != entry.Endpoint || entry.Epoch < m.getEpoch() {
+			if dutytable.GetEndpoint(dutyType) != entry.Endpoint || entry.Epoch < firstEpoch {
 				continue
 			}
 			answer := m.snapshot.findEntry(m.now.Elapsed, dutyType, m.spec.FirstSlot(entry.Epoch))
+			if answer.set == nil && entry.Epoch < m.getEpoch() {
+				continue // Its last deadline has passed, so nothing is missing.
+			}
 			status := duty.EpochStatus{Epoch: entry.Epoch, Type: dutyType, Reason: answer.reason}
 			if answer.set != nil {
 				if status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount(); !m.coversAllValidators(answer.set) {

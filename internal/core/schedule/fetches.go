@@ -36,7 +36,7 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	v := &s.validators
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
 	// A stored lookup has no date, so a validator that it shows without an activation epoch can be active.
-	if !s.IsLookupCurrent() || len(v.recheck) > 0 || (!v.hasLookup && v.registry.NeedsRefresh()) {
+	if !s.IsLookupCurrent() || len(v.recheck) > 0 || (v.registry.NeedsRefresh() && (!v.hasLookup || s.isLookupAheadOfItsSource())) {
 		fetches = append(fetches, lookup)
 	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch {
 		if nextDeadline = getInstant(now, s.getPrefetchTime()); nextDeadline <= now.Elapsed {

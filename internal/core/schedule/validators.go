@@ -86,6 +86,13 @@ func (s *Schedule) IsLookupCurrent() bool {
 	return !registry.NeedsRefresh() || IsLookupCurrent(registry, s.IsLookupRecent())
 }
 
+// isLookupAheadOfItsSource reports whether the head's next epoch will end IsLookupRecent before the periodic refresh, and a
+// newer state is available. That follows a lookup on a fast clock.
+func (s *Schedule) isLookupAheadOfItsSource() bool {
+	v := &s.validators
+	return s.spec != nil && v.sourceEpoch+1 < v.lookupEpoch && v.sourceEpoch < s.spec.EpochOf(s.chain.GetHeadSlot())
+}
+
 // IsLookupRecent reports whether the validators that the last lookup did not find certainly have no duties. The state
 // of a head that was over an epoch behind the canonical one can lack validators that have.
 func (s *Schedule) IsLookupRecent() bool {
