@@ -105,6 +105,8 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return records, err
 }
 
+func (a *archive) NeedsDisk(slot duty.Slot) bool { return a.store.NeedsDisk(slot) }
+
 // findNextSlot returns the first slot from slot on whose epoch has a set, or endSlot.
 func (r *downtimeReport) findNextSlot(slot duty.Slot) duty.Slot {
 	next := r.endSlot

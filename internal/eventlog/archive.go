@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -22,6 +23,8 @@ type Archive interface {
 	// If the slot is damaged, it returns the readable records and codec.ErrCorrupt. If a read fails, it returns no record.
 	// If records are pruned or deleted, it returns the others and record.ErrNoRecord.
 	ReadSlot(duty.Slot) ([]record.Record, error)
+	// NeedsDisk is false if ReadSlot would read no file for the slot. It performs no I/O.
+	NeedsDisk(duty.Slot) bool
 }
 
 // slotEvents holds the duty events of one slot. It is immutable, and shared by all cursors.
@@ -41,21 +44,25 @@ type slotCache struct {
 	elements  map[duty.Slot]*list.Element
 	useOrder  list.List // of slotEvents, the most recently used first
 	sizeBytes int
+	// reads holds the reads in progress, so cursors that need the same slot cause one.
+	reads map[duty.Slot]*slotRead
+	// generation counts the calls of DropCachedSlots.
+	generation atomic.Uint64
 }
 
 // readSlot caches no result without records: a failed read can succeed later, and a long downtime must evict nothing.
-// The replay queue admits one caller at a time, so cursors that need the same slot cause one read.
 func (c *slotCache) readSlot(slot duty.Slot) slotEvents {
 	if cached, found := c.findSlot(slot); found {
 		return cached
 	}
+	generation := c.generation.Load()
 	records, err := c.archive.ReadSlot(slot)
 	events := slotEvents{slot: slot, records: records, err: err}
 	if errors.Is(err, record.ErrNoRecord) {
 		events.err, events.isPruned = nil, true
 	}
 	if len(records) > 0 {
-		c.addSlot(events)
+		c.addSlot(events, generation)
 	}
 	return events
 }
@@ -65,6 +72,7 @@ func (l *Log) DropCachedSlots() {
 	c := &l.chain.cache
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.generation.Add(1)
 	clear(c.elements)
 	c.useOrder.Init()
 	c.sizeBytes = 0
@@ -81,10 +89,11 @@ func (c *slotCache) findSlot(slot duty.Slot) (slotEvents, bool) {
 	return element.Value.(slotEvents), true
 }
 
-func (c *slotCache) addSlot(events slotEvents) {
+// addSlot ignores events whose read began in an earlier generation.
+func (c *slotCache) addSlot(events slotEvents, generation uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.elements[events.slot] != nil {
+	if c.elements[events.slot] != nil || generation != c.generation.Load() {
 		return
 	}
 	c.elements[events.slot] = c.useOrder.PushFront(events)

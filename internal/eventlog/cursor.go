@@ -31,6 +31,8 @@ type Cursor struct {
 	retryAt time.Time
 	wait    waitState
 	replay  replayState
+	// pendingRead is nil unless a read of the archive has outlasted its timeout or a context.
+	pendingRead *slotRead
 	// The notifier and the replay queue end a wait by starting resume, or by a send on wakeup if resume is nil.
 	wakeup chan struct{}
 	resume func()
@@ -119,6 +121,7 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 }
 
 // PeekEOF reports whether the next read returns io.EOF. It consumes no event, and waits only for the archive.
+// It returns false if that read is stalled.
 func (c *Cursor) PeekEOF(ctx context.Context) bool {
 	current := c.log.snapshot.Load()
 	start := c.position
@@ -136,7 +139,7 @@ func (c *Cursor) PeekEOF(ctx context.Context) bool {
 // Poll is Next without waiting: found is false if no event is available. It reads the archive on the caller's
 // goroutine, and does not queue behind other replays.
 func (c *Cursor) Poll() (event duty.Event, found bool, err error) {
-	err = c.readBatch(c.log.snapshot.Load(), math.MaxUint64, func(delivery *Delivery) bool {
+	err = c.readBatch(context.Background(), c.log.snapshot.Load(), math.MaxUint64, func(delivery *Delivery) bool {
 		event, found = c.copyEvent(delivery), true
 		return false
 	})
@@ -179,6 +182,8 @@ func (c *Cursor) NextBatch(ctx context.Context, consume func(*Delivery) bool) er
 			if err := c.waitForChange(ctx, current); err != nil {
 				return err
 			}
+		case errors.Is(err, errReadPending):
+			c.waitForRead(ctx, nil)
 		case errors.Is(err, errClockUnconfirmed):
 			time.Sleep(clockRetryInterval)
 		case errors.Is(err, duty.ErrStoreRead) && !c.position.isLossReported:
@@ -209,7 +214,7 @@ func (c *Cursor) waitForRetry(ctx context.Context) {
 func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume func(*Delivery) bool) error {
 	if c.replay.heldQueue == nil {
 		if current == nil || c.position.slot >= current.getOldestSlot() {
-			return c.readBatch(current, math.MaxUint64, consume)
+			return c.readBatch(ctx, current, math.MaxUint64, consume)
 		}
 		queue, group := c.log.selectReplayQueue(c.position.slot, current.headSlot)
 		if err := queue.acquireLock(ctx, c, group); err != nil {
@@ -220,7 +225,7 @@ func (c *Cursor) readAvailable(ctx context.Context, current *snapshot, consume f
 	if c.replay.groupEnd != resumeGroup {
 		c.log.WaitForLiveDeliveries()
 	}
-	return c.readBatch(c.log.snapshot.Load(), c.replay.groupEnd, consume)
+	return c.readBatch(ctx, c.log.snapshot.Load(), c.replay.groupEnd, consume)
 }
 
 // waitForChange returns nil if the read that found no event in previous is to be repeated, and otherwise ErrParked.

@@ -2,6 +2,7 @@ package eventlog_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -40,6 +41,118 @@ func TestResumingSubscribersBypassAHungArchiveRead(t *testing.T) {
 			if event, err := cursor.Next(ctx); err != nil || event.Slot != 100 || readCount != 1 {
 				t.Fatalf("Next() = %s, %v after %d archive reads; expected slot 100 after 1", event.ID, err, readCount)
 			}
+		}
+	})
+}
+
+// startWithHungRead returns a node in slot 100 whose reads of slot 1 hang until release is closed, and count in hungCount.
+func startWithHungRead(release chan struct{}, hungCount *atomic.Int64) *eventlogtest.Node {
+	archive := &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+		if slot == 1 {
+			hungCount.Add(1)
+			<-release
+		}
+		return nil
+	}}
+	publishSlots(eventlogtest.NewNode(1, archive), 0, 99)
+	node := eventlogtest.NewNode(2, archive)
+	node.PublishSlot(100)
+	return node
+}
+
+func TestHungArchiveReadDelaysOnlyTheReplaysOfItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const hungCursorCount = 100
+		var hungCount, hungEventCount, otherEventCount atomic.Int64
+		release := make(chan struct{})
+		node := startWithHungRead(release, &hungCount)
+		defer synctest.Wait()
+		defer node.Log.Close()
+		for range hungCursorCount {
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(0))}), time.Hour, &hungEventCount, eventlog.ErrStopped)
+		}
+		synctest.Wait()
+		go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(2))}), time.Hour, &otherEventCount, eventlog.ErrStopped)
+		time.Sleep(time.Second)
+		// Each ended slot has two events, and slot 100 has one.
+		if count := otherEventCount.Load(); count != 2*98+1 {
+			t.Errorf("the replay from slot 2 has received %d events after 1 s, expected %d", count, 2*98+1)
+		}
+		close(release)
+		synctest.Wait()
+		if count := hungEventCount.Load(); count != hungCursorCount*(2*100+1) || hungCount.Load() != 1 {
+			t.Errorf("the replays from slot 0 have received %d events with %d reads of slot 1, expected %d with 1", count, hungCount.Load(), hungCursorCount*(2*100+1))
+		}
+	})
+}
+
+func TestHungArchiveReadDoesNotBlockTheEndOfNext(t *testing.T) {
+	for expected, endNext := range map[error]func(*eventlog.Cursor, context.CancelFunc){
+		context.Canceled:    func(_ *eventlog.Cursor, cancel context.CancelFunc) { cancel() },
+		eventlog.ErrClosed:  func(cursor *eventlog.Cursor, _ context.CancelFunc) { cursor.Close() },
+		eventlog.ErrStopped: func(cursor *eventlog.Cursor, _ context.CancelFunc) { cursor.GetLog().Close() },
+	} {
+		for _, delay := range []time.Duration{time.Millisecond, time.Minute} {
+			synctest.Test(t, func(t *testing.T) {
+				release := make(chan struct{})
+				node := startWithHungRead(release, new(atomic.Int64))
+				defer node.Log.Close()
+				defer close(release)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				cursor, result := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(1))}), make(chan error, 1)
+				go func() {
+					_, err := cursor.Next(ctx)
+					result <- err
+				}()
+				time.Sleep(delay)
+				endNext(cursor, cancel)
+				if synctest.Wait(); len(result) == 0 || !errors.Is(<-result, expected) {
+					t.Errorf("Next() has not returned %q after a read that has hung for %s", expected, delay)
+				}
+			})
+		}
+	}
+}
+
+func TestReadThatOverlapsDropCachedSlotsIsNotCached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readCount atomic.Int64
+		release := make(chan struct{})
+		node := startWithHungRead(release, &readCount)
+		defer node.Log.Close()
+		options := duty.SubscribeOptions{FromSlot: new(duty.Slot(1)), ToSlot: new(duty.Slot(1))}
+		go readUntilError(t, openCursor(t, node, options), time.Hour, new(atomic.Int64), io.EOF)
+		synctest.Wait()
+		node.Log.DropCachedSlots()
+		close(release)
+		synctest.Wait()
+		if readUntilError(t, openCursor(t, node, options), time.Hour, new(atomic.Int64), io.EOF); readCount.Load() != 2 {
+			t.Errorf("slot 1 was read %d times, expected 2", readCount.Load())
+		}
+	})
+}
+
+func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var readCount atomic.Int64
+		release := make(chan struct{})
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(duty.Slot) error {
+			readCount.Add(1)
+			<-release
+			return nil
+		}})
+		node.PublishSlot(1000)
+		defer synctest.Wait()
+		defer close(release)
+		defer node.Log.Close()
+		for slot := range duty.Slot(100) {
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, new(atomic.Int64), eventlog.ErrStopped)
+		}
+		time.Sleep(100 * time.Millisecond)
+		earlyCount := readCount.Load()
+		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16 {
+			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 16", earlyCount, readCount.Load())
 		}
 	})
 }

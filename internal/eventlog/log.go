@@ -71,7 +71,7 @@ func New(readClock func() clock.Reading) *Log {
 // Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the log
 // becomes empty, and each cursor keeps its position.
 func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
-	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}}}
+	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{}}}
 	l.storedID.Store(&duty.EventID{})
 	l.snapshot.Store(nil)
 }

@@ -2,6 +2,7 @@ package eventlog
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +43,7 @@ type batch struct {
 }
 
 // readBatch returns nil if it has called consume. The error that ended such a batch recurs in the next call.
-func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool) error {
+func (c *Cursor) readBatch(ctx context.Context, current *snapshot, groupEnd duty.Slot, consume func(*Delivery) bool) error {
 	if current == nil {
 		return cmp.Or(c.checkOpen(), errNoEvent)
 	}
@@ -52,24 +53,24 @@ func (c *Cursor) readBatch(current *snapshot, groupEnd duty.Slot, consume func(*
 		c.log.batches.Put(b)
 	}()
 	b.Cursor, b.current, b.groupEnd, b.reading = c, current, groupEnd, c.log.readClock()
-	if err := b.readEvent(); err != nil {
+	if err := b.readEvent(ctx); err != nil {
 		if errors.Is(err, duty.ErrStoreRead) {
 			b.recordFailedRead()
 		}
 		return err
 	}
 	for hasEvent := true; hasEvent; {
-		hasEvent = consume(&b.delivery) && b.readEvent() == nil
+		hasEvent = consume(&b.delivery) && b.readEvent(ctx) == nil
 	}
 	return nil
 }
 
 // readEvent stores the next event in b.delivery and advances past it.
-func (b *batch) readEvent() error {
+func (b *batch) readEvent(ctx context.Context) error {
 	if err := b.checkOpen(); err != nil {
 		return err
 	}
-	findErr := b.findEvent()
+	findErr := b.findEvent(ctx)
 	// The log can stop during an archive read.
 	if err := cmp.Or(b.checkOpen(), findErr); err != nil {
 		return err
@@ -84,7 +85,7 @@ func (b *batch) readEvent() error {
 	return nil
 }
 
-func (b *batch) findEvent() error {
+func (b *batch) findEvent(ctx context.Context) error {
 	if b.position.awaitsFirstSlot {
 		b.position = position{slot: b.current.firstSlot}
 	}
@@ -92,7 +93,7 @@ func (b *batch) findEvent() error {
 		if b.position.slot > b.current.headSlot {
 			return errNoEvent
 		}
-		if err := b.loadSlot(); err != nil {
+		if err := b.loadSlot(ctx); err != nil {
 			return err
 		}
 		if b.position.lastID.IsZero() {
@@ -117,7 +118,7 @@ func (b *batch) findEvent() error {
 }
 
 // loadSlot sets b.events to the cursor's slot.
-func (b *batch) loadSlot() error {
+func (b *batch) loadSlot(ctx context.Context) error {
 	switch slot := b.position.slot; {
 	case b.isLoaded && b.events.slot == slot:
 	case slot >= b.current.getOldestSlot():
@@ -125,8 +126,11 @@ func (b *batch) loadSlot() error {
 	case slot > b.groupEnd:
 		return errGroupEnded
 	default:
-		b.events = b.current.cache.readSlot(slot)
-		if b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
+		events, err := b.readArchive(ctx, slot)
+		if err != nil {
+			return err
+		}
+		if b.events = events; b.events.err == nil && b.current.droppedStart <= slot && slot < b.current.droppedEnd {
 			b.events.err = errNotStored
 		}
 	}

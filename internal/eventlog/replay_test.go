@@ -103,6 +103,7 @@ func TestResumingSubscribersShareOneReadAndPrecedeReplays(t *testing.T) {
 		node := eventlogtest.NewNode(2, archive)
 		node.PublishSlot(10_000)
 		var replays, resumptions sync.WaitGroup
+		defer time.Sleep(readDuration) // The reads in progress outlast their cursors.
 		defer replays.Wait()
 		defer node.Log.Close()
 		for index := range duty.Slot(50) {

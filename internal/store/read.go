@@ -27,6 +27,11 @@ func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return records, nil
 }
 
+// NeedsDisk is false if ReadSlot would read no file for slot. It performs no I/O.
+func (s *Store) NeedsDisk(slot duty.Slot) bool {
+	return len(s.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) })) > 0
+}
+
 // LoadHistory returns what earlier processes stored. A record without an outcome may not have been synced: commit it
 // again before it fires. With record.ErrIncompleteHistory it returns what it could read.
 func (s *Store) LoadHistory(request record.HistoryRequest) (history record.History, err error) {

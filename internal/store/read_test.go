@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -55,4 +56,22 @@ func TestReadSlotReportsAPrunedSlotAlsoWhileTheCheckpointListsIt(t *testing.T) {
 	requireNoRecord()
 	n.reopenStore()
 	requireNoRecord()
+}
+
+func TestOnlyASlotThatNeedsTheDiskReadsIt(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.fireSlots(3, 5)
+	n.reopenStore()
+	var hasRead bool
+	n.disk.SetHook(func(operation memfs.Operation, _ string) error {
+		hasRead = hasRead || operation == memfs.Read
+		return nil
+	})
+	for slot := range duty.Slot(8) {
+		hasRead = false
+		_, err := n.ReadSlot(slot)
+		require.NoError(t, err)
+		isStored := slot >= 3 && slot <= 5
+		requireEqual(t, "NeedsDisk and read", []bool{n.NeedsDisk(slot), hasRead}, []bool{isStored, isStored})
+	}
 }

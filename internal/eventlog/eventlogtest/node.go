@@ -36,6 +36,11 @@ func (a *Archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return a.getRecords(slot), nil
 }
 
+// NeedsDisk implements [eventlog.Archive].
+func (a *Archive) NeedsDisk(slot duty.Slot) bool {
+	return a.BeforeRead != nil || a.getRecords(slot) != nil
+}
+
 func (a *Archive) getRecords(slot duty.Slot) []record.Record {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
