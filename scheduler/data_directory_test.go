@@ -58,6 +58,26 @@ func TestReadErrorAtAStartCausesNoFence(t *testing.T) {
 	})
 }
 
+func TestSlotsGoOnAtAStartOnAnUnwritableDisk(t *testing.T) {
+	for _, faults := range []string{`{"sync_error": true}`, `{"sync_stalled": true}`, `{"disk_full": true}`} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, 0)
+			f.stopScheduler()
+			f.setFaults(faults)
+			f.startScheduler()
+			f.sleepUntil(startSlot+4, slotDuration/2)
+			f.assertQueryReason(startSlot+4, "")
+			if deliveries := f.listDeliveries(); deliveries[len(deliveries)-1].Slot != startSlot+4 {
+				t.Errorf("%s: the last event is of slot %d, expected %d", faults, deliveries[len(deliveries)-1].Slot, startSlot+4)
+			}
+			f.setFaults(`{}`)
+			f.sleepUntil(startSlot+7, 0)
+			f.assertFired(startSlot+5, startSlot+6, defaultTypes...)
+		})
+	}
+}
+
 func TestSlotsGoOnAtAStartOnAnUnreadableDisk(t *testing.T) {
 	knownbug.ExpectFailure(t, "start-exits-on-read-error", "Run: open store: .*input/output error")
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {

@@ -9,7 +9,7 @@ import (
 // The causes of a history loss.
 const (
 	lossWiped    = "the data directory has no store: it was wiped or never initialized"
-	lossCorrupt  = "the store is corrupt"
+	lossCorrupt  = "the store is corrupt, or a power loss has torn its last commit"
 	lossReplaced = "the rollback marker names another store: the data directory was replaced or restored"
 	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
 	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"

@@ -167,6 +167,19 @@ func TestLockAfterACorruptCommitExemptsNothing(t *testing.T) {
 	requireEqual(t, "loss and locks", []any{start.HistoryLoss, start.Locks}, []any{lossCorrupt, []stored.LoadedLock{{}}})
 }
 
+func TestLockBeforeATornCommitExemptsAfterAReboot(t *testing.T) {
+	n, lock := newMemoryNode(t, 1), record.Lock{IsConfirmed: true}
+	require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{lock}}))
+	require.NoError(t, n.Commit(newCommit(newRecord(2, duty.Attester, newRows(2, 2)))))
+	snapshot := n.disk.TakeSnapshot(testDataDir)
+	snapshot[fileID{n.active.segment.Number, logFile}.getName()][n.active.length-1] ^= 1
+	n.disk.RestoreSnapshot(testDataDir, snapshot)
+	n.disk.RestoreSnapshot(testRuntimeDir, nil)
+	n.reopenStore()
+	start := n.loadStart()
+	requireEqual(t, "loss and locks", []any{start.HistoryLoss, start.Locks}, []any{lossCorrupt, []stored.LoadedLock{{Lock: lock}}})
+}
+
 func TestDamagedStateIsLeftOut(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 3)
 	n.commitState(state)
