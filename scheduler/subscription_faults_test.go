@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -94,21 +95,24 @@ func TestCloseEndsNextWhileAnotherSubscriptionReadsTheStore(t *testing.T) {
 		defer readers.Wait()
 		defer f.replaceLogFiles(func(path string) error { return syscall.Mkfifo(path, 0o600) })()
 
-		readers.Go(func() { _, _ = reading.Next(t.Context()) })
-		waitForStacks(1, "(*Subscription).Next", "ReadSlot", "[syscall")
-		result := make(chan error, 1)
-		readers.Go(func() {
-			_, err := waiting.Next(t.Context())
-			result <- err
-		})
-		waitForStacks(1, t.Name(), "(*Subscription).Next", "[select")
-		waiting.Close() // This makes the goroutine runnable before it returns, or never.
-		buffer := make([]byte, 1<<20)
-		if blocked := findStacks(buffer[:runtime.Stack(buffer, true)], t.Name(), "(*Subscription).Next", "[select"); len(blocked) > 0 {
-			t.Fatalf("Next is still blocked after Close:\n%s", blocked[0])
+		subscriptions, results := []*scheduler.Subscription{reading, waiting}, make(chan error, 2)
+		for index, subscription := range subscriptions {
+			readers.Go(func() {
+				_, err := subscription.Next(t.Context())
+				results <- err
+			})
+			waitForStacks(1, "ReadSlot", "[syscall")
+			waitForStacks(index+1, t.Name(), "(*Subscription).Next", "[select")
 		}
-		if err := <-result; !errors.Is(err, scheduler.ErrSubscriptionClosed) {
-			t.Errorf("Next() error = %v, expected ErrSubscriptionClosed", err)
+		for index, subscription := range slices.Backward(subscriptions) {
+			subscription.Close() // This makes the goroutine runnable before it returns, or never.
+			buffer := make([]byte, 1<<20)
+			if blocked := findStacks(buffer[:runtime.Stack(buffer, true)], t.Name(), "(*Subscription).Next", "[select"); len(blocked) > index {
+				t.Fatalf("Next is still blocked after Close:\n%s", strings.Join(blocked, "\n\n"))
+			}
+			if err := <-results; !errors.Is(err, scheduler.ErrSubscriptionClosed) {
+				t.Errorf("Next() error = %v, expected ErrSubscriptionClosed", err)
+			}
 		}
 	})
 }
