@@ -20,6 +20,7 @@ type knownFailure struct {
 var knownFailuresByPlan = map[string]knownFailure{
 	"standby_has_a_slow_clock":                   {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
 	"standby_has_a_clock_that_is_slots_fast":     {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
+	"demo_reorgs_a_justified_epoch":              {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
 	"majority_stands_still_on_an_orphan":         {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head": {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
 }
