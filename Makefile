@@ -1,4 +1,4 @@
-.PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-real-time-race test-scenarios test-disk-scenario
+.PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-real-time-race test-scenarios test-chaos test-disk-scenario
 .PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
 .PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
 
@@ -47,7 +47,11 @@ test-real-time-race:
 	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
-	set -e; for name in fallback restarts test/scenarios/justified-reorg.yaml chaos; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
+	set -e; for name in fallback restarts test/scenarios/justified-reorg.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
+
+# 1,000 subscribers reconnect at once, so this needs an idle host with many cores.
+test-chaos: build
+	bin/dutysim run chaos $(DUTYSIM_FLAGS)
 
 # Ignores DUTYSIM_FLAGS, so that the stores are on the checkout's disk. 12 s slots leave a sync the window that it has in production.
 test-disk-scenario: build
