@@ -52,7 +52,7 @@ var (
 	FaultInconsistentBody   = defineFault("inconsistent_body", failsDuties)    // Duty rows have the next epoch's slots or an unrequested validator.
 	FaultEmptySyncIndices   = defineFault("empty_sync_indices", failsDuties)   // Sync committee members have no positions.
 	FaultWrongDependentRoot = defineFault("wrong_dependent_root", failsDuties) // Duty responses name the root of one epoch earlier.
-	FaultRejectsExited      = defineFault("rejects_exited", 0)                 // An attester request that names an exited validator gets 500.
+	FaultRejectsExited      = defineFault("rejects_exited", 0)                 // An attester request, or one to Endpoint, that names an exited validator gets StatusCode (500).
 )
 
 // Fault is a failure mode that is active during [Start, End). Faults may overlap.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/bounds"
 )
 
@@ -41,6 +42,13 @@ type NodeConfig struct {
 	OmitsDate bool `json:"omits_date" yaml:"omits_date,omitempty"`
 	// SendsHeadFirst sends a reorg's head event before its chain_reorg event.
 	SendsHeadFirst bool `json:"sends_head_first" yaml:"sends_head_first,omitempty"`
+	// NamesEarlierForkRoot names the previous epoch's boundary as the dependent root of the Gloas fork epoch's payload
+	// committees, although they depend on that epoch's own.
+	NamesEarlierForkRoot bool `json:"names_earlier_fork_root,omitempty" yaml:"names_earlier_fork_root,omitempty"`
+	// Before UpgradeTime, the spec schedules Gloas at OutdatedGloasEpoch, or never if that is zero. Blocks and duties
+	// follow the chain's schedule throughout.
+	UpgradeTime        time.Duration `json:"upgrade_time_ns,omitempty" yaml:"upgrade_time,omitempty" range:"0s to inf"`
+	OutdatedGloasEpoch duty.Epoch    `json:"outdated_gloas_epoch,omitempty" yaml:"outdated_gloas_epoch,omitempty"`
 	// MissingEndpoints are answered with status 404.
 	MissingEndpoints []Endpoint `json:"missing_endpoints,omitempty" yaml:"missing_endpoints,omitempty"`
 

@@ -1,6 +1,7 @@
 package beacontest
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -40,6 +41,9 @@ func (s nodeState) getSpec() map[string]string {
 	config := s.chain.config
 	if s.hasFault(FaultWrongSpec) {
 		config.SlotDuration *= 2
+	}
+	if s.from < s.config.UpgradeTime {
+		config.GloasEpoch = cmp.Or(s.config.OutdatedGloasEpoch, duty.FarFutureEpoch)
 	}
 	spec := map[string]string{"CONFIG_NAME": "dutysim"}
 	for key, value := range map[string]uint64{
@@ -160,7 +164,8 @@ func (s nodeState) getDependentRoot(request *dutyRequest) (duty.Root, error) {
 	if dutyType == duty.Proposer && !request.isV2 {
 		rootEpoch = min(request.epoch, currentEpoch) // For the next epoch, Prysm and Lodestar report R(current epoch).
 	}
-	if s.hasFault(FaultWrongDependentRoot) {
+	isForkCommittee := dutyType == duty.PayloadAttester && request.epoch == s.chain.config.GloasEpoch
+	if s.hasFault(FaultWrongDependentRoot) || isForkCommittee && s.config.NamesEarlierForkRoot {
 		rootEpoch = max(rootEpoch, 1) - 1
 	}
 	return s.chain.GetBoundaryRoot(s.head, rootEpoch), nil
@@ -184,12 +189,13 @@ func (s nodeState) validateDutyRequest(request *dutyRequest, currentEpoch duty.E
 	case request.endpoint != EndpointProposer && len(request.indices) == 0:
 		return newStatusError(http.StatusBadRequest, "array of validator indices is empty")
 	}
-	rejectsExited := request.endpoint == EndpointAttester && s.hasFault(FaultRejectsExited)
+	rejection := s.findFault(FaultRejectsExited)
+	rejectsExited := rejection != nil && request.endpoint == cmp.Or(rejection.Endpoint, EndpointAttester)
 	for _, index := range request.indices {
 		if lifecycle := s.chain.GetLifecycle(index); lifecycle.DepositEpoch > currentEpoch {
 			return newStatusError(http.StatusBadRequest, "unknown validator index %d", index)
 		} else if rejectsExited && lifecycle.ExitEpoch <= request.epoch {
-			return newStatusError(http.StatusInternalServerError, "validator %d has exited", index)
+			return newStatusError(cmp.Or(rejection.StatusCode, http.StatusInternalServerError), "validator %d has exited", index)
 		}
 	}
 	return nil

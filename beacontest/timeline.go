@@ -76,6 +76,7 @@ func (v *view) addChange(changeTime time.Duration) {
 
 func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration) *view {
 	v := &view{from: at, until: Never, chain: t.chain, isUniform: true}
+	v.addChange(t.config.UpgradeTime)
 	for index := range t.faults {
 		fault := &t.faults[index]
 		v.addChange(fault.Start)

@@ -32,7 +32,7 @@ func listVoteMutants() []mutant {
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate &&", "if false &&"),
 		newMutant("withdrawn root is trusted", scriptsTest, evidence, "e.root, s.now.Add(s.GetLeaseDuration())})", "e.root, 0})"),
 		newMutant("regressed head is trusted", cases, evidence, "v.regressedHead = header.Block", "v.regressedHead = duty.Root{}"),
-		newMutant("no root is trusted after a return to an older head", "TestPlans/response_shows_a_silent_reorg", servedRoots,
+		newMutant("no root is trusted after a return to an older head", scriptsTest, servedRoots,
 			"case !isFinal && root == v.regressedHead:", "case !v.regressedHead.IsZero():"),
 		newMutant("votes are not counted", seeds, quorum, "count++", "count = 1"),
 		newMutant("stalled view wins a tie", cases, quorum, "isWinnerStalled && !isStalled", "isWinnerStalled && false"),

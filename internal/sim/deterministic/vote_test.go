@@ -1,9 +1,11 @@
 package deterministic
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -20,7 +22,7 @@ import (
 
 var (
 	voteSeedCount   = flag.Uint64("vote-seed-count", 16, "number of seeds for each property of the vote")
-	printsVotePlans = flag.Bool("print-vote-plans", false, "print each plan that breaks a property of the vote")
+	printsVotePlans = flag.Bool("print-vote-plans", false, "print each plan that breaks a property of the vote or does not converge")
 )
 
 // newVoteScenario returns a drawn scenario with a known chain, upstreamCount upstreams in one order, and only the
@@ -59,11 +61,13 @@ func keepUpstreams(scenario *plan.Scenario, nodes ...beacontest.NodeConfig) *pla
 }
 
 // compareFirings returns an error unless scenario fires all that is required in reference, and breaks no promise. So
-// it has no stale answer, and the checker's model of the vote cannot excuse a loss.
-func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
+// it has no stale answer, and the checker's model of the vote cannot excuse a loss. Only the slots from firstSlot on
+// are compared, and the attestations of the epochs that start then or later.
+func compareFirings(t *testing.T, reference, scenario *plan.Scenario, firstSlot duty.Slot) error {
 	missing := map[checker.Firing]bool{}
 	_, err := Run(reference, Options{Checker: []checker.Option{checker.WithFiringObserver(func(firing checker.Firing) {
-		if firing.IsRequired {
+		epochStart := firing.Slot - firing.Slot%duty.Slot(scenario.Chain.SlotsPerEpoch)
+		if firing.IsRequired && firing.Slot >= firstSlot && (firing.Type != duty.Attester || epochStart >= firstSlot) {
 			missing[checker.Firing{Operator: firing.Operator, Type: firing.Type, Slot: firing.Slot, Validator: firing.Validator}] = true
 		}
 	})}})
@@ -75,10 +79,25 @@ func compareFirings(t *testing.T, reference, scenario *plan.Scenario) error {
 			delete(missing, checker.Firing{Operator: event.Subscriber, Type: event.Type, Slot: event.Slot, Validator: validator})
 		}
 	}
-	for firing := range missing {
-		return fmt.Errorf("%s: %d of %d required firings are lost, such as %+v", scenario.Name, len(missing), requiredCount, firing)
+	if requiredCount == 0 {
+		return fmt.Errorf("%s: the reference requires no firing from slot %d on", scenario.Name, firstSlot)
+	} else if len(missing) > 0 {
+		lost := slices.SortedFunc(maps.Keys(missing), func(a, b checker.Firing) int {
+			return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.Operator, b.Operator), cmp.Compare(a.Type, b.Type))
+		})
+		return fmt.Errorf("%s: %d of %d required firings are lost in slots %d to %d, first operator %d's %s duty", scenario.Name,
+			len(lost), requiredCount, lost[0].Slot, lost[len(lost)-1].Slot, lost[0].Operator, lost[0].Type)
 	}
 	return checkOutcome(&Outcome{scenario, result, err})
+}
+
+func requireEqualFirings(t *testing.T, reference, scenario *plan.Scenario, firstSlot duty.Slot) {
+	err := compareFirings(t, reference, scenario, firstSlot)
+	if err != nil && *printsVotePlans {
+		document, _ := scenario.Marshal()
+		t.Logf("the plan is:\n%s", document)
+	}
+	require.NoError(t, err)
 }
 
 // listFirings yields the fired events of the primary subscribers, whose indices are those of their operators.
@@ -101,12 +120,7 @@ func checkVoteProperty(t *testing.T, knownBugs map[uint64]string, buildScenarios
 				knownbug.ExpectFailure(t, bugName, "required firings are lost")
 			}
 			reference, scenario := buildScenarios(t, seed)
-			err := compareFirings(t, reference, scenario)
-			if err != nil && *printsVotePlans {
-				document, _ := scenario.Marshal()
-				t.Logf("the plan is:\n%s", document)
-			}
-			require.NoError(t, err)
+			requireEqualFirings(t, reference, scenario, 0)
 		})
 	}
 }
