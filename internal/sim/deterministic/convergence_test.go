@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -28,10 +29,12 @@ func getConvergenceSlotCount(scenario *plan.Scenario) uint64 {
 	return uint64((2*lease+4*scenario.RequestBound)/scenario.Chain.SlotDuration) + 1
 }
 
-// newFaultFreeReference returns scenario with the faults of its chain, and with upstreams that have no outdated spec.
+// newFaultFreeReference returns scenario with only the faults of its chain and its refused streams, and without an outdated spec.
 func newFaultFreeReference(scenario *plan.Scenario) *plan.Scenario {
 	reference := *scenario
-	reference.Faults = slices.DeleteFunc(slices.Clone(scenario.Faults), func(fault plan.FaultConfig) bool { return fault.Kind.GetTargetClass() != plan.TargetChain })
+	reference.Faults = slices.DeleteFunc(slices.Clone(scenario.Faults), func(fault plan.FaultConfig) bool {
+		return fault.Kind.GetTargetClass() != plan.TargetChain && (fault.Endpoint != beacontest.EndpointEvents || fault.Duration > 0)
+	})
 	reference.Upstreams.Nodes = slices.Clone(scenario.Upstreams.Nodes)
 	for index := range reference.Upstreams.Nodes {
 		reference.Upstreams.Nodes[index].UpgradeTime = 0
@@ -69,7 +72,6 @@ func addServerBehaviors(random *rand.Rand, reference, scenario *plan.Scenario, u
 	}
 	if random.IntN(3) == 0 {
 		fault := newUpstreamFault(beacontest.FaultRejectsExited, 0)
-		fault.Endpoint = []beacontest.Endpoint{"", beacontest.EndpointSync}[random.IntN(2)]
 		fault.StatusCode = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusInternalServerError}[random.IntN(3)]
 		addFaults(scenario, upstream, fault)
 	}
@@ -116,6 +118,20 @@ func TestNodeConvergesAfterDrawnFaults(t *testing.T) {
 			t.Parallel()
 			reference, scenario, convergedSlot := newConvergenceScenarios(t, seed)
 			requireEqualFirings(t, reference, scenario, convergedSlot)
+		})
+	}
+}
+
+// Each plan has its faults in the warmup or keeps them, and starts its checked slots where no firing may be lost.
+func TestNodeConvergesAfterServerBehaviors(t *testing.T) {
+	t.Parallel()
+	paths, _ := filepath.Glob("testdata/convergence/*.yaml")
+	for _, path := range paths {
+		scenario, err := plan.Load(path)
+		require.NoError(t, err)
+		t.Run(scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			requireEqualFirings(t, newFaultFreeReference(scenario), scenario, 0)
 		})
 	}
 }

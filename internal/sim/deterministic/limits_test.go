@@ -12,17 +12,19 @@ import (
 // knownFailure is how a plan of testdata/limits fails.
 type knownFailure struct {
 	bugName string
-	// ruleName is the only rule that the plan breaks. If it is empty, the plan breaks none, and missClass is the
+	// ruleNames lists the rules that the plan breaks. If it is empty, the plan breaks none, and missClass is the
 	// exemption that excuses its lost firings.
-	ruleName, missClass string
+	ruleNames, missClass string
 }
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"standby_has_a_slow_clock":                   {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
-	"standby_has_a_clock_that_is_slots_fast":     {bugName: "standby-with-a-wrong-clock", ruleName: "P2/fired_twice"},
-	"demo_reorgs_a_justified_epoch":              {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
-	"majority_stands_still_on_an_orphan":         {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
-	"silent_return_from_a_fork_to_an_older_head": {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
+	"standby_has_a_slow_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
+	"rejected_validator_is_in_the_sync_committee":          {bugName: "rejected-validator-is-not-assigned", ruleNames: "P3/wrong_answer"},
+	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: "P5/fired_late P5/no_quorum P5/not_fired"},
+	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
+	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
 }
 
 func TestLimits(t *testing.T) {
@@ -35,8 +37,8 @@ func TestLimits(t *testing.T) {
 		require.NoError(t, err)
 		t.Run(scenario.Name, func(t *testing.T) {
 			failure := knownFailuresByPlan[scenario.Name]
-			pattern := `has the failures \[` + failure.ruleName + `\]`
-			if failure.ruleName == "" {
+			pattern := `has the failures \[` + failure.ruleNames + `\]`
+			if failure.ruleNames == "" {
 				pattern = "firings are lost as " + failure.missClass
 			}
 			t.Parallel()
