@@ -49,9 +49,12 @@ func endFaults(scenario *plan.Scenario, endSlot duty.Slot) {
 		return fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew || fault.Kind.GetTargetClass() == plan.TargetTimeServer
 	})
 	for index, fault := range scenario.Faults {
+		if fault.Slot == 0 { // The warmup is at most two slots.
+			fault.Slot = scenario.FirstSlot - 2
+		}
 		remaining := scenario.GetSlotStart(endSlot) - scenario.GetSlotStart(duty.Slot(fault.Slot)) - fault.Offset
 		if !fault.Kind.GetTraits().IsInstant && (fault.Duration == 0 || fault.Duration > remaining) {
-			scenario.Faults[index].Duration = remaining
+			scenario.Faults[index].Slot, scenario.Faults[index].Duration = fault.Slot, remaining
 		}
 	}
 }
