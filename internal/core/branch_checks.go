@@ -58,12 +58,39 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, true)
 		return
 	}
+	for other := 0; isAhead && other < len(m.upstreams); other++ {
+		if other != upstream && m.views.GetHead(other).Block != named {
+			m.views.RequestProbe(other)
+		}
+	}
 	m.startBranchCheck(upstream, attempt, m.newRootQuestion(boundary, root), later, isLinked, func(hasPassed bool) {
-		if hasPassed {
+		isKeyed := hasPassed && m.isBlockElected(upstream, attempt.Epoch, named)
+		if isKeyed {
 			set = set.ReplaceDependentRoot(root)
 		}
-		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, !hasPassed)
+		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, !isKeyed)
 	})
+}
+
+// isBlockElected reports whether block, which upstream has named as R(boundary), wins the vote. A balancer that routes by
+// request passes every branch check, so only other upstreams can contradict it. Before the boundary, the heads of the
+// supporters of the previous root vote, and a tie goes to the earliest.
+func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.Root) bool {
+	if v := m.findVote(boundary); v != nil {
+		return v.choice.Root == block
+	}
+	previous := m.findVote(boundary - 1)
+	balance, firstVote := 0, 0
+	for index := 0; previous != nil && index < len(m.upstreams); index++ {
+		vote := 0
+		if head := m.views.GetHead(index).Block; index == upstream || head == block {
+			vote = 1
+		} else if previous.choice.Supporters.Contains(index) && !head.IsZero() {
+			vote = -1
+		}
+		balance, firstVote = balance+vote, cmp.Or(firstVote, vote)
+	}
+	return cmp.Or(balance, firstVote) > 0
 }
 
 // admitForkPTCSet admits the PTC set of the Gloas fork epoch e, which depends on R(e). Where the server has named R(e-1),

@@ -90,6 +90,9 @@ type node struct {
 	head *block
 	// dutyHead is the head from which the duty endpoints answer, or nil for head.
 	dutyHead *block
+	// routedHead, unless nil, answers the one-index and attester requests for routedEpoch, as a load balancer's other backend does.
+	routedHead  *block
+	routedEpoch duty.Epoch
 	// clockError is added to true time.
 	clockError time.Duration
 	// streamMode is the reaction to a subscription: open, hang, refuse, or drop to close it after its headers.
@@ -125,6 +128,10 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		n.head, n.dutyHead = blocks.getBlock(value), nil
 	case "duty-head":
 		n.dutyHead = blocks.getBlock(value)
+	case "routed-head":
+		n.routedHead = blocks.getBlock(value)
+	case "routed-epoch":
+		n.routedEpoch = parseEpoch()
 	case "clock-error":
 		n.clockError = parseDuration(value)
 	case "stream":
@@ -196,6 +203,9 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 	dutyHead, clockEpoch := n.head, n.spec.EpochOf(n.spec.SlotAt(now))
 	if n.dutyHead != nil {
 		dutyHead = n.dutyHead
+	}
+	if isAttesterRoute := request.Kind == exchange.ProbeRoot || request.Endpoint == dutyset.AttesterEndpoint; n.routedHead != nil && isAttesterRoute && request.Epoch == n.routedEpoch {
+		dutyHead = n.routedHead
 	}
 	switch kind := request.Kind; {
 	case kind == exchange.FetchGenesis:

@@ -15,6 +15,8 @@ const (
 	NegotiationLifetime = 5 * time.Minute
 	// minSplitIDCount is the size up to which a batch that is refused as too large is not split.
 	minSplitIDCount = 16
+	// maxHeaderErrorCount is the number of server errors of the header after which one attempt uses the sync status.
+	maxHeaderErrorCount = 2
 	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails.
 	routeFailureLifetime = 10 * time.Second
 )
@@ -48,6 +50,8 @@ type Negotiation struct {
 	failingUntil [RequestKindCount][dutyset.EndpointCount]time.Duration
 	// isRefusingAll is true from a refusal that no variant avoids until the next success of any request.
 	isRefusingAll bool
+	// headerErrorCount is the number of server errors of the header since its last other outcome or the last sync status.
+	headerErrorCount int
 }
 
 type route struct {
@@ -82,6 +86,7 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
 	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
+	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
 	request.IsRouteFailing, request.Progress = now < n.failingUntil[request.Kind][request.Endpoint], n.findProgress(request)
 }
 
@@ -102,6 +107,11 @@ func (n *Negotiation) ObserveResponse(request *Request, response *Response, now 
 	hasAdvanced := n.saveProgress(request, response, now)
 	if response.Err == nil {
 		n.isRefusingAll, n.failingUntil[request.Kind][request.Endpoint] = false, 0
+	}
+	if request.Kind == FetchHead {
+		if n.headerErrorCount++; request.IsFallback || response.StatusCode < StatusInternalError {
+			n.headerErrorCount = 0
+		}
 	}
 	hasValidatorIndices := request.Kind == ProbeRoot || (request.Kind == FetchDuties && request.Endpoint != dutyset.ProposerEndpoint)
 	switch {

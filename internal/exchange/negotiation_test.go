@@ -57,6 +57,11 @@ func TestFallbackSurvivesARateLimitUntilItIsRefusedOrExpires(t *testing.T) {
 	}
 }
 
+func TestSyncStatusStandsInForAHeaderThatKeepsFailing(t *testing.T) {
+	runSteps(t, new(exchange.Negotiation), exchange.Request{Kind: exchange.FetchHead}, 0,
+		step{statusCode: 503}, step{statusCode: 429}, step{statusCode: 503}, step{statusCode: 500}, step{isFallback: true, statusCode: 503}, step{})
+}
+
 func TestRequestWithoutAFallbackBacksOff(t *testing.T) {
 	for _, request := range []exchange.Request{{Kind: exchange.FetchGenesis}, {Kind: exchange.FetchFinality}, newDutyRequest(dutyset.ProposerEndpoint, 5)} {
 		runSteps(t, &exchange.Negotiation{}, request, 0, step{statusCode: 404}, step{statusCode: 404})

@@ -280,7 +280,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 			s.endLeases(v, s.now)
 		}
 		return
-	case isOutdated, root == e.root && root != e.rival.Root && observedAt < e.rivalAt:
+	case isOutdated, root == e.root && root != e.rival.Root && e.isRivalNewer(observedAt, from):
 		if e.isFinal = e.isFinal || isFinal; from == fromProbe && observedAt >= v.headObservedAt {
 			e.headSlot = v.head.Slot
 		}
@@ -313,7 +313,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	}
 	e.observedAt, e.leaseEnd = max(e.observedAt, observedAt), max(e.leaseEnd, leaseStart.Add(s.GetLeaseDuration()))
 	if e.leaseEnd > s.now {
-		e.awaitedUntil = clock.Never
+		e.awaitedUntil, e.isUnconfirmed = clock.Never, false
 		s.limitPendingVotes(e.boundary, observedAt)
 	}
 }

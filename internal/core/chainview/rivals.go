@@ -56,7 +56,14 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 	}
 	if sentAt >= max(e.observedAt, e.rivalAt) && !v.isRootWithdrawn(e.boundary, root, sentAt) {
 		s.setRival(v, e, root, headSlot, sentAt)
+		e.rivalReceivedAt = s.now
 	}
+}
+
+// isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An
+// event is dated by its arrival, and a response can overtake it.
+func (e *evidence) isRivalNewer(observedAt clock.Instant, from evidenceSource) bool {
+	return observedAt < e.rivalAt || (from == fromEvent && e.rivalAt != 0 && observedAt < e.rivalReceivedAt.Add(BurstDuration))
 }
 
 // ApplyHeldRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of

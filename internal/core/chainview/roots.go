@@ -44,6 +44,8 @@ type UpstreamRoot struct {
 	IsReorged bool
 	// IsWithdrawn is true if a chain_reorg has put Root within its reach, and no evidence has confirmed a root since.
 	IsWithdrawn bool
+	// IsUnconfirmed is true if Root has never had a lease, because all evidence for it was too old.
+	IsUnconfirmed bool
 	// RootAfterReorg is the root that the upstream has served since a header showed the head of its last chain_reorg, or zero.
 	RootAfterReorg duty.Root
 	// AdoptedSlot is the slot in which the view moved to Root, or withdrew it.
@@ -70,7 +72,9 @@ type evidence struct {
 	isFinal     bool
 	isReorged   bool
 	isWithdrawn bool
-	adoptedSlot duty.Slot
+	// isUnconfirmed is true from the adoption of root until its first lease.
+	isUnconfirmed bool
+	adoptedSlot   duty.Slot
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
@@ -81,6 +85,8 @@ type evidence struct {
 	rival          Rival
 	// rivalAt is the date of the newest response that has named rival. Older evidence does not confirm root.
 	rivalAt clock.Instant
+	// rivalReceivedAt is when that response arrived. An event that arrives within BurstDuration can be older than it.
+	rivalReceivedAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
 	// adoptedAt is the date of the first evidence for root.
@@ -99,7 +105,7 @@ type evidence struct {
 
 // adoptRoot replaces the root by one that is provisional and has no lease yet.
 func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.Instant) {
-	e.root, e.isFinal, e.leaseEnd = root, false, 0
+	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt = slot, observedAt
 }
 

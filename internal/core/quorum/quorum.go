@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -92,8 +93,9 @@ func (e *Election) ChooseRoot() Choice {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
 	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
+	isBehindAbsentView := e.isBehindAbsentView(&next, supportedSlot)
 	switch {
-	case e.Previous.IsFinal && !next.IsFinal && !isReorged:
+	case isBehindAbsentView, e.Previous.IsFinal && !next.IsFinal && !isReorged:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
 		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
 	case e.isDisputed(ballots, &next, supportedSlot):
@@ -116,7 +118,7 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next):
+	case isBehindAbsentView, e.isSuspended(ballots, winner, &next):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed
@@ -125,6 +127,15 @@ func (e *Election) ChooseRoot() Choice {
 		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
 	}
 	return next
+}
+
+// isBehindAbsentView reports whether next would replace a final root only because a view that is LagLimit slots ahead of
+// supportedSlot has stopped answering. A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
+func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) bool {
+	isMinorityChange := e.Previous.IsFinal && next.IsFinal && next.Root != e.Previous.Root && 2*next.Supporters.countUpstreams() <= len(e.Reports)
+	return isMinorityChange && slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		return r.LeaseState == chainview.Absent && r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot
+	})
 }
 
 func (e *Election) isOrphaned(next *Choice) bool {

@@ -16,6 +16,8 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 	case rival.Root == next.Root && !rival.Root.IsZero():
 	case r.IsWithdrawn && (r.Root == next.Root || r.Root.IsZero()) && r.RootAfterReorg != next.Root: // A depth can overstate the reach.
 		return unknownRoot
+	case r.IsUnconfirmed && r.IsFinal && r.Root != next.Root && next.Supporters == 0: // Late events are the only evidence.
+		return r.Root
 	case rival.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
 	case rival.MayBeOldHead && r.IsFailing: // One answer of a frozen backend must not stop the duties for a whole outage.
 	case !r.Root.IsZero() && r.Root != next.Root && (rival.MayBeOldHead || rival.Root == r.Root): // The view has left already.
