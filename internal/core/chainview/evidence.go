@@ -123,6 +123,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
 	isKnown = isKnown || (v.isHeadAnnounced && head == v.head) // A chain_reorg has named the block, though not its roots.
+	isKnown = isKnown && !s.isBehindOtherBranch(v, header.Slot)
 	if header.Block.IsZero() && header.Slot == v.head.Slot {
 		head = v.head // The sync status names no block, so the view has not been seen to move.
 	}
@@ -130,7 +131,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		v.reorgShownAt = s.now
 	}
 	if header.Slot < v.head.Slot {
-		v.regressedHead = header.Block
+		v.regressedHead, v.regression.slot, v.regression.at = header.Block, header.Slot, s.now
 	} else if header.Parent == v.regressedHead {
 		v.regressedHead = duty.Root{}
 	}
@@ -166,6 +167,17 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 			v.evidence[index].isRootAwaited = s.needsRenewal(v, &v.evidence[index], v.probeLead)
 		}
 	}
+}
+
+// isBehindOtherBranch reports whether a view is LagLimit slots ahead of headSlot with another root than a final one of v.
+// A node that is stuck on an orphan still serves its header, so only a duty response confirms its roots then.
+func (s *Views) isBehindOtherBranch(v *view, headSlot duty.Slot) bool {
+	return slices.ContainsFunc(s.views, func(other view) bool {
+		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
+			own := v.findEvidence(e.boundary)
+			return e.leaseEnd > s.now && headSlot+LagLimit <= e.headSlot && own.isFinal && own.root != e.root
+		})
+	})
 }
 
 // isOfOtherBranch reports whether any upstream has named block with another root than a final one of the view.

@@ -91,7 +91,8 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 // isOldHeadSuspected reports whether root can be the head of a backend that has not reached the boundary of e.
 func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
 	isNamedForBoth := len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root
-	return isNamedForBoth || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
+	hasBackendBehind := v.regression.at != 0 && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
+	return isNamedForBoth || hasBackendBehind || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
 		return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
 	})
 }

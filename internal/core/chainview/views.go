@@ -24,6 +24,8 @@ const (
 	// BurstDuration is the time in which the events arrive that an upstream has sent together, such as a chain_reorg
 	// and its head event, or those that were buffered during a pause.
 	BurstDuration = 50 * time.Millisecond
+	// LagLimit is the number of slots from which a view is behind another.
+	LagLimit = 8
 	// propagationTime is how much later than another a healthy upstream may import a block.
 	propagationTime = time.Second
 	// failoverLead is how long before its end a lease that has not been renewed lets the fallback be probed.
@@ -60,6 +62,11 @@ type view struct {
 	imports []blockImport
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
+	// regression is the last header with a lower slot than the view's head.
+	regression struct {
+		slot duty.Slot
+		at   clock.Instant
+	}
 	// refutedHead is an old head that has been a rival, until the upstream confirmed the view's root again. It shows a
 	// frozen backend, so it becomes a rival again only once all responses have named it for AnswerTimeout.
 	refutedHead duty.Root

@@ -103,8 +103,10 @@ func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	return false
 }
 
+// isAhead excludes the blocks of an optimistic view that contradict a validated final root, because they can be invalid.
 func isAhead(other, r *chainview.UpstreamRoot) bool {
-	return other.LeaseState == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot
+	isOptimisticFork := other.Optimism == chainview.Optimistic && r.Optimism != chainview.Optimistic && r.IsFinal && other.Root != r.Root
+	return other.LeaseState == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot && !isOptimisticFork
 }
 
 // hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not

@@ -17,7 +17,7 @@ import (
 
 // LagLimit is the number of slots by which a view must be behind another to lose its vote. No rule can do without
 // such a limit, because empty slots beside a fork look like a frozen upstream beside a reorg.
-const LagLimit = 8
+const LagLimit = chainview.LagLimit
 
 // State says how well the views confirm the root in use.
 type State uint8
