@@ -135,7 +135,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 
 func (m *Machine) requestProbe(upstream int) {
 	if m.views != nil {
-		m.views.RequestProbe(upstream)
+		m.views.NoteStreamChange(upstream)
 	}
 }
 

@@ -120,6 +120,11 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
 	if s.isHeadWithdrawn(v, &head, sentAt) {
+		for index := range v.evidence {
+			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
+				s.setServedRival(v, e, head.getRoot(s.spec, e.boundary), sentAt)
+			}
+		}
 		return // Neither this head nor its flag is that of the stream's branch.
 	}
 	isKnown = isKnown || (v.isHeadAnnounced && head == v.head) // A chain_reorg has named the block, though not its roots.

@@ -89,8 +89,14 @@ func (s *Views) NeedsStallProbe(upstream int) bool {
 	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headObservedAt < v.missedBlock.at.Add(propagationTime)
 }
 
-// RequestProbe asks for a probe without ending a lease, because the stream has opened or closed and has no replay.
+// RequestProbe asks for a probe without ending a lease.
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
+
+// NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
+func (s *Views) NoteStreamChange(upstream int) {
+	s.views[upstream].streamChangedAt = s.now
+	s.RequestProbe(upstream)
+}
 
 // MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.
 func (s *Views) MarkProbeRefused(upstream int) { s.views[upstream].isFailing = true }

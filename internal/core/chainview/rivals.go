@@ -54,7 +54,9 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 	if v.headObservedAt == 0 {
 		headSlot = s.slot
 	}
-	if sentAt >= max(e.observedAt, e.rivalAt) && !v.isRootWithdrawn(e.boundary, root, sentAt) {
+	// A withdrawn root comes from an endpoint that lags, unless the stream can have missed the return to it.
+	isLagging := v.isRootWithdrawn(e.boundary, root, sentAt) && (root == e.root || v.streamChangedAt < e.adoptedAt || sentAt < v.streamChangedAt)
+	if sentAt >= max(e.observedAt, e.rivalAt) && !isLagging {
 		s.setRival(v, e, root, headSlot, sentAt)
 		e.rivalReceivedAt = s.now
 	}

@@ -19,7 +19,11 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	if e == nil {
 		return
 	}
-	if e.noteServedRoot(root, sentAt); v.isRootWithdrawn(boundary, root, sentAt) || s.isMisnamed(v, e) {
+	if e.noteServedRoot(root, sentAt); s.isMisnamed(v, e) {
+		return
+	}
+	if v.isRootWithdrawn(boundary, root, sentAt) {
+		s.setServedRival(v, e, root, sentAt)
 		return
 	}
 	if isAwaited := s.isRootAwaited(v, e) && v.headerReceivedAt <= sentAt; !isProbe && !isAwaited {

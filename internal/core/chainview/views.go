@@ -91,6 +91,8 @@ type view struct {
 	invalidatedAt clock.Instant
 	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
+	// streamChangedAt is when the stream last closed or opened again, or zero.
+	streamChangedAt clock.Instant
 	// isFailing is true if the last probe has failed.
 	isFailing bool
 }
