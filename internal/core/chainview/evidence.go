@@ -136,7 +136,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		v.reorgShownAt = s.now
 	}
 	if header.Slot < v.head.Slot {
-		v.regressedHead, v.regression.slot, v.regression.at = header.Block, header.Slot, s.now
+		v.regressedHead = header.Block
+		v.regression.slot, v.regression.at = header.Slot, s.now
 	} else if header.Parent == v.regressedHead {
 		v.regressedHead = duty.Root{}
 	}

@@ -118,7 +118,7 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case isBehindAbsentView, e.isSuspended(ballots, winner, &next):
+	case e.isSuspended(ballots, winner, &next), isBehindAbsentView:
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed

@@ -1,0 +1,19 @@
+# Limits of the vote (open)
+
+A model checked each claimed limit for two situations that give a node the same input and need different outputs.
+
+| Limit | Situation A | Situation B, with the same input | Choice | Test |
+|-|-|-|-|-|
+| Stale for a lease | A reorg happens, and the stream loses its events. | The slot is empty. | Nothing arrives in either case. Any lease longer than zero is stale in A, and a lease of zero puts a request before each answer, against the limit of 50 ms. | `two_silent_reorgs_during_slow_probes` bounds it |
+| A fork wins beside empty slots | The first upstream is canonical and has 8 empty slots. The second follows a dense fork. | The first is frozen on an orphan, and the second is canonical. | Both serve the same heads and roots. B is the common one. Stopping in both would let any frozen node silence a healthy one. | `fork-beside-empty-slots`, `optimistic-fork-beside-empty-slots` |
+| An orphan wins | A majority freezes just before a reorg, and the minority follows the reorg. | The majority is canonical and has empty slots, and the minority forks. | The majority wins [while it serves duties](stuck-majority-keeps-its-vote.md). | `frozen-majority-keeps-an-orphan` |
+| A sole upstream's fork | It follows a fork. | It follows a reorg. | It is believed. | |
+| Silence at an older head | The upstream drops the epoch's last block without an event, and no block follows. | It has restarted one block behind. | Either root is wrong in one case, so neither is answered or fired until the next block. | `silent-return-to-older-head`; `provisional_root_does_not_fire_while_its_only_upstream_is_at_an_older_head` is B |
+| Duties before a refetch | A reorg changes a duty that is due before one round trip ends. | | No node has the new set. Its size depends on the upstream's capacity: [the fleet](slow-last-refetch-in-a-fleet.md). | `TestFleetRefetchesInTimeBesideALossyUpstream` bounds it |
+| An epoch's first proposal before Fulu | Each answer of a balancer can come from its frozen backend, whose head looks like a root. | The head is the root, because the epoch's last slots were empty. | Only repeated requests tell them apart, and with 2 s slots the window can end first. | `TestVoteFollowsTheCanonicalRoot` |
+
+Believing an older head once all responses have named it for a lease, as for other doubtful roots, was rejected for the fifth row: a node that restarts
+behind stays there for longer than a lease, and its duties would fire as verified.
+
+An orphaned proposal after a restart across a reorg was no such limit. A probe's first answer now suspends the stored root
+(`probe_after_a_restart_suspends_a_stored_root_until_the_second_probe`).
