@@ -17,4 +17,4 @@ A healthy v1 node whose chain has both roots gives the same responses, byte for 
 | Wait for a head event | The rows would be the same, because the stream comes from one of the two backends, and nothing says which is canonical. Only the root's name would be right. Every healthy v1 node would lose its proposals from a start until the next block, and all of them without a stream: 86 of some 1,000 seeds. |
 | Ask the v1 proposer endpoint of epoch e−1 for R(e−1) | A balancer that hashes the URL separates these requests too. |
 | Publish the set under the R(e) that it names | Operators of one cluster would report different roots for one duty, against the documented meaning of `dependent_root`. |
-| Follow the parents from R(e) to R(e−1) by their hashes | It would work, at up to 32 requests in a row. It needs a new method in `upstream.Client`, which breaks every host's implementation. Not built. |
+| Follow the parents from R(e) to R(e−1) by their hashes | It would work, at up to 32 requests in a row. It needs a new request in `upstream.Client` and in each of its implementations, and delays the first proposal after a start by those round trips. Not built. |
