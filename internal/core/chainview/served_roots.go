@@ -46,7 +46,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	case !isOldHead && !isUnpaired, s.hasPersisted(e, root, sentAt):
 	case root == v.refutedHead && sentAt < e.candidateSince.Add(AnswerTimeout):
 		return
-	case isUnpaired, isRival && root != e.root, root == v.regressedHead:
+	case isUnpaired, isRival && (root != e.root || s.hasBeenBehind(v, e)), root == v.regressedHead:
 		s.setServedRival(v, e, root, sentAt)
 		return
 	default:
@@ -66,6 +66,9 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		s.leaveRoot(v, e, fromProbe)
 		s.endLeases(v, s.now)
 		return
+	}
+	if root != e.root && v.head.Slot < s.spec.FirstSlot(boundary) && !finalRoot.IsZero() && root != finalRoot && !v.head.Block.IsZero() && root != v.head.Block {
+		v.probeRequestedAt = s.now // The head has moved since the header, and can have passed the boundary.
 	}
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
 }
@@ -95,10 +98,14 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 // isOldHeadSuspected reports whether root can be the head of a backend that has not reached the boundary of e.
 func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
 	isNamedForBoth := len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root
-	hasBackendBehind := v.regression.at != 0 && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
-	return isNamedForBoth || hasBackendBehind || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
+	return isNamedForBoth || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
 		return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
 	})
+}
+
+// hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary of e.
+func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
+	return v.regression.at != 0 && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
 }
 
 // noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.

@@ -20,6 +20,8 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 		return r.Root
 	case rival.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
 	case rival.MayBeOldHead && r.IsFailing: // One answer of a frozen backend must not stop the duties for a whole outage.
+	case !r.IsFinal && next.Supporters == 0 && !rival.IsProvisional && !rival.Root.IsZero(): // The view was only behind.
+		return rival.Root
 	case !r.Root.IsZero() && r.Root != next.Root && (rival.MayBeOldHead || rival.Root == r.Root): // The view has left already.
 	default:
 		return rival.Root
@@ -28,16 +30,18 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 }
 
 // isSuspended reports whether another root than winner would win if each view voted for its rival, or whether next
-// descends from a suspended root.
+// descends from a suspended root. A view that has lost its vote while it keeps naming a rival counts if no other is left.
 func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
 	var buffer [32]ballot
-	assumed := append(buffer[:0], ballots...)
+	assumed, isOpposed, isAwaiting := append(buffer[:0], ballots...), false, false
 	for index := range assumed {
 		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
 			assumed[index].root = root
+			isOpposed = isOpposed || (e.Reports[index].LeaseState == chainview.Absent && !e.Reports[index].IsFailing)
 		}
+		isAwaiting = isAwaiting || (e.isAwaited(ballots, index) && assumed[index].root == next.Root)
 	}
-	return e.Earlier.State == Suspended || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
+	return e.Earlier.State == Suspended || (isOpposed && next.Supporters == 0 && !isAwaiting) || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
 }
 
 // isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
