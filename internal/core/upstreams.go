@@ -23,7 +23,9 @@ func (m *Machine) replaceUpstreams(names []string) {
 	}
 	for index, old := range m.votes {
 		m.votes[index] = newVote(old.boundary, len(names))
-		m.votes[index].choice = quorum.Choice{Root: old.choice.Root, IsFinal: old.choice.IsFinal, Ancestor: old.choice.Ancestor}
+		if old.choice.State != quorum.Suspended { // The evidence against a suspended root is lost with the views.
+			m.votes[index].choice = quorum.Choice{Root: old.choice.Root, IsFinal: old.choice.IsFinal, Ancestor: old.choice.Ancestor}
+		}
 	}
 	if len(m.votes) > 0 {
 		m.views.SetEpoch(m.getEpoch())

@@ -65,7 +65,8 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 // isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An
 // event is dated by its arrival, and a response can overtake it.
 func (e *evidence) isRivalNewer(observedAt clock.Instant, from evidenceSource) bool {
-	return observedAt < e.rivalAt || (from == fromEvent && e.rivalAt != 0 && observedAt < e.rivalReceivedAt.Add(BurstDuration))
+	isMerelyBehind := e.rival.IsProvisional && e.isFinal
+	return observedAt < e.rivalAt || (from == fromEvent && e.rivalAt != 0 && !isMerelyBehind && observedAt < e.rivalReceivedAt.Add(BurstDuration))
 }
 
 // ApplyHeldRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of

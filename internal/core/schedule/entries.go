@@ -102,13 +102,15 @@ func (s *Schedule) getLeaseEnd(duties *epochDuties) clock.Instant {
 	return min(choice.LeaseEnd, limit)
 }
 
-// AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch.
+// AppendStoredSets appends the sets that a restart needs: those of the current and the next epoch. A set under a
+// suspended root is stored as orphaned, so that a restart uses it only if a new vote elects that root.
 func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
 	for _, duties := range s.duties {
 		for _, k := range duties.sets {
 			if duties.epoch >= s.epoch && !k.isUnkeyed {
-				isFinal := k == duties.activeSet && !duties.IsRootless && s.chain.GetChoice(duties.Boundary).IsFinal
-				sets = append(sets, stored.Set{Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: k != duties.activeSet, Duties: k.Set})
+				isInUse := k == duties.activeSet && (duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.Suspended)
+				isFinal := isInUse && !duties.IsRootless && s.chain.GetChoice(duties.Boundary).IsFinal
+				sets = append(sets, stored.Set{Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: !isInUse, Duties: k.Set})
 			}
 		}
 	}
