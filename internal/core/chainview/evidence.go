@@ -31,6 +31,9 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		observedAt = max(observedAt, v.reorg.at)
 	}
 	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && head.Slot <= v.head.Slot {
+		// The stream has returned to this branch, so a probe that shows it is no longer that of a lagging endpoint.
+		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool { return replaced.block == head.Block })
+		v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) })
 		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
 	}
@@ -307,6 +310,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		if !e.root.IsZero() {
 			s.leaveRoot(v, e, from)
 			s.invalidateOtherRoots(v, e, observedAt, from)
+			if isFinal && e.isFinal && v.head.Block == v.regressedHead {
+				v.regressedHead = duty.Root{} // The lower head is that of a reorg.
+			}
 		}
 		e.adoptRoot(root, s.slot, observedAt)
 	}
