@@ -188,7 +188,12 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 	}
 	// A PTC request blocks some servers for as long as it runs.
 	isBlocking := j.key.endpoint == dutyset.PTCEndpoint && d.countAttempts(j, upstream) > 0
-	isAffordable := c.tokens >= 1 && d.countAttempts(j, anyUpstream) < maxAttemptsPerNeed
+	// Polls and repeated hedges leave one token, or they would keep the budget empty for a probe that decides a vote.
+	attemptCount, requiredTokens := d.countAttempts(j, anyUpstream), 1.0
+	if need.IsPolled || attemptCount > 1 {
+		requiredTokens++
+	}
+	isAffordable := c.tokens >= requiredTokens && attemptCount < maxAttemptsPerNeed
 	if !isAffordable || isBlocking || last.hasStarted {
 		return last.yieldsAt, false
 	}

@@ -137,6 +137,18 @@ func TestSlowlyArrivingResponseDoesNotHoldUpAnotherUpstream(t *testing.T) {
 	}
 }
 
+func TestOneTokenRemainsForTheFirstHedgeOfAnotherNeed(t *testing.T) {
+	for _, isPolled := range []bool{false, true} {
+		f, slow := newFixture(1), newNeed(1, 0)
+		slow.IsPolled = isPolled
+		f.setNeeds(slow)
+		f.advanceBy(2 * time.Second)
+		f.setNeeds(newNeed(2, 0))
+		f.advanceBy(time.Second)
+		f.assertSentCount(t, 2)
+	}
+}
+
 func TestRequestIsNotHedgedWhenThatIsUselessOrHarmful(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture, *dispatch.Need){
 		"due much later":        func(f *fixture, need *dispatch.Need) { need.DueAt = f.now.Add(time.Minute) },
