@@ -197,7 +197,7 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 			}
 		})
 	}
-	if !isExpected && attempt.Kind == exchange.ProbeRoot {
+	if v := m.findVote(attempt.Epoch - 1); !isExpected && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
 		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has named the head.
 	}
 	return isExpected

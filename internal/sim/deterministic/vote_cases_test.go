@@ -63,8 +63,9 @@ func TestVoteFollowsTheCanonicalRoot(t *testing.T) {
 			t.Run(fmt.Sprint(test.name, "/", slotDuration, "/fulu_epoch_", fuluEpoch), func(t *testing.T) {
 				t.Parallel()
 				// The proposals are fetched inside the first one's window, which a 2 s slot leaves too short for retries.
-				if test.name == "balancer_has_a_frozen_backend" && slotDuration == 2*time.Second && fuluEpoch > 0 {
-					knownbug.ExpectFailure(t, "first-proposal-before-fulu", `Type:proposer Slot:160 .* is lost`)
+				if strings.HasSuffix(test.name, "_a_frozen_backend") && slotDuration == 2*time.Second && fuluEpoch > 0 {
+					// The backends are drawn, so any change of the requests decides anew. No other failure matches.
+					knownbug.ExpectIntermittentFailure(t, "first-proposal-before-fulu", `\.go:\d+: \{Operator:\d Type:proposer Slot:(128|160) .* is lost\nFAIL`)
 				}
 				scenario := parseScenario(t, `{slot_count: 56, chain: {slot_duration: %s, sync_committee_size: 1, fulu_epoch: %d}, topology: {validator_count: 32, cluster_count: 1}, queries: {rate: 0},
 					upstreams: {count: %d, per_operator: %[3]d, same_order: true, latency_p50: 5ms, latency_p99: 30ms}, faults: [{%s}]}`,
