@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,8 +55,8 @@ func (a *attempt) fetchDuties(ctx context.Context) (err error) {
 }
 
 // partitionIndices separates the validators that cannot have a duty at the request's endpoint. If that is all of them,
-// one is requested anyway, for the dependent root. The active ones come first in included. One without an activation
-// epoch follows them, because its lookup can be old.
+// one is requested anyway, for the dependent root. included has the active ones, then the exited ones, then those
+// without an activation epoch, because their lookup can be old.
 func (a *attempt) partitionIndices(indices []duty.ValidatorIndex) (included, excluded []duty.ValidatorIndex) {
 	registry, epoch := a.request.Registry, a.request.Epoch
 	firstEpoch := epoch
@@ -74,7 +75,21 @@ func (a *attempt) partitionIndices(indices []duty.ValidatorIndex) (included, exc
 			excluded = append(excluded, index)
 		}
 	}
+	slices.SortStableFunc(inactive, func(x, y duty.ValidatorIndex) int { return cmp.Compare(a.getStatusRank(x), a.getStatusRank(y)) })
 	return append(included, inactive...), excluded
+}
+
+const activeRank, exitedRank, pendingRank = 0, 1, 2
+
+func (a *attempt) getStatusRank(index duty.ValidatorIndex) int {
+	switch registry := a.request.Registry; {
+	case registry.IsActive(index, a.request.Epoch):
+		return activeRank
+	case registry.MayBeActiveBetween(index, a.request.Epoch, a.request.Epoch):
+		return pendingRank
+	default:
+		return exitedRank
+	}
 }
 
 func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorIndex, progress *exchange.Progress) error {
@@ -83,8 +98,9 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 	}
 	skippedCount := 0
 	sender := batchSender[duty.ValidatorIndex]{
-		attempt: a,
-		send:    func(batch []duty.ValidatorIndex) error { return a.fetchBatch(ctx, batch, progress) },
+		attempt:  a,
+		progress: progress,
+		send:     func(batch []duty.ValidatorIndex) error { return a.fetchBatch(ctx, batch, progress) },
 		isRejection: func(failure *exchange.Response) bool {
 			return a.request.IsFallback && !a.request.IsRouteFailing && failure.MayRejectValidator()
 		},
@@ -93,7 +109,7 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 			return err
 		},
 		getSplitIndex:    a.getSplitIndex,
-		isHarmlessToSkip: func(batch []duty.ValidatorIndex) bool { return !a.request.Registry.IsActive(batch[0], a.request.Epoch) },
+		isHarmlessToSkip: func(batch []duty.ValidatorIndex) bool { return a.getStatusRank(batch[0]) != activeRank },
 		skip: func(batch []duty.ValidatorIndex, _ int) bool {
 			progress.Duties.ExcludeValidators(batch)
 			progress.IDCount, skippedCount = progress.IDCount+len(batch), skippedCount+len(batch)
@@ -112,11 +128,11 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 	return nil
 }
 
-// getSplitIndex keeps the inactive validators together, because a server that rejects one of them rejects all.
+// getSplitIndex keeps the inactive validators of one status together, because a server that rejects one of them rejects all.
 func (a *attempt) getSplitIndex(indices []duty.ValidatorIndex) int {
-	isInactive := func(index duty.ValidatorIndex) bool { return !a.request.Registry.IsActive(index, a.request.Epoch) }
-	if firstInactive := slices.IndexFunc(indices, isInactive); firstInactive >= 0 {
-		return firstInactive
+	firstRank := a.getStatusRank(indices[0])
+	if index := slices.IndexFunc(indices, func(index duty.ValidatorIndex) bool { return a.getStatusRank(index) != firstRank }); index >= 0 || firstRank != activeRank {
+		return max(index, 0)
 	}
 	return len(indices) / 2
 }

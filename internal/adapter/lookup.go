@@ -36,7 +36,8 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	}
 	isQueryTested := !a.request.IsFallback
 	sender := batchSender[upstream.ValidatorID]{
-		attempt: a,
+		attempt:  a,
+		progress: &progress,
 		send: func(ids []upstream.ValidatorID) error {
 			rowCount = 0
 			err := a.sendBatch(ctx, len(ids), func() error { return fetchRows(ctx, ids, addRow) })

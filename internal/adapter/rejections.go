@@ -2,15 +2,17 @@ package adapter
 
 import "bifrost.internal/dutyd/internal/exchange"
 
-// confirmationCount is the number of consecutive rejections, and then of successful control requests, that skip an ID.
-// No rotation over up to that many backends yields both runs, and a random choice does so once in 4^confirmationCount.
+// confirmationCount is the number of rejections, and then of consecutive successful control requests, that skip an ID.
+// No rotation over up to that many backends yields both, and a random choice does so once in 4^confirmationCount.
 const confirmationCount = 6
 
 // batchSender sends the IDs of a batch in increasing order, and isolates those for which the upstream fails a whole
 // request, so that one invalid key or exited validator does not fail the others.
 type batchSender[ID any] struct {
 	attempt *attempt
-	send    func(ids []ID) error
+	// progress is the one that send advances.
+	progress *exchange.Progress
+	send     func(ids []ID) error
 	// isRejection reports whether a failure can be due to one of the IDs.
 	isRejection func(*exchange.Response) bool
 	// sendControl requests the same route for a validator that the upstream is expected to accept.
@@ -26,65 +28,89 @@ type batchSender[ID any] struct {
 }
 
 // sendBatch bisects a rejected batch only while the route works, so that an outage neither multiplies the requests nor
-// skips an ID.
+// skips an ID. Each step is one request, and the next attempt resumes at the step that a rate limit has refused.
 func (s *batchSender[ID]) sendBatch(ids []ID) error {
-	err := s.send(ids)
-	if !s.wasRejected(err) || s.sendControl() != nil {
-		return err
-	}
-	return s.isolateRejected(ids)
-}
-
-// isolateRejected follows a rejection of ids. IDs that cannot be split are skipped once the rejection is confirmed.
-func (s *batchSender[ID]) isolateRejected(ids []ID) error {
-	splitIndex := s.getSplitIndex(ids)
-	if splitIndex == 0 {
-		isConfirmed, err := s.confirmRejection(ids)
-		if !isConfirmed {
-			return err
-		}
-		if statusCode, _ := classifyError(err); !s.skip(ids, statusCode) {
-			return err
-		}
-		s.lastRejection = err
+	for search := &s.progress.Search; len(ids) > 0; {
 		s.clearFailure()
-		return nil
-	}
-	for _, part := range [...][]ID{ids[:splitIndex], ids[splitIndex:]} {
-		err := s.resend(part)
-		if s.wasRejected(err) && (s.getSplitIndex(part) > 0 || s.sendControl() == nil) {
-			err = s.isolateRejected(part)
-		}
+		doneCount, err := s.sendStep(ids, search)
 		if err != nil {
+			s.saveSearch(err)
 			return err
+		}
+		ids = ids[doneCount:]
+		if search.StepCount++; search.SuspectCount == 0 {
+			*search = exchange.RejectionSearch{}
 		}
 	}
 	return nil
 }
 
-// confirmRejection repeats the request for ids, and returns its last result. One URL can lead to several backends, of
-// which only some refuse the route, so alternating results prove nothing about ids.
-func (s *batchSender[ID]) confirmRejection(ids []ID) (isConfirmed bool, err error) {
-	count := confirmationCount
-	if s.isHarmlessToSkip != nil && s.isHarmlessToSkip(ids) {
-		count = 1
+// sendStep returns the number of leading ids that it has completed or skipped.
+func (s *batchSender[ID]) sendStep(ids []ID, search *exchange.RejectionSearch) (doneCount int, err error) {
+	if search.ControlCount > 0 {
+		s.attempt.hasRows = false
+		if err = s.sendControl(); err == nil {
+			search.ControlCount--
+		}
+		return 0, err
 	}
-	for range count {
-		if err = s.resend(ids); !s.wasRejected(err) {
-			return false, err
+	part, isIndivisible := ids, false
+	if search.SuspectCount > 0 {
+		part = ids[:min(search.SuspectCount, len(ids))]
+		splitIndex := s.getSplitIndex(part)
+		if isIndivisible = splitIndex == 0; !isIndivisible {
+			part = part[:splitIndex]
 		}
 	}
-	for range count {
-		if s.sendControl() != nil {
-			return false, err
-		}
+	switch err = s.send(part); {
+	case err == nil:
+		search.SuspectCount, search.RejectionCount = max(search.SuspectCount-len(part), 0), 0
+		return len(part), nil
+	case !s.wasRejected(err):
+		return 0, err
+	case isIndivisible:
+		return s.countRejection(part, search, err)
+	case search.SuspectCount == 0:
+		search.ControlCount = 1
 	}
-	return true, err
+	search.SuspectCount = len(part)
+	return 0, nil
 }
 
-func (s *batchSender[ID]) resend(ids []ID) error {
-	s.clearFailure()
-	return s.send(ids)
+// countRejection skips ids at a rejection that follows a run of rejections and a run of successful controls. One URL can
+// lead to several backends, of which only some refuse the route, so alternating results prove nothing about ids.
+func (s *batchSender[ID]) countRejection(ids []ID, search *exchange.RejectionSearch, rejection error) (skippedCount int, err error) {
+	runLength := confirmationCount
+	if s.isHarmlessToSkip != nil && s.isHarmlessToSkip(ids) {
+		runLength = 1
+	}
+	switch search.RejectionCount++; {
+	case search.RejectionCount == 1, search.RejectionCount == runLength:
+		search.ControlCount = search.RejectionCount // The first control ends the search early in an outage.
+	case search.RejectionCount > runLength:
+		if statusCode, _ := classifyError(rejection); !s.skip(ids, statusCode) {
+			return 0, rejection
+		}
+		s.lastRejection, search.SuspectCount = rejection, 0
+		s.clearFailure()
+		return len(ids), nil
+	}
+	return 0, nil
+}
+
+// saveSearch follows a failure. Only a rate limit keeps the search: after another failure, the route itself can have
+// caused the rejections.
+func (s *batchSender[ID]) saveSearch(err error) {
+	if s.progress.Search.SuspectCount == 0 || s.attempt.hasRows {
+		return
+	}
+	saved := *s.progress
+	if statusCode, _ := classifyError(err); statusCode != exchange.StatusTooManyRequests && statusCode != exchange.StatusServiceUnavailable {
+		saved.Search = exchange.RejectionSearch{}
+	}
+	if s.attempt.response.Progress = nil; saved.IDCount > 0 || saved.Search.SuspectCount > 0 {
+		s.attempt.response.Progress = &saved
+	}
 }
 
 // clearFailure drops the progress of a failure that the attempt outlives, since its builder goes on changing.

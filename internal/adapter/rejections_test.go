@@ -83,6 +83,37 @@ func TestBackendThatRefusesTheRouteSkipsNoValidator(t *testing.T) {
 	}
 }
 
+func TestRejectedPendingValidatorDoesNotExcludeAnExitedOne(t *testing.T) {
+	request, client := newFallbackRequest(t, dutyset.SyncEndpoint), &stubClient{rejected: []duty.ValidatorIndex{7}}
+	request.Registry = executeRequest(t, &stubClient{unscheduled: client.rejected}, newLookupRequest(t)).Registry
+	if executeRequest(t, client, request); !slices.Contains(client.requestedIndices, 0) {
+		t.Error("no accepted request named the exited validator 0")
+	}
+}
+
+func TestSearchForARejectedValidatorResumesBehindARateLimit(t *testing.T) {
+	for exitedCount, request := range []exchange.Request{newLookupRequest(t), newFallbackRequest(t, dutyset.AttesterEndpoint)} {
+		var negotiation exchange.Negotiation
+		response, isFallback := exchange.Response{Err: errRateLimit}, request.IsFallback
+		for attemptCount := 0; response.Err != nil; attemptCount++ {
+			if attemptCount == 50 {
+				t.Fatalf("%s: %v after %d attempts", request.Kind, response.Err, attemptCount)
+			}
+			// Each attempt's second request is refused.
+			response = adapter.Execute(t.Context(), &stubClient{root: duty.Root{1}, rejected: []duty.ValidatorIndex{500}, errors: map[int]error{2: errRateLimit}}, request, nil)
+			negotiation.ObserveResponse(&request, &response, 0)
+			prepared := request
+			if negotiation.PrepareRequest(&prepared, 0); isFallback {
+				prepared.Progress = response.Progress // This negotiation has not selected the fallback.
+			}
+			request.Progress = prepared.Progress
+		}
+		if count := countResults(response); count != validatorCount-1-exitedCount {
+			t.Errorf("%s: %d results, expected %d", request.Kind, count, validatorCount-1-exitedCount)
+		}
+	}
+}
+
 func TestFallbackRequestsAValidatorThatHadNoActivationEpoch(t *testing.T) {
 	request := newFallbackRequest(t, dutyset.AttesterEndpoint)
 	request.Registry = executeRequest(t, &stubClient{unscheduled: []duty.ValidatorIndex{7}}, newLookupRequest(t)).Registry

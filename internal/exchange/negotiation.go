@@ -127,7 +127,7 @@ func (n *Negotiation) ObserveResponse(request *Request, response *Response, now 
 	return BackOff
 }
 
-// saveProgress reports whether response has more batches than any earlier attempt.
+// saveProgress reports whether response has more batches than any earlier attempt, or has searched further.
 func (n *Negotiation) saveProgress(request *Request, response *Response, now time.Duration) bool {
 	key, progress := getProgressKey(request), response.Progress
 	if progress == nil {
@@ -137,7 +137,8 @@ func (n *Negotiation) saveProgress(request *Request, response *Response, now tim
 		}
 		return false
 	}
-	if saved := n.findProgress(request); saved != nil && saved.IDCount >= progress.IDCount {
+	saved := n.findProgress(request)
+	if saved != nil && saved.IDCount > progress.IDCount {
 		return false
 	}
 	if n.progressByKey == nil {
@@ -146,7 +147,7 @@ func (n *Negotiation) saveProgress(request *Request, response *Response, now tim
 	failed := *request
 	failed.Progress = progress
 	n.progressByKey[key] = savedProgress{failed, now + NegotiationLifetime}
-	return true
+	return saved == nil || saved.IDCount < progress.IDCount || saved.Search.StepCount < progress.Search.StepCount
 }
 
 func (n *Negotiation) setVariant(request *Request, isFallback bool, maxIDCount int, now time.Duration) {

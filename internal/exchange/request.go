@@ -95,4 +95,18 @@ type Progress struct {
 	Root   duty.Root
 	Duties *dutyset.Builder
 	Lookup *dutyset.LookupBuilder
+	// Search is zero unless a rate limit has interrupted the search for a rejected validator.
+	Search RejectionSearch
+}
+
+// RejectionSearch is the state of the search for a validator that fails a whole request.
+type RejectionSearch struct {
+	// SuspectCount is the number of validators after Progress.IDCount among which one was rejected.
+	SuspectCount int
+	// ControlCount is the number of control requests that must succeed next.
+	ControlCount int
+	// RejectionCount is the number of rejections of suspects that cannot be split.
+	RejectionCount int
+	// StepCount is the number of responses so far.
+	StepCount int
 }
