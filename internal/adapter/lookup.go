@@ -15,7 +15,7 @@ import (
 // maxLookupIndex is the highest index that Teku and Nimbus accept. A higher one fails their whole response.
 const maxLookupIndex = math.MaxInt32
 
-var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id parameter", upstream.ErrUnsupported)
+var errFirstIDOnly = fmt.Errorf("%w: the GET lookup reads only the first id parameter, or only the last", upstream.ErrUnsupported)
 
 // lookUpValidators sends no request without an ID, because that would return every validator of the chain.
 func (a *attempt) lookUpValidators(ctx context.Context) error {
@@ -83,24 +83,24 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 
 type lookupFunc = func(context.Context, []upstream.ValidatorID, func(*upstream.Validator) error) error
 
-// hasIndex looks up indices, and reports whether the response has a row for the last one.
-func hasIndex(ctx context.Context, fetchRows lookupFunc, indices ...duty.ValidatorIndex) (hasRow bool, err error) {
-	var ids []upstream.ValidatorID
-	for _, index := range indices {
-		ids = append(ids, upstream.ValidatorID{Index: index})
-	}
-	err = fetchRows(ctx, ids, func(row *upstream.Validator) error {
-		hasRow = hasRow || row.Index == indices[len(indices)-1]
+// hasIndex looks up index, and reports whether the response has its row.
+func hasIndex(ctx context.Context, fetchRows lookupFunc, index duty.ValidatorIndex) (hasRow bool, err error) {
+	err = fetchRows(ctx, []upstream.ValidatorID{{Index: index}}, func(row *upstream.Validator) error {
+		hasRow = hasRow || row.Index == index
 		return nil
 	})
 	return hasRow, err
 }
 
-// checkRepeatedIDs returns an error unless the upstream reads more than the first ID of a query. Every chain has
+// checkRepeatedIDs returns an error unless the upstream reads more than one ID of a query. Every chain has
 // validators 0 and 1.
 func (a *attempt) checkRepeatedIDs(ctx context.Context) error {
-	hasSecondRow, err := hasIndex(ctx, a.client.GetValidators, 1, 0)
-	if err == nil && !hasSecondRow {
+	rowCount := 0
+	err := a.client.GetValidators(ctx, []upstream.ValidatorID{{Index: 1}, {Index: 0}}, func(*upstream.Validator) error {
+		rowCount++
+		return nil
+	})
+	if err == nil && rowCount < 2 {
 		return errFirstIDOnly
 	}
 	return err

@@ -35,3 +35,28 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowRouteDoesNotCloseAWorkingHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/eth/v1/beacon/genesis" {
+			<-r.Context().Done()
+			return
+		}
+		fmt.Fprint(w, healthBody)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	client := newClient(t, server.URL, nil, server.Client())
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			client.Execute(ctx, exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil)
+		}
+	}()
+	if response := client.Execute(ctx, exchange.Request{Kind: exchange.FetchGenesis}, nil); ctx.Err() == nil {
+		t.Errorf("the slow request ended before its timeout: %v", response.Err)
+	}
+}

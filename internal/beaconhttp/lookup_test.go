@@ -107,15 +107,24 @@ func TestLookupThatReadsOnlyTheFirstIDIsRefused(t *testing.T) {
 	server := &lookupServer{t: t, validatorCount: 4, isGetOnly: true}
 	request := newLookupRequest(t, 4)
 	request.IsFallback = true
-	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
-		r.URL.RawQuery = "id=" + r.URL.Query().Get("id")
-		server.ServeHTTP(w, r)
-	})
-	checkFailure(t, client.Execute(t.Context(), request, nil), http.StatusNotImplemented, "reads only the first id")
+	for _, readsLast := range []bool{false, true} {
+		client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+			ids := r.URL.Query()["id"]
+			if readsLast {
+				slices.Reverse(ids)
+			}
+			r.URL.RawQuery = "id=" + ids[0]
+			server.ServeHTTP(w, r)
+		})
+		checkFailure(t, client.Execute(t.Context(), request, nil), http.StatusNotImplemented, "reads only the first id")
+	}
 
-	server.validatorCount = 1
+	server.validatorCount = 2
+	registry, err := dutyset.NewRegistry([]duty.Validator{{Index: 1}, {Index: 7}})
+	require.NoError(t, err)
+	request.Registry = registry
 	if registry := executeRequest(t, newHandlerClient(t, server.ServeHTTP), request).Registry; len(registry.GetIndices()) != 1 {
-		t.Errorf("a server that reads every ID has confirmed %v, expected validator 0", registry.GetIndices())
+		t.Errorf("a server that reads every ID has confirmed %v, expected validator 1", registry.GetIndices())
 	}
 }
 

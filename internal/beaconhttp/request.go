@@ -52,6 +52,9 @@ func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse fu
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))
 	}
 	defer response.Body.Close()
+	if response.ProtoMajor == 2 {
+		response.Body = monitoredBody{response.Body, &c.activity}
+	}
 	if call.body != nil {
 		call.body.release()
 	}
@@ -82,7 +85,7 @@ func (c *Client) fetchJSON(ctx context.Context, call httpCall, maxRowCount int, 
 
 // fetchDocument is fetchJSON for a response without rows.
 func (c *Client) fetchDocument(ctx context.Context, call httpCall, members ...member) error {
-	ctx, stop := watchSharedConnection(ctx)
+	ctx, stop := c.activity.watchSharedConnection(ctx)
 	defer stop()
 	return c.fetchJSON(ctx, call, 0, func(*responseBody) []member { return members })
 }
