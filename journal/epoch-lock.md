@@ -66,6 +66,11 @@ A random search over the same steps (`go test ./internal/actor -traces 40000`) f
 With one operator dead, and the others crashing and rebooting as they fire (`restarts`, seeds 1 to 3), 0 of about 70,760 required
 firings were lost in each run.
 
+## Later changes
+
+A lock [names no offset](bugs/fork-offset-voids-epoch-lock.md), [permits a later slot](bugs/lock-bars-later-attestations.md) and
+[needs a checkpoint of its own branch](bugs/justification-of-another-branch.md).
+
 ## Cost
 
 Two small commits and one `finality_checkpoints` request per epoch. An assignment that changes after the lock is lost on all

@@ -1,8 +1,22 @@
-# Open: five losses around the epoch lock and list changes
+# Open: three losses around the epoch lock and list changes
 
-- **Found by** model testers and the seeds.
-- **Symptom:** (1) A reorg of a locked epoch costs every operator the moved attestations. (2) Behind a balancer, the lock can name a fork's set. (3) A corrupt locked set costs the epoch's attestations if the list has changed. (4) A stop before a removal is stored fences all validators. (5) A validator that is added one round trip before a deadline has no `missed` event in that slot.
-- **Cause:** (1) A backup with the lock is exempt from the fence, so the store must attest nowhere else: lock A, back up, attest under B, restore, attest under A. (2) A checkpoint response names no root. (3) The digest covers the validators of the fetch. (4) The emptied marker names no validator, so that it needs no free space. (5) Its duties are still unknown, and an `unresolved` event would raise a false alert.
-- **Fix:** None. The node now reports the first four as not ready.
-- **Tried:** Nothing was built. Relaxing the lock in (1) has that counterexample in the restart model, and repairing it by root in (3) is unsafe, because a root does not determine the rows that an upstream returns.
-- **Test:** Expected failures in `internal/actor/lock_internal_test.go` and `internal/core/known_firing_bugs_test.go`.
+Model testers and the seeds found them. Each has an expected failure in `internal/actor/lock_internal_test.go` or
+`internal/core/known_firing_bugs_test.go`. The node reports the first two as not ready.
+
+## An attestation that moves to an earlier slot of a locked epoch
+
+- **Symptom:** Every operator with the lock misses it as `epoch_locked`. [A later slot](lock-bars-later-attestations.md) fires.
+- **Cause:** A node restarts without its marker in slot 5, and its lock names slot 7. Either the host has rebooted, and P5 needs the attestation. Or its store is a backup, and the lost process attested in slot 3 under a root that has been reverted since. Both give the same inputs, so either the reboot or the move to slot 3 must cost the attestation.
+- **Tried:** Permitting the earlier slot attests twice in the exhaustive search and in `TestLockBindsAProcessWithACompleteHistory`. Without any lock, each reboot loses the rest of its epoch. Reboots are routine, and a reorg of a justified epoch is not.
+
+## A corrupt locked set after a change of the list
+
+- **Symptom:** A start that finds the locked set corrupt loses the epoch's attestations, if the list has changed since that set's fetch.
+- **Cause:** The lock holds only the set's digest, which covers the validators of the fetch. A new fetch has other validators.
+- **Tried:** Nothing was built. Accepting any set of the same root is unsafe, because a root does not determine the rows that an upstream returns. A second copy of the set, or a second lock after each change of the list, would work. Both add stored state to the rule against slashing, for three coincidences inside one epoch.
+
+## A validator that is added one round trip before a deadline
+
+- **Symptom:** Its duties of that slot have no `missed` event. They are fenced, so none could have fired.
+- **Cause:** At the deadline the node does not know whether the validator has a duty, and a slot's events end there.
+- **Tried:** An event without validators, first as `unresolved` and then as `history_unknown`. Each raised [a false alert](../reliable-ci.md#the-false-alarm) in about one reload of eight.
