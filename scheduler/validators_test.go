@@ -157,7 +157,7 @@ func TestRemovedValidatorsAreFencedWhenTheyReturnAcrossARestart(t *testing.T) {
 		"reload":                                {`{}`, 0, reload, 300},
 		"reload on a full disk":                 {`{"disk_full": true}`, 0, reload, 600},
 		"reload with an addition, disk full":    {`{"disk_full": true}`, 1, reload, 600},
-		"reload with an addition, sync stalled": {`{"sync_stalled": true}`, 1, reload, 600},
+		"reload with an addition, sync stalled": {`{"sync_stalled": true}`, 1, reload, 300},
 		"start with an addition":                {`{}`, 1, restart, 300},
 		"start on a full disk":                  {`{"disk_full": true}`, 0, restart, 600},
 	} {
@@ -214,11 +214,12 @@ func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		paths, err := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker"))
-		require.NoError(t, errors.Join(err, os.Remove(paths[0]), os.Mkdir(paths[0], 0o700)))
+		removalsPath := strings.TrimSuffix(paths[0], ".marker") + ".removed"
+		require.NoError(t, errors.Join(err, os.Remove(paths[0]), os.Mkdir(paths[0], 0o700), os.Mkdir(removalsPath, 0o700)))
 		if _, err := f.scheduler.SetValidators(f.config.Validators[300:]); err == nil || !strings.Contains(err.Error(), "marker") {
 			t.Errorf("SetValidators returned %v, expected an error that names the marker", err)
 		}
-		require.NoError(t, os.Remove(paths[0]))
+		require.NoError(t, errors.Join(os.Remove(paths[0]), os.Remove(removalsPath)))
 		f.sleepUntil(startSlot+5, 0)
 		f.assertFired(startSlot+2, startSlot+4, duty.Attester)
 	})

@@ -83,14 +83,16 @@ func (m *Machine) postponeFinalityRequest(upstream int) {
 }
 
 // admitCheckpoint admits the justified block. A load balancer can answer from a backend on another branch, so unless an
-// event links that block to the root in use, a branch check must show that every backend names it.
+// event links that block to the root in use, a branch check must show that every backend names it. A process that
+// is younger than the block skips the check, which would add half to the requests of a fleet's start.
 func (m *Machine) admitCheckpoint(attempt *dispatch.Attempt, checkpoint duty.Root) {
 	j, root, boundary := &m.justification, m.justification.root, m.votes[0].boundary
 	isLinked := func() bool {
 		return boundary == 0 || checkpoint == root || (scheduleChain{m}).FindAncestor(boundary, checkpoint) == root
 	}
 	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil && h.attempt != nil && h.attempt.Kind == attempt.Kind })
-	if j.isJustified = j.isJustified || isLinked(); j.isJustified || isChecking {
+	precedesStart := m.firer.GetStatus().Uptime < m.now.Estimate.Sub(m.spec.EpochStart(boundary)) && (scheduleChain{m}).FindAncestor(boundary, checkpoint).IsZero()
+	if j.isJustified = j.isJustified || isLinked() || precedesStart; j.isJustified || isChecking {
 		return
 	}
 	question := checkQuestion{request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}, expected: checkpoint}
