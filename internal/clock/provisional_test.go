@@ -116,3 +116,11 @@ func TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit(t *testing.T) {
 	f.probe(0, downtime, 0)
 	f.assertContainsTrueTime()
 }
+
+// The node observes the same as with a right clock beside an upstream whose clock is slow, after an empty slot.
+func TestClockThatIsASlotFastAtARebootIsNotAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[11\.5s, 12\.5s\] around true time`)
+	f := newRebootedFixture(t, 1, mainnetSlot, time.Second)
+	f.probe(0, 0, 0)
+	f.assertExcludesNoTrueTime()
+}

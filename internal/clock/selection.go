@@ -15,14 +15,18 @@ type tally struct {
 func (e *Estimator) countVotes() (t tally) {
 	s, wallBounds, keptBounds := &e.heads, e.getWallBounds(), e.getKeptBounds()
 	for index := range s.upstreams {
-		switch u := &s.upstreams[index]; {
+		u := &s.upstreams[index]
+		fitsOnlyKept := s.fitsDate(u, keptBounds, u.reportedAt) && !s.fitsDate(u, wallBounds, u.reportedAt)
+		switch {
 		case s.isPending(u, e.reading.Elapsed):
 			t.pendingCount++
 		case !s.hasAnsweredSinceStep(u):
-		case s.isCurrent(u, keptBounds) && s.fitsDate(u, keptBounds, u.reportedAt) && !s.fitsDate(u, wallBounds, u.reportedAt):
+		case s.isCurrent(u, keptBounds) && fitsOnlyKept:
 			t.keptHead, t.objectorCount = max(t.keptHead, u.slot+1), t.objectorCount+1
 		case s.isEarly(u, wallBounds):
 			t.objectorCount++
+		case fitsOnlyKept && wallBounds.upper < keptBounds.upper:
+			// The head of a frozen or lagging upstream is current on a slow clock.
 		case s.isCurrent(u, wallBounds):
 			t.wallHead, t.supporterCount = max(t.wallHead, u.slot+1), t.supporterCount+1
 		}

@@ -180,3 +180,42 @@ func TestSmallWrongStepThatNoDateShowsIsNotAccepted(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.assertExcludesNoTrueTime()
 }
+
+func TestFrozenUpstreamDoesNotSelectABackwardStep(t *testing.T) {
+	const step = -5 * mainnetSlot
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(-step)
+	// The new process cannot tell when the head arrived.
+	f.restart(f.reading.Record, 0, time.Time{})
+	f.stepWall(step)
+	for frozenFor := -step; frozenFor < -2*step; frozenFor += time.Second {
+		f.probe(0, frozenFor, 0)
+		f.run(time.Second-latency, f.assertExcludesNoTrueTime)
+	}
+	f.probe(0, 0, 0)
+	f.assertState("kept_selected", true)
+}
+
+func TestLaggingUpstreamDoesNotSelectABackwardStep(t *testing.T) {
+	const lag = 5 * mainnetSlot
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(2 * lag)
+	f.stepWall(-lag)
+	for range 3 {
+		f.probe(0, lag, 0)
+		f.run(mainnetSlot, f.assertExcludesNoTrueTime)
+	}
+	f.stepWall(lag)
+	f.assertState("accepted", true)
+}
+
+// The node observes the same as after a right correction of both hosts' clocks, after which it must fire.
+func TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt(t *testing.T) {
+	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-1m0\.5s, -59\.5s\] around true time`)
+	const lag = 5 * mainnetSlot
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(2 * lag)
+	f.stepWall(-lag)
+	f.probe(0, lag, -lag)
+	f.assertExcludesNoTrueTime()
+}

@@ -47,6 +47,8 @@ type source struct {
 	// combined is empty without a usable measurement. minRate and maxRate bound its rate of change.
 	combined         timedBounds
 	minRate, maxRate float64
+	// contradictedRate is the rate that explains the last measurement if that has contradicted the history, or zero.
+	contradictedRate float64
 	// measuredSlew is Sample.getSlew at an NTP source's last measurement.
 	measuredSlew time.Duration
 	// history holds an NTP source's measurements since the last step.
@@ -64,25 +66,27 @@ func (s *source) getBounds(now Counter) interval {
 	return s.combined.extrapolate(now, s.minRate, s.maxRate)
 }
 
-// getBoundsOnBothClocks lowers the source's bounds to those that the monotonic clock extrapolates. The counter's rate
-// error can exceed maxRateError, and a time daemon then corrects only the monotonic clock's.
+// getBoundsOnBothClocks lowers the source's bounds to those that the monotonic clock and contradictedRate extrapolate. The
+// counter's rate error can exceed maxRateError, and a time daemon then corrects only the monotonic clock's. These bounds must
+// not decide which sources agree: those of a source that has stepped would soon overlap any other's.
 func (s *source) getBoundsOnBothClocks(now Sample) interval {
 	bounds := s.getBounds(now.Counter)
 	if !bounds.isEmpty() && s.name != KernelSourceName {
-		bounds.lower = min(bounds.lower, s.combined.lower+now.getSlew()-s.measuredSlew)
+		rateError := scaleDuration(now.Counter.Sub(s.combined.measuredAt), s.contradictedRate)
+		bounds.lower = min(bounds.lower, s.combined.lower+now.getSlew()-s.measuredSlew, s.combined.lower-rateError)
 	}
 	return bounds
 }
 
 // addBounds appends a measurement. One that contradicts the history replaces it. Either the source has stepped or the rate
-// is outside its bounds, so those then include the rate since the previous measurement.
+// is outside its bounds.
 func (s *source) addBounds(bounds timedBounds) {
 	s.history = slices.DeleteFunc(s.history, func(earlier timedBounds) bool {
 		age := bounds.measuredAt.Sub(earlier.measuredAt)
 		return age <= 0 || age > maxMeasurementAge
 	})
 	s.history = append(slices.Delete(s.history, 0, max(len(s.history)+1-maxHistoryLength, 0)), bounds)
-	s.combined, s.minRate, s.maxRate = bounds, -maxRateError, maxRateError
+	s.combined, s.minRate, s.maxRate, s.contradictedRate = bounds, -maxRateError, maxRateError, 0
 	for index, later := range s.history {
 		for _, earlier := range s.history[:index] {
 			elapsed := float64(later.measuredAt.Sub(earlier.measuredAt))
@@ -96,8 +100,8 @@ func (s *source) addBounds(bounds timedBounds) {
 	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
 		previous := s.history[len(s.history)-2]
 		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) + maxRateWander
-		s.history, s.combined, s.maxRate = append(s.history[:0], bounds), bounds, min(max(rate, maxRateError), 1)
-		s.minRate = -s.maxRate
+		s.history, s.combined, s.contradictedRate = append(s.history[:0], bounds), bounds, min(rate, 1)
+		s.minRate, s.maxRate = -maxRateError, maxRateError
 	}
 }
 

@@ -95,6 +95,21 @@ func TestEarliestPrecedesTrueTimeWithAFastOscillator(t *testing.T) {
 	}
 }
 
+func TestSourceThatHasSteppedDoesNotComeToAgreeWithAnother(t *testing.T) {
+	for name, sourceErrors := range map[string][2][]time.Duration{
+		"step away from the only right source": {{24 * time.Hour}, {24 * time.Hour, 400 * millisecond}},
+		"step back beside a wrong source":      {{400 * millisecond, 24 * time.Hour}, {400 * millisecond}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
+			for _, errors := range sourceErrors {
+				f.measure(errors...)
+				f.run(time.Minute, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
+			}
+		})
+	}
+}
+
 func TestSlewOfTheWallClockDoesNotMoveTheSourcesEstimate(t *testing.T) {
 	for _, wallError := range []time.Duration{400 * millisecond, -400 * millisecond} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, threeSources...)
