@@ -95,3 +95,8 @@ processes ran, most of them after the scenario's deep reorgs, and 127,254 becaus
 A second hour at `42d42d2`, seed 2, lost none of 17,463,480 required firings. It has twelve violations. Eight queries took 50 to 78 ms. Two commits
 of aggregations and sync contributions came 187 and 284 ms before their due time on the operator's simulated clock, inside their slot. They were
 not traced either, so it is open whether dutyd or the checker has that clock wrong.
+
+A later attempt did not find the cause. Both runs' faults were replayed in virtual time, at their commits and with 1,024 validators, without a violation.
+In the first run, operator 7 had no planned clock step within 200 s of either restore. The only path found on which `fired_at` precedes `due_at` is
+[a backward step during the sync](bugs/backward-step-fires-before-due.md), now closed. By the checker's code, a planned step does not give this violation, so it would have been a step of the
+host's own clock. The other candidate is an injected clock that was ahead of the plan's. The runs' histories were not available.

@@ -7,3 +7,4 @@
 - **Tried:** Waiting for a majority without a timeout was rejected: a first start with two of three upstreams down would fire nothing.
 - **Cost:** A first start without `--network` and without a majority can take a chain with another genesis time for good. The node exits with that cause once the majority answers. A wrong majority at a first start cannot be told from a right one that is later replaced by a wrong one.
 - **Test:** `sole_upstream_of_another_chain_does_not_replace_an_unconfirmed_chain` and the three scripts after it in `internal/core/testdata/identity.txt`; `TestMajorityReplacesAnUnconfirmedChainAndKeepsItsRecords`.
+- **Open:** The store therefore keeps the chain of a first start with only wrong upstreams. `TestWrongChainOfAFirstStartEndsWhenTheUpstreamIsCorrected` is an expected failure.

@@ -1,0 +1,28 @@
+package core_test
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/test/knownbug"
+)
+
+// The node observes the same as when a wrong URL replaces a right one, which must not rebind its store.
+func TestWrongChainOfAFirstStartEndsWhenTheUpstreamIsCorrected(t *testing.T) {
+	knownbug.ExpectFailure(t, "first-start-binds-a-wrong-chain", "node0 other_chain")
+	(&host{}).runLines("nodes 1 genesis=2 head=x340", "start", "advance 341+2s", "set 0 genesis=1 head=a340", "start stored", "advance 343+2s", "expect-status node0 voting")
+}
+
+// The first upstream's spec and heads are those of a chain that has postponed the fork and has empty slots.
+func TestForkThatTheFirstOfTwoUpstreamsMissesStartsOnTime(t *testing.T) {
+	knownbug.ExpectFailure(t, "first-upstream-misses-a-fork", `gloas=18446744073709551615`)
+	(&host{}).runLines("nodes 2", "set 1 gloas=11", "start", "import 351 0,1:a", "import 353 1:a", "expect-status chain .* gloas=11")
+}
+
+// The first slot of the epoch starts at the same time under either duration.
+func TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration(t *testing.T) {
+	knownbug.ExpectFailure(t, "slot-duration-change-stops-firing", `panic: got \[\]`)
+	h := &host{}
+	h.runLines("nodes 1")
+	h.nodes[0].spec.SlotDurationChangeEpoch = 11
+	h.runLines("start", "import 351 0:a", "reset", "import 352 0:a", "expect-fired proposer 352=a319")
+}
