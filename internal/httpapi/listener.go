@@ -36,6 +36,7 @@ func (l closedPeerFilter) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		if !isClosedByPeer(connection) {
+			disableLoopbackPacing(connection, connection.RemoteAddr())
 			return connection, nil
 		}
 		connection.Close()

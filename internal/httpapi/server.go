@@ -98,6 +98,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		if err := setBacklog(tcpListener); err != nil {
 			return fmt.Errorf("set the backlog of %s: %w", listener.Addr(), err)
 		}
+		disableLoopbackPacing(tcpListener, listener.Addr())
 		listener = closedPeerFilter{tcpListener}
 	}
 	processLimits, err := readLimits()
