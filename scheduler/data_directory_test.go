@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
@@ -98,5 +99,53 @@ func TestDeletedRuntimeDirectoryNamesTheSystemdSetting(t *testing.T) {
 		if reasons := fmt.Sprint(f.scheduler.GetStatus().NotReadyReasons); !strings.Contains(reasons, "RuntimeDirectoryPreserve=yes") {
 			t.Errorf("not ready because of %s, expected a reason that names RuntimeDirectoryPreserve=yes", reasons)
 		}
+	})
+}
+
+func TestProcessThatRegainsItsDirectoryRepeatsNothingOfTheOtherHolder(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		const slot = boundarySlot + 2
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, slotDuration*9/10)
+		require.NoError(t, os.Rename(f.config.DataDir, filepath.Join(t.TempDir(), "moved")))
+		other, err := scheduler.New(f.config)
+		require.NoError(t, err)
+		subscription, err := other.Subscribe(scheduler.SubscribeOptions{FromSlot: new(slot), ToSlot: new(slot), Types: []duty.Type{duty.Attester}})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- other.Run(ctx) }()
+		for event := (duty.Event{}); event.Status != duty.Fired; {
+			event, err = subscription.Next(ctx)
+			require.NoError(t, err)
+		}
+		cancel()
+		require.NoError(t, <-result)
+		f.sleepUntil(slot+4, 0)
+		for _, delivered := range f.listDeliveries() {
+			isFenced := delivered.Slot > startSlot+2 && (delivered.Slot <= slot || delivered.Type == duty.Attester)
+			if isFenced && delivered.Status == duty.Fired {
+				t.Errorf("the first process has fired the %s duties of slot %d", delivered.Type, delivered.Slot)
+			}
+		}
+		if events := f.listDutyEvents(duty.Proposer, slot+2); len(events) != 1 || events[0].Status != duty.Fired {
+			t.Errorf("the proposer events of slot %d are %v, expected a fired one", slot+2, events)
+		}
+	})
+}
+
+func TestRebootIsNotSafeInTheEpochOfADeletedDirectory(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		assertRebootIsSafe := func(slot duty.Slot, expected bool) {
+			f.sleepUntil(slot, 0)
+			if status := f.scheduler.GetStatus().Store; (status.RebootCost == "") != expected || status.RebootSafeUntil.IsZero() == expected {
+				t.Errorf("slot %d: reboot cost %q, safe until %s; expected safe = %t", slot, status.RebootCost, status.RebootSafeUntil, expected)
+			}
+		}
+		f.startScheduler()
+		assertRebootIsSafe(startSlot+4, true)
+		require.NoError(t, os.RemoveAll(f.config.DataDir))
+		assertRebootIsSafe(startSlot+7, false)
+		assertRebootIsSafe(boundarySlot+4, true)
 	})
 }

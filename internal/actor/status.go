@@ -48,7 +48,11 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	switch {
 	case !status.HasStarted:
 		return "the node has not started"
-	case status.IsLockConfirmed, len(a.GetSnapshot().Registry.GetIndices()) == 0:
+	case len(a.GetSnapshot().Registry.GetIndices()) == 0:
+		return ""
+	case a.store.HasLostRecords(a.GetSnapshot().Spec.FirstSlot(status.Epoch)):
+		return fmt.Sprintf("the data directory has changed and lacks records of epoch %d, so a restart costs the same", status.Epoch)
+	case status.IsLockConfirmed:
 		return ""
 	case !status.IsLocked && !status.IsJustified:
 		return fmt.Sprintf("epoch %d is not locked, because no beacon node has shown the previous epoch as justified", status.Epoch)

@@ -45,6 +45,10 @@ type Commit struct {
 	Uptime time.Duration
 }
 
+// ErrOtherWriter means that a commit has stored nothing, because it has moved the store to a data directory in which
+// another process can have fired. The next commit must have a global fence that is requested after this error.
+var ErrOtherWriter = errors.New("another process has used the data directory")
+
 // ErrNotMarked means that the outcomes of a commit are durable, but that the rollback marker could not be written. The
 // rest of the commit may or may not be stored, and must be committed again before anything relies on it.
 var ErrNotMarked = errors.New("write rollback marker")

@@ -6,8 +6,10 @@ import (
 	"io/fs"
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 var errDirectoryChanged = errors.New("the data directory was deleted, replaced or mounted over; the next commit continues in the one at its path")
@@ -67,14 +69,19 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 		return errors.Join(err, s.directory.releaseLock())
 	}
 	s.directory.isChanged.Store(false)
+	if s.hasOtherWriter {
+		s.hasOtherWriter, s.state.NeedsFence = false, true
+		return record.ErrOtherWriter
+	}
 	return nil
 }
 
 // adoptDirectory locks the directory at the path. It can be empty, or hold this store, a part of it, or another store of
-// the same chain, whose records stay until they expire. The process keeps its own fences and locks: its start has found
-// its history complete, or has fenced whatever another store can hold.
+// the same chain, whose records stay until they expire. The process keeps its own fences and locks. They do not cover
+// another process that has held the lock or has left records, so that sets hasOtherWriter.
 func (s *Store) adoptDirectory(chain record.ChainID) error {
 	if err := s.directory.acquireLock(); err != nil {
+		s.hasOtherWriter = s.hasOtherWriter || errors.Is(err, vfs.ErrLocked)
 		return err
 	}
 	found := &catalog{directory: s.directory}
@@ -96,6 +103,8 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	s.catalog.pending.adoptRecords(found.pending.records)
 	s.outcomesFile = recovered.outcomesFile
 	s.catalog.runLocked(func() {
+		s.hasOtherWriter = s.hasOtherWriter || s.catalog.lacksRecordsOf(found)
+		s.lostBefore.Store(uint64(recovered.findLostBefore(s.catalog.segments)))
 		s.catalog.adoptSegments(found)
 		s.shared.committedFiles = slices.Concat(s.shared.committedFiles, recovered.referencedFiles)
 		if recovered.checkpointSegment != nil {
@@ -103,6 +112,39 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 		}
 	})
 	return nil
+}
+
+// HasLostRecords reports whether a change of the data directory has lost a record from slot on. A start that needs it is
+// fenced, whatever its lock.
+func (s *Store) HasLostRecords(slot duty.Slot) bool { return uint64(slot) < s.lostBefore.Load() }
+
+// findLostBefore returns the slot after the last one of those segments that the recovered directory does not hold whole.
+func (r *recovery) findLostBefore(segments []*segment) (lostBefore duty.Slot) {
+	lengthsByLogID := map[uint64]int64{}
+	for _, s := range r.catalog.segments {
+		length, isScanned := r.intactLengths[s]
+		if !isScanned {
+			length = min(s.DurableLength, s.fileSizes[logFile])
+		}
+		lengthsByLogID[s.FileID] = length
+	}
+	for _, s := range segments {
+		if !s.Slots.IsEmpty() && lengthsByLogID[s.FileID] < s.DurableLength {
+			lostBefore = max(lostBefore, s.Slots.Last+1)
+		}
+	}
+	return lostBefore
+}
+
+// lacksRecordsOf reports whether found has records in a log that c does not list. It runs with the mutex.
+func (c *catalog) lacksRecordsOf(found *catalog) bool {
+	knownLogIDs := map[uint64]bool{}
+	for _, s := range c.segments {
+		knownLogIDs[s.FileID] = s.FileID != 0
+	}
+	return slices.ContainsFunc(found.segments, func(s *segment) bool {
+		return !s.Slots.IsEmpty() && s.fileSizes[logFile] > 0 && !knownLogIDs[s.FileID]
+	})
 }
 
 // adoptSegments takes over the segments of found. A segment that found lacks stays as a summary, under a free number,

@@ -34,6 +34,14 @@ func (n *testNode) replaceDirectory(replacement string) (hidden string) {
 	return hidden
 }
 
+// fenceOtherWriter requires the next commit to report another process, and records to be refused until a fence.
+func fenceOtherWriter(t *testing.T, n *testNode, slot duty.Slot) {
+	t.Helper()
+	requireErrorText(t, n.Commit(newFenceCommit(slot)), record.ErrOtherWriter.Error())
+	requireErrorText(t, n.Commit(newCommit(newRecord(slot, duty.Proposer, newRows(slot, 1)))), errUnfenced.Error())
+	require.NoError(t, n.Commit(newFenceCommit(slot)))
+}
+
 func readDirectory(t *testing.T, path string) map[string]string {
 	entries, err := os.ReadDir(path)
 	require.NoError(t, err)
@@ -50,13 +58,15 @@ func TestVolumeThatIsMountedLateKeepsItsRecords(t *testing.T) {
 	volume, expected := newVolume(t)
 	volumeFiles := readDirectory(t, volume)
 	n := newDiskNode(t)
-	n.fireSlots(4, 4)
+	n.fireSlots(4, 5)
 	n.replaceDirectory(volume)
-	n.commitState(newState(t, 5))
-	n.fireSlots(5, 5)
+	require.NoError(t, n.SaveState(newState(t, 5)).Err)
+	requireErrorText(t, n.Commit(newCommit()), errDirectoryChanged.Error())
 	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
 	requireEqual(t, "volume is unchanged before it is recovered", maps.Equal(readDirectory(t, n.options.DataDir), volumeFiles), true)
 
+	fenceOtherWriter(t, n, 5)
+	requireEqual(t, "lost records from slots 5 and 6", []bool{n.HasLostRecords(5), n.HasLostRecords(6)}, []bool{true, false})
 	expected = append(expected, n.fireSlots(6, 6)...)
 	n.commitState(newState(t, 6))
 	require.NoError(t, n.Maintain(0))
@@ -96,6 +106,7 @@ func TestFilesThatAreCopiedIntoARunningStoreAreNotDeleted(t *testing.T) {
 	require.NoError(t, errors.Join(os.Remove(filepath.Join(volume, "lock")), n.Commit(newFenceCommit(4)), os.CopyFS(n.options.DataDir, os.DirFS(volume))))
 	n.commitState(newState(t, 5))
 	requireErrorText(t, n.Maintain(0), "exists")
+	fenceOtherWriter(t, n, 4)
 	expected = append(expected, n.fireSlots(5, 5)...)
 	n.commitState(newState(t, 6))
 	events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
@@ -116,6 +127,33 @@ func TestCommitsResumeInADirectoryThatHasReturned(t *testing.T) {
 	}
 	n.replaceDirectory(moved)
 	expected = slices.Concat(expected, n.fireSlots(3, 3))
+	requireEqual(t, "has lost records", n.HasLostRecords(0), false)
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
+}
+
+func TestHolderOfTheLockCausesAFenceAlsoIfItsStoreIsGone(t *testing.T) {
+	n := newDiskNode(t)
+	require.NoError(t, errors.Join(n.Commit(newCommit()), os.RemoveAll(n.options.DataDir)))
+	other, err := Open(t.Context(), n.options)
+	require.NoError(t, err)
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	requireErrorText(t, n.Commit(newCommit()), vfs.ErrLocked.Error())
+	require.NoError(t, errors.Join(other.Close(), os.RemoveAll(n.options.DataDir)))
+	fenceOtherWriter(t, n, 1)
+}
+
+func TestNewTargetOfASymbolicLinkIsAdopted(t *testing.T) {
+	n := newDiskNode(t)
+	target, copied, link := n.options.DataDir, t.TempDir(), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(target, link))
+	n.options.DataDir = link
+	n.reopenStore()
+	expected := n.fireSlots(1, 2)
+	require.NoError(t, errors.Join(os.CopyFS(copied, os.DirFS(target)), os.Remove(link), os.Symlink(copied, link), os.RemoveAll(target)))
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	expected = append(expected, n.fireSlots(3, 3)...)
+	events, err := collectEvents(ReadRecords(copied, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records", events, expected)
 }

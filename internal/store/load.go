@@ -46,6 +46,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 			m = manifest{}
 		}
 	}
+	s.saver.manifest.syncedSets = m.Sets
 	start.Spec, start.IsSpecConfirmed, start.HeadSlot = m.Spec, m.IsSpecConfirmed, m.headSlot
 	switch start.ListOrigin {
 	case stored.ListImported:

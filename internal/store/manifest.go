@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
@@ -59,7 +60,19 @@ type manifestWriter struct {
 	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still read.
 	syncedBody     []byte
 	syncedHeadSlot duty.Slot
-	isEntrySynced  [manifestCopyCount]bool
+	// syncedSets is that of the copy that must not be overwritten. Their files must stay.
+	syncedSets    []manifestSet
+	isEntrySynced [manifestCopyCount]bool
+}
+
+// findSyncedDigest returns the digest that the last manifest has for the endpoint, epoch and root of set.
+func (w *manifestWriter) findSyncedDigest(set *stored.Set) (digest record.SetDigest, isFound bool) {
+	for _, synced := range w.syncedSets {
+		if synced.Endpoint == set.Endpoint && synced.Epoch == set.Epoch && synced.Root == set.Root {
+			return record.SetDigest(synced.Digest), true
+		}
+	}
+	return digest, false
 }
 
 // writeManifest makes m durable, unless it equals the last manifest.
@@ -83,7 +96,7 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) er
 		*isEntrySynced = err == nil
 	}
 	if err = errors.Join(err, writer.Close()); err == nil {
-		w.syncedSequence, w.syncedBody, w.syncedHeadSlot = sequence, body, m.headSlot
+		w.syncedSequence, w.syncedBody, w.syncedHeadSlot, w.syncedSets = sequence, body, m.headSlot, m.Sets
 	}
 	return err
 }

@@ -69,11 +69,16 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	var sets []stored.Set
 	for _, set := range state.Sets {
 		var setErr error
-		if set.Digest, setErr = s.saveSet(set.Duties); setErr != nil {
+		var hasFile bool
+		if set.Digest, setErr = s.saveSet(set.Duties); setErr == nil {
+			sets, hasFile = append(sets, set), true
+		} else { // The set from before an addition still serves the other validators.
 			err = errors.Join(err, setErr)
-			continue
+			set.Digest, hasFile = saver.manifest.findSyncedDigest(&set)
 		}
-		sets, m.Sets = append(sets, set), append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
+		if hasFile {
+			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
+		}
 	}
 	err = errors.Join(err, s.saveKeyTables(state.List.Registry))
 	if saver.hasUnsyncedEntries {
@@ -139,10 +144,13 @@ func (s *Store) saveSet(set *dutyset.Set) (record.SetDigest, error) {
 	return digest, nil
 }
 
-// removeUnusedFiles deletes the lists, sets and key tables that neither the saver, sets nor the log refers to.
+// removeUnusedFiles deletes the lists, sets and key tables that neither the saver, the manifest, sets nor the log refers to.
 func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
 	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
+	for _, set := range saver.manifest.syncedSets {
+		kept = append(kept, getSetName(record.SetDigest(set.Digest)))
+	}
 	s.catalog.runLocked(func() {
 		for _, file := range s.shared.committedFiles {
 			kept = append(kept, file.getName())

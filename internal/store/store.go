@@ -38,11 +38,15 @@ type Store struct {
 	isClosed atomic.Bool
 	// directoryGeneration counts the calls of adoptDirectory.
 	directoryGeneration atomic.Uint64
+	// lostBefore is the slot after the last one with a record that the adopted directory lacks.
+	lostBefore atomic.Uint64
 
 	// Only Commit accesses these.
 	state frame.State
 	// active is nil before the first commit and after a failure.
 	active *logWriter
+	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
+	hasOtherWriter bool
 
 	// outcomesFileMutex serializes AppendOutcomes, and guards outcomesFile.
 	outcomesFileMutex sync.Mutex
@@ -90,7 +94,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory := &dataDirectory{fileSystem: fileSystem, path: path}
+	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
 		directory:   directory,
 		catalog:     &catalog{directory: directory},

@@ -1,7 +1,7 @@
 # Open: a start exits while its store is unreadable
 
 - **Found by** the seeded simulation, in 38 of 1,000 seeds.
-- **Symptom:** On `EIO`, or on a volume that is mounted read-only, `Run` returns the error and the daemon exits. Its supervisor repeats the start. Until then there is no slot event, and a query gets no connection. A disk that is full, or whose syncs fail or stall, ends no start.
+- **Symptom:** On `EIO`, `Run` returns the error and the daemon exits. Its supervisor repeats the start. Until then there is no slot event, and a query gets no connection. A disk that is full or read-only, or whose syncs fail or stall, ends no start.
 - **Cause:** The machine takes its fences, its lock and the earlier event IDs from the store once, before its first step.
 - **Tried:** Treating an unreadable store as a lost one, and adopting the directory once it can be read, takes 8 lines and passes the test. But a read error of 200 ms at a restart then cost the rest of the epoch's attestations. A repeated start loses none, and no duty can fire during the error either way. The start cannot know which of the two errors it has, so the firings were preferred.
 - **Not built:** Repeating the read in the process would answer `unresolved`, but publish no slot either. Both need a machine that can exchange its fence for the stored state later.

@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -164,6 +165,9 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s := &f.storage
 	s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
 	s.outcomes.finishCommit(err)
+	if errors.Is(err, record.ErrOtherWriter) {
+		f.requestFence(record.Fence{}, f.now.Counter, record.ErrOtherWriter.Error())
+	}
 	if err != nil {
 		return
 	}

@@ -46,7 +46,12 @@ func (d *osDirectory) acquireLocks() (err error) {
 		return err
 	}
 	err = d.lockFile(lockFileName, os.O_RDWR|os.O_CREATE)
-	if IsDiskFull(err) { // The file is missing, so no other host holds its lock, and pruning must be able to free space.
+	isReadOnly := errors.Is(err, syscall.EROFS)
+	if isReadOnly { // Slots and queries need no write, and the volume can become writable.
+		err = d.lockFile(lockFileName, os.O_RDONLY)
+	}
+	// The file is missing, so no other host holds its lock, and pruning must be able to free space.
+	if IsDiskFull(err) || isReadOnly && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
