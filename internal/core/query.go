@@ -21,7 +21,8 @@ func (s *Snapshot) QueryDuty(elapsed clock.Instant, dutyType duty.Type, slot dut
 		return duty.Result{Status: duty.Unresolved, Reason: entry.reason}
 	case entry.set == nil:
 		return duty.Result{Status: duty.NotAssigned}
-	case !isConfirmed && !s.isKnownAbsent(validator), isConfirmed && !entry.set.CoversValidator(s.Registry, index):
+	case isConfirmed && entry.set.MayLackExitedValidator(s.Spec, s.Registry, index),
+		!isConfirmed && !s.isKnownAbsent(validator), isConfirmed && !entry.set.CoversValidator(s.Registry, index):
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonFetching}
 	}
 	result := duty.Result{Status: duty.NotAssigned, DependentRoot: entry.set.DependentRoot}
@@ -56,6 +57,9 @@ func (s *Snapshot) QueryDuties(elapsed clock.Instant, dutyType duty.Type, slot d
 
 // findView returns the duties in slot of a cluster, or of all validators for key 0. It is nil while any is unknown.
 func (s *Snapshot) findView(set *dutyset.Set, slot duty.Slot, cluster record.ClusterKey) *dutyset.View {
+	if set.MayLackExitedMember(s.Spec, s.Registry, cluster) {
+		return nil
+	}
 	if cluster == 0 {
 		if !s.isLookupCurrent() || !set.CoversRegistry(s.Registry) {
 			return nil

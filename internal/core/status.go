@@ -165,7 +165,8 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 			}
 			status := duty.EpochStatus{Epoch: entry.Epoch, Type: dutyType, Reason: answer.reason}
 			if answer.set != nil {
-				if status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount(); !m.coversAllValidators(answer.set) {
+				status.DependentRoot, status.DutyCount = answer.set.DependentRoot, answer.set.GetDutyCount()
+				if !m.coversAllValidators(answer.set) || answer.set.MayLackExitedMember(m.spec, m.schedule.GetRegistry(), 0) {
 					status.Reason = duty.ReasonFetching
 				}
 			}

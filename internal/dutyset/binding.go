@@ -18,6 +18,8 @@ type binding struct {
 	uncoveredClusters map[record.ClusterKey]bool
 	// omitted is the part of Set.omitted that registry holds active.
 	omitted []duty.ValidatorIndex
+	// omittedExits is the result of findOmittedExits.
+	omittedExits map[record.ClusterKey]duty.Epoch
 	// slots is parallel to Set.slots.
 	slots []boundSlot
 }
@@ -53,6 +55,7 @@ func (s *Set) getBinding(registry *Registry) *binding {
 func (s *Set) newBinding(registry *Registry) *binding {
 	omitted := slices.DeleteFunc(slices.Clone(s.omitted), func(index duty.ValidatorIndex) bool { return !registry.IsActive(index, s.Epoch) })
 	b := &binding{registry: registry, omitted: omitted, uncovered: slices.Clone(omitted), slots: make([]boundSlot, len(s.slots))}
+	b.omittedExits = s.findOmittedExits(registry)
 	for position := range registry.findPositionsNotIn(s.members) {
 		// A validator has no duty before its activation. A sync committee also serves the epoch after its own.
 		if registry.lifetimes[position].activationEpoch <= s.Epoch+1 {

@@ -21,7 +21,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"standby_has_a_slow_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
-	"rejected_validator_is_in_the_sync_committee":          {bugName: "rejected-validator-is-not-assigned", ruleNames: "P3/wrong_answer"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: "P5/fired_late P5/no_quorum P5/not_fired"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
