@@ -104,6 +104,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		slot                 duty.Slot
 	}
 	earlierReads := map[readKey][]*observation{}
+	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return !event.Voided || event.subscriber != fromStore })
 	return slices.DeleteFunc(observations, func(event *observation) bool {
 		if event.subscriber != fromStore && len(c.sources) == 1 || !event.hasRecord() {
 			return false
@@ -111,7 +112,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) {
+			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.
@@ -125,4 +126,20 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		earlierReads[key] = append(earlierReads[key], event)
 		return false
 	})
+}
+
+// isNarrowedOutcome reports whether later is the outcome of the undecided record earlier, whose other validators the
+// listing of later has in voided records.
+func isNarrowedOutcome(earlier, later *observation, voided []*observation) bool {
+	if later.subscriber != fromStore || earlier.Status != duty.Unconfirmed || later.Status == duty.Unconfirmed {
+		return false
+	}
+	validators := slices.Clone(later.Validators)
+	for _, part := range voided {
+		if part != later && part.operator == later.operator && part.at == later.at && part.Type == later.Type && part.Slot == later.Slot {
+			validators = append(validators, part.Validators...)
+		}
+	}
+	slices.Sort(validators)
+	return slices.Equal(validators, earlier.Validators)
 }
