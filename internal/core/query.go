@@ -103,6 +103,8 @@ func (s *Snapshot) findEntry(elapsed clock.Instant, dutyType duty.Type, slot dut
 		return snapshotEntry{reason: duty.ReasonPruned}
 	case d.Boundary > s.epoch:
 		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
+	case !d.Exists && endpoint == dutyset.PTCEndpoint && epoch >= s.possibleGloasEpoch:
+		return snapshotEntry{reason: duty.ReasonUnverified}
 	case !d.Exists, s.isLookupCurrent() && len(s.Registry.GetIndices()) == 0:
 		return snapshotEntry{}
 	}

@@ -28,6 +28,8 @@ type content struct {
 	// isLookupRecent is true if the validators that the last lookup did not find have no duties.
 	isLookupRecent bool
 	epoch          duty.Epoch
+	// possibleGloasEpoch is the first epoch that can have payload attestations even if Spec has none.
+	possibleGloasEpoch duty.Epoch
 	// entries starts at the epoch before epoch.
 	entries [snapshotEpochCount][dutyset.EndpointCount]snapshotEntry
 }
@@ -47,7 +49,7 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
 	if next.isStarted {
-		next.epoch, next.isLookupRecent = m.getEpoch(), m.schedule.IsLookupRecent()
+		next.epoch, next.isLookupRecent, next.possibleGloasEpoch = m.getEpoch(), m.schedule.IsLookupRecent(), m.identity.GetPossibleGloasEpoch()
 	}
 	for entry := range m.schedule.ListEntries() {
 		if entry.Epoch < m.getAttesterBoundary() {

@@ -57,8 +57,8 @@ type Tracker struct {
 	newestCurrentSlot duty.Slot
 	// newestForkSlot is the newest head of an upstream that agreed on the forks up to that head.
 	newestForkSlot duty.Slot
-	// epoch is that of the last UpdateParameters.
-	epoch duty.Epoch
+	// epoch is that of the last UpdateParameters, which also sets possibleGloasEpoch.
+	epoch, possibleGloasEpoch duty.Epoch
 	// selectionDeadline is when the wait for a majority ends.
 	selectionDeadline clock.Instant
 	err               error
@@ -83,7 +83,7 @@ type node struct {
 
 // New returns a tracker that uses the stored spec, if there is one. startedAt begins the wait for a majority.
 func New(config Config, startedAt clock.Instant) *Tracker {
-	t := &Tracker{config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout)}
+	t := &Tracker{config: config, nodes: make([]node, config.UpstreamCount), selectionDeadline: startedAt.Add(selectionTimeout), possibleGloasEpoch: duty.FarFutureEpoch}
 	if config.StoredSpec != nil {
 		if t.err = t.adoptSpec(config.StoredSpec); t.err == nil {
 			t.isConfirmed, t.hasHadProposers, t.newestCurrentSlot = config.IsStoredSpecConfirmed, config.HasStoredProposers, config.StoredHeadSlot

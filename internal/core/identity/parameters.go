@@ -17,7 +17,7 @@ import (
 // A minority of the configured upstreams cannot take back a fork that has had a block. An upstream that has missed
 // the fork would otherwise, while the others restart, make them count as being on another fork.
 func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) bool) {
-	t.epoch = epoch
+	t.epoch, t.possibleGloasEpoch = epoch, duty.FarFutureEpoch
 	isDisputed := slices.ContainsFunc(t.nodes, func(n node) bool { return n.spec != nil && *n.spec != *t.reported })
 	if !isDisputed {
 		return
@@ -39,6 +39,7 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 		return
 	}
 	configured := t.voteOnParameters(t.reported, getLastSpec)
+	t.possibleGloasEpoch = configured.GloasForkEpoch
 	voted.Offsets, voted.EpochsPerSyncCommitteePeriod = configured.Offsets, configured.EpochsPerSyncCommitteePeriod
 	if epoch >= t.reported.AltairForkEpoch {
 		voted.AltairForkEpoch = configured.AltairForkEpoch
@@ -48,6 +49,10 @@ func (t *Tracker) UpdateParameters(epoch duty.Epoch, hasVote func(upstream int) 
 	}
 	_ = t.adoptSpec(&voted) // A spec that leaves no window does not replace one that works.
 }
+
+// GetPossibleGloasEpoch returns the Gloas epoch that would win if the upstreams without a vote still had their last spec. If
+// it precedes that of the spec in use, either the fork has been postponed or the voters have missed it.
+func (t *Tracker) GetPossibleGloasEpoch() duty.Epoch { return t.possibleGloasEpoch }
 
 // takesBackForkByMinority reports whether voted lacks a fork that has had a block, while no majority of the configured
 // upstreams does.
