@@ -188,7 +188,7 @@ func newReport(p *plan.Plan) *report.Report {
 		SlotDurationMS: report.ConvertToMilliseconds(config.Chain.SlotDuration), AvoidableLossBudget: config.AvoidableLossBudget,
 		OperatorCount: len(p.Operators), ValidatorCount: config.Topology.ValidatorCount, ClusterCount: len(p.Clusters),
 		ViolationCounts: map[report.Promise]map[string]int{}, Violations: []report.Violation{}, Faults: []report.Fault{},
-		AvoidableLoss: map[string]int{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
+		AvoidableLoss: map[string]int{}, KnownBugs: map[string]int{}, ExemptDuties: map[string]int{}, MissedFirings: map[string]int{},
 		SlotEvents: map[string]int{}, DutyEvents: map[string]int{}, QueryAnswers: map[string]int{},
 		Slots: make([]report.SlotSummary, config.SlotCount),
 	}

@@ -36,7 +36,7 @@ func (i identityIndex) findMissing(event *observation, filter func(duty.Validato
 // every subscriber have the same firings.
 func (c *checker) checkIdentities(operator int, observations []*observation) {
 	missed := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return event.Status != duty.Missed })
-	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() || c.mayBeOtherChain(event) })
+	observations = slices.DeleteFunc(observations, func(event *observation) bool { return !event.isDurable() })
 	bySubscriber := groupObservations(observations, func(event *observation) int { return event.subscriber })
 	stored := c.indexIdentities(operator, bySubscriber[fromStore])
 	for _, subscriber := range c.operators[operator].subscribers {

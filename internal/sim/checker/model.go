@@ -27,6 +27,8 @@ const (
 	eventLatency = 100 * time.Millisecond
 	// storeSyncCount is the number of syncs until a set, a lock or a fence is stored: two, each behind one in progress.
 	storeSyncCount = 4
+	// maxPrefetchWindow follows the first 3% of an epoch. Operators spread their fetches of the next epoch over it.
+	maxPrefetchWindow = 45 * time.Second
 	// maxCursorLead is the number of epochs by which a wrong clock may move the slot cursor ahead of true time.
 	maxCursorLead = 2
 )

@@ -48,9 +48,8 @@ func (c *checker) checkProcesses() {
 					c.checkCancellation(record, operator.processes[position+1:])
 				}
 			case history.ProcessExited:
-				t := c.timelines[index]
-				if slot := c.scenario.GetSlotAt(record.At); !isSignalled && !c.isRefusedStart(t, record.At) && !t.external.contains(record.At) {
-					c.addViolation("run unexpected_exit", index, slot, "the process exited with code %d at %s without a signal", record.ExitCode, c.formatOffset(slot, record.At))
+				if !isSignalled {
+					c.checkUnsignalledExit(record)
 				}
 			}
 			isSignalled = record.Action != history.ProcessStarted
@@ -58,14 +57,25 @@ func (c *checker) checkProcesses() {
 	}
 }
 
-// isRefusedStart reports whether a process that exits at instant has a reason to refuse its data directory: a disk that
-// cannot be read or written, or a genesis that none of its upstreams has, if its disk can lack the spec and the duties
-// with which it would go on.
+func (c *checker) checkUnsignalledExit(exit processRecord) {
+	t, slot := c.timelines[exit.Operator], c.scenario.GetSlotAt(exit.At)
+	run := interval{t.getRunStart(exit.At), exit.At}
+	hasReadError := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+		return fault.Kind == plan.FaultReadError && run.overlaps(interval{fault.Start, fault.endedBy})
+	})
+	switch {
+	case t.external.contains(exit.At):
+	case run.getLength() <= c.delays.start+maxFiringDelay && hasReadError:
+		c.report.KnownBugs["start-exits-on-read-error"]++
+	case !c.isRefusedStart(t, exit.At):
+		c.addViolation("run unexpected_exit", exit.Operator, slot, "the process exited with code %d at %s without a signal", exit.ExitCode, c.formatOffset(slot, exit.At))
+	}
+}
+
+// isRefusedStart reports whether a process that exits at instant cannot tell its situation from a wrong configuration:
+// none of its upstreams has its genesis, and its disk can lack the spec and the duties with which it would go on.
 func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 	run := interval{t.getRunStart(instant), instant}
-	if run.getLength() <= m.delays.start+maxFiringDelay && t.diskBlocked.overlaps(run) {
-		return true
-	}
 	hasOtherGenesis := func(state *upstreamState) bool { return state.hasOtherBlocks }
 	hasNoUpstream := !slices.ContainsFunc(t.upstreams.selectPeriods(hasOtherGenesis), func(set intervalSet) bool { return !set.overlaps(run) })
 	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {

@@ -13,6 +13,9 @@ import (
 
 const quorumSize = 3
 
+// knownBugsByClass names the classes that are no exemptions: a scheduler with the same observations could fire.
+var knownBugsByClass = map[missClass]string{"before_prefetch": "outage-before-prefetch", "moved_after_lock": "lock-bars-moved-attestations"}
+
 // seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
 type seatEvents [plan.SeatCount]*observation
 
@@ -167,8 +170,8 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 	result := seatResult{dueTime: counts.dueTime, isDisturbed: counts.isDisturbed, exemption: counts.exemption}
 	if event != nil && event.DependentRoot == q.root.root && q.isReceipt(event) {
 		result.receivedAt = event.at
-	} else if result.exemption == "" {
-		result.exemption = q.findExcuse(counts, validator, seat)
+	} else if result.exemption == "" || result.exemption == "before_prefetch" {
+		result.exemption = cmp.Or(q.findExcuse(counts, validator, seat), result.exemption)
 	}
 	isRequired, isFired := result.exemption == "", result.receivedAt != 0
 	if !isIdeal && !isRequired {
@@ -191,6 +194,9 @@ func (q *quorumCheck) checkSeat(validator duty.ValidatorIndex, seat int, isIdeal
 		counts.lostCount++
 	}
 	q.report.MissedFirings[string(cmp.Or(result.exemption, "avoidable"))]++
+	if bugName, isKnown := knownBugsByClass[result.exemption]; isKnown {
+		q.report.KnownBugs[bugName]++
+	}
 	if !slices.Contains([]missClass{"moved_attestation", "moved_after_lock", "no_window"}, result.exemption) {
 		counts.missCount++
 	}

@@ -87,6 +87,7 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"second of two on a fork", secondNode + fork, two, duty.Attester, ""},
 		{"first of three on a fork", firstNode + fork, three, duty.Attester, ""},
 		{"first of two on an optimistic fork", firstNode + "optimistic_fork, depth: 70, slot: 135}", two, duty.Attester, ""},
+		{"first of two on a fork that one backend has validated", firstNode + fork + "," + firstNode + "optimistic, backend: 1, slot: 135}", two, duty.Attester, "135-163 unsettled_upstream_fault"},
 		{"first of two on another chain", firstNode + "other_chain, slot: 135}", two, duty.Attester, "135-138 unsettled_upstream_fault"},
 		{"first of two on another chain, and sync duties", firstNode + "other_chain, slot: 135}", two, duty.SyncMessage, ""},
 		{"second of two on another chain", secondNode + "other_chain, slot: 135}", two, duty.Attester, ""},

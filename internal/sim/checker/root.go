@@ -117,8 +117,15 @@ func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Durati
 	// A root that returns, or whose boundary no head has passed, can equally come from a backend that is behind.
 	isConclusive := !c.truth.isCanonicalDuring(use.key, canonical.root, interval{-infinity, canonical.start - 1})
 	notices := c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: canonical.root}]
+	// A stream delivers in order, so an event that arrives before one with the root in use was also sent before it.
+	namedAt := max(confirmedAt, canonical.start)
+	for _, notice := range c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: use.root}] {
+		if notice.IsEvent && notice.ReceivedAt <= confirmedAt+eventLatency {
+			namedAt = max(namedAt, notice.ReceivedAt)
+		}
+	}
 	position := slices.IndexFunc(notices, func(notice history.Notice) bool {
-		if notice.ReceivedAt <= max(confirmedAt, canonical.start) {
+		if notice.ReceivedAt <= max(confirmedAt, canonical.start) || notice.IsEvent && notice.ReceivedAt <= namedAt {
 			return false
 		}
 		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}

@@ -26,8 +26,8 @@ type settlement struct {
 	lockedAt time.Duration
 }
 
-// getSettlementKey returns the key of a set. A set of the next epoch is fetched at any time in the first half of the
-// current one, so it starts to settle in the middle of that epoch, on the slowest clock.
+// getSettlementKey returns the key of a set. A set of the next epoch starts to settle when the slowest clock has ended
+// the prefetch. The firings that this delay costs count as the known bug outage-before-prefetch.
 func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementKey {
 	key := m.truth.getSetKey(dutyType, slot)
 	// The members in a period's last slot are those of the next period.
@@ -37,7 +37,7 @@ func (m *model) getSettlementKey(dutyType duty.Type, slot duty.Slot) settlementK
 	boundary := m.truth.getBoundary(key)
 	result := settlementKey{boundary, m.getEpochStart(boundary), m.faultyEndpoints[dutyType]}
 	if boundary < key.epoch {
-		result.earliest += m.getEpochStart(1)/2 + m.scenario.Daemon.MaxDrift
+		result.earliest += min(m.getEpochStart(1)/2, m.getEpochStart(1)*3/100+maxPrefetchWindow) + m.scenario.Daemon.MaxDrift
 	}
 	return result
 }
@@ -274,7 +274,7 @@ func (s *sweep) updateVoters() {
 				})
 			isLagging := max(head.Slot, v.state.ImportedHead.Slot)+lagLimit <= supportedSlot && !s.isFinalMajority(s.key.boundary, root, false) &&
 				(!isOrphaning || !s.isFinalMajority(previous, ancestor, false))
-			return !isBehind && (!hasSupporter || !isLagging && !v.state.isOptimistic)
+			return !isBehind && (!hasSupporter || !isLagging && (!v.state.isOptimistic || v.state.hasValidatedRival))
 		}
 		if v.isOpposing {
 			v.opposedUntil = s.now

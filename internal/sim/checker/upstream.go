@@ -25,6 +25,8 @@ type upstreamState struct {
 	isFit bool
 	// isOptimistic excludes a flag that lasts for less than probeTimeout.
 	isOptimistic bool
+	// hasValidatedRival says that only one backend has the flag, while a fault can move the other's head.
+	hasValidatedRival bool
 	// abandonedSlot is the slot of a head that it has left, unannounced, for an older head, and zero from its next block
 	// on. Until then it cannot be told from a node that has restarted behind on that branch.
 	abandonedSlot duty.Slot
@@ -81,11 +83,12 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		}
 		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.
 		state.hasOtherBlocks = state.HasFault(beacontest.FaultOtherChain)
-		if state.IsOtherChain && !state.hasOtherBlocks && !state.isStreamSilent() {
+		if state.IsOtherChain && !state.hasOtherBlocks && (state.AnswersAll || !state.isStreamSilent()) {
 			state.Heads = append(state.Heads, state.ImportedHead)
 		}
 		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
 		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
+		state.hasValidatedRival = state.isOptimistic && !slices.ContainsFunc(state.Faults, state.flagsEveryRival)
 		state.isFit = (state.AnswersAll || !slices.ContainsFunc(state.Faults, affectsVote)) && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout
 		u.states, previous = append(u.states, state), state
 		u.faulty.addIf(len(state.Faults) > 0, state.interval)
@@ -93,6 +96,16 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		u.fit.addIf(state.isFit, state.interval)
 	}
 	return u
+}
+
+// flagsEveryRival reports whether flag makes each backend optimistic whose head a fault can move.
+func (s *upstreamState) flagsEveryRival(flag *beacontest.Fault) bool {
+	movingKinds := []beacontest.FaultKind{
+		beacontest.FaultMinorityFork, beacontest.FaultFrozen, beacontest.FaultSyncing, beacontest.FaultLagging, beacontest.FaultRestarted, beacontest.FaultOldBranch,
+	}
+	return (flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork) && !slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
+		return flag.Backend != 0 && fault.Backend != flag.Backend && slices.Contains(movingKinds, fault.Kind)
+	})
 }
 
 func (s *upstreamState) isStreamSilent() bool {

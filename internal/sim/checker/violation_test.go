@@ -199,6 +199,28 @@ func TestEachViolationIsCaught(t *testing.T) {
 	}
 }
 
+func TestKnownBugsAreCountedByName(t *testing.T) {
+	for bugName, test := range map[string]struct {
+		faults string
+		modify func(*syntheticRun)
+	}{
+		"start-exits-on-read-error": {"{kind: kill, targets: [0], slot: 131}, {kind: read_error, targets: [0], slot: 131}", (*syntheticRun).addFailedStart},
+		"outage-before-prefetch":    {"{kind: upstream, mode: hang, targets: [0], slot: 100}", func(r *syntheticRun) { r.removeFirings(duty.Aggregator, 130, 0) }},
+	} {
+		r := generateRun(t, "warmup=60s", "faults=["+test.faults+"]")
+		test.modify(r)
+		if result := r.checkInMemory(); len(result.KnownBugs) != 1 || result.KnownBugs[bugName] == 0 {
+			t.Errorf("the known bugs are %v, expected only %s", result.KnownBugs, bugName)
+		}
+	}
+}
+
+func TestStartOnAFullDiskMustNotExit(t *testing.T) {
+	r := generateRun(t, "faults=[{kind: kill, targets: [0], slot: 131}, {kind: full_disk, targets: [0], slot: 131}]")
+	r.addFailedStart()
+	requireRules(t, r.checkRecords(), "run unexpected_exit")
+}
+
 func TestExitBesideAnotherNetworkIsExcusedOnlyWithoutAStoredSpec(t *testing.T) {
 	for kind, expected := range map[string][]rule{"wipe": nil, "kill": {"run unexpected_exit"}} {
 		r := generateRun(t, "daemon.knows_network=true", "faults=[{kind: "+kind+", targets: [0], slot: 131}, {kind: upstream, mode: other_chain, targets: [0], slot: 131}]")

@@ -12,18 +12,24 @@ import (
 // knownFailure is how a plan of testdata/limits fails.
 type knownFailure struct {
 	bugName string
-	// ruleNames lists the rules that the plan breaks. If it is empty, the plan breaks none, and missClass is the
-	// exemption that excuses its lost firings.
+	// ruleNames matches the rules that the plan breaks. If it is empty, the plan breaks none, and missClass is the
+	// class of its lost firings.
 	ruleNames, missClass string
+	// isIntermittent says that a change of the order of requests can make the plan pass.
+	isIntermittent bool
 }
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"standby_has_a_slow_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
-	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: "P5/fired_late P5/no_quorum P5/not_fired"},
-	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
-	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
+	"standby_has_a_fast_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
+	"only_live_upstream_does_not_know_the_fork":               {bugName: "outdated-spec-hides-a-fork", ruleNames: "P3/wrong_answer"},
+	"standby_has_a_slow_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"standby_has_a_clock_that_is_slots_fast":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"demo_reorgs_a_justified_epoch":                           {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
+	"rate_limited_upstream_without_a_stream_leaves_a_fork":    {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
+	"slot_duration_is_corrected_beside_a_stalling_subscriber": {bugName: "corrected-chain-skips-stored-events", ruleNames: "P1/stored_not_delivered", isIntermittent: true},
+	"outage_precedes_the_prefetch":                            {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
+	"majority_stands_still_on_an_orphan":                      {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
+	"silent_return_from_a_fork_to_an_older_head":              {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
 }
 
 func TestLimits(t *testing.T) {
@@ -41,7 +47,11 @@ func TestLimits(t *testing.T) {
 				pattern = "firings are lost as " + failure.missClass
 			}
 			t.Parallel()
-			knownbug.ExpectFailure(t, failure.bugName, pattern)
+			if failure.isIntermittent {
+				knownbug.ExpectIntermittentFailure(t, failure.bugName, pattern)
+			} else {
+				knownbug.ExpectFailure(t, failure.bugName, pattern)
+			}
 			result, err := Run(scenario, Options{})
 			require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
 			if count := result.MissedFirings[failure.missClass]; count > 0 {

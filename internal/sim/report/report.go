@@ -15,6 +15,9 @@ type Report struct {
 	AvoidableLossBudget int            `json:"avoidable_loss_budget"`
 	AvoidableLoss       map[string]int `json:"avoidable_loss"`
 	RequiredFiringCount int            `json:"required_firing_count"`
+	// KnownBugs counts, by the name of an open bug, the lost firings or the exits that it has caused. They are avoidable,
+	// but are expected failures and so no violations.
+	KnownBugs map[string]int `json:"known_bugs"`
 	// MissedFirings counts every firing that did not happen, by class.
 	MissedFirings map[string]int `json:"missed_firings"`
 	// UnsettledWrongFiringCount counts the firings under a root that was not canonical while their set was not settled.

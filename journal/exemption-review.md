@@ -1,0 +1,1 @@
+# Review of the checker's exemptions and of the weakened tests
