@@ -200,17 +200,17 @@ func TestFleetRefetchesInTimeBesideALossyUpstream(t *testing.T) {
 		t.Errorf("1%% of the processes are unresolved after %s, expected at most %s", resolveTime, limit)
 	}
 	// A request for the next epoch is not hedged, so its loss costs one timeout of 3 s.
-	if resolveTime, lastLimit := reorg.getPercentile(1, 100), limit+3*time.Second; resolveTime > lastLimit {
-		t.Errorf("a process lacks the next epoch after %s, expected at most %s", resolveTime, lastLimit)
+	if resolveTime, lastLimit := max(reorg.getPercentile(0, 100), reorg.getPercentile(1, 100)), limit+3*time.Second; resolveTime > lastLimit {
+		t.Errorf("a process is unresolved after %s, expected at most %s", resolveTime, lastLimit)
 	}
 }
 
-// The last process can take 20% longer for the current epoch. Any change of the order of requests draws another maximum.
+// The limit of the p99 should hold for every process. Any change of the order of requests draws another maximum.
 func TestLastProcessRefetchesInTimeBesideALossyUpstream(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "slow-last-refetch-in-a-fleet", "a process lacks the current epoch")
+	knownbug.ExpectIntermittentFailure(t, "slow-last-refetch-in-a-fleet", "a process is unresolved")
 	reorg, limit := measureLossyFleet(t)
-	if resolveTime, lastLimit := reorg.getPercentile(0, 100), limit*6/5; resolveTime > lastLimit {
-		t.Errorf("a process lacks the current epoch after %s, expected at most %s", resolveTime, lastLimit)
+	if resolveTime := max(reorg.getPercentile(0, 100), reorg.getPercentile(1, 100)); resolveTime > limit {
+		t.Errorf("a process is unresolved after %s, expected at most %s", resolveTime, limit)
 	}
 }
 
