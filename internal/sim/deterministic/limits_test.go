@@ -21,7 +21,6 @@ type knownFailure struct {
 
 var knownFailuresByPlan = map[string]knownFailure{
 	"standby_has_a_fast_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
-	"only_live_upstream_does_not_know_the_fork":               {bugName: "outdated-spec-hides-a-fork", ruleNames: "P3/wrong_answer"},
 	"standby_has_a_slow_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"standby_has_a_clock_that_is_slots_fast":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                           {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},

@@ -5,7 +5,6 @@ warmup: 34s
 chain: {slot_duration: 2s, slots_per_epoch: 16, sync_committee_size: 4, payload_committee_size: 2, gloas_epoch: 8}
 topology: {validator_count: 32, cluster_count: 2}
 upstreams: {count: 2, per_operator: 2, same_order: true, latency_p50: 5ms, latency_p99: 30ms, nodes: [{}, {upgrade_time: 1h}]}
-# limits/only_live_upstream_does_not_know_the_fork.yaml is this plan with queries.
-queries: {rate: 0}
+queries: {rate: 40}
 faults:
   - {kind: upstream_down, targets: [0], slot: 124, offset: 1s, duration: 12s}
