@@ -141,7 +141,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	go handleSignals(ctx, signals.faults, d.reloader.reloadFaults)
 	go d.reportStart()
 	current := d.scheduler.current.Load()
-	err := current.Run(ctx)
+	err := runUnlessStartIsCancelled(ctx, current)
 	if errors.Is(err, dutytable.ErrNoWindow) {
 		return err // The settings are invalid, although only the chain's spec has shown it.
 	}

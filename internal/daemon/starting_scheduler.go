@@ -44,6 +44,24 @@ func (s *startingScheduler) waitForStart() (*scheduler.Scheduler, error) {
 	}
 }
 
+// runUnlessStartIsCancelled does not wait for a scheduler that is cancelled before it has started. That has nothing to
+// store, and Run would spend most of the exit's 100 ms on a list whose parsing cannot be interrupted.
+func runUnlessStartIsCancelled(ctx context.Context, current *scheduler.Scheduler) error {
+	result := make(chan error, 1)
+	go func() { result <- current.Run(ctx) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case <-current.Started():
+		return <-result
+	default:
+		return nil
+	}
+}
+
 func (s *startingScheduler) QueryDuty(dutyType duty.Type, slot duty.Slot, index duty.ValidatorIndex) duty.Result {
 	if current := s.current.Load(); current != nil {
 		return current.QueryDuty(dutyType, slot, index)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
@@ -49,4 +50,23 @@ func TestSubscribeWaitsForTheSchedulerOrACancellation(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCancelledStartDoesNotWaitForTheList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parseDuration, timeout = time.Second, 100 * time.Millisecond
+		created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, DataDir: t.TempDir(), RuntimeDir: t.TempDir(),
+			LoadValidators: func([32]byte) ([]duty.Validator, [32]byte, error) {
+				time.Sleep(parseDuration)
+				return nil, [32]byte{}, nil
+			}})
+		require.NoError(t, err)
+		defer time.Sleep(parseDuration)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		start := time.Now()
+		if err := runUnlessStartIsCancelled(ctx, created); err != nil || time.Since(start) != timeout {
+			t.Errorf("the run returned %v after %s, expected nil after %s", err, time.Since(start), timeout)
+		}
+	})
 }
