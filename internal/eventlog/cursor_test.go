@@ -349,9 +349,11 @@ func TestCursorsKeepTheirPositionsInACorrectedChain(t *testing.T) {
 		node.PublishSlot(5001)
 		expectEvent(t, live, duty.SlotEvent, 5001, duty.OnTime, "")
 		expectEvent(t, ranged, duty.SlotEvent, 7, duty.Missed, duty.ReasonNoRecord)
+		node.PublishDuty(duty.Proposer, eventlogtest.NewRows(5001, 1, 1))
 		node.Log.Start(&otherTimes, &eventlogtest.Archive{})
-		node.PublishSlot(5003)
-		expectEvent(t, live, duty.SlotEvent, 5002, duty.Missed, duty.ReasonNoRecord)
+		publishSlots(node, 5002, 5003)
+		expectEvent(t, live, duty.DutyEvent, 5001, duty.Expired, "")
+		expectEvent(t, live, duty.SlotEvent, 5002, duty.Missed, duty.ReasonDeadline)
 		expectEvent(t, ranged, duty.SlotEvent, 8, duty.Missed, duty.ReasonNoRecord)
 	})
 }

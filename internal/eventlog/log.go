@@ -65,15 +65,19 @@ func New(readClock func() clock.Reading) *Log {
 	}
 	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
 	l.notices.Store(&noticeList{})
+	l.storedID.Store(&duty.EventID{})
 	return l
 }
 
-// Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the log
-// becomes empty, and each cursor keeps its position.
+// Start supplies the chain and the archive, before the first Publish. A later call replaces the chain: the
+// events in memory stay, because the archive may lack them, and each cursor keeps its position.
 func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 	l.chain = &chain{spec: spec, cache: slotCache{archive: archive, elements: map[duty.Slot]*list.Element{}, reads: map[duty.Slot]*slotRead{}}}
-	l.storedID.Store(&duty.EventID{})
-	l.snapshot.Store(nil)
+	if previous := l.snapshot.Load(); previous != nil {
+		next := *previous
+		next.chain = l.chain
+		l.snapshot.Store(&next)
+	}
 }
 
 // Publish appends records. It stores a pointer and signals: its cost depends on neither rows nor cursors.
