@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
@@ -24,6 +25,8 @@ type downtimeReport struct {
 	// those of the slots that start earlier.
 	isHistoryUnknown bool
 	fencedUntil      time.Time
+	// From blockedFrom to blockedUntil an earlier process ran, but could not commit.
+	blockedFrom, blockedUntil time.Time
 	// firstSlot and endSlot are inclusive and exclusive.
 	firstSlot, endSlot duty.Slot
 	// firstID has the incarnation of the records, and the sequence number of the first type.
@@ -32,13 +35,17 @@ type downtimeReport struct {
 }
 
 // newDowntimeReport returns nil if the store has no duty sets.
-func newDowntimeReport(start *stored.Start) *downtimeReport {
+func newDowntimeReport(start *stored.Start, now clock.Sample) *downtimeReport {
 	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
 	if start.Spec == nil || start.List.Registry == nil || start.UnreportedSince.IsZero() || len(sets) == 0 {
 		return nil
 	}
 	r := &downtimeReport{spec: start.Spec, registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.UnreportedSince)}
 	r.isHistoryUnknown = start.HistoryLoss != ""
+	if marker := start.Marker; marker.BlockedSince > 0 {
+		bootTime := now.Wall.Add(-time.Duration(now.Counter))
+		r.blockedFrom, r.blockedUntil = bootTime.Add(marker.BlockedSince), bootTime.Add(marker.Uptime)
+	}
 	for _, fence := range start.Fences {
 		if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
 			r.fencedUntil = fence.DueBefore
@@ -58,9 +65,11 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		return nil
 	}
 	epoch := r.spec.EpochOf(slot)
-	reason := duty.ReasonDowntime
+	reason, deadline := duty.ReasonDowntime, r.spec.SlotStart(slot+1).Add(-r.maxDrift)
 	if r.isHistoryUnknown || r.spec.SlotStart(slot).Before(r.fencedUntil) {
 		reason = duty.ReasonHistoryUnknown
+	} else if deadline.After(r.blockedFrom) && !deadline.After(r.blockedUntil) {
+		reason = duty.ReasonStoreError
 	}
 	for dutyType := range duty.TypeCount {
 		set := r.findSet(dutyType, slot)
@@ -72,7 +81,7 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
 			header.Type, header.DependentRoot = dutyType, set.DependentRoot
 			header.Status, header.Reason = duty.Missed, reason
-			header.Deadline, header.DueAt = header.SlotEnd.Add(-r.maxDrift), header.SlotStart.Add(r.spec.Offset(dutyType, epoch))
+			header.Deadline, header.DueAt = deadline, header.SlotStart.Add(r.spec.Offset(dutyType, epoch))
 			missed = append(missed, record.Record{Header: header, Rows: rows.StripDefinitions()})
 		}
 	}

@@ -2,11 +2,14 @@ package actor
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 )
 
 // newStoppedHost returns a host whose process has proposed in slot 0 and is killed.
@@ -83,6 +86,27 @@ func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
 			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
 		}
 	}
+}
+
+func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 7
+	h.runUntil(slotDuration - tick/2)
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if (operation == memfs.Write || operation == memfs.OpenWriter) && strings.HasPrefix(path, dataDirectory) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for _, slotCount := range []time.Duration{3, 4} {
+		h.runUntil(slotCount * slotDuration)
+		h.stopProcess()
+	}
+	h.fileSystem.SetHook(nil)
+	h.advanceTo(5*slotDuration + tick)
+	h.runUntil(7 * slotDuration)
+	const blocked = " missed store_error [1]"
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3"+blocked, "4 missed downtime [1]")
 }
 
 func (h *host) describeRecords(records []record.Record) (descriptions []string) {

@@ -18,7 +18,7 @@ var errDirectoryChanged = errors.New("the data directory was deleted, replaced o
 // SaveState may then be gone.
 func (s *Store) GetDirectoryGeneration() uint64 { return s.directoryGeneration.Load() }
 
-// checkDirectory fails if the path does not lead to the locked directory and to the active log.
+// checkDirectory fails if the path does not lead to the locked directory, the active log and the key tables in use.
 func (s *Store) checkDirectory() error {
 	var number, logID uint64
 	s.catalog.runLocked(func() {
@@ -33,6 +33,12 @@ func (s *Store) checkDirectory() error {
 			return err
 		})
 		if errors.Is(err, fs.ErrNotExist) || err == nil && header.FileID != logID {
+			s.directory.isChanged.Store(true)
+		}
+	}
+	for _, table := range s.catalog.keyTables.getCurrent() {
+		err := s.directory.readFile(getKeyTableName(table.ID), func(*fileReader) error { return nil })
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(s.catalog.keyTables.getCurrent(), table) { // SaveState deletes a replaced one.
 			s.directory.isChanged.Store(true)
 		}
 	}

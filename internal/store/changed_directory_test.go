@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -156,4 +157,28 @@ func TestNewTargetOfASymbolicLinkIsAdopted(t *testing.T) {
 	events, err := collectEvents(ReadRecords(copied, Filter{}))
 	require.NoError(t, err)
 	requireEqual(t, "records", events, expected)
+}
+
+func TestLaterRecordsDoNotReferToADeletedKeyTable(t *testing.T) {
+	n := newDiskNode(t)
+	n.commitState(newState(t, 4))
+	paths, err := filepath.Glob(filepath.Join(n.options.DataDir, "*"+keyTableExtension))
+	require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	_ = n.Maintain(0)
+	expected := n.fireSlots(1, 1)
+	n.commitState(newState(t, 4))
+	expected = append(expected, n.fireSlots(2, 2)...)
+	require.NoError(t, n.Maintain(0))
+	events, err := collectEvents(ReadRecords(n.options.DataDir, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records", events, expected)
+}
+
+func TestMarkerIsNotRefreshedWhileTheDirectoryIsChanged(t *testing.T) {
+	n := newDiskNode(t)
+	require.NoError(t, errors.Join(n.Commit(newCommit()), os.RemoveAll(n.options.DataDir)))
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	expected := readDirectory(t, n.options.RuntimeDir)
+	require.NoError(t, n.RefreshMarker(time.Hour))
+	requireEqual(t, "runtime directory", readDirectory(t, n.options.RuntimeDir), expected)
 }

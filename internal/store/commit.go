@@ -29,6 +29,7 @@ var errUnfenced = errors.New("records cannot be committed before the global fenc
 // The first commit after Open or after an error also creates a log and syncs the directory, unless Maintain has
 // prepared one. After a history loss, records are refused until a global fence is committed with them or before them.
 func (s *Store) Commit(commit record.Commit) error {
+	s.markers.beginCommit(commit.Uptime)
 	if err := s.ensureDirectory(commit.Chain); err != nil {
 		return fmt.Errorf("data directory %s: %w", s.directory.path, err)
 	}
@@ -45,6 +46,7 @@ func (s *Store) Commit(commit record.Commit) error {
 		if err := s.writeCommit(&commit); err != nil {
 			return fmt.Errorf("commit records: %w", err)
 		}
+		s.markers.endCommit()
 		number, isMarked := s.active.segment.Number, true
 		var err error
 		if !s.state.NeedsFence {

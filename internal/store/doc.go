@@ -39,8 +39,9 @@
 // Its name is the first 16 bytes of the SHA-256 of the data directory's resolved path, in hex, plus ".marker". If the
 // absolute form of the configured path differs, a second marker is named after that, and detects a symbolic link with a
 // new target. Its first block is the same in every release: the SHA-256 of the boot ID, then store ID, segment number,
-// log ID and end offset as u64. The time of its last refresh follows. The clock record beside it ends in
-// ".clock". While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
+// log ID and end offset as u64. Two blocks follow: the uptime of its last refresh, and that from which no commit has
+// succeeded, or zero. The clock record beside it ends in ".clock".
+// While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -18,9 +19,10 @@ import (
 
 const (
 	markerExtension = ".marker"
-	// positionBlockSize is the prefix of the marker that every release reads. The refresh time follows it.
+	// positionBlockSize is the prefix of the marker that every release reads. Two blocks with an uptime follow it.
 	positionBlockSize = sha256.Size + 4*8 + codec.ChecksumSize
-	markerSize        = positionBlockSize + 8 + codec.ChecksumSize
+	uptimeBlockSize   = 8 + codec.ChecksumSize
+	markerSize        = positionBlockSize + 2*uptimeBlockSize
 	// emptiedMarkerSize tells an emptied marker from the file of size 0 that a crash can leave.
 	emptiedMarkerSize = 1
 )
@@ -48,6 +50,8 @@ type markerSet struct {
 	// durable is nil from a history loss until a commit has written the marker, and while it is emptied.
 	durable *position
 	uptime  time.Duration
+	// blockedSince is the uptime of the first commit since the last one that succeeded, or zero.
+	blockedSince atomic.Int64
 	// requiredGeneration is the highest argument of EmptyMarker.
 	requiredGeneration uint64
 	// isFailing is true if the last write failed.
@@ -64,12 +68,23 @@ func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
 
 // RefreshMarker records that this process still serves the data directory at uptime, unless that is zero, and
 // restores a deleted marker. It does nothing while the marker is emptied, or from a history loss until its fence is durable.
+// Neither does it while the directory is changed, because the marker can then be another process's.
 func (s *Store) RefreshMarker(uptime time.Duration) error {
+	if s.directory.isChanged.Load() {
+		return nil
+	}
 	m := s.markers
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.rewriteFiles(uptime)
 }
+
+// beginCommit lets each refresh before endCommit show that the disk has been in the way since uptime.
+func (m *markerSet) beginCommit(uptime time.Duration) {
+	m.blockedSince.CompareAndSwap(0, int64(uptime))
+}
+
+func (m *markerSet) endCommit() { m.blockedSince.Store(0) }
 
 // retryFailedWrite returns nil unless the last write has failed and still does.
 func (m *markerSet) retryFailedWrite() error {
@@ -126,7 +141,7 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	m.uptime = max(m.uptime, uptime) // A slow commit carries an earlier time than a refresh during its sync.
 	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
 	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
-	content = appendRefreshTime(content, m.uptime)
+	content = appendUptime(appendUptime(content, m.uptime), time.Duration(m.blockedSince.Load()))
 	err := m.visitFiles(func(file *markerFile) error {
 		return file.useWriter(func() error { return file.writer.WriteBuffers(0, content) })
 	})
@@ -136,10 +151,20 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	return nil
 }
 
-// appendRefreshTime appends uptime and a checksum. That also covers the checksum of positionBlock, so it fails after
-// release 0.1.0 has overwritten the position.
-func appendRefreshTime(positionBlock []byte, uptime time.Duration) []byte {
-	return codec.AppendChecksum(codec.AppendUint64s(positionBlock, uint64(uptime)), positionBlockSize-codec.ChecksumSize)
+// appendUptime appends uptime and a checksum. That also covers the checksum that ends content, so it fails after an
+// earlier release has overwritten only content.
+func appendUptime(content []byte, uptime time.Duration) []byte {
+	return codec.AppendChecksum(codec.AppendUint64s(content, uint64(uptime)), len(content)-codec.ChecksumSize)
+}
+
+// readUptime returns the value that appendUptime has written at offset, if it is valid.
+func readUptime(content []byte, offset int) (uptime time.Duration, isValid bool) {
+	if len(content) < offset+uptimeBlockSize {
+		return 0, false
+	}
+	d := codec.NewBlockDecoder(content[offset-codec.ChecksumSize : offset+uptimeBlockSize])
+	d.ReadUint32()
+	return time.Duration(d.ReadUint64()), d.GetError() == nil
 }
 
 func (m *markerSet) closeFiles() error {
@@ -190,13 +215,13 @@ func (f *markerFile) readMarker() (*marker, error) {
 	if errors.Is(d.GetError(), codec.ErrCorrupt) {
 		return nil, nil
 	}
-	d = codec.NewBlockDecoder(content[positionBlockSize-codec.ChecksumSize:])
-	d.ReadUint32()
-	m.Uptime = time.Duration(d.ReadUint64())
-	if d.GetError() != nil {
+	var hasUptime bool
+	if m.Uptime, hasUptime = readUptime(content, positionBlockSize); !hasUptime {
 		m.ModifiedAt, err = f.getModifiedTime()
+		return m, err
 	}
-	return m, err
+	m.BlockedSince, _ = readUptime(content, positionBlockSize+uptimeBlockSize)
+	return m, nil
 }
 
 // useWriter runs use while f.writer is open.

@@ -182,6 +182,7 @@ func (s *Store) recoverState() error {
 	}
 	if s.historyLoss == "" {
 		recovered.markDurable(lastMarker.position)
+		s.markers.beginCommit(lastMarker.BlockedSince)
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)

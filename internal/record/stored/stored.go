@@ -114,6 +114,8 @@ type Marker struct {
 	IsEmptied bool
 	// Uptime is the host's uptime at the refresh.
 	Uptime time.Duration
+	// BlockedSince is the uptime at the first commit that had failed or was still in progress then, or zero.
+	BlockedSince time.Duration
 	// ModifiedAt is set instead of Uptime if release 0.1.0 wrote the marker. It is the file's modification time.
 	ModifiedAt time.Time
 }
