@@ -361,6 +361,7 @@ components:
         pubkey: {$ref: "#/components/schemas/PublicKey"}
         cluster: {type: string}
         state: {type: string, enum: [active, pending, exited, unknown]}
+        fenced: {type: boolean, description: "Present while a fence bars duties of the validator, as after its addition."}
         activation_epoch: {$ref: "#/components/schemas/Decimal"}
         exit_epoch: {$ref: "#/components/schemas/Decimal"}
     ValidatorChanges:

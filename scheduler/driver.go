@@ -11,6 +11,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -144,7 +145,12 @@ func (d *driver) ObserveStep(_ core.Input, effects *core.Effects) {
 		d.observations.addEvents(effects.Publish)
 	}
 	if !actor.IsFiringStep(effects) {
-		d.status.Store(new(d.actor.GetStatus()))
+		status, fences := d.actor.GetStatus(), (*[]firing.FenceStatus)(nil)
+		if !status.Store.FencedUntil.IsZero() {
+			fences = new(d.actor.ListFences())
+		}
+		d.fences.Store(fences)
+		d.status.Store(&status)
 		d.observations.wakeup.wakeWorker()
 	}
 }

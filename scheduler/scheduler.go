@@ -18,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock/host"
 	"bifrost.internal/dutyd/internal/clock/timesource"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/core/firing"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/fault"
@@ -40,6 +41,8 @@ type Scheduler struct {
 	actor *actor.Actor
 	// status is stored by the goroutine that steps the actor.
 	status atomic.Pointer[duty.NodeStatus]
+	// fences is nil while no fence bars a duty.
+	fences atomic.Pointer[[]firing.FenceStatus]
 
 	// loadMutex keeps an earlier result of Config.LoadValidators from replacing a later one.
 	loadMutex sync.Mutex
@@ -78,7 +81,7 @@ func New(config Config) (*Scheduler, error) {
 	if s.faults, err = fault.Load(config.FaultFile); err != nil {
 		return nil, fmt.Errorf("fault-file: %w", err)
 	}
-	network, err := parseNetwork(config.Network)
+	network, err := identity.ParseNetwork(config.Network)
 	if err != nil {
 		return nil, err
 	}

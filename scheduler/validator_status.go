@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"iter"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/firing"
 )
 
 // ListValidators iterates over the validator list as of the call, with each validator's state in the current epoch:
@@ -14,5 +16,18 @@ func (s *Scheduler) ListValidators() iter.Seq[duty.ValidatorStatus] {
 
 // ListClusterValidators is ListValidators for the validators of one cluster, or for all if clusterID is empty.
 func (s *Scheduler) ListClusterValidators(clusterID string) iter.Seq[duty.ValidatorStatus] {
-	return s.actor.GetSnapshot().Registry.ListValidators(s.getMachineStatus().Epoch, clusterID)
+	validators, fences := s.actor.GetSnapshot().Registry.ListValidators(s.getMachineStatus().Epoch, clusterID), s.fences.Load()
+	if fences == nil {
+		return validators
+	}
+	return func(yield func(duty.ValidatorStatus) bool) {
+		for validator := range validators {
+			validator.Fenced = validator.Index != nil && slices.ContainsFunc(*fences, func(fence firing.FenceStatus) bool {
+				return fence.CoversValidator(*validator.Index, validator.PublicKey)
+			})
+			if !yield(validator) {
+				return
+			}
+		}
+	}
 }

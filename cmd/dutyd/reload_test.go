@@ -14,9 +14,12 @@ func TestReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
 	n.runCommand("init")
 	config := harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml")) + "duty-offsets: aggregator=100ms\n"
 	n.writeFile("dutyd.yaml", config)
-	daemon, url := n.startDaemon("--log-format text")
+	daemon, url := n.startDaemon("--log-format text --retention= --time-sources=")
 	harness.WaitForOK(t, url+"/readyz")
-	for line, expected := range map[string]string{"retention: 7d": "retention", "log-level: warning": "log-level", "network: mainet": "mainet"} {
+	for line, expected := range map[string]string{
+		"retention: 7d": "retention", "log-level: warning": "log-level", "network: mainet": "mainet", "network: hoodi": "the data directory is of",
+		"auth-token-file: absent": "auth-token-file", "beacon-headers-file: absent": "beacon-headers-file",
+	} {
 		n.writeFile("dutyd.yaml", config+line+"\n")
 		harness.AssertContains(t, n.runFailingCommand("reload"), expected)
 	}

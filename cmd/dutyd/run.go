@@ -25,7 +25,7 @@ SIGHUP acts as "dutyd reload", SIGUSR1 rereads --fault-file, and SIGTERM or SIGI
 		Example: "  dutyd run --beacon-nodes http://127.0.0.1:5052 --validators cluster-lock.json",
 		Args:    rejectArguments,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			options.ReadBeaconNodes = newSettingsReader(command, options)
+			options.ReadSettings = newSettingsReader(command, options)
 			return applySettings(command)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -46,7 +46,9 @@ func TestServiceStartsOnlyWithValidSettings(t *testing.T) {
 		"run --config absent":    78,
 		"run --time-sources gps": 78,
 		"run --validators absent --data-dir other --runtime-dir other-runtime": 78,
-		"run": 1,
+		"run --data-dir other --runtime-dir other/runtime":                     78,
+		"run --data-dir dutyd.yaml":                                            78,
+		"run":                                                                  1,
 		"run --data-dir other --listen " + strings.TrimPrefix(url, "http://"): 1,
 	} {
 		command := n.newCommand(arguments)

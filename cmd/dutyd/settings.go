@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"net"
 	"os"
@@ -12,7 +11,6 @@ import (
 
 	"bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/settings"
-	"bifrost.internal/dutyd/scheduler"
 )
 
 const (
@@ -30,12 +28,13 @@ func loadSources(command *cobra.Command) (*settings.Sources, error) {
 	return settings.LoadSources(listSettingKeys(command.Root()), configPath, os.Getenv)
 }
 
-// newSettingsReader returns a function that reads the environment and the configuration file again, and returns the beacon
-// nodes. It refuses values that a start would refuse. commandLine must hold only the values of the flags and the defaults.
-func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func() ([]string, error) {
+// newSettingsReader returns a function that reads the environment and the configuration file again. commandLine must hold
+// only the values of the flags and the defaults.
+func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func() (*daemon.Options, error) {
 	isSet, offsets := map[string]bool{}, maps.Clone(commandLine.Scheduler.DutyOffsets)
-	command.Flags().Visit(func(flag *pflag.Flag) { isSet[flag.Name] = true })
-	return func() ([]string, error) {
+	// An empty string is copied with commandLine, so SetFlags resets it again.
+	command.Flags().Visit(func(flag *pflag.Flag) { isSet[flag.Name] = flag.Value.Type() == "string" || !settings.IsEmpty(flag) })
+	return func() (*daemon.Options, error) {
 		sources, err := loadSources(command)
 		if err != nil {
 			return nil, err
@@ -47,14 +46,7 @@ func newSettingsReader(command *cobra.Command, commandLine daemon.Options) func(
 		maps.Copy(boundOffsets, offsets)
 		options, options.Scheduler.DutyOffsets = commandLine, boundOffsets
 		flags.VisitAll(func(flag *pflag.Flag) { flag.Changed = isSet[flag.Name] })
-		if err := sources.SetFlags(&flags); err != nil {
-			return nil, err
-		}
-		if options.ValidatorsPath == "" {
-			return nil, errors.New("validators is not set")
-		}
-		_, err = scheduler.New(options.Scheduler)
-		return options.Scheduler.BeaconNodes, err
+		return &options, sources.SetFlags(&flags)
 	}
 }
 

@@ -24,14 +24,28 @@ groups:
         expr: |
           dutyd:cluster_operator:member
           or (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready and on (cluster_id) dutyd:cluster_operator:member)
-      # Ready operators per cluster and root. Operators are scraped at different times, so only the roots of one
+      # The active validators for which an operator can fire.
+      - record: dutyd:cluster_operator:validators
+        expr: |
+          sum by (cluster_id, instance) (
+            dutyd_cluster_active_validators{job="dutyd"} - dutyd_cluster_fenced_validators{job="dutyd"}
+            or dutyd_cluster_active_validators{job="dutyd"})
+      # The ready members, without those that can fire for fewer validators than another. The range covers the time between
+      # the operators' scrapes, in which an activation or an exit can fall.
+      - record: dutyd:cluster_operator:available
+        expr: |
+          (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
+          unless (
+            max_over_time(dutyd:cluster_operator:validators[15s])
+            < on (cluster_id) group_left max by (cluster_id) (min_over_time(dutyd:cluster_operator:validators[15s])))
+      # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.
       - record: dutyd:cluster_root:operators
         expr: |
           sum by (cluster_id, epoch_number, root) (
-            (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
+            dutyd:cluster_operator:available
             * on (instance) group_left (epoch_number, root) dutyd_dependent_root_info{job="dutyd"})
-      # Ready operators that are not on the root of most.
+      # Available operators that are not on the root of most.
       - record: dutyd:cluster:dissenting_operators
         expr: |
           sum by (cluster_id) (sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators))
@@ -41,7 +55,7 @@ groups:
       - record: dutyd:cluster:margin
         expr: |
           (
-            sum by (cluster_id) (dutyd:cluster_operator:member * on (instance) group_left dutyd:operator:ready)
+            sum by (cluster_id) (dutyd:cluster_operator:available or 0 * dutyd:cluster_operator:member)
             - dutyd:cluster:dissenting_operators - scalar(dutyd:threshold)
           ) and (
             count by (cluster_id) (dutyd:cluster_operator:known)

@@ -378,6 +378,28 @@ tests:
       - alertname: DutydOperatorSplit
         eval_time: 10m
         exp_alerts: []
+  # Operator c has fenced a validator, and d does not list one.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "7x10"}
+      - {series: 'dutyd_cluster_fenced_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1x10"}
+    alert_rule_test:
+      - alertname: DutydQuorumLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {cluster_id: x, severity: critical}
+            exp_annotations: *DutydQuorumLost
   # Operators c and d drop cluster x, and all four drop cluster y.
   - interval: 1m
     input_series:

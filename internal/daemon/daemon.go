@@ -17,6 +17,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -25,8 +26,8 @@ type Options struct {
 	// Scheduler is completed with validators, upstream headers, a logger and a registerer.
 	Scheduler scheduler.Config
 
-	// ReadBeaconNodes returns the present value of the setting Scheduler.BeaconNodes, for a reload.
-	ReadBeaconNodes func() ([]string, error)
+	// ReadSettings returns the present settings, for a reload.
+	ReadSettings func() (*Options, error)
 
 	ValidatorsPath    string
 	BeaconHeadersFile string
@@ -90,12 +91,12 @@ func runUntilCancelled(ctx context.Context, step func() error) error {
 }
 
 func (d *daemon) openAPI() error {
-	token, err := settings.ReadToken(d.options.AuthTokenFile)
+	token, address, err := d.options.readAPISettings()
 	if err != nil {
-		return fmt.Errorf("--auth-token-file: %w", err)
+		return err
 	}
-	if d.listener, err = openListener(d.options.ListenAddress, token != ""); err != nil {
-		return fmt.Errorf("--listen: %w", err)
+	if d.listener, err = net.ListenTCP("tcp", address); err != nil {
+		return fmt.Errorf("--listen: %w", markTransient(err))
 	}
 	d.api = httpapi.Options{
 		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(d.registry, newClusterCollector(d.scheduler)), Reload: d.reloads.requestReload, Logger: d.logger,
@@ -119,18 +120,6 @@ func (d *daemon) createScheduler() (err error) {
 	return err
 }
 
-func openListener(hostPort string, hasToken bool) (net.Listener, error) {
-	address, err := net.ResolveTCPAddr("tcp", hostPort)
-	if err != nil {
-		return nil, err
-	}
-	if !address.IP.IsLoopback() && !hasToken {
-		return nil, fmt.Errorf("%q is not a loopback address and needs --auth-token-file", hostPort)
-	}
-	listener, err := net.ListenTCP("tcp", address)
-	return listener, markTransient(err)
-}
-
 func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error {
 	if err := runUntilCancelled(ctx, d.createScheduler); err != nil || ctx.Err() != nil {
 		return err
@@ -149,7 +138,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	case <-current.Started():
 	default:
 		// No upstream has been asked yet, so a wrong chain is a conflict between --network and --data-dir.
-		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) {
+		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) || store.IsInvalidPath(err) {
 			return err
 		}
 	}

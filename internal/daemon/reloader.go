@@ -39,10 +39,14 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 }
 
 func (r *reloader) reloadBeaconNodes(current *scheduler.Scheduler) error {
-	urls, err := r.options.ReadBeaconNodes()
+	next, err := r.options.ReadSettings()
 	if err != nil {
 		return err
 	}
+	if err := next.checkNextStart(r.options, current.GetStatus().Chain); err != nil {
+		return err
+	}
+	urls := next.Scheduler.BeaconNodes
 	headers, err := settings.ReadHeaders(r.options.BeaconHeadersFile, urls)
 	if err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)

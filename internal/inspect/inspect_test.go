@@ -63,6 +63,26 @@ func TestMarginCountsOnlyOperatorsThatKnowTheValidator(t *testing.T) {
 	}
 }
 
+func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	nodes[0].validators[0].Fenced = true
+	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterNoMargin {
+		t.Errorf("%+v, expected no margin", quorum.Clusters[0])
+	}
+}
+
+func TestSlotOfWhichNoOperatorHasRecordsIsListed(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	for _, node := range nodes {
+		node.incompleteSlots = map[duty.Slot]bool{5: true, 6: true}
+	}
+	delete(nodes[0].incompleteSlots, 6)
+	expected := []Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}}
+	if quorum.summarizeNodes(nodes); !reflect.DeepEqual(quorum.DutiesWithoutQuorum, expected) {
+		t.Errorf("%+v, expected %+v", quorum.DutiesWithoutQuorum, expected)
+	}
+}
+
 func TestClusterIsIdleOnlyIfAReadyOperatorSaysSo(t *testing.T) {
 	for states, expected := range map[string]ClusterState{"??--": ClusterIdle, "!!!!": ClusterQuorumLost} {
 		quorum := Quorum{Threshold: 3}
@@ -98,6 +118,7 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		"all unresolved":         {"aaa-", [][]duty.Event{unresolved, unresolved, unresolved}, []Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}}},
 		"two on a fork":          {"aabb", [][]duty.Event{fired, fired, onFork, onFork}, newShortfall(6, 2, true)},
 		"all late":               {"aaa-", [][]duty.Event{late, late, late}, newShortfall(5, 0, true)},
+		"two took it over later": {"aaaa", [][]duty.Event{fired, fired}, newShortfall(5, 2, false)},
 		"two down":               {"aa--", [][]duty.Event{fired, fired}, newShortfall(5, 2, false)},
 	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes(test.states, duty.ValidatorActive)

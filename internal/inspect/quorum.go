@@ -67,8 +67,8 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are ready, not on another root than most of the ready ones, and know
-	// the active validator that the fewest of those know.
+	// Available holds those of Operators that are ready, not on another root than most of the ready ones, and can
+	// fire for the active validator for which the fewest of those can.
 	Available []string `json:"available"`
 }
 
@@ -133,7 +133,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
 				members[validator.Cluster] = append(listed, node)
 			}
-			if validator.Index != nil && validator.State != duty.ValidatorUnknown {
+			if validator.Index != nil && validator.State != duty.ValidatorUnknown && !validator.Fenced {
 				holders[*validator.Index] = append(holders[*validator.Index], node)
 			}
 			if validator.Index != nil && validator.State == duty.ValidatorActive {
@@ -152,7 +152,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
 }
 
-// newCluster takes from holders the nodes that know each validator.
+// newCluster takes from holders the nodes that know each validator and have not fenced it.
 func newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState, threshold int) Cluster {
 	// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
 	root := findPluralityRoot(members)

@@ -66,6 +66,7 @@ func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, thresho
 	}
 	groups := map[groupKey][]duty.ValidatorIndex{}
 	outcomes, isKnown := countFirings(nodes)
+	unresolved := findUnresolvedBatches(nodes)
 	for key, outcome := range outcomes {
 		cluster, isListed := clusters[key.validator]
 		if !isListed || outcome.firedCount >= threshold {
@@ -73,14 +74,16 @@ func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, thresho
 		}
 		unknownCount := downCount
 		for _, node := range members[cluster] {
-			if known, hasEvent := isKnown[nodeDuty{node, key}]; !known && (hasEvent || !node.hasHistory(outcome.slot)) {
+			// A node without an event for the duty can have taken over the validator from another since.
+			known, hasEvent := isKnown[nodeDuty{node, key}]
+			if !known && (hasEvent || !node.hasHistory(outcome.slot) || !unresolved[batchKey{outcome.slot, key.dutyType}][node]) {
 				unknownCount++
 			}
 		}
 		group := groupKey{outcome, key.dutyType, cluster, outcome.firedCount+unknownCount < threshold}
 		groups[group] = append(groups[group], key.validator)
 	}
-	shortfalls := append([]Shortfall{}, listUnresolvedBatches(nodes, members)...)
+	shortfalls := append([]Shortfall{}, listUnresolvedBatches(unresolved, members)...)
 	for group, validators := range groups {
 		slices.Sort(validators)
 		shortfalls = append(shortfalls, Shortfall{group.slot, group.dutyType, group.cluster, validators, group.firedCount, group.isCertain})
@@ -93,7 +96,7 @@ func listShortfalls(nodes []*nodeState, members map[string][]*nodeState, thresho
 }
 
 // countFirings returns the outcome of each duty that an event names. A replay delivers a fired duty as expired.
-// isKnown has an entry for each duty that a node has fired (true), or may have fired without a record of it (false).
+// isKnown has an entry for each duty that a node has fired or missed (true), or may have fired without a record of it (false).
 func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown map[nodeDuty]bool) {
 	firedCounts := map[assignment]int{}
 	outcomes, isKnown = map[dutyKey]dutyOutcome{}, map[nodeDuty]bool{}
@@ -111,8 +114,8 @@ func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown
 				if event.Status == duty.Fired || event.Status == duty.Expired {
 					firedCounts[assigned]++
 					isKnown[nodeDuty{node, key}] = true
-				} else if part := (nodeDuty{node, key}); !isKnown[part] && (event.Status == duty.Unconfirmed || event.Reason == duty.ReasonHistoryUnknown) {
-					isKnown[part] = false
+				} else if _, hasEvent := isKnown[nodeDuty{node, key}]; !hasEvent {
+					isKnown[nodeDuty{node, key}] = event.Status != duty.Unconfirmed && event.Reason != duty.ReasonHistoryUnknown
 				}
 				if firedCounts[assigned] >= outcomes[key].firedCount {
 					outcomes[key] = dutyOutcome{event.Slot, firedCounts[assigned]}

@@ -8,20 +8,32 @@ type batchKey struct {
 	dutyType duty.Type
 }
 
-// listUnresolvedBatches returns a shortfall without validators for each slot and type whose duties no operator of a
-// cluster can name, because one missed them as unresolved and the others did too or are unread.
-func listUnresolvedBatches(nodes []*nodeState, members map[string][]*nodeState) (shortfalls []Shortfall) {
+// findUnresolvedBatches returns the nodes that cannot name the duties of each batch: true for one that missed it as
+// unresolved, and false for one without records of the slot. The attestations stand for such a slot.
+func findUnresolvedBatches(nodes []*nodeState) map[batchKey]map[*nodeState]bool {
 	unresolved := map[batchKey]map[*nodeState]bool{}
+	addNode := func(key batchKey, node *nodeState, hasMissed bool) {
+		if unresolved[key] == nil {
+			unresolved[key] = map[*nodeState]bool{}
+		}
+		unresolved[key][node] = hasMissed
+	}
 	for _, node := range nodes {
+		for slot := range node.incompleteSlots {
+			addNode(batchKey{slot, duty.Attester}, node, false)
+		}
 		for _, event := range node.events {
-			if key := (batchKey{event.Slot, event.Type}); event.Status == duty.Missed && len(event.Validators) == 0 {
-				if unresolved[key] == nil {
-					unresolved[key] = map[*nodeState]bool{}
-				}
-				unresolved[key][node] = true
+			if event.Status == duty.Missed && len(event.Validators) == 0 {
+				addNode(batchKey{event.Slot, event.Type}, node, true)
 			}
 		}
 	}
+	return unresolved
+}
+
+// listUnresolvedBatches returns a shortfall without validators for each slot and type whose duties no operator of a
+// cluster can name, because each one missed them as unresolved, lacks its records or is unread.
+func listUnresolvedBatches(unresolved map[batchKey]map[*nodeState]bool, members map[string][]*nodeState) (shortfalls []Shortfall) {
 	for key, isUnresolved := range unresolved {
 		clusterCount, shortfall := 0, Shortfall{Slot: key.slot, Type: key.dutyType, Validators: []duty.ValidatorIndex{}}
 		for cluster, operators := range members {
@@ -46,7 +58,8 @@ func isBatchUnknown(operators []*nodeState, slot duty.Slot, isUnresolved map[*no
 		if !isUnresolved[node] && node.hasHistory(slot) {
 			return false
 		}
-		isUnknown = isUnknown || isUnresolved[node]
+		_, hasEntry := isUnresolved[node]
+		isUnknown = isUnknown || hasEntry
 	}
 	return isUnknown
 }

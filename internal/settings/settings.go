@@ -102,9 +102,10 @@ func (s *Sources) GetValue(key string) string { return s.values[key].text }
 func (s *Sources) SetFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == "" {
-			flag.Changed = false
-			errs = append(errs, flag.Value.Set(flag.DefValue))
+		if IsEmpty(flag) {
+			if flag.Changed = false; flag.Value.Type() == "string" {
+				errs = append(errs, flag.Value.Set(flag.DefValue))
+			}
 		}
 		if value, found := s.values[flag.Name]; found && !flag.Changed {
 			if err := value.setFlag(flag); err != nil {

@@ -18,17 +18,35 @@ const listType = "list"
 type parsedValue struct {
 	text, typeName string
 	set            func(string) error
+	// hasEmptyText and hasText say which arguments Set has had.
+	hasEmptyText, hasText bool
 }
 
 func (v *parsedValue) String() string { return v.text }
 
 func (v *parsedValue) Type() string { return v.typeName }
 
-func (v *parsedValue) Set(text string) error { return v.set(text) }
+// Set ignores an empty text, which leaves the flag unset.
+func (v *parsedValue) Set(text string) error {
+	if text == "" {
+		v.hasEmptyText = true
+		return nil
+	}
+	v.hasText = true
+	return v.set(text)
+}
+
+// IsEmpty reports whether the command line has given flag only an empty value.
+func IsEmpty(flag *pflag.Flag) bool {
+	if value, isParsed := flag.Value.(*parsedValue); isParsed {
+		return value.hasEmptyText && !value.hasText
+	}
+	return flag.Changed && flag.Value.Type() == "string" && flag.Value.String() == ""
+}
 
 // NewValue returns a flag value that stores the result of parse in target. Help shows defaultText as the default.
 func NewValue[T any](target *T, defaultText string, parse func(string) (T, error)) pflag.Value {
-	return &parsedValue{defaultText, "value", func(text string) (err error) {
+	return &parsedValue{text: defaultText, typeName: "value", set: func(text string) (err error) {
 		*target, err = parse(text)
 		return err
 	}}
@@ -45,7 +63,7 @@ func NewOptionalValue[T any](target **T, parse func(string) (T, error)) pflag.Va
 // NewListValue returns a flag value that calls add for each element. Commas or white space separate the elements,
 // and the flag can be repeated.
 func NewListValue(add func(element string) error) pflag.Value {
-	return &parsedValue{"", listType, func(text string) error {
+	return &parsedValue{typeName: listType, set: func(text string) error {
 		for element := range strings.FieldsFuncSeq(text, func(character rune) bool { return character == ',' || unicode.IsSpace(character) }) {
 			if err := add(element); err != nil {
 				return err

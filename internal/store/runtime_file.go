@@ -29,7 +29,7 @@ func locateRuntimeFile(fileSystem vfs.FileSystem, dataDirectory string, options 
 		return runtimeFile{}, fmt.Errorf("resolve runtime directory %s: %w", directory, err)
 	}
 	if relativePath, err := filepath.Rel(dataDirectory, resolvedDirectory); err == nil && filepath.IsLocal(relativePath) {
-		return runtimeFile{}, fmt.Errorf("runtime directory %s is inside the data directory, where a restored backup would replace the rollback marker", directory)
+		return runtimeFile{}, fmt.Errorf("runtime directory %s %w", directory, errInsideDataDirectory)
 	}
 	if !hasSharedParent { // In a shared parent, checkDirectory must see a symbolic link in order to refuse it.
 		directory = resolvedDirectory

@@ -31,6 +31,8 @@ type FenceStatus struct {
 	End      time.Time
 	IsGlobal bool
 	Cause    string
+	// CoversValidator is safe for concurrent use.
+	CoversValidator func(duty.ValidatorIndex, duty.PublicKey) bool
 }
 
 // GetStatus returns the status as of the last step.
@@ -46,7 +48,7 @@ func (f *Firer) GetStatus() Status {
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	for index := range f.fences {
 		if fence := &f.fences[index]; f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
-			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause})
+			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
 		}
 	}
 	inUse := f.schedule.GetSet(duty.Attester, f.cursor.slot)

@@ -1,4 +1,4 @@
-package scheduler
+package identity
 
 import (
 	"fmt"
@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"bifrost.internal/dutyd/internal/core/identity"
 )
 
 var namedNetworks = map[string]struct {
@@ -22,14 +20,14 @@ var namedNetworks = map[string]struct {
 	"gnosis":  {"0xf5dcb5564e829aab27264b9becd5dfaa017085611224cb3036f573368dbb9d47", 1638993340, 5 * time.Second, 16},
 }
 
-// parseNetwork returns the chain of Config.Network. A field that text does not determine is zero.
-func parseNetwork(text string) (chain identity.Chain, err error) {
+// ParseNetwork returns the chain of the setting network. A field that text does not determine is zero.
+func ParseNetwork(text string) (chain Chain, err error) {
 	if text == "" {
 		return chain, nil
 	}
 	root := strings.ToLower(text)
 	if named, isNamed := namedNetworks[root]; isNamed {
-		root, chain = named.genesisValidatorsRoot, identity.Chain{GenesisUnixSeconds: named.genesisUnixSeconds, SlotDuration: named.slotDuration, SlotsPerEpoch: named.slotsPerEpoch}
+		root, chain = named.genesisValidatorsRoot, Chain{GenesisUnixSeconds: named.genesisUnixSeconds, SlotDuration: named.slotDuration, SlotsPerEpoch: named.slotsPerEpoch}
 	}
 	if chain.GenesisValidatorsRoot.UnmarshalText([]byte(root)) != nil || chain.GenesisValidatorsRoot.IsZero() {
 		return chain, fmt.Errorf("network is %.80q, expected %s or a genesis validators root", text, strings.Join(slices.Sorted(maps.Keys(namedNetworks)), ", "))

@@ -1,0 +1,6 @@
+package actor
+
+import "bifrost.internal/dutyd/internal/core/firing"
+
+// ListFences returns the fences that still bar a duty as of the last step.
+func (a *Actor) ListFences() []firing.FenceStatus { return a.machine.GetFiringStatus().Fences }

@@ -1,0 +1,75 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/core/identity"
+	"bifrost.internal/dutyd/internal/settings"
+	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/scheduler"
+)
+
+func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err error) {
+	if token, err = settings.ReadToken(o.AuthTokenFile); err != nil {
+		return "", nil, fmt.Errorf("--auth-token-file: %w", err)
+	}
+	if address, err = net.ResolveTCPAddr("tcp", o.ListenAddress); err != nil {
+		return "", nil, fmt.Errorf("--listen: %w", err)
+	}
+	if !address.IP.IsLoopback() && token == "" {
+		return "", nil, fmt.Errorf("--listen: %q is not a loopback address and needs --auth-token-file", o.ListenAddress)
+	}
+	return token, address, nil
+}
+
+// checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
+// this process. The files and directories that it already uses are not checked again, so that a failing disk fails no reload.
+func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
+	if o.ValidatorsPath == "" {
+		return errors.New("validators is not set")
+	}
+	if _, err := scheduler.New(o.Scheduler); err != nil {
+		return err
+	}
+	if _, _, err := o.readAPISettings(); err != nil {
+		return err
+	}
+	if _, err := settings.ReadHeaders(o.BeaconHeadersFile, o.Scheduler.BeaconNodes); err != nil {
+		return fmt.Errorf("--beacon-headers-file: %w", err)
+	}
+	if o.ValidatorsPath != running.ValidatorsPath {
+		if _, err := os.Stat(o.ValidatorsPath); err != nil {
+			return fmt.Errorf("%w: %w", errInvalidList, err)
+		}
+	}
+	hasSameStore := o.Scheduler.DataDir == running.Scheduler.DataDir
+	if !hasSameStore || o.Scheduler.RuntimeDir != running.Scheduler.RuntimeDir {
+		if err := store.CheckPaths(store.Options{DataDir: o.Scheduler.DataDir, RuntimeDir: o.Scheduler.RuntimeDir}); err != nil {
+			return err
+		}
+	}
+	if chain == nil || !hasSameStore {
+		return nil
+	}
+	return checkChainSettings(&o.Scheduler, &running.Scheduler, *chain)
+}
+
+// checkChainSettings checks next against spec, which has the offsets of running.
+func checkChainSettings(next, running *scheduler.Config, spec duty.ChainSpec) error {
+	network, err := identity.ParseNetwork(next.Network)
+	if root := network.GenesisValidatorsRoot; err != nil || (!root.IsZero() && root != spec.GenesisValidatorsRoot) {
+		return errors.Join(err, fmt.Errorf("network is %q, but the data directory is of %s", next.Network, identity.NewChain(&spec)))
+	}
+	for dutyType := range duty.TypeCount {
+		// The chain's own offset is unknown where running overrides it, and counts as 0.
+		if offset, isSet := next.DutyOffsets[dutyType]; isSet || running.DutyOffsets[dutyType] != 0 {
+			spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
+		}
+	}
+	return dutytable.CheckWindows(&spec, next.MaxDrift)
+}
