@@ -30,11 +30,15 @@ groups:
           sum by (cluster_id, instance) (
             dutyd_cluster_active_validators{job="dutyd"} - dutyd_cluster_fenced_validators{job="dutyd"}
             or dutyd_cluster_active_validators{job="dutyd"})
-      # The ready members, without those that can fire for fewer validators than another. The range covers the time between
-      # the operators' scrapes, in which an activation or an exit can fall.
+      # The slot of each ready member.
+      - record: dutyd:cluster_operator:slot
+        expr: dutyd:cluster_operator:member * on (instance) group_left () (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
+      # The ready members, without those that are over an epoch from the others, as on another chain, or can fire for fewer
+      # validators than another. The range covers the time between the scrapes, in which an activation or an exit can fall.
       - record: dutyd:cluster_operator:available
         expr: |
           (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
+          unless abs(dutyd:cluster_operator:slot - on (cluster_id) group_left quantile by (cluster_id) (0.5, dutyd:cluster_operator:slot)) > 32
           unless (
             max_over_time(dutyd:cluster_operator:validators[15s])
             < on (cluster_id) group_left max by (cluster_id) (min_over_time(dutyd:cluster_operator:validators[15s])))

@@ -17,7 +17,7 @@ type clusterCollector struct {
 func newClusterCollector(scheduler *startingScheduler) clusterCollector {
 	return clusterCollector{scheduler, prometheus.NewDesc("dutyd_cluster_active_validators",
 		"Active validators of each listed cluster. Only with the parameter clusters=true.", []string{"cluster_id"}, nil),
-		prometheus.NewDesc("dutyd_cluster_fenced_validators", "Those of them that a fence bars. Absent if there is none.", []string{"cluster_id"}, nil)}
+		prometheus.NewDesc("dutyd_cluster_fenced_validators", "Active validators of each listed cluster that a fence bars. Only with the parameter clusters=true.", []string{"cluster_id"}, nil)}
 }
 
 // Describe implements prometheus.Collector.
@@ -45,8 +45,6 @@ func (c clusterCollector) Collect(samples chan<- prometheus.Metric) {
 	}
 	for id, count := range activeCounts {
 		samples <- prometheus.MustNewConstMetric(c.descriptor, prometheus.GaugeValue, float64(count), id)
-	}
-	for id, count := range fencedCounts {
-		samples <- prometheus.MustNewConstMetric(c.fencedDescriptor, prometheus.GaugeValue, float64(count), id)
+		samples <- prometheus.MustNewConstMetric(c.fencedDescriptor, prometheus.GaugeValue, float64(fencedCounts[id]), id)
 	}
 }

@@ -71,6 +71,16 @@ func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
 	}
 }
 
+func TestMarginCountsNoOperatorOnAnotherChain(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("?aaa", duty.ValidatorActive)
+	for index, node := range nodes {
+		node.status.Chain = &duty.ChainSpec{GenesisValidatorsRoot: duty.Root{1, byte(min(index, 1))}}
+	}
+	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterNoMargin {
+		t.Errorf("%+v, expected no margin", quorum.Clusters[0])
+	}
+}
+
 func TestSlotOfWhichNoOperatorHasRecordsIsListed(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 	for _, node := range nodes {
@@ -135,12 +145,14 @@ func TestSlotWithoutRecordsMakesALossUncertain(t *testing.T) {
 	for reason, isCertain := range map[duty.Reason]bool{duty.ReasonDeadline: true, duty.ReasonNoRecord: false, duty.ReasonStoreError: false} {
 		url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 			writer.Header().Set("Content-Type", "text/event-stream")
-			fmt.Fprintf(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\",\"reason\":%q}\n\n: end\n", reason)
+			fmt.Fprintf(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\",\"reason\":%q}\n\n", reason)
+			fmt.Fprint(writer, "event: duty\ndata: {\"slot\":\"5\",\"id\":\"5-1-1\",\"type\":\"proposer\",\"status\":\"missed\",\"reason\":\"unresolved\"}\n\n: end\n")
 		}))
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes[:2] {
 			node.events = []duty.Event{{Type: duty.Proposer, Status: duty.Expired, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
 		}
+		nodes[3].events = []duty.Event{{Type: duty.Proposer, Status: duty.Missed, Reason: duty.ReasonDeadline, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
 		var err error
 		nodes[2].client, err = client.New(url, client.Options{})
 		require.NoError(t, err)

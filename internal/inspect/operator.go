@@ -103,3 +103,11 @@ func (n *nodeState) findAttesterRoot(epoch duty.Epoch) duty.Root {
 	}
 	return duty.Root{}
 }
+
+// getGenesisRoot returns the genesis validators root of the node's chain, or zero.
+func (n *nodeState) getGenesisRoot() duty.Root {
+	if n.status.Chain == nil {
+		return duty.Root{}
+	}
+	return n.status.Chain.GenesisValidatorsRoot
+}

@@ -67,7 +67,7 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are ready, not on another root than most of the ready ones, and can
+	// Available holds those of Operators that are ready, not on another chain or root than most of the ready ones, and can
 	// fire for the active validator for which the fewest of those can.
 	Available []string `json:"available"`
 }
@@ -122,7 +122,7 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	members, activeIndices := map[string][]*nodeState{}, map[string][]duty.ValidatorIndex{}
-	holders, unlistedCount := map[duty.ValidatorIndex][]*nodeState{}, 0
+	holders, unlistedCount := listHolders(nodes), 0
 	for _, node := range nodes {
 		node.DependentRoot = node.findAttesterRoot(q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
@@ -132,9 +132,6 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 		for _, validator := range node.validators {
 			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
 				members[validator.Cluster] = append(listed, node)
-			}
-			if validator.Index != nil && validator.State != duty.ValidatorUnknown && !validator.Fenced {
-				holders[*validator.Index] = append(holders[*validator.Index], node)
 			}
 			if validator.Index != nil && validator.State == duty.ValidatorActive {
 				activeIndices[validator.Cluster] = append(activeIndices[validator.Cluster], *validator.Index)
@@ -152,12 +149,28 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
 }
 
-// newCluster takes from holders the nodes that know each validator and have not fenced it.
+// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced is new to the
+// cluster, and has no duty that the loss of an operator could cost.
+func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
+	holders := map[bool]map[duty.ValidatorIndex][]*nodeState{false: {}, true: {}}
+	for _, node := range nodes {
+		for _, validator := range node.validators {
+			if validator.Index != nil && validator.State != duty.ValidatorUnknown {
+				holders[validator.Fenced][*validator.Index] = append(holders[validator.Fenced][*validator.Index], node)
+			}
+		}
+	}
+	maps.Copy(holders[true], holders[false])
+	return holders[true]
+}
+
+// newCluster takes from holders the nodes that can fire for each validator.
 func newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState, threshold int) Cluster {
 	// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
-	root := findPluralityRoot(members)
+	root := findPluralityRoot(members, func(node *nodeState) duty.Root { return node.DependentRoot })
+	genesisRoot := findPluralityRoot(members, (*nodeState).getGenesisRoot)
 	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool {
-		return !node.Ready || (node.DependentRoot != root && !node.DependentRoot.IsZero())
+		return !node.Ready || node.getGenesisRoot() != genesisRoot || (node.DependentRoot != root && !node.DependentRoot.IsZero())
 	})
 	available := ready
 	for _, index := range activeIndices {
@@ -189,10 +202,10 @@ func listURLs(nodes []*nodeState) []string {
 }
 
 // findPluralityRoot returns the root that most ready members hold.
-func findPluralityRoot(members []*nodeState) (pluralityRoot duty.Root) {
+func findPluralityRoot(members []*nodeState, getRoot func(*nodeState) duty.Root) (pluralityRoot duty.Root) {
 	counts := map[duty.Root]int{}
 	for _, node := range members {
-		if root := node.DependentRoot; node.Ready && !root.IsZero() {
+		if root := getRoot(node); node.Ready && !root.IsZero() {
 			counts[root]++
 			if counts[root] > counts[pluralityRoot] {
 				pluralityRoot = root

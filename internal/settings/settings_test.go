@@ -77,6 +77,7 @@ func TestEmptyValueIsUnset(t *testing.T) {
 		{"data-dir: ''\nmax-drift: \" \"\n", nil, "default 1s [] map[]"},
 		{"", []string{"--data-dir="}, "default 1s [] map[]"},
 		{"data-dir: file", []string{"--data-dir", ""}, "file 1s [] map[]"},
+		{"beacon-nodes: a", []string{"--beacon-nodes=", "--max-drift="}, "default 1s [a] map[]"},
 	} {
 		if actual, err := resolveSettings(t, test.config, nil, test.arguments...); err != nil || actual != test.expected {
 			t.Errorf("config %q, arguments %q: settings = %q, %v; expected %q", test.config, test.arguments, actual, err, test.expected)

@@ -22,7 +22,7 @@ var spreadsheetError = regexp.MustCompile(`^#(N/A\b|[A-Z/0]+[!?])`)
 // rowNumber matches a first cell such as #7.
 var rowNumber = regexp.MustCompile(`^#\d+$`)
 
-var errAmbiguousComment = errors.New(`a line that starts with # can be a comment or a row; write "# " before a comment, and remove the # from a row's first cell`)
+var errAmbiguousComment = errors.New(`a line that starts with # can be a comment or a row; write "# " before a comment, without quotes, and remove # or // from a row's first cell`)
 
 // textParser reads a plain list or a CSV file.
 type textParser struct {
@@ -125,9 +125,10 @@ func (p *textParser) hasRow() bool { return p.hasHeader || p.hasValidator }
 // parseRecord reads the comment, title, header or row at the start of text, and returns its length.
 func (p *textParser) parseRecord(text string) (length int, err error) {
 	line, _, _ := strings.Cut(text, "\n")
-	start := strings.TrimPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
+	start, isQuoted := strings.CutPrefix(strings.TrimLeftFunc(line, isPadding), `"`)
 	hasCommentPrefix := strings.HasPrefix(start, "#") || strings.HasPrefix(start, "//")
-	if line == "" || (hasCommentPrefix && !p.canBeRecord(start)) {
+	// A spreadsheet quotes a comment that contains a delimiter, and a user can quote a cell in order to keep its row.
+	if line == "" || (hasCommentPrefix && (!isQuoted || !p.hasHeader) && !p.canBeRecord(start)) {
 		return len(line) + 1, nil
 	}
 	delimiter := p.delimiter
@@ -198,7 +199,7 @@ func (p *textParser) checkFirstCell(cell string) error {
 	if !p.hasValidator {
 		p.hasRowNumbers = isRowNumber
 	}
-	if isRowNumber != p.hasRowNumbers || (!isRowNumber && strings.HasPrefix(cell, "#")) {
+	if isRowNumber != p.hasRowNumbers || (!isRowNumber && strings.HasPrefix(cell, "#")) || strings.HasPrefix(cell, "//") {
 		return errAmbiguousComment
 	}
 	return nil

@@ -6,3 +6,4 @@
 - **Fix:** an empty YAML value, and an empty string flag, are unset, so the next source or the default applies.
 - **Cost:** `--auth-token-file ""` no longer cancels the configuration file's value.
 - **Test:** `TestEmptyValueIsUnset` in `internal/settings`.
+- **Later:** A model tester found that this held only for string flags. Lists and durations now follow it too.

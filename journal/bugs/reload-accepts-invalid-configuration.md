@@ -6,3 +6,4 @@
 - **Fix:** It parses all settings into a copy of the options, with the same precedence, and validates them as `scheduler.New` does. The listen address and the token file are still checked only at a start.
 - **Cost:** Such a file now also holds back a change of the validators.
 - **Test:** `TestReloadRefusesWhatAStartWouldRefuse` in `cmd/dutyd`.
+- **Later:** A model tester found ten more invalid files that passed. A reload now also checks the address, the named files, the directories, the network and the windows under the chain in use.
