@@ -17,7 +17,6 @@ import (
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
-	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -138,7 +137,7 @@ func (d *daemon) runScheduler(ctx context.Context, signals reloadSignals) error 
 	case <-current.Started():
 	default:
 		// No upstream has been asked yet, so a wrong chain is a conflict between --network and --data-dir.
-		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) || store.IsInvalidPath(err) {
+		if errors.Is(err, errInvalidList) || errors.Is(err, scheduler.ErrWrongChain) || (err != nil && d.options.checkDirectories() != nil) {
 			return err
 		}
 	}

@@ -27,6 +27,10 @@ func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err err
 	return token, address, nil
 }
 
+func (o *Options) checkDirectories() error {
+	return store.CheckPaths(store.Options{DataDir: o.Scheduler.DataDir, RuntimeDir: o.Scheduler.RuntimeDir})
+}
+
 // checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
 // this process. The files and directories that it already uses are not checked again, so that a failing disk fails no reload.
 func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
@@ -49,7 +53,7 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 	}
 	hasSameStore := o.Scheduler.DataDir == running.Scheduler.DataDir
 	if !hasSameStore || o.Scheduler.RuntimeDir != running.Scheduler.RuntimeDir {
-		if err := store.CheckPaths(store.Options{DataDir: o.Scheduler.DataDir, RuntimeDir: o.Scheduler.RuntimeDir}); err != nil {
+		if err := o.checkDirectories(); err != nil {
 			return err
 		}
 	}
