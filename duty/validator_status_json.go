@@ -22,6 +22,9 @@ func (s *ValidatorStatus) AppendJSON(buffer []byte) []byte {
 		buffer = writer.Buf
 	}
 	buffer = appendString(buffer, `"state":`, string(s.State))
+	if s.Fenced {
+		buffer = append(buffer, `,"fenced":true`...)
+	}
 	if s.ActivationEpoch != nil {
 		buffer = append(appendDecimal(buffer, `,"activation_epoch":"`, uint64(*s.ActivationEpoch)), '"')
 	}
@@ -57,6 +60,8 @@ func (s *ValidatorStatus) decodeField(decoder *jx.Decoder, key []byte) (err erro
 		s.Cluster, err = decoder.Str()
 	case "state":
 		*(*string)(&s.State), err = decoder.Str()
+	case "fenced":
+		s.Fenced, err = decoder.Bool()
 	case "activation_epoch":
 		s.ActivationEpoch = new(Epoch)
 		err = decodeText(decoder, s.ActivationEpoch)

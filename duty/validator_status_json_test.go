@@ -15,7 +15,7 @@ func TestValidatorStatusCodecMatchesTheFieldTags(t *testing.T) {
 		{Index: new(duty.ValidatorIndex(0)), State: duty.ValidatorUnknown},
 		{
 			Index: new(duty.ValidatorIndex(7)), PublicKey: duty.PublicKey{2}, Cluster: "<a&\"é\\\u2028>", State: duty.ValidatorExited,
-			ActivationEpoch: new(duty.Epoch(0)), ExitEpoch: new(duty.Epoch(9)),
+			ActivationEpoch: new(duty.Epoch(0)), ExitEpoch: new(duty.Epoch(9)), Fenced: true,
 		},
 	} {
 		expected, err := json.Marshal(status)
