@@ -152,6 +152,53 @@ func TestSyncStatusUnderFaults(t *testing.T) {
 	}
 }
 
+func TestExitedValidatorIsRejectedOnlyAtTheFaultsEndpoint(t *testing.T) {
+	for _, test := range []struct {
+		fault                  beacontest.Fault
+		attesterCode, syncCode int
+	}{
+		{beacontest.Fault{}, 500, 200},
+		{beacontest.Fault{StatusCode: 404}, 404, 200},
+		{beacontest.Fault{StatusCode: 400, Endpoint: beacontest.EndpointSync}, 200, 400},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			config := newConfig()
+			config.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{1: {ExitEpoch: 1}}
+			test.fault.Kind = beacontest.FaultRejectsExited
+			config.Faults = []beacontest.Fault{test.fault}
+			node := newNode(t, config)
+			assertResponse(t, node, attesterPath, `["1"]`, test.attesterCode, "")
+			assertResponse(t, node, "/eth/v1/validator/duties/sync/3", `["1"]`, test.syncCode, "")
+		})
+	}
+}
+
+func TestSpecSchedulesGloasFromTheUpgradeTime(t *testing.T) {
+	for outdatedEpoch, expected := range map[duty.Epoch]string{0: "18446744073709551615", 5: "5"} {
+		config := newConfig()
+		config.Chain.GloasEpoch, config.OutdatedGloasEpoch, config.UpgradeTime = 7, outdatedEpoch, 104*slotDuration+slotDuration/2+1
+		_, client, clock := newFaultyClient(t, config)
+		for _, expected := range []string{expected, "7"} {
+			if spec, err := client.GetSpec(t.Context()); err != nil || spec["GLOAS_FORK_EPOCH"] != expected {
+				t.Errorf("GLOAS_FORK_EPOCH at %s is %q with error %v, expected %s", clock.now, spec["GLOAS_FORK_EPOCH"], err, expected)
+			}
+			clock.now++
+		}
+	}
+}
+
+func TestForkCommitteeCanBeNamedByTheEarlierRoot(t *testing.T) {
+	for namesEarlierRoot, boundary := range map[bool]duty.Epoch{false: 3, true: 2} {
+		config := newConfig()
+		config.Chain.GloasEpoch, config.NamesEarlierForkRoot = 3, namesEarlierRoot
+		node, client, clock := newFaultyClient(t, config)
+		root, err := client.GetPTCDuties(t.Context(), 3, []duty.ValidatorIndex{1}, func(*duty.Definition) error { return nil })
+		if expected := node.GetChain().GetBoundaryRoot(node.GetChain().GetHead(clock.now), boundary); err != nil || root != expected {
+			t.Errorf("the dependent root is %s with error %v, expected R(%d) = %s", root, err, boundary, expected)
+		}
+	}
+}
+
 func TestBriefFlagFollowsEachLateImport(t *testing.T) {
 	config := newConfig()
 	config.ImportDelay = 2 * time.Second

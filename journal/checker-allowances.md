@@ -1,5 +1,7 @@
 # Review of the checker's allowances
 
+[A later review](exemption-review.md) replaces the verdicts below.
+
 ## Problem
 
 Zero avoidable loss means little if the checker excuses what dutyd happens to lose. A reviewer who had written neither listed each allowance, and asked whether a scheduler with the same observations could do without it.

@@ -28,7 +28,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"slot_duration_is_corrected_beside_a_stalling_subscriber": {bugName: "corrected-chain-skips-stored-events", ruleNames: "P1/stored_not_delivered", isIntermittent: true},
 	"outage_precedes_the_prefetch":                            {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                      {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
-	"silent_return_from_a_fork_to_an_older_head":              {bugName: "silent-return-to-an-older-head", missClass: "unsettled_upstream_fault"},
+	"silent_return_from_a_fork_to_an_older_head":              {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
 }
 
 func TestLimits(t *testing.T) {
