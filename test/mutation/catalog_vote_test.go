@@ -26,7 +26,9 @@ func listVoteMutants() []mutant {
 					"for _, h := range m.heldInputs { if h.attempt != nil && h.attempt.Kind == attempt.Kind && h.attempt.Epoch == attempt.Epoch { return } }\n",
 			}},
 		},
-		newMutant("responses count in the order of arrival", scriptsTest, evidence, "from != fromEvent && observedAt < e.observedAt;", "false;"),
+		{name: "responses count in the order of arrival", simulationTest: scriptsTest, replacements: []replacement{
+			{evidence, "from != fromEvent && observedAt < e.observedAt;", "false;"}, {servedRoots, "sentAt < e.observedAt && root != e.root", "false"},
+		}},
 		newMutant("old root votes with a newer header", scriptsTest, "internal/core/chainview/views.go", "HeadSlot: e.headSlot", "HeadSlot: v.head.Slot"),
 		newMutant("event is dated by its arrival", "TestPlans/old_events_wait_during_a_pause", evidence, "observedAt, followsReorg := earliestEnd,", "observedAt, followsReorg := s.now,"),
 		newMutant("fallback is probed early", "TestRequestsPerSteadyEpoch", "internal/core/chainview/probes.go", "if isLate &&", "if false &&"),

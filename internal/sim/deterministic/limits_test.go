@@ -20,15 +20,14 @@ type knownFailure struct {
 }
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"standby_has_a_fast_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
-	"standby_has_a_slow_clock":                                {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"standby_has_a_clock_that_is_slots_fast":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"demo_reorgs_a_justified_epoch":                           {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
-	"rate_limited_upstream_without_a_stream_leaves_a_fork":    {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
-	"slot_duration_is_corrected_beside_a_stalling_subscriber": {bugName: "corrected-chain-skips-stored-events", ruleNames: "P1/stored_not_delivered", isIntermittent: true},
-	"outage_precedes_the_prefetch":                            {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
-	"majority_stands_still_on_an_orphan":                      {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
-	"silent_return_from_a_fork_to_an_older_head":              {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
+	"standby_has_a_fast_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
+	"standby_has_a_slow_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-moved-attestations", missClass: "moved_after_lock"},
+	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
+	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
+	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
+	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
 }
 
 func TestLimits(t *testing.T) {

@@ -33,14 +33,21 @@ func (s *Supervisor) getBackupPath(faultIndex int) string {
 	return s.getStatePath(fmt.Sprintf("backup-%d", faultIndex))
 }
 
-// PrepareFiles writes the validator file and, if isFirstStart, runs `dutyd init`. A restarted shard must not
+// PrepareFiles writes the validator file. If isFirstStart, Run begins with `dutyd init`. A restarted shard must not
 // declare a first start: on an empty disk that would hide the lost history.
 func (s *Supervisor) PrepareFiles(isFirstStart bool) error {
 	if err := os.MkdirAll(s.getStatePath(""), 0o755); err != nil {
 		return err
 	}
-	if _, err := s.writeValidatorFile(); err != nil || !isFirstStart {
-		return err
+	s.isFirstStart = isFirstStart
+	_, err := s.writeValidatorFile()
+	return err
+}
+
+// initStore runs at the launch time, because the daemon counts the time from `dutyd init` to its start as a downtime.
+func (s *Supervisor) initStore() error {
+	if !s.isFirstStart {
+		return nil
 	}
 	command := s.shard.Processes.NewCommand(s.shard.PreviousDaemonPath, "init", "--data-dir", s.getDataDirectory(primaryHost), "--runtime-dir", s.getRuntimeDirectory(primaryHost))
 	command.Env = s.buildEnvironment()

@@ -34,6 +34,8 @@ type Supervisor struct {
 	// faults includes the external ones, and activeFaults does not.
 	faults plan.Faults
 	tasks  sync.WaitGroup
+	// isFirstStart is set before Run.
+	isFirstStart bool
 	// daemon is the last process that was started.
 	daemon atomic.Pointer[process.Process]
 	// dataMutex keeps the data directory from being replaced while it is listed or copied.
@@ -60,6 +62,10 @@ func NewSupervisor(shard *shard.Shard, index int) *Supervisor {
 func (s *Supervisor) Run(ctx context.Context) {
 	launchTime := max(s.shard.StartedAt, s.shard.Plan.Scenario.GetLaunchTime())
 	if !s.shard.Clock.WaitUntil(ctx, launchTime) {
+		return
+	}
+	if err := s.initStore(); err != nil {
+		s.shard.AbortRun(err)
 		return
 	}
 	s.shard.AbortRun(s.reconcileDaemon(launchTime))
