@@ -67,7 +67,13 @@ Long seeds showed three, which a model that worked on the vote traced. Each corr
 
 ## Lost firings
 
-FIGURES
+Seeds 1 to 1,000, of 200 slots, at `3d63196`. 4,783,704 firings happened.
+
+| Counted | Lost firings |
+|-|-|
+| With the exemptions that stay: 1 violation, and the known bugs | 5,480 |
+| Without any exemption, where the process ran, could sync and had a window | 354,158 |
+| Without any exemption | 760,087 |
 
 ## Weakened tests
 
