@@ -14,7 +14,8 @@ A model reviewed each claimed limit of the fences. In each row the node has the 
 The first two need a clock beyond `max-drift`. In their plans in `internal/sim/deterministic/testdata/limits`, the newest head is 8 slots
 old for the slow standby, and the fast one is 5 s ahead of a head that can be followed by empty slots. Dating fences by `Date` headers would
 let one wrong upstream silence a node that meets every assumption. A return to an earlier host or `data-dir` is no longer such a limit,
-because it is a downtime.
+because it is a downtime. In 300 seeds of 1,000 slots with standbys, reorgs and lost stores or removals, nothing fired twice and no
+delivered record was lost. Each of the seeds that are known to repeat a duty has a clock that is 5 s wrong or more.
 
 ## Losses
 
@@ -25,7 +26,7 @@ because it is a downtime.
 | A downtime inside an unlocked epoch, and then a reorg | A standby of an earlier release, which has no epoch fence, attested. | The attestations that the old root puts into the downtime are lost. |
 | A lost disk; a reboot without a lock | The lost process attested under another root. | The epoch's attestations are lost. |
 | An added validator has been idle. | It attested on another node under another root. | Its attestation of that epoch is lost. |
-| An earlier release, which refreshes its marker once per slot, ran until the upgrade. | It stopped at that refresh, and a standby fired. | Most upgrades count as a downtime. |
+| Release 0.1.0, which refreshes its marker once per slot and not at its stop, ran until the upgrade. | It stopped at that refresh, and a standby fired. | Most upgrades from it count as a downtime, and one in an epoch's first two slots can lose that epoch's attestations. |
 
 Three more losses need no second situation:
 
@@ -35,7 +36,7 @@ Three more losses need no second situation:
 - A fence is dated after the store and the list are loaded. An addition needs that, because the list can change until it is read. The
   fence of a start could be dated earlier by the loading time, which stays as slack for a predecessor that is still exiting.
 
-Two tester's scripts expect attestations after a downtime across an epoch's start, and a third expects none for the same inputs, because a
+Two testers' scripts expect attestations after a downtime across an epoch's start, and a third expects none for the same inputs, because a
 standby has attested. No scheduler passes all three, and the second attestation is worse. `TestSetThatPrecedesTheVoteOnItsRootSetsNoFence`
 and `TestStoredLookupWithoutAnActivationEpochIsRepeatedAtTheStart` cover the faults of the first two.
 
@@ -56,10 +57,10 @@ steps at random on the real code.
 | One host: kills, reboots, wipes, a backup, failed syncs, moves to a peer, offsets, a slow clock | 15.8 million |
 | One host with three slots, or with three backups | 7.2 and 11.9 million |
 | Two hosts: handovers, kills, reboots, wipes and copies of either directory, in three slots | 3.5 million |
-| Two hosts and a backup, in two slots | BACKUP million |
+| Two hosts and a backup, in two slots | 24.6 million |
 | Two hosts and a proposal | 0.4 million |
 
 Each of these changes has a counterexample: no delay of firing or of the lock after a takeover; an interrupted takeover that counts as a
-run; a downtime that bars no epoch; a marker that is refreshed before its fence is durable; a lock that permits an earlier slot, or a later
+run; a downtime that bars no epoch, or that omits a pause of the counter; a marker that is refreshed before its fence is durable; a lock that permits an earlier slot, or a later
 one after a fenced slot; a record of removals that any commit deletes. The first version of the two-host search missed the first, because
 it started processes only at multiples of `max-drift`.

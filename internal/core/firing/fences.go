@@ -42,7 +42,7 @@ func (f *Firer) loadFences() {
 		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
-	case !f.marker.isContinuous:
+	case !f.marker.isContinuous || f.getUncountedDowntime() > 0:
 		f.requestStandbyFence()
 	}
 }

@@ -82,9 +82,20 @@ func (f *Firer) refreshMarker() {
 	}
 }
 
+// getUncountedDowntime returns how far the clock in use is ahead of one that it has replaced since the previous process
+// stopped. The counter stops while a virtual machine is paused, so only that step shows this part of the downtime.
+func (f *Firer) getUncountedDowntime() time.Duration {
+	former := f.now.Record.Former
+	if former == (clock.FormerClock{}) || former.UsedUntil < f.marker.stoppedAt {
+		return 0
+	}
+	return max(f.now.Accepted.Latest.Sub(time.Unix(0, int64(former.LatestOffset)+int64(f.now.Counter))), 0)
+}
+
 // requestStandbyFence bars what a standby can have fired since the previous process stopped.
 func (f *Firer) requestStandbyFence() {
-	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter))
+	f.marker.isContinuous = false
+	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
 	f.requestFence(standby, f.startedAt, "a standby may have run while this node was stopped")
 }

@@ -1,0 +1,9 @@
+# A paused virtual machine hid the start of a downtime
+
+- **Found by** a model's review of the fences, and then shown on real processes with an emulated pause.
+- **Symptom:** A primary stopped, a standby attested in the next epoch, and a reorg followed. The returning primary attested again for 2 of the standby's 39 validators.
+- **Cause:** The downtime was measured on the counter, which can stop while a virtual machine is paused. It then seemed to begin inside the epoch, where it needs no epoch fence.
+- **Fix:** If the clock in use has replaced an earlier one since the stop, the forward step between the two counts as downtime.
+- **Rejected:** The wall clock's time in the marker. A wrong step that the clock check rejects would then cost an epoch.
+- **Cost:** A restart across an accepted forward correction is fenced as a downtime of that length. A pause below 2 × `max-drift` still goes unnoticed, and so does one before any head has accepted a clock.
+- **Test:** `TestDowntimeIncludesAPauseOfTheCounter` in `internal/core`.
