@@ -15,7 +15,7 @@ The first two need a clock beyond `max-drift`. In their plans in `internal/sim/d
 old for the slow standby, and the fast one is 5 s ahead of a head that can be followed by empty slots. Dating fences by `Date` headers would
 let one wrong upstream silence a node that meets every assumption. A return to an earlier host or `data-dir` is no longer such a limit,
 because it is a downtime. In 300 seeds of 1,000 slots with standbys, reorgs and lost stores or removals, nothing fired twice and no
-delivered record was lost. Each of the seeds that are known to repeat a duty has a clock that is 5 s wrong or more.
+delivered record was lost. Each of the seeds that are known to repeat a duty has a clock that is 2 s wrong or more.
 
 ## Losses
 
