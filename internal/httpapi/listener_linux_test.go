@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -52,4 +53,19 @@ func TestListenerSkipsOnlyOldRequestsOfClosedClients(t *testing.T) {
 	requireAccepted("waiting")
 	require.NoError(t, sendRequest("half-closed").CloseWrite())
 	requireAccepted("half-closed")
+}
+
+// The burst arrives before the first Accept, as it does when it outruns the accept loop.
+func TestBurstOfConnectionsNeedsNoRetransmission(t *testing.T) {
+	knownbug.ExpectFailure(t, "connection-burst-waits-a-second", "i/o timeout")
+	const connectionCount, timeout = 600, 900 * time.Millisecond
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	require.NoError(t, setBacklog(listener))
+	for range connectionCount {
+		connection, err := net.DialTimeout("tcp", listener.Addr().String(), timeout)
+		require.NoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+	}
 }
