@@ -182,3 +182,16 @@ func TestMarkerIsNotRefreshedWhileTheDirectoryIsChanged(t *testing.T) {
 	require.NoError(t, n.RefreshMarker(time.Hour))
 	requireEqual(t, "runtime directory", readDirectory(t, n.options.RuntimeDir), expected)
 }
+
+func TestDeletedTargetOfASymbolicLinkIsCreated(t *testing.T) {
+	n := newDiskNode(t)
+	target, link := n.options.DataDir, filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(target, link))
+	n.options.DataDir = link
+	n.reopenStore()
+	require.NoError(t, os.RemoveAll(target))
+	expected := n.fireSlots(1, 1)
+	events, err := collectEvents(ReadRecords(target, Filter{}))
+	require.NoError(t, err)
+	requireEqual(t, "records", events, expected)
+}

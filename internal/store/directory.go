@@ -25,6 +25,8 @@ type dataDirectory struct {
 	isChanged atomic.Bool
 	// locked is nil without the lock.
 	locked vfs.Directory
+	// lockedPath is what path resolved to at the last lock.
+	lockedPath string
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -61,19 +63,32 @@ func (d *dataDirectory) acquireLock() error {
 	var parents []string
 	lock, err := d.fileSystem.LockDirectory(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		for parent := d.path; errors.Is(err, fs.ErrNotExist); _, err = d.fileSystem.ListDirectory(parent) {
-			parent = filepath.Dir(parent)
-			parents = append(parents, parent)
+		// A symbolic link whose target has been deleted is in the way of its own path.
+		if parents, err = d.createDirectory(d.path); errors.Is(err, fs.ErrExist) && d.lockedPath != "" {
+			parents, err = d.createDirectory(d.lockedPath)
 		}
-		if err = d.fileSystem.MakeDirectory(d.path); err == nil {
+		if err == nil {
 			lock, err = d.fileSystem.LockDirectory(d.path)
 		}
+	}
+	if resolved, resolveErr := d.fileSystem.ResolvePath(d.path); err == nil && resolveErr == nil {
+		d.lockedPath = resolved
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.locked, d.ownedNames = lock, map[string]bool{}
 	d.unsyncedParents = slices.Compact(slices.Sorted(slices.Values(append(parents, d.unsyncedParents...))))
 	return err
+}
+
+// createDirectory creates path, and returns the parent of each directory that was missing.
+func (d *dataDirectory) createDirectory(path string) (parents []string, err error) {
+	err = fs.ErrNotExist
+	for parent := path; errors.Is(err, fs.ErrNotExist); _, err = d.fileSystem.ListDirectory(parent) {
+		parent = filepath.Dir(parent)
+		parents = append(parents, parent)
+	}
+	return parents, d.fileSystem.MakeDirectory(path)
 }
 
 // lockEmptyDirectory locks a directory that must have no store.

@@ -32,7 +32,7 @@ func TestStoreOpensOnAReadOnlyVolume(t *testing.T) {
 			requireErrorText(t, n.Commit(newCommit()), syscall.EROFS.Error())
 			_, err := Open(t.Context(), n.options)
 			requireErrorText(t, err, vfs.ErrLocked.Error())
-			require.NoError(t, syscall.Mount("", path, "", syscall.MS_REMOUNT|syscall.MS_BIND, ""))
+			require.NoError(t, errors.Join(syscall.Unmount(path, syscall.MNT_DETACH), syscall.Mount(path, path, "", syscall.MS_BIND, "")))
 			n.requireCompleteHistory(append(expected, n.fireSlots(3, 3)...))
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // lockFileName is the empty file whose lock excludes other hosts.
@@ -36,6 +38,8 @@ type osDirectory struct {
 	info fs.FileInfo
 	// lockedFiles starts with the directory itself.
 	lockedFiles []*os.File
+	// isReadOnly is true if the mount was read-only at the lock.
+	isReadOnly bool
 }
 
 func (d *osDirectory) acquireLocks() (err error) {
@@ -46,12 +50,11 @@ func (d *osDirectory) acquireLocks() (err error) {
 		return err
 	}
 	err = d.lockFile(lockFileName, os.O_RDWR|os.O_CREATE)
-	isReadOnly := errors.Is(err, syscall.EROFS)
-	if isReadOnly { // Slots and queries need no write, and the volume can become writable.
+	if d.isReadOnly = errors.Is(err, syscall.EROFS); d.isReadOnly { // Slots and queries need no write, and the volume can become writable.
 		err = d.lockFile(lockFileName, os.O_RDONLY)
 	}
 	// The file is missing, so no other host holds its lock, and pruning must be able to free space.
-	if IsDiskFull(err) || isReadOnly && errors.Is(err, fs.ErrNotExist) {
+	if IsDiskFull(err) || d.isReadOnly && errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return err
@@ -83,6 +86,10 @@ func (d *osDirectory) resolveError(err error) error {
 func (d *osDirectory) IsAtPath() (bool, error) {
 	info, err := os.Stat(d.root.Name())
 	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	// A writable mount of the same volume has the same inode, and root stays on the read-only one.
+	if d.isReadOnly && unix.Access(d.root.Name(), unix.W_OK) == nil {
 		return false, nil
 	}
 	return err == nil && os.SameFile(info, d.info), err
