@@ -46,12 +46,7 @@ func TestRemovalsOfSeveralProcessesAreAllFenced(t *testing.T) {
 func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
 	for name, runFault := range map[string]func(*host){
 		"full runtime directory": func(h *host) {
-			h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
-				if operation == memfs.Write && strings.HasSuffix(path, ".removed") {
-					return syscall.ENOSPC
-				}
-				return nil
-			})
+			h.failRemovalRecord()
 			h.stopBeforeRemovalIsStored()
 		},
 		"torn file": func(h *host) {
@@ -73,4 +68,33 @@ func TestRemovalWithoutIntactNamesFencesAllValidators(t *testing.T) {
 			h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
 		})
 	}
+}
+
+// The next refresh creates the marker again, which alone would let the start trust the stored list.
+func TestRemovalOutlastsADeletionOfTheRuntimeDirectory(t *testing.T) {
+	for isFull, expected := range map[bool][]string{false: {"3 missed history_unknown [2]", "3 fired [1]"}, true: {"3 missed history_unknown [1 2]"}} {
+		h := newHost(t)
+		h.script.attesterSlot = 3
+		h.runUntil(slotDuration)
+		h.isHeld[StateQueue] = true
+		h.reloadValidators(testValidator)
+		h.fileSystem.RestoreSnapshot(runtimeDirectory, nil)
+		if isFull {
+			h.failRemovalRecord()
+		}
+		h.runUntil(2 * slotDuration)
+		h.killProcess()
+		h.reloadValidators(testValidator, otherValidator)
+		h.runUntil(4 * slotDuration)
+		h.assertEvents(duty.Attester, expected...)
+	}
+}
+
+func (h *host) failRemovalRecord() {
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.HasSuffix(path, ".removed") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
 }

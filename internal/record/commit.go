@@ -39,7 +39,7 @@ type Commit struct {
 	// List replaces the store's validator list, unless it is zero. The fence of the validators that it adds must be in
 	// this commit or in an earlier one.
 	List ListID
-	// MarkerGeneration is the highest generation of EmptyMarker and RecordRemovals whose cause this commit or an earlier one has stored.
+	// MarkerGeneration is the highest generation of RecordRemovals whose cause this commit or an earlier one has stored.
 	MarkerGeneration uint64
 	// Uptime becomes the marker's refresh time, unless it is zero.
 	Uptime time.Duration

@@ -52,9 +52,6 @@ func (s *Store) Commit(commit record.Commit) error {
 		if !s.state.NeedsFence {
 			isMarked, err = s.markers.advancePosition(position{s.state.StoreID, number, s.active.fileID, s.active.length}, commit.MarkerGeneration, commit.Uptime)
 		}
-		if isMarked && !s.state.NeedsFence {
-			s.removals.removeStoredFile(commit.MarkerGeneration)
-		}
 		if isMarked {
 			s.catalog.runLocked(func() { s.shared.firstRequiredSegment = number })
 		}

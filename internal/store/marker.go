@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,14 +51,15 @@ type markerSet struct {
 	uptime  time.Duration
 	// blockedSince is the uptime of the first commit since the last one that succeeded, or zero.
 	blockedSince atomic.Int64
-	// requiredGeneration is the highest argument of EmptyMarker.
+	// requiredGeneration is the highest argument of emptyFiles.
 	requiredGeneration uint64
 	// isFailing is true if the last write failed.
 	isFailing bool
+	removals  removalRecord
 }
 
 func newMarkerSet(baseFile runtimeFile, configuredDirectory string) *markerSet {
-	m := &markerSet{}
+	m := &markerSet{removals: removalRecord{file: baseFile.appendExtension(removalRecordExtension)}}
 	for _, file := range slices.Compact([]runtimeFile{baseFile.replaceKey(configuredDirectory), baseFile}) {
 		m.files = append(m.files, &markerFile{runtimeFile: file.appendExtension(markerExtension)})
 	}
@@ -104,15 +104,9 @@ func (m *markerSet) rewriteFiles(uptime time.Duration) error {
 	return errors.Join(m.visitFiles((*markerFile).closeFile), m.writeFiles(uptime))
 }
 
-// EmptyMarker makes the next start find a history loss, until a commit has a MarkerGeneration of at least generation.
+// emptyFiles makes the next start find a history loss, until a commit has a MarkerGeneration of at least generation.
 // It needs no free space.
-func (s *Store) EmptyMarker(generation uint64) error {
-	m := s.markers
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if s.isClosed.Load() {
-		return fs.ErrClosed
-	}
+func (m *markerSet) emptyFiles(generation uint64) error {
 	m.durable, m.requiredGeneration = nil, max(m.requiredGeneration, generation)
 	err := m.visitFiles(func(file *markerFile) error {
 		err := file.closeFile()
@@ -132,8 +126,11 @@ func (m *markerSet) advancePosition(durable position, generation uint64, uptime 
 		return false, nil
 	}
 	m.durable, m.requiredGeneration = &durable, 0
+	if generation >= m.removals.requiredGeneration {
+		m.removals.requiredGeneration = 0
+	}
 	err := m.writeFiles(uptime)
-	return err == nil, err
+	return err == nil && m.durable != nil, err
 }
 
 // writeFiles overwrites each marker with one unsynced write.
@@ -142,12 +139,17 @@ func (m *markerSet) writeFiles(uptime time.Duration) error {
 	content := append(make([]byte, 0, markerSize), m.files[0].bootDigest[:]...)
 	content = codec.AppendChecksum(codec.AppendUint64s(content, m.durable.storeID, m.durable.segmentNumber, m.durable.logID, uint64(m.durable.offset)), 0)
 	content = appendUptime(appendUptime(content, m.uptime), time.Duration(m.blockedSince.Load()))
-	err := m.visitFiles(func(file *markerFile) error {
-		return file.useWriter(func() error { return file.writer.WriteBuffers(0, content) })
-	})
+	// A marker must not outlast the record of removals. A deletion of both after the files are open leaves no marker.
+	err := m.visitFiles(func(file *markerFile) error { return file.useWriter(func() error { return nil }) })
+	if m.removals.restoreFile() != nil {
+		err = m.emptyFiles(m.removals.requiredGeneration)
+	} else if err == nil {
+		err = m.visitFiles(func(file *markerFile) error { return file.writer.WriteBuffers(0, content) })
+	}
 	if m.isFailing = err != nil; m.isFailing {
 		return fmt.Errorf("%w: %w", record.ErrNotMarked, err)
 	}
+	m.removals.removeObsoleteFile()
 	return nil
 }
 

@@ -72,7 +72,7 @@ func listMarkerCases() map[string]markerCase {
 		"marker deleted":      {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil) }, lossNoMarker},
 		"marker recreated":    {func(n *testNode) { n.disk.RestoreSnapshot(testRuntimeDir, nil); require.NoError(n.t, n.Maintain(0)) }, ""},
 		"marker torn":         {tearMarker, lossNoMarker},
-		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.EmptyMarker(1)) }, lossEmptied},
+		"marker emptied":      {func(n *testNode) { require.NoError(n.t, n.RecordRemovals(1, record.Fence{})) }, lossEmptied},
 		"another store": {func(n *testNode) {
 			n.disk.RestoreSnapshot(testDataDir, newMemoryNode(n.t, 2).disk.TakeSnapshot(testDataDir))
 		}, lossReplaced},
@@ -260,7 +260,7 @@ func TestEmptiedMarkerWaitsForTheCommitOfItsGeneration(t *testing.T) {
 		n := newMemoryNode(t, 1)
 		n.fireSlots(1, 1)
 		n.failOperation(memfs.Write, syscall.ENOSPC)
-		require.NoError(t, errors.Join(n.EmptyMarker(2), n.EmptyMarker(1)))
+		require.NoError(t, errors.Join(n.RecordRemovals(2, record.Fence{}), n.RecordRemovals(1, record.Fence{})))
 		n.disk.SetHook(nil)
 		require.NoError(t, errors.Join(n.Commit(record.Commit{MarkerGeneration: uint64(generation)}), n.RefreshMarker(time.Hour), n.Maintain(0)))
 		n.reopenStore()

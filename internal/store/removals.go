@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"sync"
 
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
@@ -17,11 +16,9 @@ const removalRecordExtension = ".removed"
 // removalRecord names the validators that have left the list since the last list that a commit has stored.
 type removalRecord struct {
 	file *runtimeFile
-
-	mutex sync.Mutex
 	// fence is nil if there is no file, and global if the file is torn.
 	fence *record.Fence
-	// requiredGeneration is the MarkerGeneration of the first commit that makes the file unnecessary.
+	// requiredGeneration is the MarkerGeneration of the first commit that makes the file obsolete, and zero after it.
 	requiredGeneration uint64
 }
 
@@ -41,29 +38,37 @@ func (r *removalRecord) readFile() error {
 }
 
 // RecordRemovals makes the next start fence the validators of removed, until a commit has a MarkerGeneration of at least
-// generation. If their names cannot be written, it calls EmptyMarker, which fences all validators.
+// generation, which must be positive. If their names cannot be written, it empties the marker, which fences all validators.
 func (s *Store) RecordRemovals(generation uint64, removed record.Fence) error {
-	r := &s.removals
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	m, r := s.markers, &s.markers.removals
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if s.isClosed.Load() {
 		return fs.ErrClosed
 	}
 	r.fence, r.requiredGeneration = record.UniteFences(r.fence, removed), max(r.requiredGeneration, generation)
-	if r.fence.IsGlobal() || r.file.overwriteContent(frame.EncodeFence(r.fence)) != nil {
-		return s.EmptyMarker(generation)
+	if r.fence.IsGlobal() || r.writeFile() != nil {
+		return m.emptyFiles(generation)
 	}
 	return nil
 }
 
-// removeStoredFile deletes the file once the marker names a commit of generation. After an error, the next commit tries again.
-// It does not wait for RecordRemovals, whose generation is later.
-func (r *removalRecord) removeStoredFile(generation uint64) {
-	if !r.mutex.TryLock() {
-		return
+func (r *removalRecord) writeFile() error { return r.file.overwriteContent(frame.EncodeFence(r.fence)) }
+
+// restoreFile writes the file again if it is required and has been deleted.
+func (r *removalRecord) restoreFile() error {
+	if r.requiredGeneration == 0 {
+		return nil
 	}
-	defer r.mutex.Unlock()
-	if r.fence != nil && generation >= r.requiredGeneration && ignoreMissing(r.file.fileSystem.RemoveFile(r.file.path)) == nil {
+	if _, err := r.file.readContent(1); err == nil {
+		return nil
+	}
+	return r.writeFile()
+}
+
+// removeObsoleteFile must follow a write of the marker. After an error, the next call tries again.
+func (r *removalRecord) removeObsoleteFile() {
+	if r.fence != nil && r.requiredGeneration == 0 && ignoreMissing(r.file.fileSystem.RemoveFile(r.file.path)) == nil {
 		r.fence = nil
 	}
 }

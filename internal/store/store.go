@@ -23,7 +23,6 @@ type Store struct {
 	directory               *dataDirectory
 	catalog                 *catalog
 	markers                 *markerSet
-	removals                removalRecord
 	clockRecord, listRecord *runtimeFile
 
 	// Open sets these.
@@ -99,7 +98,6 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		directory:   directory,
 		catalog:     &catalog{directory: directory},
 		markers:     newMarkerSet(baseFile, configuredPath),
-		removals:    removalRecord{file: baseFile.appendExtension(removalRecordExtension)},
 		clockRecord: baseFile.appendExtension(clockRecordExtension),
 		listRecord:  baseFile.appendExtension(listRecordExtension),
 		state:       frame.State{StoreID: fileSystem.GenerateID()},
@@ -148,7 +146,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 	case err == nil:
 		err = s.recoverState()
 	}
-	if err = cmp.Or(err, s.removals.readFile()); err != nil {
+	if err = cmp.Or(err, s.markers.removals.readFile()); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
 	}
 	s.state.NeedsFence, s.catalog.pending.storeID = s.historyLoss != "", s.state.StoreID
