@@ -47,11 +47,11 @@ test-real-time-race:
 	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
 test-scenarios: build
-	set -e; for name in fallback restarts test/scenarios/justified-reorg.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
+	set -e; for name in fallback restarts test/scenarios/justified-reorg.yaml test/scenarios/chaos.yaml; do bin/dutysim run $$name $(DUTYSIM_FLAGS); done
 
-# 1,000 subscribers reconnect at once, so this needs an idle host with many cores.
+# 1,000 subscribers reconnect at once.
 test-chaos: build
-	bin/dutysim run chaos $(DUTYSIM_FLAGS)
+	go test -count 1 ./test/scenarios -dutysim="$(CURDIR)/bin/dutysim"
 
 # Ignores DUTYSIM_FLAGS, so that the stores are on the checkout's disk. 12 s slots leave a sync the window that it has in production.
 test-disk-scenario: build

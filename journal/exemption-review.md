@@ -72,14 +72,14 @@ Seeds 1 to 1,000, of 200 slots, at `3d63196`. 4,783,704 firings happened.
 | Counted | Lost firings |
 |-|-|
 | With the exemptions that stay: 1 violation, and the known bugs | 5,480 |
-| Without any exemption, where the process ran, could sync and had a window | 354,158 |
+| Without any exemption, where the process ran, could sync and had a window | 354,154 |
 | Without any exemption | 760,087 |
 
 ## Weakened tests
 
 | Change | Now |
 |-|-|
-| CI's reconnect storm had 50 subscribers | 1,000, with nothing else running |
+| CI's reconnect storm had 50 subscribers | `test-chaos` has 1,000. On five shared cores, three of three runs had 2 to 9 queries of up to 116 ms and no other violation, so slow queries are an expected failure there. The run with 50 stays, without one. |
 | Steps with real deadlines keep their files in memory | `test-disk-scenario` runs `demo` on the disk, with 12 s slots. The others stay: a 2 s slot leaves a sync 167 ms. |
 | `demo` made its reorged epoch unjustified | `justified-reorg` runs without that fault, and its lost attestations are an expected failure. |
 | The vote's cases left out 2 s slots before Fulu | They run at both slot durations, before and after Fulu. Three cases with a frozen backend then failed in 8 to 10 of 16 seeds, some with a wrong proposal. |
