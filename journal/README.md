@@ -70,6 +70,8 @@ the fix, its cost and its test.
 | | [Audit](audit.md) | An independent record and checker on separate machines, and what they found |
 | | [Checker](checker.md) | Exemptions follow from the scenario, never from the daemon's own reasons |
 | | [Checker's allowances](checker-allowances.md) | Planted defects inside each exemption, its ablation, those that remain by choice, and the review of changed tests |
+| | [Exemption review](exemption-review.md) | A verdict on each exemption of the checker and each weakened test |
+| | [Convergence](convergence.md) | After its faults end, a node must answer as a new one does |
 | | [Simulator harness](simulator-harness.md) | Keeping the simulator out of its own measurements |
 | | [Host delay](host-delay.md) | What virtual machines and their network add to lag and query time |
 | | [Wake-up count](wakeup-count.md) | The serial wake-ups and disk requests of a firing, and why none was removed |

@@ -16,4 +16,4 @@
 
 - **Tried:** [A backlog of 4,096](../accept-queue.md) delays the first queries after a pause by 200 ms instead. No constant meets both cases. The sockets are already closed on every processor, and an exit would close them on one.
 - **Not traced:** The runs on many machines, the reorg at 30 processes per core, and the delivery to thousands of streams.
-- **Test:** The expected failure `TestBurstOfConnectionsNeedsNoRetransmission` in `internal/httpapi`. The benchmarks `exit-subscribers` and `overload-1m` show the exits.
+- **Test:** The expected failure `TestBurstOfConnectionsNeedsNoRetransmission` in `internal/httpapi`. `TestExitWith10000SubscribersTakesAtMost100Milliseconds` in `cmd/dutyd` is an intermittent one. The benchmarks `exit-subscribers` and `overload-1m` show the exits.
