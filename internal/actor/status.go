@@ -60,13 +60,16 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	return fmt.Sprintf("epoch %d is not locked yet", status.Epoch)
 }
 
-// listNotReadyReasons lists why the store keeps duties from firing. A fence that names validators is no such reason:
+// listNotReadyReasons lists why the store or the cursor keeps duties from firing. A fence that names validators is no such reason:
 // the others fire.
 func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []string) {
 	if message := describeStoreError(status); message != "" {
 		reasons = append(reasons, "store_error: "+message)
 	} else if status.HasStarted && !status.HasCommitted {
 		reasons = append(reasons, "starting: the store's first sync has not finished")
+	}
+	if status.IsCatchingUp {
+		reasons = append(reasons, "catching_up: the slots of a pause or a clock step are still being reported as missed")
 	}
 	var last firing.FenceStatus
 	for _, fence := range status.Fences {

@@ -22,6 +22,8 @@ type Status struct {
 	IsLocked, IsLockConfirmed, IsLockUnusable bool
 	// BarsMovedAttestations is true while a remaining attestation is fenced because another root put it in a downtime.
 	BarsMovedAttestations bool
+	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
+	IsCatchingUp bool
 	// Uptime is the time since the first step.
 	Uptime time.Duration
 }
@@ -46,6 +48,7 @@ func (f *Firer) GetStatus() Status {
 		return status
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
+	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	for index := range f.fences {
 		if fence := &f.fences[index]; f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
 			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
