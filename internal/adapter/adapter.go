@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/upstream"
 )
@@ -44,8 +45,16 @@ func Execute(ctx context.Context, client upstream.Client, request exchange.Reque
 	}
 	failure := exchange.Response{RequestID: request.ID, Err: addContextCause(ctx, err), FailedIDCount: a.response.FailedIDCount, Progress: a.response.Progress}
 	failure.StatusCode, failure.RetryAfter = classifyError(err)
+	if errors.Is(a.rowErr, dutyset.ErrKeyMismatch) { // A client need not wrap the error of its callback.
+		failure.Err = keyMismatchError{failure.Err}
+	}
 	return failure
 }
+
+// keyMismatchError makes an error match dutyset.ErrKeyMismatch, and keeps its text.
+type keyMismatchError struct{ error }
+
+func (e keyMismatchError) Unwrap() []error { return []error{e.error, dutyset.ErrKeyMismatch} }
 
 // addContextCause lets the error of a client that returns only ctx.Err() name the timeout.
 func addContextCause(ctx context.Context, err error) error {

@@ -24,8 +24,9 @@ type heldInput struct {
 	attempt *dispatch.Attempt
 	// check is the branch check that the input awaits, or nil.
 	check *branchCheck
-	// isReady, unless nil, must also hold before apply. Lookups and sync committees set it: they name no root, so no
-	// later vote can correct them.
+	// isRootless is true for a lookup or a sync committee. It is dropped if its upstream loses the vote.
+	isRootless bool
+	// isReady, unless nil, must also hold before apply.
 	isReady func() bool
 	apply   func()
 }
@@ -50,6 +51,7 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 		}
 		switch {
 		case h.isReady != nil && h.attempt != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
+		case h.isRootless && m.hasLostVote(h.upstream):
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true

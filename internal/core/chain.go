@@ -86,6 +86,7 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 func (m *Machine) replaceChain(wasBound bool) {
 	m.savedState = stored.State{}
 	m.schedule = schedule.New(scheduleChain{m}, m.schedule.GetRegistry().ForgetLookups(), m.random.Float64())
+	m.schedule.ResetUpstreams(len(m.upstreams))
 	m.views, m.votes, m.heldInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {
 		m.closeStream(index)
@@ -124,9 +125,13 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 		return
 	}
 	for _, set := range m.savedState.Sets {
-		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
 		dependency := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch)
-		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !dependency.IsRootless {
+		if dependency.IsRootless {
+			m.schedule.RestoreSyncSet(set.Epoch, set.Duties, set.IsFinal)
+			continue
+		}
+		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
+		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned {
 			v.choice.Root, v.choice.IsFinal = set.Root, set.IsFinal
 		}
 	}

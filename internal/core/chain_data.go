@@ -45,39 +45,14 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 	}
 }
 
-// admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered.
-func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
-	m.admitInput(heldInput{
-		upstream: attempt.Upstream, since: m.now.Elapsed, attempt: attempt,
-		isReady: func() bool { return m.views.HasHead(attempt.Upstream) },
-		apply: func() {
-			epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot)
-			if attempt.HasOvertaken {
-				m.schedule.ApplyOvertakingLookup(&attempt.Request, registry, epoch, sourceEpoch, m.now.Elapsed)
-			} else {
-				m.schedule.ApplyLookup(&attempt.Request, registry, epoch, sourceEpoch)
-			}
-		},
-	})
-}
-
-// admitSet adds a set that names its root at once, since it is used only under that root. A sync committee names none,
-// so it waits until its upstream has shown the chain and wins the vote.
+// admitSet adds a set that names its root at once, since it is used only under that root.
 func (m *Machine) admitSet(attempt *dispatch.Attempt, response *exchange.Response) {
 	upstream, set := attempt.Upstream, response.Set
 	dependency := dutytable.GetDependency(m.spec, attempt.Endpoint, attempt.Epoch)
 	own, root := m.findVote(dependency.Boundary), set.DependentRoot
 	switch {
 	case dependency.IsRootless:
-		since := m.now.Elapsed
-		if held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch); m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
-			since = 0 // It only confirms the committee in use.
-		}
-		m.admitInput(heldInput{
-			upstream: upstream, since: since, attempt: attempt,
-			isReady: func() bool { return m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided },
-			apply:   func() { m.schedule.AddSyncSet(attempt.Epoch, set, upstream, len(m.upstreams)) },
-		})
+		m.admitSyncSet(attempt, set)
 		return
 	case own == nil, m.isPredictedProposerSet(attempt, set):
 		return

@@ -91,6 +91,8 @@ type Machine struct {
 	rootLink      rootLink
 	needs         needList
 	justification justification
+	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
+	syncVoteDeadline clock.Instant
 	// savedState is the last State effect, or else what the store held at the start.
 	savedState stored.State
 	snapshot   *Snapshot
@@ -107,6 +109,7 @@ func New(config Config) *Machine {
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
+	m.schedule.ResetUpstreams(len(m.upstreams))
 	m.clock = clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), Record: config.ClockRecord})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
 	m.firer = firing.New(config.Firing, firingSchedule{m})
@@ -202,6 +205,7 @@ func (m *Machine) reconcileState() {
 		m.updateChain()
 		m.tallyVotes()
 	}
+	m.reviewRootlessData()
 	m.schedule.ApplyRootsInUse(m.now.Elapsed)
 	m.updateJustification()
 	m.firer.ProcessDueWork()
@@ -222,7 +226,7 @@ func (m *Machine) getAttesterBoundary() duty.Epoch { return dutytable.GetPreviou
 
 func (m *Machine) getNextDeadline() clock.Instant {
 	next := min(m.clock.NextDeadline(), m.firer.NextDeadline(), m.dispatcher.NextDeadline())
-	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.getStreamDeadline())
+	next = next.GetNext(m.now.Elapsed, m.identity.NextDeadline(), m.needs.deadline, m.syncVoteDeadline, m.getStreamDeadline())
 	if m.views != nil {
 		next = min(next, m.views.NextDeadline())
 	}

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"errors"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dispatch"
@@ -139,6 +141,9 @@ func (m *Machine) recordRequestOutcome(attempt *dispatch.Attempt, response *exch
 func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Response, advice exchange.Advice) {
 	if advice == exchange.RecheckValidators {
 		m.schedule.RecheckValidators(m.schedule.GetRegistry().GetIndices())
+	}
+	if errors.Is(response.Err, dutyset.ErrKeyMismatch) && attempt.Registry.HasSameMembers(m.schedule.GetRegistry()) {
+		m.schedule.RecordKeyMismatch(attempt.Upstream)
 	}
 	switch kind := attempt.Kind; {
 	case advice == exchange.Continue, kind == exchange.FetchDuties, kind == exchange.LookUpValidators:

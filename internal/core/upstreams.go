@@ -17,6 +17,7 @@ func (m *Machine) replaceUpstreams(names []string) {
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)
 	m.clock.ResetUpstreams(len(names))
+	m.schedule.ResetUpstreams(len(names))
 	m.rereadClock()
 	if m.views != nil {
 		m.views.ResetViews(len(names), m.random)

@@ -134,7 +134,8 @@ func (b *Builder) BuildSet(dependentRoot duty.Root) (*Set, error) {
 	return set, nil
 }
 
-// checkAttesters rejects a second attestation of a validator, and records the active validators that have none.
+// checkAttesters rejects a second attestation of a validator, and records the active validators that have none,
+// and the inactive ones that have one.
 func (b *Builder) checkAttesters() error {
 	set := b.set
 	hasDuty := make([]bool, len(set.members.indices))
@@ -146,11 +147,15 @@ func (b *Builder) checkAttesters() error {
 			hasDuty[r.position] = true
 		}
 	}
+	var inactiveAttesters []duty.ValidatorIndex
 	for position, index := range set.members.indices {
-		if !hasDuty[position] && b.registry.lifetimes[position].containsEpoch(set.Epoch) {
+		if isActive := b.registry.lifetimes[position].containsEpoch(set.Epoch); isActive && !hasDuty[position] {
 			set.omitted = append(set.omitted, index)
+		} else if !isActive && hasDuty[position] {
+			inactiveAttesters = append(inactiveAttesters, index)
 		}
 	}
+	set.doubted = slices.Compact(slices.Sorted(slices.Values(append(inactiveAttesters, set.omitted...))))
 	return nil
 }
 

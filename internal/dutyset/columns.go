@@ -85,7 +85,7 @@ func (r *Registry) mergeMembers(added *Registry) error {
 	for _, position := range added.positionsByKey {
 		rank, found := kept.findKeyRank(added.publicKeys[position])
 		if found {
-			return r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position])
+			return fmt.Errorf("%w: %w", r.newConflictError(newPositions[0][kept.positionsByKey[rank]], newPositions[1][position]), ErrKeyMismatch)
 		}
 		appendKept(rank)
 		r.positionsByKey = append(r.positionsByKey, newPositions[1][position])

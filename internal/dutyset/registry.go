@@ -232,7 +232,7 @@ func (m *members) findPositionsNotIn(other *members) iter.Seq[int] {
 
 func (m *members) checkPublicKey(position int, publicKey duty.PublicKey) error {
 	if publicKey != m.publicKeys[position] {
-		return fmt.Errorf("validator %d: public key is %s, expected %s", m.indices[position], publicKey, m.publicKeys[position])
+		return fmt.Errorf("validator %d: public key is %s, expected %s: %w", m.indices[position], publicKey, m.publicKeys[position], ErrKeyMismatch)
 	}
 	return nil
 }
@@ -252,3 +252,6 @@ func (r *Registry) HasCluster(cluster record.ClusterKey) bool {
 func (r *Registry) HasSameLookups(other *Registry) bool {
 	return r == other || r.members == other.members && slices.Equal(r.lifetimes, other.lifetimes)
 }
+
+// HasSameMembers reports whether other certainly has the same confirmed validators.
+func (r *Registry) HasSameMembers(other *Registry) bool { return r.members == other.members }

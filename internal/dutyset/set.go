@@ -38,6 +38,9 @@ type Set struct {
 	// omitted lists the validators that the registry held active, but that the response has no attestation for,
 	// and those that the request excluded.
 	omitted []duty.ValidatorIndex
+	// doubted lists the validators whose lifetime in the registry of the request an attester response has not borne out.
+	// It is not stored.
+	doubted []duty.ValidatorIndex
 	// slots has one view per slot, or a single view for SyncEndpoint.
 	slots       []View
 	syncIndices map[uint32][]duty.SyncCommitteeIndex
@@ -66,7 +69,7 @@ type View struct {
 func (s *Set) ReplaceDependentRoot(root duty.Root) *Set {
 	return &Set{
 		Epoch: s.Epoch, DependentRoot: root, endpoint: s.endpoint, firstSlot: s.firstSlot, members: s.members,
-		omitted: s.omitted, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
+		omitted: s.omitted, doubted: s.doubted, slots: s.slots, syncIndices: s.syncIndices, dutyCount: s.dutyCount,
 	}
 }
 
@@ -76,6 +79,10 @@ func (s *Set) HasSameSyncCommittee(other *Set) bool {
 		return s.members.indices[a.position] == other.members.indices[b.position] && slices.Equal(s.syncIndices[a.position], other.syncIndices[b.position])
 	})
 }
+
+// ListDoubted returns, in increasing index, the validators that a lookup must check: those that are active without an
+// attestation or inactive with one, and those that the attester request has excluded. The caller must not modify them.
+func (s *Set) ListDoubted() []duty.ValidatorIndex { return s.doubted }
 
 // GetDutyCount returns the number of duties in the set.
 func (s *Set) GetDutyCount() int { return s.dutyCount }

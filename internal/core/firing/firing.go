@@ -199,6 +199,13 @@ func (f *Firer) ApplyListChange(change ListChange) {
 	}
 }
 
+// FenceReassignedKeys fences validators, which can be none, that a lookup has moved to another index.
+func (f *Firer) FenceReassignedKeys(validators []duty.Validator) {
+	if len(validators) > 0 {
+		f.requestFence(record.NewFence(validators), f.now.Counter, "a lookup has changed the indices of validators")
+	}
+}
+
 // Cancel is the last input. Its effects can hold one more operation for each queue, to run after the one in flight.
 func (f *Firer) Cancel() {
 	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)

@@ -109,10 +109,18 @@ func (s *Schedule) AppendStoredSets(sets []stored.Set) []stored.Set {
 		for _, k := range duties.sets {
 			if duties.epoch >= s.epoch && !k.isUnkeyed {
 				isInUse := k == duties.activeSet && (duties.IsRootless || s.chain.GetChoice(duties.Boundary).State != quorum.Suspended)
-				isFinal := isInUse && !duties.IsRootless && s.chain.GetChoice(duties.Boundary).IsFinal
+				isFinal := isInUse && s.isSetFinal(duties)
 				sets = append(sets, stored.Set{Endpoint: duties.endpoint, Epoch: duties.epoch, Root: k.DependentRoot, IsFinal: isFinal, IsOrphaned: !isInUse, Duties: k.Set})
 			}
 		}
 	}
 	return sets
+}
+
+// isSetFinal reports whether the root of the set in use is final, or for a sync committee, whether the vote has confirmed it.
+func (s *Schedule) isSetFinal(duties *epochDuties) bool {
+	if duties.IsRootless {
+		return duties.syncVotes.isConfirmed
+	}
+	return s.chain.GetChoice(duties.Boundary).IsFinal
 }

@@ -26,7 +26,9 @@ type Fetch struct {
 	DueAt   clock.Instant
 	// Since is when the validator list was replaced. A change of it cancels the lookup of the old list.
 	Since clock.Instant
-	// Answered holds the upstreams whose response another is to confirm.
+	// Upstream tells apart the requests that ask several upstreams for the same data.
+	Upstream int
+	// Answered holds the upstreams that must not be asked, such as those whose response another is to confirm.
 	Answered quorum.UpstreamSet
 }
 
@@ -35,8 +37,12 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	nextDeadline = clock.Never
 	v := &s.validators
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
+	if v.renewal.base != nil {
+		lookup.Request.Registry, lookup.Request.Recheck, lookup.Answered = v.renewal.base, nil, v.renewal.answered
+	}
 	// A stored lookup has no date, so a validator that it shows without an activation epoch can be active.
-	if !s.IsLookupCurrent() || len(v.recheck) > 0 || (v.registry.NeedsRefresh() && (!v.hasLookup || s.isLookupAheadOfItsSource())) {
+	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || s.isLookupAheadOfItsSource())
+	if !s.IsLookupCurrent() || len(v.recheck) > 0 || v.renewal.base != nil || needsRefresh {
 		fetches = append(fetches, lookup)
 	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch {
 		if nextDeadline = getInstant(now, s.getPrefetchTime()); nextDeadline <= now.Elapsed {
@@ -48,10 +54,13 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 		if !s.isSetNeeded(duties) {
 			continue
 		}
-		if readyAt := max(getInstant(now, s.getFetchTime(duties, maxDrift)), s.getPriorityEnd(duties)); readyAt <= now.Elapsed {
-			fetches = append(fetches, s.newFetch(duties, now))
-		} else {
+		switch readyAt := max(getInstant(now, s.getFetchTime(duties, maxDrift)), s.getPriorityEnd(duties)); {
+		case readyAt > now.Elapsed:
 			nextDeadline = min(nextDeadline, readyAt)
+		case duties.IsRootless:
+			fetches = s.appendSyncFetches(fetches, s.newFetch(duties, now), duties.syncVotes)
+		default:
+			fetches = append(fetches, s.newFetch(duties, now))
 		}
 	}
 	return fetches, nextDeadline
@@ -61,10 +70,10 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 func (s *Schedule) isSetNeeded(duties *epochDuties) bool {
 	registry, previous := s.validators.registry, s.findReusableDuties(duties)
 	switch {
-	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0:
+	case duties.epoch < s.epoch || len(registry.GetIndices()) == 0 || s.sharesEarlierVote(duties):
 		return false
 	case duties.activeSet != nil:
-		return !duties.activeSet.CoversRegistry(registry) || duties.syncVotes.listVoters() != 0
+		return !duties.activeSet.CoversRegistry(registry) || duties.syncVotes.isOpen()
 	case previous != nil && previous.epoch == s.epoch && previous.activeSet == nil:
 		return false // The current epoch's committee will serve this one too.
 	default:
@@ -115,8 +124,8 @@ func (s *Schedule) newFetch(duties *epochDuties, now *clock.Reading) Fetch {
 	default:
 		fetch.DueAt = max(getInstant(now, s.getEpochTime(0.5)), dueInNextEpoch)
 	}
-	if duties.activeSet != nil && duties.activeSet.CoversRegistry(registry) {
-		fetch.Answered = duties.syncVotes.listVoters()
+	// A vote must not inherit the rows of a committee that it is to check.
+	if duties.IsRootless && (!duties.syncVotes.isConfirmed || duties.activeSet == nil || duties.activeSet.CoversRegistry(registry)) {
 		return fetch
 	}
 	// A proposer response covers all validators anyway, and the fork's PTC response may name another root than the set.

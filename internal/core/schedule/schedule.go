@@ -47,6 +47,7 @@ type Schedule struct {
 	// prefetchPhase is the fraction of the prefetch window after which this process fetches the next one.
 	prefetchPhase float64
 	validators    validatorState
+	upstreamCount int
 }
 
 // epochDuties holds one endpoint's duty sets of one epoch.
@@ -59,7 +60,8 @@ type epochDuties struct {
 	sets []*keyedSet
 	// activeSet is an element of sets, or nil.
 	activeSet *keyedSet
-	syncVotes syncVotes
+	// syncVotes is nil for the endpoints that name a root.
+	syncVotes *syncVotes
 	// usableSince is when a set last came into use after none was. It is zero if none has been.
 	usableSince clock.Instant
 	// missingSince is when the entry was first seen without a set in use. It is zero while one is.
@@ -84,10 +86,23 @@ func New(chain Chain, registry *dutyset.Registry, phase float64) *Schedule {
 	return &Schedule{chain: chain, prefetchPhase: phase, validators: validatorState{registry: registry}}
 }
 
+// ResetUpstreams forgets what each upstream has answered, and sets their number.
+func (s *Schedule) ResetUpstreams(upstreamCount int) {
+	s.upstreamCount, s.validators.renewal = upstreamCount, lookupRenewal{base: s.validators.renewal.base}
+	for _, duties := range s.duties {
+		if v := duties.syncVotes; v != nil {
+			v.sets, v.votedAt = nil, 0
+		}
+	}
+}
+
 // SetEpoch adds the entries of epoch and of the next one, and drops those before firstEpoch or of another fork schedule.
 func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) {
 	if spec == s.spec && epoch == s.epoch && (len(s.duties) == 0 || s.duties[0].epoch >= firstEpoch) {
 		return
+	}
+	if r := &s.validators.renewal; epoch != s.epoch {
+		r.mismatchSources, r.answered = 0, 0
 	}
 	s.spec, s.epoch = spec, epoch
 	s.duties = slices.DeleteFunc(s.duties, func(duties *epochDuties) bool {
@@ -96,7 +111,7 @@ func (s *Schedule) SetEpoch(spec *duty.ChainSpec, epoch, firstEpoch duty.Epoch) 
 	for _, dutyEpoch := range [...]duty.Epoch{epoch, epoch + 1} {
 		for endpoint := range dutyset.EndpointCount {
 			if d := dutytable.GetDependency(spec, endpoint, dutyEpoch); d.Exists && d.Boundary <= epoch && s.findEpochDuties(endpoint, dutyEpoch) == nil {
-				s.duties = append(s.duties, &epochDuties{endpoint: endpoint, epoch: dutyEpoch, Dependency: d})
+				s.duties = append(s.duties, &epochDuties{endpoint: endpoint, epoch: dutyEpoch, Dependency: d, syncVotes: newSyncVotes(endpoint)})
 			}
 		}
 	}
@@ -113,14 +128,14 @@ func (s *Schedule) findEpochDuties(endpoint dutyset.Endpoint, epoch duty.Epoch) 
 
 // AddSet adds the response for an endpoint and epoch. isProposerV1 says that it names the root that this endpoint does.
 func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *dutyset.Set, isProposerV1 bool) {
-	duties := s.findEpochDuties(endpoint, epoch)
-	if duties == nil {
+	duties, registry := s.findEpochDuties(endpoint, epoch), s.validators.registry
+	if duties == nil || set.HasKeyMismatch(registry) {
 		return
 	}
 	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch}
 	s.keySet(duties, added)
-	registry := s.validators.registry
 	s.RecheckValidators(set.ListOmitted(registry))
+	s.RecheckValidators(set.ListDoubted())
 	if index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
 		if held := duties.sets[index]; held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {
@@ -205,7 +220,7 @@ func (s *Schedule) confirmPastSet(duties *epochDuties, next *quorum.Choice) *key
 // A reused set is not passed on, so a wrong response lasts for at most two epochs.
 func (s *Schedule) reuseSyncSet(duties *epochDuties) {
 	if previous := s.findReusableDuties(duties); previous != nil && previous.activeSet != nil && previous.activeSet.Epoch == previous.epoch {
-		duties.sets = []*keyedSet{{Set: previous.activeSet.Set}}
+		duties.sets, duties.syncVotes = []*keyedSet{{Set: previous.activeSet.Set}}, previous.syncVotes
 	}
 }
 

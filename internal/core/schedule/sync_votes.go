@@ -1,64 +1,181 @@
 package schedule
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
 )
 
-// syncVotes holds each upstream's sync committee of one epoch, or nil. A committee names no root, so only a comparison
-// of the rows lets a majority override the first upstream.
-type syncVotes []*dutyset.Set
+// minSyncVoterCount is the number of upstreams from which the others can outvote the first.
+const minSyncVoterCount = 3
 
-// findWinner returns the committee of most upstreams, or in a tie that of the earliest.
-func (v syncVotes) findWinner() (winner *dutyset.Set, winnerCount int) {
-	for _, set := range v {
-		count := 0
-		for _, other := range v {
-			if set != nil && other != nil && set.HasSameSyncCommittee(other) {
-				count++
-			}
-		}
-		if count > winnerCount {
-			winner, winnerCount = set, count
-		}
-	}
-	return winner, winnerCount
+// syncVotes is the vote on one sync committee. A committee names no root, so only a comparison of the rows lets a majority
+// override the first upstream. An entry that reuses a committee shares its vote.
+type syncVotes struct {
+	// sets holds each upstream's committee, or nil. It is empty until the first vote.
+	sets []*dutyset.Set
+	// votedAt is the time of the last vote. It is zero once the winner is in use.
+	votedAt clock.Instant
+	// isConfirmed is true if the upstreams that have not voted for the committee in use cannot outvote it.
+	isConfirmed bool
 }
 
-// listVoters returns the upstreams that have answered, unless the others cannot outvote the winner.
-func (v syncVotes) listVoters() (voters quorum.UpstreamSet) {
-	if _, winnerCount := v.findWinner(); 2*winnerCount >= len(v) {
-		return 0
+func newSyncVotes(endpoint dutyset.Endpoint) *syncVotes {
+	if endpoint != dutyset.SyncEndpoint {
+		return nil
 	}
-	for upstream, set := range v {
+	return &syncVotes{}
+}
+
+// isDecisive reports whether voters win against all other upstreams together. A tie goes to the first upstream.
+func isDecisive(voters quorum.UpstreamSet, upstreamCount int) bool {
+	count := bits.OnesCount32(uint32(voters))
+	return 2*count > upstreamCount || (2*count == upstreamCount && voters.Contains(0))
+}
+
+// findWinner returns the committee of most upstreams, or in a tie that of the earliest, with those upstreams. Only the
+// responses that cover most validators of registry count.
+func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set, supporters quorum.UpstreamSet) {
+	minUncoveredCount := math.MaxInt
+	for _, set := range v.sets {
 		if set != nil {
+			minUncoveredCount = min(minUncoveredCount, len(set.ListUncovered(registry)))
+		}
+	}
+	isCounted := func(set *dutyset.Set) bool { return set != nil && len(set.ListUncovered(registry)) == minUncoveredCount }
+	for _, set := range v.sets {
+		var agreeing quorum.UpstreamSet
+		for upstream, other := range v.sets {
+			if isCounted(set) && isCounted(other) && set.HasSameSyncCommittee(other) {
+				agreeing |= 1 << upstream
+			}
+		}
+		if bits.OnesCount32(uint32(agreeing)) > bits.OnesCount32(uint32(supporters)) {
+			winner, supporters = set, agreeing
+		}
+	}
+	return winner, supporters
+}
+
+// listVoters returns the upstreams whose committee covers registry.
+func (v *syncVotes) listVoters(registry *dutyset.Registry) (voters quorum.UpstreamSet) {
+	for upstream, set := range v.sets {
+		if set != nil && set.CoversRegistry(registry) {
 			voters |= 1 << upstream
 		}
 	}
 	return voters
 }
 
-// AddSyncSet adds the sync committee of epoch from one of upstreamCount upstreams.
-func (s *Schedule) AddSyncSet(epoch duty.Epoch, set *dutyset.Set, upstream, upstreamCount int) {
-	duties, registry := s.findEpochDuties(dutyset.SyncEndpoint, epoch), s.validators.registry
-	if duties == nil {
+// isOpen reports whether further votes are needed. v is nil for the endpoints that name a root.
+func (v *syncVotes) isOpen() bool { return v != nil && (!v.isConfirmed || v.votedAt != 0) }
+
+// AddSyncVote records an upstream's sync committee of epoch. ElectSyncCommittees puts the winner into use.
+func (s *Schedule) AddSyncVote(epoch duty.Epoch, set *dutyset.Set, upstream int, now clock.Instant) {
+	duties := s.findEpochDuties(dutyset.SyncEndpoint, epoch)
+	if duties == nil || set.HasKeyMismatch(s.validators.registry) {
 		return
 	}
-	if len(duties.syncVotes) != upstreamCount || slices.ContainsFunc(duties.syncVotes, func(vote *dutyset.Set) bool {
-		return vote != nil && len(vote.ListUncovered(registry)) > len(set.ListUncovered(registry))
-	}) {
-		duties.syncVotes = make(syncVotes, upstreamCount)
+	v := duties.syncVotes
+	if v.sets == nil {
+		v.sets = make([]*dutyset.Set, s.upstreamCount)
 	}
-	duties.syncVotes[upstream] = set
-	winner, _ := duties.syncVotes.findWinner()
-	if held := duties.activeSet; held != nil && !held.HasSameSyncCommittee(winner) && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
-		duties.sets = nil
-		if next := s.findEpochDuties(dutyset.SyncEndpoint, epoch+1); next != nil && next.activeSet != nil && next.activeSet.Set == held.Set {
-			next.sets = nil
+	// The repeated answers of an upstream that rejects a validator must not extend the wait for the others.
+	if v.sets[upstream] == nil || v.votedAt == 0 {
+		v.votedAt = now
+	}
+	v.sets[upstream] = set
+}
+
+// RestoreSyncSet adds a stored sync committee. Unless isConfirmed, the upstreams vote on it again while it is in use.
+func (s *Schedule) RestoreSyncSet(epoch duty.Epoch, set *dutyset.Set, isConfirmed bool) {
+	if duties := s.findEpochDuties(dutyset.SyncEndpoint, epoch); duties != nil {
+		s.AddSet(dutyset.SyncEndpoint, epoch, set, false)
+		duties.syncVotes.isConfirmed = isConfirmed
+	}
+}
+
+// ElectSyncCommittees adds the winner of each vote that has a new response, once no expected response can change it. One is
+// expected from each of awaited, whose roots are unknown, and for chainview.AnswerTimeout from each of supporters. It returns
+// when that timeout next ends.
+func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited quorum.UpstreamSet) (nextDeadline clock.Instant) {
+	nextDeadline = clock.Never
+	for _, duties := range s.duties {
+		v, registry := duties.syncVotes, s.validators.registry
+		if v == nil || v.votedAt == 0 {
+			continue
+		}
+		winner, winners := v.findWinner(registry)
+		isConfirmed, expected, timeoutAt := isDecisive(winners, s.upstreamCount), awaited, v.votedAt.Add(chainview.AnswerTimeout)
+		if now < timeoutAt {
+			expected |= supporters
+		}
+		// The second of two upstreams is asked only after the first has failed or timed out.
+		if !isConfirmed && s.upstreamCount >= minSyncVoterCount && expected&^(winners|v.listVoters(registry)) != 0 {
+			nextDeadline = nextDeadline.GetNext(now, timeoutAt)
+			continue
+		}
+		if v.votedAt = 0; winner != nil {
+			v.isConfirmed = isConfirmed
+			s.addSyncWinner(v, winner)
 		}
 	}
-	s.AddSet(dutyset.SyncEndpoint, epoch, winner, false)
+	return nextDeadline
+}
+
+// addSyncWinner gives winner to the current and future entries that share v.
+func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
+	registry := s.validators.registry
+	for _, duties := range s.duties {
+		if duties.syncVotes != v || duties.epoch < s.epoch {
+			continue
+		}
+		if held := duties.activeSet; held != nil && !held.HasSameSyncCommittee(winner) && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
+			duties.sets = nil
+		}
+		s.AddSet(dutyset.SyncEndpoint, duties.epoch, winner, false)
+	}
+}
+
+// withdrawSyncVotes removes the votes of upstreams, and has the others counted again.
+func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Instant) {
+	for _, duties := range s.duties {
+		v := duties.syncVotes
+		for upstream := 0; v != nil && upstream < len(v.sets); upstream++ {
+			if v.sets[upstream] != nil && upstreams.Contains(upstream) {
+				v.sets[upstream], v.votedAt, v.isConfirmed = nil, now, false
+			}
+		}
+	}
+}
+
+// appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not voted
+// are asked at once, so that a hung one delays nothing.
+func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes) []Fetch {
+	if v.isOpen() {
+		fetch.Answered = v.listVoters(s.validators.registry)
+	}
+	if s.upstreamCount < minSyncVoterCount {
+		return append(fetches, fetch)
+	}
+	for upstream := range s.upstreamCount {
+		if own := fetch; !fetch.Answered.Contains(upstream) {
+			own.Upstream, own.Answered = upstream, quorum.AllUpstreams&^(1<<upstream)
+			fetches = append(fetches, own)
+		}
+	}
+	return fetches
+}
+
+// sharesEarlierVote reports whether an entry that precedes duties, and is not past, has the same sync vote.
+func (s *Schedule) sharesEarlierVote(duties *epochDuties) bool {
+	return duties.syncVotes != nil && slices.ContainsFunc(s.duties, func(other *epochDuties) bool {
+		return other.syncVotes == duties.syncVotes && other.epoch >= s.epoch && other.epoch < duties.epoch
+	})
 }

@@ -13,8 +13,8 @@ import (
 // scheduled at least five epochs ahead, and duties are known one epoch ahead.
 const lookupValidityEpochs = 3
 
-// validatorState is the validator list and its lookups. Active validators are not looked up again: an exit shows as
-// an omitted attestation, and only those validators are then rechecked.
+// validatorState is the validator list and its lookups. A confirmed validator is looked up again only if an attester
+// response casts doubt on its lifetime, as the omission after an exit does, or in a renewal.
 type validatorState struct {
 	registry   *dutyset.Registry
 	replacedAt clock.Instant
@@ -24,6 +24,7 @@ type validatorState struct {
 	// until this process has had one.
 	lookupEpoch, sourceEpoch duty.Epoch
 	hasLookup                bool
+	renewal                  lookupRenewal
 }
 
 // GetRegistry returns the validator list with its lookup results.
@@ -33,6 +34,9 @@ func (s *Schedule) GetRegistry() *dutyset.Registry { return s.validators.registr
 func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant) {
 	if v := &s.validators; registry != v.registry {
 		v.registry, v.replacedAt = registry, now
+		if v.renewal.base != nil {
+			v.renewal.base, v.renewal.answered = registry.ForgetLookups(), 0
+		}
 	}
 }
 
@@ -68,7 +72,7 @@ func hasNewOmission(previous, result *dutyset.Registry) bool {
 	return false
 }
 
-// RecheckValidators has these confirmed validators looked up again, because they may have exited. indices is sorted.
+// RecheckValidators has these confirmed validators looked up again, because their lifetimes can be wrong. indices is sorted.
 func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) {
 	if len(indices) > len(s.validators.recheck) {
 		s.validators.recheck = indices

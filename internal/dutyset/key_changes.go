@@ -1,0 +1,37 @@
+package dutyset
+
+import (
+	"errors"
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// ErrKeyMismatch means that a row pairs an index and a public key differently than the registry does. Either the row or the
+// registry's lookup is of another branch.
+var ErrKeyMismatch = errors.New("the row contradicts an earlier lookup")
+
+// ListReassignedKeys returns the confirmed validators of previous, by public key, that r does not have at the same index.
+func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Validator) {
+	for position, index := range previous.indices {
+		if own, found := slices.BinarySearch(r.indices, index); !found || r.publicKeys[own] != previous.publicKeys[position] {
+			validators = append(validators, duty.Validator{PublicKey: previous.publicKeys[position]})
+		}
+	}
+	return validators
+}
+
+// HasKeyMismatch reports whether the set has another public key for an index than registry.
+func (s *Set) HasKeyMismatch(registry *Registry) bool {
+	if s.members == registry.members {
+		return false
+	}
+	position := 0
+	for own, index := range s.members.indices {
+		position = registry.seekIndex(position, index)
+		if position < len(registry.indices) && registry.indices[position] == index && registry.publicKeys[position] != s.members.publicKeys[own] {
+			return true
+		}
+	}
+	return false
+}
