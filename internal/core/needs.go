@@ -115,7 +115,7 @@ func (m *Machine) needsFlagProbe(upstream int) bool {
 
 // addFetchNeed asks the upstreams that confirm the root of the data, or while none does, those that may.
 func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
-	need := dispatch.Need{Request: fetch.Request, Scope: dispatch.Scope{Since: fetch.Since}, DueAt: fetch.DueAt}
+	need := dispatch.Need{Request: fetch.Request, Scope: dispatch.Scope{Upstream: fetch.Upstream, Since: fetch.Since}, DueAt: fetch.DueAt}
 	var v *rootVote
 	if len(m.votes) > 0 {
 		v = &m.votes[0]
@@ -128,8 +128,9 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 		}
 	}
 	// No vote can correct a response that names no root, so a later upstream must not overtake a healthy earlier one.
-	// A validator's first lookup may, because a row is proof. admitLookup then doubts its omissions.
-	need.IsOrdered = isRootless && (fetch.Request.Kind == exchange.FetchDuties || !fetch.Request.Registry.IsLookupPending())
+	// A validator's first lookup may. admitLookup then waits for the vote, and doubts its omissions.
+	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() && !m.schedule.IsRenewal(fetch.Request.Registry)
+	need.IsOrdered = isRootless && !isFirstLookup
 	for upstream := range m.upstreams {
 		if fetch.Answered.Contains(upstream) {
 			continue
