@@ -34,6 +34,10 @@ func (h *host) checkExpectation(name string, arguments []string) {
 		validator := duty.Validator{Index: duty.ValidatorIndex(parseInt(arguments[0]))}
 		result := h.snapshot.QueryDuty(h.getElapsed(), duty.Attester, h.spec.FirstSlot(duty.Epoch(parseInt(arguments[1]))), validator)
 		assertAnswer(arguments[2], []string{fmt.Sprint(result.Status), string(result.Reason)})
+	case "expect-lookup":
+		assertAnswer(arguments[1], h.describeLookup(duty.ValidatorIndex(parseInt(arguments[0]))))
+	case "expect-attesters":
+		assertAnswer(arguments[1], []string{h.listFiredAttesters(duty.Slot(parseInt(arguments[0])))})
 	case "expect-fired":
 		h.assertRecords(duty.Fired, arguments[0], arguments[1:])
 	case "expect-missed":
@@ -89,6 +93,29 @@ func (h *host) queryDuties(typeName, epoch, cluster string) []string {
 		return append(descriptions, describeOrigin(result.DependentRoot, definition.ValidatorIndex))
 	}
 	return descriptions
+}
+
+// describeLookup returns a validator's state and the first byte of its public key, as in "active,5".
+func (h *host) describeLookup(index duty.ValidatorIndex) []string {
+	for status := range h.snapshot.Registry.ListValidators(h.spec.EpochOf(h.spec.SlotAt(h.now)), "") {
+		if *status.Index == index {
+			return []string{fmt.Sprintf("%s,%d", status.State, status.PublicKey[0])}
+		}
+	}
+	return nil
+}
+
+// listFiredAttesters returns the validators whose attestations have fired in slot, as in "1,2".
+func (h *host) listFiredAttesters(slot duty.Slot) string {
+	var indices []string
+	for _, r := range h.published {
+		if r.Header.Status == duty.Fired && r.Header.Type == duty.Attester && r.Header.Slot == slot {
+			for _, index := range r.Rows.Validators {
+				indices = append(indices, fmt.Sprint(index))
+			}
+		}
+	}
+	return strings.Join(indices, ",")
 }
 
 // describeOrigin returns a dependent root, or the branch of a sync committee, which has none.

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
-	"bifrost.internal/dutyd/internal/dutyset/dutysettest"
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
@@ -106,6 +106,11 @@ type node struct {
 	flagsEvents, namesEarlierProbeRoots bool
 	// omitsAttester leaves the last active validator out of the attester duties.
 	omitsAttester bool
+	// swapsKeys gives validators 5 and 6 each other's public key, swapsLookupKeys does so only in lookups, and hasExit
+	// gives validator 6 a past exit epoch in lookups.
+	swapsKeys, swapsLookupKeys, hasExit bool
+	// hasOtherCommittee serves the sync committee of branch b under any head.
+	hasOtherCommittee bool
 	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
 	namesHeadInV1 bool
 }
@@ -122,6 +127,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
 		"names-head-in-v1": &n.namesHeadInV1,
+		"swaps-keys":       &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "has-exit": &n.hasExit, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
 	case "head":
@@ -230,13 +236,7 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		checkpoint := n.head.findLastBefore(n.spec.FirstSlot(epoch) + 1)
 		return exchange.Response{Root: checkpoint.getRoot(), Finality: exchange.Finality{JustifiedEpoch: epoch, IsOptimistic: n.isOptimistic}}
 	case kind == exchange.LookUpValidators:
-		var rows []dutyset.LookupRow
-		for validator := range request.Registry.GetLookupIDs(request.Recheck) {
-			if validator.Index != pendingValidator || n.knowsPending {
-				rows = append(rows, dutyset.LookupRow{Index: validator.Index, PublicKey: duty.PublicKey{byte(validator.Index)}, ExitEpoch: duty.FarFutureEpoch})
-			}
-		}
-		return exchange.Response{Registry: dutysettest.ApplyLookup(request.Registry, rows)}
+		return n.buildLookupResponse(request)
 	case request.Epoch > clockEpoch+1:
 		return newFailure(exchange.StatusBadRequest)
 	case kind == exchange.ProbeRoot && n.namesEarlierProbeRoots:
@@ -246,8 +246,36 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 	case request.Endpoint == dutyset.ProposerEndpoint && n.lacksProposerV2 && !request.IsProposerV1():
 		return newFailure(exchange.StatusNotFound)
 	default:
-		return exchange.Response{Set: n.buildSet(request, dutyHead, clockEpoch), ProposerV1: request.IsProposerV1()}
+		set, err := n.buildSet(request, dutyHead, clockEpoch)
+		if err != nil {
+			return exchange.Response{Err: err, StatusCode: exchange.StatusInvalidResponse}
+		}
+		return exchange.Response{Set: set, ProposerV1: request.IsProposerV1()}
 	}
+}
+
+func getPublicKey(index duty.ValidatorIndex, isSwapped bool) duty.PublicKey {
+	if isSwapped && (index == 5 || index == 6) {
+		index = 5 + 6 - index
+	}
+	return duty.PublicKey{byte(index)}
+}
+
+func (n *node) buildLookupResponse(request *exchange.Request) exchange.Response {
+	builder := dutyset.NewLookupBuilder(request.Registry)
+	for validator := range request.Registry.GetLookupIDs(request.Recheck) {
+		row := dutyset.LookupRow{Index: validator.Index, PublicKey: getPublicKey(validator.Index, n.swapsKeys || n.swapsLookupKeys), ExitEpoch: duty.FarFutureEpoch}
+		if n.hasExit && row.Index == 6 {
+			row.ExitEpoch = 1
+		}
+		if row.Index == pendingValidator && !n.knowsPending {
+			continue
+		}
+		if err := builder.AddRow(row); err != nil {
+			return exchange.Response{Err: err, StatusCode: exchange.StatusInvalidResponse}
+		}
+	}
+	return exchange.Response{Registry: mustGetValue(builder.BuildRegistry(context.Background()))}
 }
 
 // getDutyRoots returns the root that determines the requested duties, and the one that the response names.
@@ -258,6 +286,8 @@ func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch d
 		actual = n.getBoundaryRoot(head, epoch, 0)
 	}
 	switch {
+	case request.Endpoint == dutyset.SyncEndpoint && n.hasOtherCommittee:
+		return duty.Root{'b'}, duty.Root{}
 	case request.Endpoint == dutyset.SyncEndpoint:
 		return head.getRoot(), duty.Root{}
 	case request.IsProposerV1() && n.namesHeadInV1:
@@ -274,7 +304,7 @@ func (n *node) getDutyRoots(request *exchange.Request, head *block, clockEpoch d
 }
 
 // buildSet lets every validator attest in the epoch's first slot, and the branch's validator have all other duties.
-func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.Epoch) *dutyset.Set {
+func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.Epoch) (*dutyset.Set, error) {
 	registry, firstSlot := request.Registry, n.spec.FirstSlot(request.Epoch)
 	if request.Indices != nil {
 		registry = registry.SelectValidators(request.Indices)
@@ -292,15 +322,17 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
 	for offset := range slotCount {
 		for _, index := range validators {
-			mustSucceed(builder.AddDuty(&duty.Definition{
-				PublicKey: duty.PublicKey{byte(index)}, ValidatorIndex: index, Slot: firstSlot + offset,
+			if err := builder.AddDuty(&duty.Definition{
+				PublicKey: getPublicKey(index, n.swapsKeys), ValidatorIndex: index, Slot: firstSlot + offset,
 				CommitteeLength: 1, CommitteesAtSlot: 1, SyncCommitteeIndices: []duty.SyncCommitteeIndex{0},
-			}))
+			}); err != nil {
+				return nil, err
+			}
 		}
 	}
 	set := mustGetValue(builder.BuildSet(named))
 	if request.Base != nil && request.Base.DependentRoot == set.DependentRoot {
-		return request.Base.Merge(set, request.Registry)
+		return request.Base.Merge(set, request.Registry), nil
 	}
-	return set
+	return set, nil
 }

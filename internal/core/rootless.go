@@ -61,19 +61,20 @@ func (m *Machine) reviewRootlessData() {
 	m.syncVoteDeadline = m.schedule.ElectSyncCommittees(m.now.Elapsed, m.getSupporters(), m.getAwaitedUpstreams())
 }
 
-// hasLostVote reports whether the upstream has a leased view, and the vote is decided without its support.
+// hasLostVote reports whether the vote is decided without the upstream's support, and its view is not pending.
 func (m *Machine) hasLostVote(upstream int) bool {
 	if len(m.votes) == 0 {
 		return false
 	}
-	v := &m.votes[0]
-	return v.choice.IsDecided && v.election.Reports[upstream].LeaseState == chainview.Leased && !v.choice.Supporters.Contains(upstream)
+	choice, state := &m.votes[0].choice, m.votes[0].election.Reports[upstream].LeaseState
+	return choice.IsDecided && !choice.Supporters.Contains(upstream) && (state == chainview.Leased || state == chainview.Absent)
 }
 
 // getOutvotedUpstreams returns the upstreams that have lost the vote with another final root, and so are not merely behind.
 func (m *Machine) getOutvotedUpstreams() (upstreams quorum.UpstreamSet) {
 	for upstream := 0; len(m.votes) > 0 && upstream < len(m.upstreams); upstream++ {
-		if report := &m.votes[0].election.Reports[upstream]; m.hasLostVote(upstream) && report.IsFinal && report.Root != m.votes[0].choice.Root {
+		report := &m.votes[0].election.Reports[upstream]
+		if m.hasLostVote(upstream) && report.LeaseState == chainview.Leased && report.IsFinal && report.Root != m.votes[0].choice.Root {
 			upstreams |= 1 << upstream
 		}
 	}

@@ -28,6 +28,7 @@ type Set struct {
 	Epoch    duty.Epoch
 	Root     duty.Root
 	// IsFinal is true if a head has passed the epoch boundary of Root, and IsOrphaned if the vote has replaced Root.
+	// A sync committee has no root, and is final if the upstreams that have not served it cannot outvote those that have.
 	IsFinal, IsOrphaned bool
 	Duties              *dutyset.Set
 	// Digest is set by the store.
