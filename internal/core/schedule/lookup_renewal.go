@@ -23,10 +23,14 @@ type lookupRenewal struct {
 }
 
 // RecordKeyMismatch records that a response of upstream has failed with dutyset.ErrKeyMismatch.
-func (s *Schedule) RecordKeyMismatch(upstream int) { s.validators.renewal.mismatchSources |= 1 << upstream }
+func (s *Schedule) RecordKeyMismatch(upstream int) {
+	s.validators.renewal.mismatchSources |= 1 << upstream
+}
 
 // RecordLookupSource records that upstream has answered the lookup in use.
-func (s *Schedule) RecordLookupSource(upstream int) { s.validators.renewal.minoritySources |= 1 << upstream }
+func (s *Schedule) RecordLookupSource(upstream int) {
+	s.validators.renewal.minoritySources |= 1 << upstream
+}
 
 // ReviewSources requests again what the outvoted upstreams have answered, and renews the lookup if they may have answered it,
 // or if supporters contradict it. supporters confirm the root of the current epoch's attestations.

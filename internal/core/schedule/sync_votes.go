@@ -48,7 +48,9 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 			minUncoveredCount = min(minUncoveredCount, len(set.ListUncovered(registry)))
 		}
 	}
-	isCounted := func(set *dutyset.Set) bool { return set != nil && len(set.ListUncovered(registry)) == minUncoveredCount }
+	isCounted := func(set *dutyset.Set) bool {
+		return set != nil && len(set.ListUncovered(registry)) == minUncoveredCount
+	}
 	for _, set := range v.sets {
 		var agreeing quorum.UpstreamSet
 		for upstream, other := range v.sets {
