@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // A replay hangs in an old file. The subscribers that resume after a restart still need the duties of the slot in progress.
@@ -153,6 +154,32 @@ func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 		earlyCount := readCount.Load()
 		if time.Sleep(time.Minute); earlyCount != 1 || readCount.Load() != 16 {
 			t.Errorf("%d reads are in progress after 100 ms and %d after a minute, expected 1 and 16", earlyCount, readCount.Load())
+		}
+	})
+}
+
+func TestReplayBypassesManyHungSlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "many-hung-reads-block-replays", "has received 0 events")
+	synctest.Test(t, func(t *testing.T) {
+		const hungSlotCount duty.Slot = 16
+		release := make(chan struct{})
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+			if slot < hungSlotCount {
+				<-release
+			}
+			return nil
+		}})
+		node.PublishSlot(100)
+		defer synctest.Wait()
+		defer close(release)
+		defer node.Log.Close()
+		var eventCount atomic.Int64
+		for slot := range hungSlotCount + 1 {
+			go readUntilError(t, openCursor(t, node, duty.SubscribeOptions{FromSlot: &slot}), time.Hour, &eventCount, eventlog.ErrStopped)
+			time.Sleep(time.Second)
+		}
+		if count, expected := eventCount.Load(), int64(101-hungSlotCount); count != expected {
+			t.Errorf("the replay of readable slots has received %d events, expected %d", count, expected)
 		}
 	})
 }
