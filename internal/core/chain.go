@@ -147,7 +147,7 @@ func (m *Machine) saveState() {
 		return
 	}
 	var buffer [16]stored.Set
-	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot}, m.savedState.Sets
+	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot, LookupDate: m.schedule.GetLookupDate()}, m.savedState.Sets
 	if len(m.votes) > 0 {
 		next.HeadSlot, sets = max(next.HeadSlot, scheduleChain{m}.GetHeadSlot()), m.schedule.AppendStoredSets(buffer[:0])
 	}
@@ -155,7 +155,7 @@ func (m *Machine) saveState() {
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
-	if hasNewSpec || hasNewHeadEpoch || !slices.Equal(sets, m.savedState.Sets) {
+	if hasNewSpec || hasNewHeadEpoch || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
 		next.Sets = append([]stored.Set(nil), sets...)
 		m.savedState, m.effects.State = next, new(next)
 	}

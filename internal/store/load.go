@@ -57,6 +57,9 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	if err != nil {
 		return err
 	}
+	if start.ListID != 0 && start.ListID == m.Lookup.List {
+		start.LookupDate = stored.LookupDate{IsKnown: true, Epoch: m.Lookup.Epoch, SourceEpoch: m.Lookup.SourceEpoch}
+	}
 	return s.loadSets(ctx, start, m.Sets)
 }
 

@@ -42,6 +42,14 @@ type manifest struct {
 	IsSpecConfirmed bool            `json:"spec_confirmed"`
 	KeyTables       []uint64        `json:"key_tables"`
 	Sets            []manifestSet   `json:"sets"`
+	Lookup          manifestLookup  `json:"lookup,omitzero"`
+}
+
+// manifestLookup dates the lookup results of one list.
+type manifestLookup struct {
+	List        record.ListID `json:"list"`
+	Epoch       duty.Epoch    `json:"epoch"`
+	SourceEpoch duty.Epoch    `json:"source_epoch"`
 }
 
 type manifestSet struct {

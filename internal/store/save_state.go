@@ -91,6 +91,9 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 	result.Sets = sets
 	if saver.list.List == state.List && saver.list.chain == getLookupChain(state) {
 		result.List, result.ListID = state.List, saver.list.id
+		if date := state.LookupDate; date.IsKnown {
+			m.Lookup = manifestLookup{result.ListID, date.Epoch, date.SourceEpoch}
+		}
 	}
 	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
 	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m), s.removeUnusedFiles(sets))

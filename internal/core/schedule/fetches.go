@@ -40,8 +40,8 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	if v.renewal.base != nil {
 		lookup.Request.Registry, lookup.Request.Recheck, lookup.Answered = v.renewal.base, nil, v.renewal.answered
 	}
-	// A stored lookup has no date, so a validator that it shows without an activation epoch can be active.
-	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || s.isLookupAheadOfItsSource())
+	// A stored lookup can be old, so a validator that it shows without an activation epoch can be active.
+	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || v.isRestored || s.isLookupAheadOfItsSource())
 	if !s.IsLookupCurrent() || len(v.recheck) > 0 || v.renewal.base != nil || needsRefresh {
 		fetches = append(fetches, lookup)
 	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch {

@@ -65,7 +65,7 @@ func (s *Schedule) IsRenewal(base *dutyset.Registry) bool { return base == s.val
 func (s *Schedule) ApplyRenewal(result *dutyset.Registry, upstream int, epoch, sourceEpoch duty.Epoch) {
 	v := &s.validators
 	v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.recheck = result, epoch, sourceEpoch, true, nil
-	v.renewal = lookupRenewal{answered: v.renewal.answered | 1<<upstream}
+	v.renewal, v.isRestored = lookupRenewal{answered: v.renewal.answered | 1<<upstream}, false
 	hasKeyMismatch := func(set *dutyset.Set) bool { return set != nil && set.HasKeyMismatch(result) }
 	for _, duties := range s.duties {
 		isSyncSetStale := duties.syncVotes != nil && slices.ContainsFunc(duties.syncVotes.sets, hasKeyMismatch)

@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 // lookupValidityEpochs is how long a validator that a lookup did not find certainly has no duty. An activation is
@@ -21,14 +22,31 @@ type validatorState struct {
 	// recheck is sorted.
 	recheck []duty.ValidatorIndex
 	// lookupEpoch is the epoch of the last lookup, and sourceEpoch that of its upstream's head. hasLookup is false
-	// until this process has had one.
+	// while they are unknown, and isRestored is true while they are those of an earlier process.
 	lookupEpoch, sourceEpoch duty.Epoch
-	hasLookup                bool
+	hasLookup, isRestored    bool
 	renewal                  lookupRenewal
 }
 
 // GetRegistry returns the validator list with its lookup results.
 func (s *Schedule) GetRegistry() *dutyset.Registry { return s.validators.registry }
+
+// GetLookupDate returns the date to store. It is unknown if no validator is unconfirmed, or if the upstreams that have answered
+// can be outvoted, because the next process would not know them.
+func (s *Schedule) GetLookupDate() stored.LookupDate {
+	v := &s.validators
+	isDisputable := v.renewal.minoritySources != 0 && !isDecisive(v.renewal.minoritySources, s.upstreamCount)
+	if !v.hasLookup || isDisputable || v.registry.GetValidatorCount() == len(v.registry.GetIndices()) {
+		return stored.LookupDate{}
+	}
+	return stored.LookupDate{IsKnown: true, Epoch: v.lookupEpoch, SourceEpoch: v.sourceEpoch}
+}
+
+// RestoreLookupDate installs the date of the stored lookup results. The lookup is still repeated at once.
+func (s *Schedule) RestoreLookupDate(date stored.LookupDate) {
+	v := &s.validators
+	v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.isRestored = date.Epoch, date.SourceEpoch, date.IsKnown, date.IsKnown
+}
 
 // ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same.
 func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant) {
@@ -45,6 +63,7 @@ func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant
 func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch) {
 	if v := &s.validators; request.Registry == v.registry {
 		v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup = result, epoch, sourceEpoch, true
+		v.isRestored = false
 		if slices.Equal(request.Recheck, v.recheck) {
 			v.recheck = nil
 		}
@@ -58,7 +77,7 @@ func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *duty
 	s.ApplyLookup(request, result, epoch, sourceEpoch)
 	if request.Registry == previous.registry && result.GetValidatorCount() > len(result.GetIndices()) {
 		v.lookupEpoch, v.sourceEpoch, v.replacedAt = previous.lookupEpoch, previous.sourceEpoch, now
-		v.hasLookup = previous.hasLookup && !hasNewOmission(previous.registry, result)
+		v.hasLookup, v.isRestored = previous.hasLookup && !hasNewOmission(previous.registry, result), previous.isRestored
 	}
 }
 

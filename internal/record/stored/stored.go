@@ -20,6 +20,15 @@ type State struct {
 	Sets     []Set
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
+	// LookupDate is loaded only with the List that it was saved with.
+	LookupDate LookupDate
+}
+
+// LookupDate tells how long the validators that the last lookup did not find certainly have no duties.
+type LookupDate struct {
+	IsKnown bool
+	// Epoch is that of the lookup, and SourceEpoch that of its upstream's head.
+	Epoch, SourceEpoch duty.Epoch
 }
 
 // Set is a duty set with its key and the state of its root.
