@@ -27,7 +27,7 @@
 // An outcome replaces the record with its ID, and keeps that record's rows if it has none. A cluster key is the first
 // 8 bytes of the cluster ID's SHA-256. A key table lasts as long as the records that refer to it, and a list counts once
 // a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
-// length, sequence and head slot as u64, then JSON with the spec, the sets' keys and the key tables in use.
+// length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
 //
 // The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit.
 //
