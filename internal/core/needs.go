@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
@@ -88,7 +90,13 @@ func (m *Machine) addProbeNeeds(upstream int) {
 		startAt := m.now.GetInstant(m.now.Estimate, m.spec.EpochStart(boundary))
 		m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, startAt)
 		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
-		m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
+		requestCount := 1
+		if slices.Contains(probe.DoubtedBoundaries, boundary) {
+			requestCount = checkWidth
+		}
+		for repetition := range clock.Instant(requestCount) { // Each repetition has its own scope.
+			m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt-repetition, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
+		}
 	}
 }
 

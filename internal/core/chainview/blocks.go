@@ -97,6 +97,12 @@ func (b *Blocks) getNamedRoot(block duty.Root, boundary duty.Epoch) duty.Root {
 	return duty.Root{}
 }
 
+// isKnownBefore reports whether block is known, and precedes slot.
+func (b *Blocks) isKnownBefore(block duty.Root, slot duty.Slot) bool {
+	index := b.findIndex(allUpstreams, block)
+	return index >= 0 && b.heads[index].Slot < slot
+}
+
 // hasRoot reports whether root is a known block or a dependent root of one.
 func (b *Blocks) hasRoot(root duty.Root) bool {
 	return !root.IsZero() && slices.ContainsFunc(b.heads, func(h namedHead) bool {

@@ -26,11 +26,15 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(event.Upstream, head)
+	if head.Slot < v.announcedSlot {
+		v.probedSlot = 0 // The stream itself has moved back.
+	}
+	v.announcedSlot = head.Slot
 	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
 	}
-	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && head.Slot <= v.head.Slot {
+	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && (head.Slot <= v.head.Slot || s.isOfOtherBranch(v, head.Block)) {
 		// The stream has returned to this branch, so a probe that shows it is no longer that of a lagging endpoint.
 		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool { return replaced.block == head.Block })
 		v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) })
@@ -93,7 +97,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		}
 		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool { return i.child.block == head.Block })
 	}
-	v.imports = nil
+	v.imports, v.probedSlot = nil, 0
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})
@@ -138,7 +142,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
 		v.reorgShownAt = s.now
 	}
-	if header.Slot < v.head.Slot {
+	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
 		v.regression.slot, v.regression.at = header.Slot, s.now
 	} else if header.Parent == v.regressedHead {
@@ -148,6 +152,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
 		v.probeMovedHeadAt = sentAt
+		for index := 0; index < len(v.evidence) && s.isOfOtherBranch(v, head.Block); index++ {
+			v.evidence[index].agreeingCount = 0 // The earlier responses were not of this head.
+		}
 		if v.optimism != Validated && !header.IsOptimistic && !isKnown {
 			s.endLeases(v, s.now) // The validated head need not have the roots of the optimistic one.
 		}
@@ -228,6 +235,8 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 		}
 		v.formerSlot, v.missedBlock = v.head.Slot, s.findMissedChild(v, head.Block)
 	}
+	parity := s.spec.EpochOf(head.Slot) % 2
+	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
 }
 
@@ -292,6 +301,8 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
 	case from != fromEvent && (from != fromOldEvent || root == e.root) && (v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
 		return
+	case root != e.root && !isFinal && from >= fromProbe && v.head.Slot < v.probedSlot:
+		return
 	case root != e.root && (isOutdated || from < fromProbe):
 		isLeased := e.leaseEnd > s.now
 		if from == fromDuties {
@@ -311,7 +322,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 			s.leaveRoot(v, e, from)
 			s.invalidateOtherRoots(v, e, observedAt, from)
 			if isFinal && e.isFinal && v.head.Block == v.regressedHead {
-				v.regressedHead = duty.Root{} // The lower head is that of a reorg.
+				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
 			}
 		}
 		e.adoptRoot(root, s.slot, observedAt)
@@ -320,6 +331,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
+	}
+	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
+		v.refutedAt = s.now
 	}
 	if e.rival.MayBeOldHead && root != e.rival.Root {
 		v.refutedHead = e.rival.Root

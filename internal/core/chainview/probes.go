@@ -30,6 +30,8 @@ type Probe struct {
 	DueAt clock.Instant
 	// Boundaries holds those whose roots the last header did not determine. A one-index request completes each.
 	Boundaries []duty.Epoch
+	// DoubtedBoundaries holds those of them whose request is sent several times at once, to reach every backend.
+	DoubtedBoundaries []duty.Epoch
 	// IsHeaderNeeded is true if the probe is at its first request.
 	IsHeaderNeeded bool
 }
@@ -51,6 +53,9 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 			probe.IsNeeded = true
 			if s.isRootAwaited(v, e) {
 				probe.Boundaries = append(probe.Boundaries, e.boundary)
+				if e.isDoubted && e.agreeingCount < minAgreeingCount {
+					probe.DoubtedBoundaries = append(probe.DoubtedBoundaries, e.boundary)
+				}
 			}
 		}
 	}

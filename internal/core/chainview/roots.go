@@ -80,6 +80,10 @@ type evidence struct {
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
 	servedRoot duty.Root
 	servedAt   clock.Instant
+	// agreeingCount is the number of responses in a row that have named servedRoot. isDoubted is true if the last probe's
+	// was not believed, because it can come from one of several backends.
+	agreeingCount int
+	isDoubted     bool
 	// candidateSince is the date of the first probe in a row that has named candidateRoot.
 	candidateSince clock.Instant
 	rival          Rival

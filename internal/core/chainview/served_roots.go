@@ -2,10 +2,18 @@ package chainview
 
 import (
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 )
+
+// minAgreeingCount is the number of responses in a row that must name a doubtful root. All of them come from the same one
+// of two evenly used backends once in a million times.
+const minAgreeingCount = 20
+
+// minRepeatedCount is that number for any other root that replaces a final one: the first probe, and one round of requests.
+const minRepeatedCount = 5
 
 // ApplyServedRoot applies the dependent root of a duty response whose request was sent at sentAt. isProbe is true
 // for a one-index request. Any other only confirms the view's root or becomes its rival, unless a probe awaits this root.
@@ -19,7 +27,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	if e == nil {
 		return
 	}
-	if e.noteServedRoot(root, sentAt); s.isMisnamed(v, e) {
+	e.noteServedRoot(root, sentAt)
+	if e.agreeingCount++; s.isMisnamed(v, e) {
 		return
 	}
 	if v.isRootWithdrawn(boundary, root, sentAt) {
@@ -37,16 +46,24 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isFinal := v.head.Slot >= s.spec.FirstSlot(boundary)
 	isRival := isFinal && !finalRoot.IsZero() && root != finalRoot && !e.isWithdrawn
 	isHeldAsFinal := root == finalRoot || (root == e.root && e.isFinal)
-	isOldHead := isFinal && !isHeldAsFinal && s.isOldHeadSuspected(v, e, root)
-	isUnpaired := isRival && s.getNamedRoot(v.head.Block, boundary) == finalRoot
+	namedRoot := s.getNamedRoot(v.head.Block, boundary)
+	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && s.isOldHeadSuspected(v, e, root)
+	isUnpaired := isRival && namedRoot == finalRoot
+	// A provisional root is the head.
+	isOfOtherHead := !isFinal && root != e.root && !v.head.Block.IsZero() && root != v.head.Block
+	e.isDoubted = true
 	switch {
-	case !isFinal && root == v.regressedHead:
+	case !isFinal && root == v.regressedHead, isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
 		e.isRootAwaited = e.isRootAwaited && s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
+		return
+	case isOfOtherHead, !isFinal && root != e.root && v.head.Slot < v.probedSlot:
+		s.setServedRival(v, e, root, sentAt)
+		e.isRootAwaited, e.isDoubted = false, false
 		return
 	case !isOldHead && !isUnpaired, s.hasPersisted(e, root, sentAt):
 	case root == v.refutedHead && sentAt < e.candidateSince.Add(AnswerTimeout):
 		return
-	case isUnpaired, isRival && (root != e.root || s.hasBeenBehind(v, e)), root == v.regressedHead:
+	case isUnpaired, isRival, root == v.regressedHead, root != e.root && s.hasSeenLaterBlock(v, boundary, root):
 		s.setServedRival(v, e, root, sentAt)
 		return
 	default:
@@ -56,6 +73,12 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	// An unknown old head looks like a final root, so without a chain_reorg two probes in a row must name a new one,
 	// or else another upstream.
 	needsRepetition := isRival && root != e.root && !s.isLeasedAsFinal(boundary, root)
+	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
+	isContradicted := isFinal && !namedRoot.IsZero() && root != namedRoot
+	e.isDoubted = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
+	if e.isDoubted && (!needsRepetition || root == e.candidateRoot) {
+		return
+	}
 	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) && !s.hasPersisted(e, root, sentAt) {
 		return
 	}
@@ -67,19 +90,16 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		s.endLeases(v, s.now)
 		return
 	}
-	if root != e.root && v.head.Slot < s.spec.FirstSlot(boundary) && !finalRoot.IsZero() && root != finalRoot && !v.head.Block.IsZero() && root != v.head.Block {
-		v.probeRequestedAt = s.now // The head has moved since the header, and can have passed the boundary.
-	}
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
 }
 
-// hasPersisted counts a probe that names a doubtful root. It reports whether all responses have named it for one lease.
-// Beside a backend that is behind or on another branch, some would have come from the other backend by then.
+// hasPersisted counts a probe that names a doubtful root. It reports whether all responses, and at least minAgreeingCount,
+// have named it for one lease. Beside a backend that is behind or on another branch, some would have come from the other one.
 func (s *Views) hasPersisted(e *evidence, root duty.Root, sentAt clock.Instant) bool {
 	if root != e.candidateRoot {
 		e.candidateRoot, e.candidateSince = root, sentAt
 	}
-	return sentAt >= e.candidateSince.Add(s.GetLeaseDuration())
+	return sentAt >= e.candidateSince.Add(s.GetLeaseDuration()) && e.agreeingCount >= minAgreeingCount
 }
 
 // awaitsLaterRoot reports whether the response is outstanding that would show the candidate of e as misnamed.
@@ -103,13 +123,32 @@ func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
 	})
 }
 
+// getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An upstream
+// that has contradicted itself in the last epoch does so at many probes, and one of them would pass the lower number by chance.
+func (s *Views) getRepeatedCount(v *view) int {
+	contradictedAt := max(v.refutedAt, v.regression.at)
+	if contradictedAt != 0 && s.now < contradictedAt.Add(time.Duration(s.spec.SlotsPerEpoch)*s.spec.SlotDuration) {
+		return minAgreeingCount
+	}
+	return minRepeatedCount
+}
+
+// hasSeenLaterBlock reports whether root is known, and the view has had a later head in the epoch before boundary.
+func (s *Views) hasSeenLaterBlock(v *view, boundary duty.Epoch, root duty.Root) bool {
+	highestSlot := v.highestSlots[(boundary-1)%2]
+	return s.spec.EpochOf(highestSlot)+1 == boundary && s.isKnownBefore(root, highestSlot)
+}
+
 // hasBeenBehind reports whether a header of the last lease duration has moved the view's head back before the boundary of e.
 func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
-	return v.regression.at != 0 && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
+	return v.regression.at != 0 && (e.root.IsZero() || e.root != v.regressedHead) && s.now < v.regression.at.Add(s.GetLeaseDuration()) && v.regression.slot < s.spec.FirstSlot(e.boundary)
 }
 
 // noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.
 func (e *evidence) noteServedRoot(root duty.Root, sentAt clock.Instant) {
+	if root != e.servedRoot {
+		e.agreeingCount, e.isDoubted = 0, false
+	}
 	if e.servedRoot, e.servedAt = root, sentAt; root != e.candidateRoot {
 		e.candidateRoot = duty.Root{}
 	}

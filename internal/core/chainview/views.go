@@ -52,6 +52,12 @@ type view struct {
 	probeMovedHeadAt clock.Instant
 	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
 	formerSlot duty.Slot
+	// highestSlots holds the highest slot of a head in an even and in an odd epoch.
+	highestSlots [2]duty.Slot
+	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional root.
+	probedSlot duty.Slot
+	// announcedSlot is the slot of the last head event.
+	announcedSlot duty.Slot
 	// reorg is the last chain_reorg. It dates the head event of the same block.
 	reorg observedBlock
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
@@ -70,6 +76,8 @@ type view struct {
 	// refutedHead is an old head that has been a rival, until the upstream confirmed the view's root again. It shows a
 	// frozen backend, so it becomes a rival again only once all responses have named it for AnswerTimeout.
 	refutedHead duty.Root
+	// refutedAt is when a probe last confirmed the view's root against a rival, or zero.
+	refutedAt clock.Instant
 
 	optimism Optimism
 	// optimisticSince is when a probe first showed the flag, or zero.
