@@ -166,6 +166,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		v.setOptimistic(header.IsOptimistic, s.now, true)
 	}
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
+	s.contradictProvisionalRoots(v, sentAt)
 	step := stepHeader
 	for index := range v.evidence {
 		switch e := &v.evidence[index]; {

@@ -62,6 +62,18 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 	}
 }
 
+// contradictProvisionalRoots makes the head that a probe has shown at sentAt the rival of each provisional root that an
+// earlier head has supplied. It becomes a root only once a duty response has named it.
+func (s *Views) contradictProvisionalRoots(v *view, sentAt clock.Instant) {
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		isLaterHead := e.headSlot < v.head.Slot && v.head.Slot < s.spec.FirstSlot(e.boundary) && !v.head.Block.IsZero()
+		if isLaterHead && !e.isFinal && !e.root.IsZero() && e.root != v.head.Block {
+			s.setServedRival(v, e, v.head.Block, sentAt)
+		}
+	}
+}
+
 // isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An
 // event is dated by its arrival, and a response can overtake it.
 func (e *evidence) isRivalNewer(observedAt clock.Instant, from evidenceSource) bool {

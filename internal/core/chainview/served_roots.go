@@ -53,7 +53,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isOfOtherHead := !isFinal && root != e.root && !v.head.Block.IsZero() && root != v.head.Block
 	e.isDoubted = true
 	switch {
-	case !isFinal && root == v.regressedHead, isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
+	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot), !isFinal && root == v.regressedHead:
 		e.isRootAwaited = e.isRootAwaited && s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
 		return
 	case isOfOtherHead, !isFinal && root != e.root && v.head.Slot < v.probedSlot:
@@ -70,8 +70,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		isFinal = false
 	}
 	s.extendPendingVotes(v, stepAppliedRoot<<(boundary%2))
-	// An unknown old head looks like a final root, so without a chain_reorg two probes in a row must name a new one,
-	// or else another upstream.
+	// An unknown old head looks like a final root, so without a chain_reorg a second probe must name a new one
+	// repeatedly, or else another upstream.
 	needsRepetition := isRival && root != e.root && !s.isLeasedAsFinal(boundary, root)
 	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
 	isContradicted := isFinal && !namedRoot.IsZero() && root != namedRoot
