@@ -53,7 +53,9 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isOfOtherHead := !isFinal && root != e.root && !v.head.Block.IsZero() && root != v.head.Block
 	e.isDoubted = true
 	switch {
-	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot), !isFinal && root == v.regressedHead:
+	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
+		fallthrough
+	case !isFinal && root == v.regressedHead:
 		e.isRootAwaited = e.isRootAwaited && s.now < v.headerReceivedAt.Add(AnswerTimeout) // Only a later header can make the root final.
 		return
 	case isOfOtherHead, !isFinal && root != e.root && v.head.Slot < v.probedSlot:
