@@ -302,6 +302,8 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	switch isOutdated := from != fromEvent && observedAt < e.observedAt; { // A stream delivers its events in order.
 	case from != fromEvent && (from != fromOldEvent || root == e.root) && (v.isRootWithdrawn(e.boundary, root, observedAt) || (root == v.regressedHead && !isFinal)):
 		return
+	case from == fromDuties && root == e.root && e.rival.Root == v.head.Block && e.isPassedBy(&v.head):
+		return
 	case root != e.root && !isFinal && from >= fromProbe && v.head.Slot < v.probedSlot:
 		return
 	case root != e.root && (isOutdated || from < fromProbe):

@@ -67,11 +67,15 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 func (s *Views) contradictProvisionalRoots(v *view, sentAt clock.Instant) {
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		isLaterHead := e.headSlot < v.head.Slot && v.head.Slot < s.spec.FirstSlot(e.boundary) && !v.head.Block.IsZero()
-		if isLaterHead && !e.isFinal && !e.root.IsZero() && e.root != v.head.Block {
+		if e.isPassedBy(&v.head) && v.head.Slot < s.spec.FirstSlot(e.boundary) {
 			s.setServedRival(v, e, v.head.Block, sentAt)
 		}
 	}
+}
+
+// isPassedBy reports whether the root is provisional, and head is a later block than the one that has supplied it.
+func (e *evidence) isPassedBy(head *Head) bool {
+	return !e.isFinal && !e.root.IsZero() && e.headSlot < head.Slot && !head.Block.IsZero() && head.Block != e.root
 }
 
 // isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An

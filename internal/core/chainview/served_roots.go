@@ -50,7 +50,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isOldHead := isFinal && !isHeldAsFinal && root != namedRoot && s.isOldHeadSuspected(v, e, root)
 	isUnpaired := isRival && namedRoot == finalRoot
 	// A provisional root is the head.
-	isOfOtherHead := !isFinal && root != e.root && !v.head.Block.IsZero() && root != v.head.Block
+	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() && root != v.head.Block
 	e.isDoubted = true
 	switch {
 	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
