@@ -165,6 +165,11 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if header.IsOptimistic || !isOfOtherBackend || v.flaggedEventAt == 0 {
 		v.setOptimistic(header.IsOptimistic, s.now, true)
 	}
+	for index := range v.evidence {
+		if e := &v.evidence[index]; e.root == header.Block && !e.root.IsZero() && header.Slot < s.spec.FirstSlot(e.boundary) {
+			e.headSlot = header.Slot // The root can have come from this old head, instead of the header that it was paired with.
+		}
+	}
 	s.applyHeadRoots(v, &head, sentAt, fromProbe)
 	s.contradictProvisionalRoots(v, sentAt)
 	step := stepHeader

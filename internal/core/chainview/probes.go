@@ -104,13 +104,27 @@ func (s *Views) NoteStreamChange(upstream int) {
 }
 
 // MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.
-func (s *Views) MarkProbeRefused(upstream int) { s.views[upstream].isFailing = true }
+// Only a retry right after the header is paired with it, because a proxy gives the same status while its node restarts.
+func (s *Views) MarkProbeRefused(upstream int) {
+	v := &s.views[upstream]
+	if v.isFailing = true; s.now >= v.headerReceivedAt.Add(propagationTime) {
+		v.restartProbe()
+	}
+}
+
+// restartProbe makes the next request a header. A node that has failed since the last one can have restarted behind.
+func (v *view) restartProbe() {
+	for index := range v.evidence {
+		v.evidence[index].isRootAwaited = false
+	}
+}
 
 // MarkProbeFailed ends the upstream's pending votes, unless no other upstream has answered either. The first one to return
 // from an outage of all would otherwise decide alone.
 func (s *Views) MarkProbeFailed(upstream int) {
 	v := &s.views[upstream]
 	v.isFailing = true
+	v.restartProbe()
 	for index := range v.evidence {
 		if e := &v.evidence[index]; e.awaitedUntil != clock.Never {
 			e.awaitedUntil = 0
