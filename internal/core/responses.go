@@ -146,6 +146,8 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 		m.schedule.RecordKeyMismatch(attempt.Upstream)
 	}
 	switch kind := attempt.Kind; {
+	case advice == exchange.Continue && kind == exchange.FetchHead && m.views != nil:
+		m.views.NoteRefusedVariant(attempt.Upstream)
 	case advice == exchange.Continue, kind == exchange.FetchDuties, kind == exchange.LookUpValidators:
 	case kind == exchange.FetchFinality:
 		if response.IsUnsupported() {

@@ -18,6 +18,8 @@ const (
 	stepHeldRoot    probeStep = 1 << 3
 	stepAppliedRoot probeStep = 1 << 5
 	stepProof       probeStep = 1 << 7
+	// stepRefusal has no bit, so it counts each time: the next variant waits for the hedges of the refused one.
+	stepRefusal probeStep = 0
 )
 
 // Probe describes the probe that one view needs.
@@ -79,6 +81,11 @@ func (s *Views) NoteProof(upstream int) {
 	if v := &s.views[upstream]; slices.ContainsFunc(v.evidence, func(e evidence) bool { return !e.rival.Root.IsZero() }) {
 		s.extendPendingVotes(v, stepProof)
 	}
+}
+
+// NoteRefusedVariant records an answer that selects another variant of a probe's request, which follows at once.
+func (s *Views) NoteRefusedVariant(upstream int) {
+	s.extendPendingVotes(&s.views[upstream], stepRefusal)
 }
 
 // IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts,
