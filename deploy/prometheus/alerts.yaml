@@ -34,14 +34,15 @@ groups:
       - record: dutyd:cluster_operator:slot
         expr: dutyd:cluster_operator:member * on (instance) group_left () (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
       # The ready members, without those that are over an epoch from the others, as on another chain, or can fire for fewer
-      # validators than another. The range covers the time between the scrapes, in which an activation or an exit can fall.
+      # validators than another ready one. The range covers the time between the scrapes, in which an activation or an exit can fall.
       - record: dutyd:cluster_operator:available
         expr: |
           (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
           unless abs(dutyd:cluster_operator:slot - on (cluster_id) group_left quantile by (cluster_id) (0.5, dutyd:cluster_operator:slot)) > 32
           unless (
             max_over_time(dutyd:cluster_operator:validators[15s])
-            < on (cluster_id) group_left max by (cluster_id) (min_over_time(dutyd:cluster_operator:validators[15s])))
+            < on (cluster_id) group_left max by (cluster_id) (
+              min_over_time(dutyd:cluster_operator:validators[15s]) and on (instance) dutyd:operator:ready == 1))
       # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.
       - record: dutyd:cluster_root:operators

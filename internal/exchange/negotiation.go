@@ -46,6 +46,8 @@ type Negotiation struct {
 	progressByKey map[progressKey]savedProgress
 	// nextRecheckEpoch is the first request epoch for which RecheckValidators has not been advised.
 	nextRecheckEpoch duty.Epoch
+	// nextUnsearchedEpoch is the first request epoch in which each endpoint's fallback has not failed.
+	nextUnsearchedEpoch [dutyset.EndpointCount]duty.Epoch
 	// failingUntil holds the end of each route's Request.IsRouteFailing.
 	failingUntil [RequestKindCount][dutyset.EndpointCount]time.Duration
 	// isRefusingAll is true from a refusal that no variant avoids until the next success of any request.
@@ -87,7 +89,14 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
-	request.IsRouteFailing, request.Progress = now < n.failingUntil[request.Kind][request.Endpoint], n.findProgress(request)
+	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.awaitsRecheck(request)
+	request.Progress = n.findProgress(request)
+}
+
+// awaitsRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup finds
+// all new exits, where a search takes 20 requests for each.
+func (n *Negotiation) awaitsRecheck(request *Request) bool {
+	return request.Kind == FetchDuties && request.IsFallback && request.Endpoint != dutyset.SyncEndpoint && request.Epoch >= n.nextUnsearchedEpoch[request.Endpoint]
 }
 
 // findProgress returns the progress of an earlier request for the same list of validators, or nil.
@@ -193,11 +202,15 @@ func (n *Negotiation) excludeValidators(request *Request, response *Response, no
 		n.setVariant(request, true, request.MaxIDCount, now)
 		return BackOff
 	}
-	if !request.IsRouteFailing {
+	// A 404 or 501 is not worth a lookup in each epoch, because the route can be missing.
+	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest && response.StatusCode != StatusInternalError
+	awaitsRecheck := n.awaitsRecheck(request)
+	if awaitsRecheck {
+		n.nextUnsearchedEpoch[request.Endpoint] = request.Epoch + 1
+	}
+	if !request.IsRouteFailing || (awaitsRecheck && !isRouteMissing) {
 		n.failingUntil[request.Kind][request.Endpoint] = now + routeFailureLifetime
 	}
-	// The fallback isolates a rejected validator itself, so its 404 or 501 means that the route is missing.
-	isRouteMissing := request.Kind == FetchDuties && response.StatusCode != StatusBadRequest && response.StatusCode != StatusInternalError
 	if isRouteMissing || request.Epoch < n.nextRecheckEpoch {
 		return BackOff
 	}

@@ -129,3 +129,22 @@ func TestHeadTopicChangesOnRejectionOrOnSilenceWithoutAHead(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupOfExitsPrecedesTheSearchForARejectedValidator(t *testing.T) {
+	var negotiation exchange.Negotiation
+	rejection := exchange.Response{StatusCode: exchange.StatusBadRequest, Err: errors.New("exited")}
+	sendRequest := func(now time.Duration) (searches bool, advice exchange.Advice) {
+		request := exchange.Request{Kind: exchange.FetchDuties, Endpoint: dutyset.AttesterEndpoint, Epoch: 3}
+		negotiation.PrepareRequest(&request, now)
+		return request.IsFallback && !request.IsRouteFailing, negotiation.ObserveResponse(&request, &rejection, now)
+	}
+	sendRequest(0)
+	if searches, advice := sendRequest(0); searches || advice != exchange.RecheckValidators {
+		t.Errorf("the first fallback searches: %t, with advice %d; expected only the advice of a lookup", searches, advice)
+	}
+	for _, now := range []time.Duration{time.Second, time.Minute} {
+		if searches, _ := sendRequest(now); searches != (now == time.Minute) {
+			t.Errorf("the fallback after %s searches: %t", now, searches)
+		}
+	}
+}

@@ -70,8 +70,8 @@ type Request struct {
 	//	other FetchDuties         without the validators that, according to Registry, cannot have such a duty,
 	//	                          and without those that the upstream turns out to reject
 	IsFallback bool
-	// IsRouteFailing is true if the route has just failed whichever validators were named. A failure then causes no
-	// further request to find a rejected validator.
+	// IsRouteFailing is true if the route has just failed whichever validators were named, or a lookup is to find new
+	// exits first. A failure then causes no further request to find a rejected validator.
 	IsRouteFailing bool
 	// MaxIDCount limits the validators in one batch. Zero selects the adapter's limit.
 	MaxIDCount int

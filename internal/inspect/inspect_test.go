@@ -71,6 +71,18 @@ func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
 	}
 }
 
+func TestValidatorThatAllHaveFencedCountsOnlyIfItHasFired(t *testing.T) {
+	for status, expected := range map[duty.Status]ClusterState{duty.Missed: ClusterHealthy, duty.Expired: ClusterQuorumLost} {
+		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+		for _, node := range nodes {
+			node.validators[0].Fenced, node.events = true, []duty.Event{{Status: status, Validators: []duty.ValidatorIndex{7}}}
+		}
+		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != expected {
+			t.Errorf("after an event with status %s: %+v, expected %s", status, quorum.Clusters[0], expected)
+		}
+	}
+}
+
 func TestMarginCountsNoOperatorOnAnotherChain(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("?aaa", duty.ValidatorActive)
 	for index, node := range nodes {

@@ -149,14 +149,23 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
 }
 
-// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced is new to the
-// cluster, and has no duty that the loss of an operator could cost.
+// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced and none has fired for
+// is new to the cluster, and has no duty that the loss of an operator could cost.
 func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 	holders := map[bool]map[duty.ValidatorIndex][]*nodeState{false: {}, true: {}}
 	for _, node := range nodes {
 		for _, validator := range node.validators {
 			if validator.Index != nil && validator.State != duty.ValidatorUnknown {
 				holders[validator.Fenced][*validator.Index] = append(holders[validator.Fenced][*validator.Index], node)
+			}
+		}
+	}
+	for _, node := range nodes {
+		for _, event := range node.events {
+			if event.Status == duty.Fired || event.Status == duty.Expired {
+				for _, index := range event.Validators {
+					delete(holders[true], index)
+				}
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -41,6 +42,11 @@ func TestEachAlertIsTestedAndLinksToItsRunbookItem(t *testing.T) {
 			t.Errorf("%s lacks %s", page, item)
 		}
 	}
+}
+
+func TestMarginOfOperatorsThatLackDifferentValidators(t *testing.T) {
+	knownbug.ExpectFailure(t, "prometheus-margin-compares-counts", `got: .*dutyd:cluster:margin.* -1`)
+	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/different_lists.yaml")
 }
 
 func TestSystemdAcceptsTheUnits(t *testing.T) {
