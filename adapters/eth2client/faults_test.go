@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/attestantio/go-eth2-client/api"
+	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
 	eth2http "github.com/attestantio/go-eth2-client/http"
 	"github.com/rs/zerolog"
 
@@ -145,6 +147,28 @@ func checkChainChange(t *testing.T, missingRoute string) {
 }
 
 func TestAnotherChainIsNoticed(t *testing.T) { checkChainChange(t, "no such route") }
+
+// refillingProvider returns each genesis at a new address, as a service does after its cache has been filled again.
+type refillingProvider struct{ *eth2http.Service }
+
+func (p refillingProvider) Genesis(ctx context.Context, options *api.GenesisOpts) (*api.Response[*apiv1.Genesis], error) {
+	response, err := p.Service.Genesis(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	return &api.Response[*apiv1.Genesis]{Data: new(*response.Data)}, nil
+}
+
+func TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	client := eth2client.New(refillingProvider{f.service.(*eth2http.Service)})
+	_, err := client.GetGenesis(f.ctx)
+	require.NoError(t, err)
+	require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
+	if _, err := client.GetGenesis(f.ctx); !errors.Is(err, upstream.ErrOtherChain) {
+		t.Errorf("GetGenesis() returned %v, expected ErrOtherChain", err)
+	}
+}
 
 func TestAnotherChainIsNoticedWithoutTheGenesisBlock(t *testing.T) {
 	knownbug.ExpectFailure(t, "adapter-cached-genesis", "previous chain's genesis")

@@ -13,10 +13,10 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-// genesisPin holds the root of the genesis block that the node served while the service had one genesis in its cache.
+// genesisPin holds the root of the genesis block that the node served when the service first returned a genesis.
 type genesisPin struct {
 	mutex sync.Mutex
-	// cached is compared by address, which changes when the service reads the genesis again.
+	// cached is compared by value, because the host's own request can fill the cache again before the chain changes.
 	cached    *apiv1.Genesis
 	blockRoot duty.Root
 }
@@ -39,7 +39,8 @@ func (p *genesisPin) checkBlock(cached *apiv1.Genesis, blockRoot duty.Root, requ
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	_, isRefusal := errors.AsType[*upstream.StatusError](requestErr)
-	switch isPinned := p.cached == cached; {
+	isPinned := p.cached != nil && p.cached.GenesisValidatorsRoot == cached.GenesisValidatorsRoot && p.cached.GenesisTime.Equal(cached.GenesisTime)
+	switch {
 	case !isPinned && requestErr == nil:
 		p.cached, p.blockRoot = cached, blockRoot
 	case !isPinned && (isRefusal || errors.Is(requestErr, upstream.ErrUnsupported)):

@@ -7,3 +7,4 @@
 - **Rejected:** Clearing the cache through a failed `CheckConnectionState` would deactivate the host's shared service. `Address` masks the URL, so the adapter cannot send its own request.
 - **Cost:** One more request per genesis check.
 - **Test:** `TestStreamOpensAgainBeforeTheFirstHeadOfAnotherChain` and `TestAnotherChainIsNoticed` in `adapters/eth2client`; `TestAnotherChainIsNoticedWithoutTheGenesisBlock` is expected to fail.
+- **Later:** The cached genesis was compared by address. A model tester showed that a host's own request after five minutes then let another chain's block be pinned to it, and 10 of 10 proposals were that chain's. It is compared by value (`TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain`).
