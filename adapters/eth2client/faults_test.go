@@ -161,7 +161,7 @@ func (p refillingProvider) Genesis(ctx context.Context, options *api.GenesisOpts
 
 func TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain(t *testing.T) {
 	f := newFixture(t, time.Hour)
-	client := eth2client.New(refillingProvider{f.service.(*eth2http.Service)})
+	client := eth2client.New(refillingProvider{f.service})
 	_, err := client.GetGenesis(f.ctx)
 	require.NoError(t, err)
 	require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))

@@ -44,7 +44,7 @@ func TestLatestFollowsAShortPauseOfTheCounterAtOnce(t *testing.T) {
 
 func TestProbeRejectsALargeStepUntilTheWallClockIsCorrected(t *testing.T) {
 	for _, slotDuration := range []time.Duration{2 * time.Second, mainnetSlot} {
-		for _, step := range []time.Duration{slotDuration/3 + 4100*time.Millisecond, -9 * time.Second, 5 * time.Minute, 4 * time.Hour, -4 * time.Hour} {
+		for _, step := range []time.Duration{slotDuration/3 + 4100*time.Millisecond, -5 * time.Second, -9 * time.Second, 5 * time.Minute, 4 * time.Hour, -4 * time.Hour} {
 			f := newAcceptedFixture(t, slotDuration, 1, 0)
 			id, sentBeforeStep := f.reading.Accepted.ID, f.reading.Elapsed
 			f.run(latency)

@@ -3,14 +3,15 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
-	"os"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/internal/validatorfile"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -40,14 +41,16 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 	if _, err := scheduler.New(o.Scheduler); err != nil {
 		return err
 	}
-	if _, _, err := o.readAPISettings(); err != nil {
-		return err
+	if o.AuthTokenFile != running.AuthTokenFile || o.ListenAddress != running.ListenAddress {
+		if _, _, err := o.readAPISettings(); err != nil {
+			return err
+		}
 	}
 	if _, err := settings.ReadHeaders(o.BeaconHeadersFile, o.Scheduler.BeaconNodes); err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	if o.ValidatorsPath != running.ValidatorsPath {
-		if _, err := os.Stat(o.ValidatorsPath); err != nil {
+		if _, _, err := validatorfile.LoadWithDigest(o.ValidatorsPath, running.Version, slog.New(slog.DiscardHandler)); err != nil {
 			return fmt.Errorf("%w: %w", errInvalidList, err)
 		}
 	}
