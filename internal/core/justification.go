@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/exchange"
@@ -64,45 +62,28 @@ func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Re
 	if attempt.Epoch != j.epoch || j.retries == nil || !m.canShowJustification(attempt.Upstream) {
 		return
 	}
-	retry := &j.retries[attempt.Upstream]
+	retry, firstSlot := &j.retries[attempt.Upstream], m.spec.FirstSlot(j.epoch)
 	switch {
 	case response.Err != nil:
 		retry.headSlot = m.spec.FirstSlot(j.epoch + 1)
-	case response.Finality.JustifiedEpoch+1 < j.epoch:
-		m.postponeFinalityRequest(attempt.Upstream)
+	case response.Finality.JustifiedEpoch+1 < j.epoch, response.Finality.JustifiedEpoch+1 == j.epoch && m.isOfOtherBranch(attempt.Upstream, response.Root):
+		retry.headSlot = 2*m.views.GetHead(attempt.Upstream).Slot - firstSlot + 1
 	case response.Finality.IsOptimistic:
 		retry.backoff.AddFailure(m.now.Elapsed, m.random, dispatch.MinBackoff, m.spec.SlotDuration)
 	default:
-		m.admitCheckpoint(attempt, response.Root)
+		j.isJustified = true
 	}
 }
 
-func (m *Machine) postponeFinalityRequest(upstream int) {
-	j := &m.justification
-	j.retries[upstream].headSlot = 2*m.views.GetHead(upstream).Slot - m.spec.FirstSlot(j.epoch) + 1
-}
-
-// admitCheckpoint admits the justified block. A load balancer can answer from a backend on another branch, so unless an
-// event links that block to the root in use, a branch check must show that every backend names it. A process that
-// is younger than the block skips the check, which would add half to the requests of a fleet's start.
-func (m *Machine) admitCheckpoint(attempt *dispatch.Attempt, checkpoint duty.Root) {
-	j, root, boundary := &m.justification, m.justification.root, m.votes[0].boundary
-	isLinked := func() bool {
-		return boundary == 0 || checkpoint == root || (scheduleChain{m}).FindAncestor(boundary, checkpoint) == root
+// isOfOtherBranch reports whether events show that the justified block checkpoint does not descend from the root in use.
+// A load balancer can answer from another backend, and an answer can overtake the events of a reorg.
+func (m *Machine) isOfOtherBranch(upstream int, checkpoint duty.Root) bool {
+	root, boundary := m.justification.root, m.votes[0].boundary
+	if boundary == 0 || checkpoint == root {
+		return false
 	}
-	isChecking := slices.ContainsFunc(m.heldInputs, func(h heldInput) bool { return h.check != nil && h.attempt != nil && h.attempt.Kind == attempt.Kind })
-	precedesStart := m.firer.GetStatus().Uptime < m.now.Estimate.Sub(m.spec.EpochStart(boundary)) && (scheduleChain{m}).FindAncestor(boundary, checkpoint).IsZero()
-	if j.isJustified = j.isJustified || isLinked() || precedesStart; j.isJustified || isChecking {
-		return
+	if ancestor := (scheduleChain{m}).FindAncestor(boundary, checkpoint); !ancestor.IsZero() {
+		return ancestor != root
 	}
-	question := checkQuestion{request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}, expected: checkpoint}
-	m.startBranchCheck(attempt.Upstream, attempt, question, question, isLinked, func(hasPassed bool) {
-		switch {
-		case j.epoch != attempt.Epoch || j.root != root || !m.canShowJustification(attempt.Upstream):
-		case hasPassed || isLinked():
-			j.isJustified = true
-		default:
-			m.postponeFinalityRequest(attempt.Upstream)
-		}
-	})
+	return m.views.HasFirstBlock(upstream, boundary, root)
 }

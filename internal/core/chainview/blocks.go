@@ -118,6 +118,13 @@ func (b *Blocks) mayBeOldHead(boundary duty.Epoch, root duty.Root) bool {
 	})
 }
 
+// HasFirstBlock reports whether upstream has named a block in the first slot of epoch boundary whose R(boundary) is root.
+func (b *Blocks) HasFirstBlock(upstream int, boundary duty.Epoch, root duty.Root) bool {
+	return slices.ContainsFunc(b.heads, func(h namedHead) bool {
+		return h.upstreams&(1<<upstream) != 0 && h.Slot == b.spec.FirstSlot(boundary) && h.CurrentRoot == root
+	})
+}
+
 // FindAncestor returns R(boundary) on the branch of descendant, which is a known block or is R(boundary+1) of one.
 // It returns zero if none of upstreams has named both in one event. Where they disagree, the earliest one counts.
 func (b *Blocks) FindAncestor(upstreams uint32, boundary duty.Epoch, descendant duty.Root) (ancestor duty.Root) {
