@@ -12,7 +12,7 @@ type EventID struct {
 	Slot Slot
 	// Incarnation identifies the process that created the event. A later process has a higher one.
 	Incarnation uint64
-	// Sequence is 0 for the slot event, and counts that process's duty events of the slot from 1.
+	// Sequence is 0 for the slot event, and increases with that process's duty events of the slot. It can have gaps.
 	Sequence uint32
 }
 

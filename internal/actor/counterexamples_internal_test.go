@@ -188,6 +188,22 @@ func TestLockDoesNotLiftTheFenceOfDutiesThatWereDue(t *testing.T) {
 	})
 }
 
+// Wrong time sources move the first process's earliest time to its fast wall clock, so it opens the slot one tick early.
+func TestFenceCoversASlotThatWasOpenedEarly(t *testing.T) {
+	runTrace(t, func(h *host) {
+		h.spec.Offsets[duty.Attester] = 0
+		h.startAt(0)
+		h.offerLock(1, +1)
+		backup := h.takeBackup()
+		h.advanceTo(slotDuration - tick)
+		h.setClockError(+2)
+		h.assertAttestationCount(testValidator, 1)
+		h.restoreBackup(backup)
+		h.startProcess(-1)
+		h.advanceTo(2 * slotDuration)
+	})
+}
+
 func TestFenceIsDatedAgainByACorrectedClock(t *testing.T) {
 	for _, isCorrectedAcrossARestart := range []bool{false, true} {
 		runTrace(t, func(h *host) {

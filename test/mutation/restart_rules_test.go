@@ -50,6 +50,7 @@ func listRestartMutants() []restartMutant {
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
 			{fences, "	slot := f.spec.SlotAt(fence.DueBefore)", "if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)"},
 		}},
+		{"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly", []replacement{{fences, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}}},
 		{"fence ends at the estimate", dueTest, []replacement{{fences, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
 		{"downtime never bars the epoch", "TestDowntimeAcrossAnEpochStartBarsItsAttestations", []replacement{
 			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
