@@ -52,6 +52,8 @@ type UpstreamRoot struct {
 	AdoptedSlot duty.Slot
 	LeaseEnd    clock.Instant
 	Rival       Rival
+	// IsRivalRecent is true if a response of the last lease duration has named Rival.
+	IsRivalRecent bool
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 

@@ -212,7 +212,8 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsStalled: v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
+		IsRivalRecent: e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
+		IsStalled:     v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 	}
 }
 
@@ -241,6 +242,9 @@ func (s *Views) NextDeadline() clock.Instant {
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil)
+			if e.rivalAt != 0 {
+				next = next.GetNext(s.now, e.rivalAt.Add(s.GetLeaseDuration()))
+			}
 		}
 	}
 	return next

@@ -37,7 +37,8 @@ func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice)
 	for index := range assumed {
 		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
 			assumed[index].root = root
-			isOpposed = isOpposed || (e.Reports[index].LeaseState == chainview.Absent && !e.Reports[index].IsFailing)
+			r := &e.Reports[index]
+			isOpposed = isOpposed || (r.LeaseState == chainview.Absent && !r.IsFailing && r.IsRivalRecent && root == r.Rival.Root)
 		}
 		isAwaiting = isAwaiting || (e.isAwaited(ballots, index) && assumed[index].root == next.Root)
 	}
