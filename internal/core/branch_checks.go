@@ -77,7 +77,7 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 // supporters of the previous root vote, and a tie goes to the earliest.
 func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.Root) bool {
 	if v := m.findVote(boundary); v != nil {
-		return v.choice.Root == block
+		return v.choice.Root == block || (v.choice.Root.IsZero() && len(m.upstreams) == 1)
 	}
 	previous := m.findVote(boundary - 1)
 	balance, firstVote := 0, 0

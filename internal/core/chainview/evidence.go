@@ -316,6 +316,9 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		if from == fromDuties {
 			s.setServedRival(v, e, root, observedAt)
 		}
+		if isLeased && from == fromOldEvent && isFinal && e.isFinal {
+			s.leaveRoot(v, e, from) // The event is late, but the upstream can have imported it only now.
+		}
 		if isLeased {
 			s.endLeases(v, s.now)
 		}

@@ -51,6 +51,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	isUnpaired := isRival && namedRoot == finalRoot
 	// A provisional root is the head.
 	isOfOtherHead := !isFinal && (root != e.root || e.isPassedBy(&v.head)) && !v.head.Block.IsZero() && root != v.head.Block
+	// A root that is leased as provisional needs the extra probes only after a contradiction.
+	isSampled := e.agreeingCount >= minAgreeingCount || (!isRival && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
 	e.isDoubted = true
 	switch {
 	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
@@ -62,14 +64,16 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		s.setServedRival(v, e, root, sentAt)
 		e.isRootAwaited, e.isDoubted = false, false
 		return
-	case !isOldHead && !isUnpaired, s.hasPersisted(e, root, sentAt):
+	case !isOldHead && !isUnpaired, s.hasPersisted(e, root, sentAt) && isSampled:
 	case root == v.refutedHead && sentAt < e.candidateSince.Add(AnswerTimeout):
 		return
 	case isUnpaired, isRival, root == v.regressedHead, root != e.root && s.hasSeenLaterBlock(v, boundary, root):
 		s.setServedRival(v, e, root, sentAt)
 		return
 	default:
-		isFinal = false
+		if isFinal = false; !isSampled && root == e.root {
+			v.probeRequestedAt = s.now
+		}
 	}
 	s.extendPendingVotes(v, stepAppliedRoot<<(boundary%2))
 	// An unknown old head looks like a final root, so without a chain_reorg a second probe must name a new one
@@ -81,7 +85,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	if e.isDoubted && (!needsRepetition || root == e.candidateRoot) {
 		return
 	}
-	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) && !s.hasPersisted(e, root, sentAt) {
+	if needsRepetition && root == e.candidateRoot && v.awaitsLaterRoot(e) && (!s.hasPersisted(e, root, sentAt) || !isSampled) {
 		return
 	}
 	e.isRootAwaited, v.isFailing = e.isRootAwaited && sentAt < v.headerReceivedAt, false
@@ -95,13 +99,13 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
 }
 
-// hasPersisted counts a probe that names a doubtful root. It reports whether all responses, and at least minAgreeingCount,
-// have named it for one lease. Beside a backend that is behind or on another branch, some would have come from the other one.
+// hasPersisted counts a probe that names a doubtful root. It reports whether all responses have named it for one lease.
+// Beside a backend that is behind or on another branch, some would have come from the other backend by then.
 func (s *Views) hasPersisted(e *evidence, root duty.Root, sentAt clock.Instant) bool {
 	if root != e.candidateRoot {
 		e.candidateRoot, e.candidateSince = root, sentAt
 	}
-	return sentAt >= e.candidateSince.Add(s.GetLeaseDuration()) && e.agreeingCount >= minAgreeingCount
+	return sentAt >= e.candidateSince.Add(s.GetLeaseDuration())
 }
 
 // awaitsLaterRoot reports whether the response is outstanding that would show the candidate of e as misnamed.
