@@ -4,6 +4,7 @@
 - **Symptom:** The first of three upstreams sent its requests for R(e−1) to a backend on the canonical branch, and all others to one on a fork. No stream worked, and it had only v1 proposers. The fork's proposers fired under the canonical root, although two healthy upstreams had outvoted the root that their response named.
 - **Cause:** The check asked only that upstream, whose answers to each question were constant.
 - **Fix:** The named root must also be the root in use. For the next epoch it is a head, and must be that of most supporters of R(e−1), or of the earliest in a tie. So the rows are always those of the branch that wins the vote.
+- **Failed attempts:** Making a sole upstream wait for that vote too lost an epoch's first proposal at 2 s slots and a latency of 0.6 s. It has nobody to contradict it.
 - **Cost:** One probe of each other upstream per such set of the next epoch, and a refetch if their heads differ.
 - **Test:** `v1_proposers_of_an_outvoted_branch_are_not_keyed_by_a_branch_check`, `v1_proposers_of_the_next_epoch_are_not_keyed_by_an_outvoted_head` in `internal/core/testdata/paired_roots.txt`.
 
