@@ -106,11 +106,12 @@ type node struct {
 	flagsEvents, namesEarlierProbeRoots bool
 	// omitsAttester leaves the last active validator out of the attester duties.
 	omitsAttester bool
-	// swapsKeys gives validators 5 and 6 each other's public key, swapsLookupKeys does so only in lookups, and hasExit
-	// gives validator 6 a past exit epoch in lookups.
-	swapsKeys, swapsLookupKeys, hasExit bool
+	// swapsKeys gives validators 5 and 6 each other's public key, and swapsLookupKeys does so only in lookups.
+	swapsKeys, swapsLookupKeys bool
 	// hasOtherCommittee serves the sync committee of branch b under any head.
 	hasOtherCommittee bool
+	// rejectedSyncIndex, unless zero, is left out of sync requests. Lookups show exitedIndex, unless zero, as exited.
+	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
 	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
 	namesHeadInV1 bool
 }
@@ -127,7 +128,7 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
 		"names-head-in-v1": &n.namesHeadInV1,
-		"swaps-keys":       &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "has-exit": &n.hasExit, "other-committee": &n.hasOtherCommittee,
+		"swaps-keys":       &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
 	case "head":
@@ -138,6 +139,10 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		n.routedHead = blocks.getBlock(value)
 	case "routed-epoch":
 		n.routedEpoch = parseEpoch()
+	case "rejects-in-sync":
+		n.rejectedSyncIndex = duty.ValidatorIndex(parseInt(value))
+	case "exited":
+		n.exitedIndex = duty.ValidatorIndex(parseInt(value))
 	case "clock-error":
 		n.clockError = parseDuration(value)
 	case "stream":
@@ -265,7 +270,7 @@ func (n *node) buildLookupResponse(request *exchange.Request) exchange.Response 
 	builder := dutyset.NewLookupBuilder(request.Registry)
 	for validator := range request.Registry.GetLookupIDs(request.Recheck) {
 		row := dutyset.LookupRow{Index: validator.Index, PublicKey: getPublicKey(validator.Index, n.swapsKeys || n.swapsLookupKeys), ExitEpoch: duty.FarFutureEpoch}
-		if n.hasExit && row.Index == 6 {
+		if row.Index == n.exitedIndex {
 			row.ExitEpoch = 1
 		}
 		if row.Index == pendingValidator && !n.knowsPending {
@@ -320,6 +325,10 @@ func (n *node) buildSet(request *exchange.Request, head *block, clockEpoch duty.
 		slotCount = duty.Slot(n.spec.SlotsPerEpoch)
 	}
 	builder := dutyset.NewBuilder(&n.spec, registry, request.Endpoint, request.Epoch)
+	if request.Endpoint == dutyset.SyncEndpoint && n.rejectedSyncIndex != 0 {
+		builder.ExcludeValidators([]duty.ValidatorIndex{n.rejectedSyncIndex})
+		validators = slices.DeleteFunc(validators, func(index duty.ValidatorIndex) bool { return index == n.rejectedSyncIndex })
+	}
 	for offset := range slotCount {
 		for _, index := range validators {
 			if err := builder.AddDuty(&duty.Definition{

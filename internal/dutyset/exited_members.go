@@ -54,3 +54,17 @@ func (s *Set) MayLackExitedValidator(spec *duty.ChainSpec, registry *Registry, i
 	_, exitEpoch := s.findExit(registry, index)
 	return exitEpoch > s.getSelectionEpoch(spec)
 }
+
+// AgreesOnSyncCommittee is HasSameSyncCommittee without the validators that either request has left out.
+func (s *Set) AgreesOnSyncCommittee(other *Set) bool {
+	return s.selectRowsRequestedBy(other).HasSameSyncCommittee(other.selectRowsRequestedBy(s))
+}
+
+// selectRowsRequestedBy returns the sync rows of s, for comparison only, without those of the validators that other has left out.
+func (s *Set) selectRowsRequestedBy(other *Set) *Set {
+	view := &s.slots[0]
+	return &Set{members: s.members, syncIndices: s.syncIndices, slots: []View{*view.Filter(func(rowIndex int) bool {
+		_, isOmitted := slices.BinarySearch(other.omitted, view.GetIndex(rowIndex))
+		return !isOmitted
+	})}}
+}

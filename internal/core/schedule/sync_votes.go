@@ -22,7 +22,7 @@ type syncVotes struct {
 	sets []*dutyset.Set
 	// votedAt is the time of the last vote. It is zero once the winner is in use.
 	votedAt clock.Instant
-	// isConfirmed is true if the upstreams that have not voted for the committee in use cannot outvote it.
+	// isConfirmed is true if the upstreams that have not voted for the committee in use can neither outvote nor complete it.
 	isConfirmed bool
 }
 
@@ -54,7 +54,7 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 	for _, set := range v.sets {
 		var agreeing quorum.UpstreamSet
 		for upstream, other := range v.sets {
-			if isCounted(set) && isCounted(other) && set.HasSameSyncCommittee(other) {
+			if isCounted(set) && isCounted(other) && set.AgreesOnSyncCommittee(other) {
 				agreeing |= 1 << upstream
 			}
 		}
@@ -63,6 +63,20 @@ func (v *syncVotes) findWinner(registry *dutyset.Registry) (winner *dutyset.Set,
 		}
 	}
 	return winner, supporters
+}
+
+// completeWinner returns the first committee of winners that cannot lack an exited member, or else winner.
+func (s *Schedule) completeWinner(v *syncVotes, winner *dutyset.Set, winners quorum.UpstreamSet) *dutyset.Set {
+	for upstream, set := range v.sets {
+		if winners.Contains(upstream) && s.mayLackExitedMember(winner) && !s.mayLackExitedMember(set) {
+			return set
+		}
+	}
+	return winner
+}
+
+func (s *Schedule) mayLackExitedMember(set *dutyset.Set) bool {
+	return set.MayLackExitedMember(s.spec, s.validators.registry, 0)
 }
 
 // listVoters returns the upstreams whose committee covers registry.
@@ -124,7 +138,9 @@ func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited qu
 			continue
 		}
 		if v.votedAt = 0; winner != nil {
-			v.isConfirmed = isConfirmed
+			// An upstream that has not answered may serve an exited member that the winners reject.
+			winner = s.completeWinner(v, winner, winners)
+			v.isConfirmed = isConfirmed && !(s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil))
 			s.addSyncWinner(v, winner)
 		}
 	}
@@ -138,8 +154,10 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 		if duties.syncVotes != v || duties.epoch < s.epoch {
 			continue
 		}
-		if held := duties.activeSet; held != nil && !held.HasSameSyncCommittee(winner) && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
-			duties.sets = nil
+		if held := duties.activeSet; held != nil && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
+			if !held.HasSameSyncCommittee(winner) || (s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
+				duties.sets = nil
+			}
 		}
 		s.AddSet(dutyset.SyncEndpoint, duties.epoch, winner, false)
 	}
