@@ -140,7 +140,8 @@ func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited qu
 		if v.votedAt = 0; winner != nil {
 			// An upstream that has not answered may serve an exited member that the winners reject.
 			winner = s.completeWinner(v, winner, winners)
-			v.isConfirmed = isConfirmed && !(s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil))
+			canBeCompleted := s.mayLackExitedMember(winner) && slices.Contains(v.sets, nil)
+			v.isConfirmed = isConfirmed && !canBeCompleted
 			s.addSyncWinner(v, winner)
 		}
 	}
