@@ -135,7 +135,7 @@ func (s *Schedule) AddSet(endpoint dutyset.Endpoint, epoch duty.Epoch, set *duty
 	added := &keyedSet{Set: set, isUnkeyed: isProposerV1 && duties.Boundary < epoch}
 	s.keySet(duties, added)
 	s.RecheckValidators(set.ListOmitted(registry))
-	s.RecheckValidators(set.ListDoubted())
+	s.addRecheck(set.ListDoubted(), false)
 	if index := slices.IndexFunc(duties.sets, func(k *keyedSet) bool { return k.DependentRoot == added.DependentRoot }); index >= 0 {
 		// An equal set would only make the firing path prepare its batches again.
 		if held := duties.sets[index]; held == duties.activeSet && len(held.ListUncovered(registry)) <= len(set.ListUncovered(registry)) {

@@ -19,8 +19,9 @@ const lookupValidityEpochs = 3
 type validatorState struct {
 	registry   *dutyset.Registry
 	replacedAt clock.Instant
-	// recheck is sorted.
-	recheck []duty.ValidatorIndex
+	// recheck is sorted. isRecheckUrgent is true if duties wait for it.
+	recheck         []duty.ValidatorIndex
+	isRecheckUrgent bool
 	// lookupEpoch is the epoch of the last lookup, and sourceEpoch that of its upstream's head. hasLookup is false
 	// while they are unknown, and isRestored is true while they are those of an earlier process.
 	lookupEpoch, sourceEpoch duty.Epoch
@@ -92,9 +93,13 @@ func hasNewOmission(previous, result *dutyset.Registry) bool {
 }
 
 // RecheckValidators has these confirmed validators looked up again, because their lifetimes can be wrong. indices is sorted.
-func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) {
-	if len(indices) > len(s.validators.recheck) {
-		s.validators.recheck = indices
+func (s *Schedule) RecheckValidators(indices []duty.ValidatorIndex) { s.addRecheck(indices, true) }
+
+func (s *Schedule) addRecheck(indices []duty.ValidatorIndex, isUrgent bool) {
+	v := &s.validators
+	v.isRecheckUrgent = (v.isRecheckUrgent && len(v.recheck) > 0) || (isUrgent && len(indices) > 0)
+	if len(indices) > len(v.recheck) {
+		v.recheck = indices
 	}
 }
 
