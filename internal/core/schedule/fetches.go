@@ -42,12 +42,13 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	}
 	// A stored lookup can be old, so a validator that it shows without an activation epoch can be active.
 	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || v.isRestored || s.isLookupAheadOfItsSource())
-	if !s.IsLookupCurrent() || (len(v.recheck) > 0 && v.isRecheckUrgent) || v.renewal.base != nil || needsRefresh {
+	switch {
+	case !s.IsLookupCurrent(), len(v.recheck) > 0 && v.isRecheckUrgent, v.renewal.base != nil, needsRefresh:
 		fetches = append(fetches, lookup)
-	} else if len(v.recheck) > 0 {
+	case len(v.recheck) > 0:
 		lookup.DueAt = getInstant(now, s.getEpochTime(1)) // It yields to the duty requests, and is not hedged early.
 		fetches = append(fetches, lookup)
-	} else if s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch {
+	case s.spec != nil && v.registry.NeedsRefresh() && v.lookupEpoch < s.epoch:
 		if nextDeadline = getInstant(now, s.getPrefetchTime()); nextDeadline <= now.Elapsed {
 			lookup.DueAt = getInstant(now, s.getEpochTime(1))
 			fetches, nextDeadline = append(fetches, lookup), clock.Never
