@@ -152,7 +152,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
 		v.probeMovedHeadAt = sentAt
-		for index := 0; index < len(v.evidence) && s.isOfOtherBranch(v, head.Block); index++ {
+		for index := 0; index < len(v.evidence) && (s.isOfOtherBranch(v, head.Block) || v.head.Slot+LagLimit <= head.Slot); index++ {
 			v.evidence[index].agreeingCount = 0 // The earlier responses were not of this head.
 		}
 		if v.optimism != Validated && !header.IsOptimistic && !isKnown {

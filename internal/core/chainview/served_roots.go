@@ -80,7 +80,8 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	// repeatedly, or else another upstream.
 	needsRepetition := isRival && root != e.root && !s.isLeasedAsFinal(boundary, root)
 	// An event can be wrong, so one that gives the header's block another root only causes a round of requests.
-	isContradicted := isFinal && !namedRoot.IsZero() && root != namedRoot
+	// So does a header that would end the lag of a losing root.
+	isContradicted := (isFinal && !namedRoot.IsZero() && root != namedRoot) || (isRival && root == e.root && root != namedRoot && e.headSlot+LagLimit <= v.head.Slot)
 	e.isDoubted = (isContradicted || needsRepetition) && e.agreeingCount < s.getRepeatedCount(v)
 	if e.isDoubted && (!needsRepetition || root == e.candidateRoot) {
 		return
