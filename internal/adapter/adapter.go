@@ -28,7 +28,8 @@ type attempt struct {
 }
 
 // Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, at each batch's
-// first row or success without rows, and as further rows arrive. The caller applies exchange.RequestTimeout through ctx.
+// first row or success without rows, as further rows arrive, and at each step of a search for a
+// rejected validator. The caller applies exchange.RequestTimeout through ctx.
 func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
 	a := &attempt{client: client, request: request, onStarted: onStarted, response: exchange.Response{RequestID: request.ID}}
 	err := [...]func(*attempt, context.Context) error{

@@ -83,6 +83,19 @@ func TestBackendThatRefusesTheRouteSkipsNoValidator(t *testing.T) {
 	}
 }
 
+func TestEachStepOfASearchIsReported(t *testing.T) {
+	client, reportedCallCount := &stubClient{rejected: []duty.ValidatorIndex{500}}, 0
+	adapter.Execute(t.Context(), client, newLookupRequest(t), func() {
+		if client.callCount > reportedCallCount+2 {
+			t.Errorf("calls %d to %d were not reported", reportedCallCount+1, client.callCount-1)
+		}
+		reportedCallCount = client.callCount
+	})
+	if reportedCallCount != client.callCount {
+		t.Errorf("%d of %d calls were reported", reportedCallCount, client.callCount)
+	}
+}
+
 func TestRejectedPendingValidatorDoesNotExcludeAnExitedOne(t *testing.T) {
 	request, client := newFallbackRequest(t, dutyset.SyncEndpoint), &stubClient{rejected: []duty.ValidatorIndex{7}}
 	request.Registry = executeRequest(t, &stubClient{unscheduled: client.rejected}, newLookupRequest(t)).Registry
