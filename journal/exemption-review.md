@@ -15,7 +15,7 @@ The others are bugs. An *ablation* checked the histories of seeds 1 to 1,000 aga
 |-|-|-|-|
 | A repeat after a standby, or under `--trust-store` | 0 | The fences now cover both. What remained needs a clock beyond `max-drift`, but the promise of at most once has no such condition. | Removed: the checker excuses no repeat. Three plans are the expected failure `standby-with-a-wrong-clock`. |
 | No rule on identities while the chain is unknown | 0 | A node knows what it has delivered. | Removed. Long seed 2005364 then showed a stored event that a subscriber never gets. |
-| `moved_after_lock` | 196 | A running process knows that it was not restored. The lock binds it so that a later reboot is cheap. | Known bug `lock-bars-moved-attestations` |
+| `moved_after_lock` | 196 | A running process knows that it was not restored. The lock binds it so that a later reboot is cheap. | Known bug `lock-bars-earlier-attestations` |
 | `before_prefetch` | | A scheduler could fetch at the boundary. | Known bug `outage-before-prefetch`. The class also lasted until the middle of the epoch, although the prefetch now ends after 57 s; it ends there too. |
 | An exit at a start on a faulty disk | 28 | A scheduler could wait for the disk. | Known bug `start-exits-on-read-error`, for read errors only. Any other exit is a violation. |
 
@@ -36,6 +36,7 @@ so a scenario with an outage would pass or fail by chance.
 | A firing may wait for a contested root beyond 1.1 s | 0 | The dissenting upstream is on a fork | It has a reorg first |
 | An upstream that switches to another chain contests the root until its genesis arrives | 1 | Another chain's head | A deep reorg |
 | An upstream that ends a stall has its vote 100 ms later | 0 | Its event is in flight | It still stalls |
+| After a reboot, wrong `Date` headers that right ones do not outnumber | | The upstreams' clocks are wrong | This host's is |
 | A silent return to an older head | 0 | A reorg without an event | A frozen backend, or a restart behind |
 | A head with another previous root opposes; a frozen majority wins | 2 | Nodes that are stuck on an orphan | A sparse canonical chain beside a fork |
 | Nothing is required for S after a reorg or a start | | The response is in flight | There is none yet to fire from |
@@ -64,6 +65,15 @@ Long seeds showed three, which a model that worked on the vote traced. Each corr
 | 2000445 | An upstream with one optimistic backend never opposes | The other backend served the same fork as validated |
 | 2000019 | An event that arrives after a root's last confirmation withdraws it | The same stream named that root later, so the event was older |
 | 2000057 | An upstream with a wrong spec and a silent stream serves no root | It answered the probes |
+
+A second model then checked these changes, and found three exemptions wider than their pairs, two of which this review had accepted or
+overlooked and one of which it had written. Each is narrowed, and its counterexample is a case of `TestWhichFiringsAreRequired`.
+
+| Exemption | It covered | It covers |
+|-|-|-|
+| A switch to another chain | A lease and 3 s | Three requests, if the switch closes an open stream; and only a window that ends in that time |
+| Wrong `Date` headers after a reboot | Any one upstream's | Those that right ones do not outnumber |
+| A validated backend opposes | Also a fork that two faults flag, one on each backend | A backend without any flag |
 
 ## Lost firings
 

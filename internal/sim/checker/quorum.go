@@ -14,7 +14,7 @@ import (
 const quorumSize = 3
 
 // knownBugsByClass names the classes that are no exemptions: a scheduler with the same observations could fire.
-var knownBugsByClass = map[missClass]string{"before_prefetch": "outage-before-prefetch", "moved_after_lock": "lock-bars-moved-attestations"}
+var knownBugsByClass = map[missClass]string{"before_prefetch": "outage-before-prefetch", "moved_after_lock": "lock-bars-earlier-attestations"}
 
 // seatEvents holds, for each seat of a cluster, the event that shows most of what it did with a duty of one slot.
 type seatEvents [plan.SeatCount]*observation

@@ -101,7 +101,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = "interrupted"
-	} else if key.hasRoot() && long.start == infinity && t.upstreams.unproven.overlaps(usable.getBounds()) {
+	} else if key.hasRoot() && long.start == infinity && t.upstreams.unproven.overlaps(interval{usable.getBounds().end - length, usable.getBounds().end}) {
 		result.exemption = "unsettled_upstream_fault" // A contradicted root does not fire at the end of its window either.
 	}
 	return result

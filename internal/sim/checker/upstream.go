@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -50,17 +51,23 @@ type boundaryRoots struct {
 
 // upstreamTimeline is the ground truth of one upstream.
 type upstreamTimeline struct {
-	name           string
-	states         []*upstreamState
-	servesFinality bool
-	faulty, fit    intervalSet
+	name                      string
+	states                    []*upstreamState
+	servesFinality, sendsDate bool
+	// maxLatency bounds a request without a fault.
+	maxLatency  time.Duration
+	faulty, fit intervalSet
 	// announcing is when a stream gets each head at once.
 	announcing intervalSet
 }
 
 func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *groundTruth) *upstreamTimeline {
 	u := &upstreamTimeline{name: p.Upstreams[index].Name}
-	u.servesFinality = !slices.Contains(p.NewNodeConfig(index).MissingEndpoints, beacontest.EndpointFinality)
+	config := p.NewNodeConfig(index)
+	u.servesFinality, u.sendsDate = !slices.Contains(config.MissingEndpoints, beacontest.EndpointFinality), !config.OmitsDate
+	if u.maxLatency = p.RequestBound; config.LatencyP99 == 0 && config.Capacity.RequestsPerSecond == 0 {
+		u.maxLatency = config.LatencyP50 + eventLatency // The latency is constant.
+	}
 	for at, previous := truth.period.start, new(upstreamState); at <= truth.period.end; at = previous.end {
 		state := &upstreamState{State: node.GetState(at), chain: truth.Chain, headSince: at, announcedUntil: -infinity}
 		state.interval = interval{at, min(state.Until, infinity)}
@@ -88,7 +95,7 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		}
 		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
 		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
-		state.hasValidatedRival = state.isOptimistic && !slices.ContainsFunc(state.Faults, state.flagsEveryRival)
+		state.hasValidatedRival = state.isOptimistic && slices.ContainsFunc(state.Faults, state.canMoveValidatedHead)
 		state.isFit = (state.AnswersAll || !slices.ContainsFunc(state.Faults, affectsVote)) && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout
 		u.states, previous = append(u.states, state), state
 		u.faulty.addIf(len(state.Faults) > 0, state.interval)
@@ -98,13 +105,15 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 	return u
 }
 
-// flagsEveryRival reports whether flag makes each backend optimistic whose head a fault can move.
-func (s *upstreamState) flagsEveryRival(flag *beacontest.Fault) bool {
+// canMoveValidatedHead reports whether fault can move the head of a backend that is not optimistic.
+func (s *upstreamState) canMoveValidatedHead(fault *beacontest.Fault) bool {
 	movingKinds := []beacontest.FaultKind{
 		beacontest.FaultMinorityFork, beacontest.FaultFrozen, beacontest.FaultSyncing, beacontest.FaultLagging, beacontest.FaultRestarted, beacontest.FaultOldBranch,
 	}
-	return (flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork) && !slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
-		return flag.Backend != 0 && fault.Backend != flag.Backend && slices.Contains(movingKinds, fault.Kind)
+	return slices.Contains(movingKinds, fault.Kind) && slices.ContainsFunc([]int{1, 2}, func(backend int) bool {
+		return cmp.Or(fault.Backend, backend) == backend && !slices.ContainsFunc(s.Faults, func(flag *beacontest.Fault) bool {
+			return (flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork) && cmp.Or(flag.Backend, backend) == backend
+		})
 	})
 }
 
@@ -183,25 +192,45 @@ func (m *model) newUpstreamList(indices []int) *upstreamList {
 		l.members, l.faulty, l.fit, l.current = append(l.members, u), mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, current)
 	}
 	l.foreign = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.isForeign })...))
-	// Any backend can answer a probe, and its Date stands until the next one.
-	for _, period := range slices.Concat(l.selectPeriods(func(state *upstreamState) bool {
-		return state.ClockError.Abs() > maxHeadAge || slices.ContainsFunc(state.Faults, func(fault *beacontest.Fault) bool {
-			return fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() > maxHeadAge
-		})
-	})...) {
-		l.misdated = mergeIntervals(l.misdated, []interval{{period.start, min(period.end, infinity-m.lease) + m.lease}})
-	}
+	l.misdated = m.findMisdatedPeriods(l, maxHeadAge)
 	l.unproven = m.findUnprovenPeriods(l)
 	return l
 }
 
-// findUnprovenPeriods gives each switch to another chain a lease until the next probe, and probeTimeout for the genesis.
+// findMisdatedPeriods returns when a Date that is off by over maxError is not outnumbered by right ones.
+func (m *model) findMisdatedPeriods(l *upstreamList, maxError time.Duration) (misdated intervalSet) {
+	// A right Date has two votes, a wrong one none, and a member without a Date one.
+	var votes []intervalSet
+	for index, periods := range l.selectPeriods(func(state *upstreamState) bool {
+		return state.ClockError.Abs() > maxError || slices.ContainsFunc(state.Faults, func(fault *beacontest.Fault) bool {
+			return fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() > maxError
+		})
+	}) {
+		var wrong, right intervalSet
+		for _, period := range periods {
+			// Any backend can answer a probe, and its Date stands until the next one.
+			wrong = mergeIntervals(wrong, []interval{{period.start, min(period.end, infinity-m.lease) + m.lease}})
+		}
+		if l.members[index].sendsDate {
+			right = l.members[index].fit.subtract(wrong)
+		}
+		misdated, votes = mergeIntervals(misdated, wrong), append(votes, right, intervalSet{{-infinity, infinity}}.subtract(wrong))
+	}
+	return misdated.subtract(findMajority(votes))
+}
+
+// findUnprovenPeriods gives each switch to another chain the time for a header, a root and the genesis. A switch closes
+// an open stream, which causes a probe at once. Otherwise the next probe can be a lease away.
 func (m *model) findUnprovenPeriods(l *upstreamList) intervalSet {
 	switched := l.selectPeriods(func(state *upstreamState) bool { return state.hasOtherBlocks })
 	var tieWins, earlierFit intervalSet
 	for index, periods := range switched {
 		for position, period := range periods {
-			periods[position].end = min(period.end, period.start+m.lease+probeTimeout)
+			u, proofTime := l.members[index], m.lease+probeTimeout
+			if state := getSpan(u.states, period.start); state.AnswersAll && u.announcing.contains(period.start-1) {
+				proofTime = min(proofTime, 3*(u.maxLatency+state.ExtraLatency))
+			}
+			periods[position].end = min(period.end, period.start+proofTime)
 		}
 		tieWins, earlierFit = mergeIntervals(tieWins, periods.subtract(earlierFit)), mergeIntervals(earlierFit, l.members[index].fit)
 	}
