@@ -77,13 +77,17 @@ overlooked and one of which it had written. Each is narrowed, and its counterexa
 
 ## Lost firings
 
-Seeds 1 to 1,000, of 200 slots, at `3d63196`. 4,783,704 firings happened.
+Seeds 1 to 1,000, of 200 slots, on the code of `3f8bcd3` with the final checker. 4,786,367 firings happened, and 3,959,960 were required.
 
 | Counted | Lost firings |
 |-|-|
-| With the exemptions that stay: 1 violation, and the known bugs | 5,480 |
-| Without any exemption, where the process ran, could sync and had a window | 354,154 |
-| Without any exemption | 760,087 |
+| With the exemptions that stay, and without the known bugs | 7, in 2 seeds |
+| With the known bugs: 1,917 before the prefetch, 1,476 by the lock | 3,400 |
+| Without exemptions, where the process ran, listed the validator, could sync and had a window | 351,612 |
+| Without any exemption | 757,424 |
+
+Four seeds fail; they also have 13 late firings and 3 under a wrong root. Another 152,784 firings had a root that was not canonical while
+their set was not settled, as when the only upstream follows a fork.
 
 ## Weakened tests
 

@@ -29,6 +29,8 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_of_four_restarts_behind_beside_a_fork_of_two":   {bugName: "restart-behind-breaks-a-tie", ruleNames: `(P[35]/\w+ ?)+`, isIntermittent: true},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
 	"new_store_beside_a_lagging_upstream":                  {bugName: "new-store-waits-for-a-recent-head", ruleNames: "P1/stream_ended P5/not_fired"},
+	"first_of_two_misnames_its_roots_beside_an_empty_slot": {bugName: "misnamed-root-wins-a-tie", ruleNames: `(P[35]/\w+ ?)+`, isIntermittent: true},
+	"firing_waits_until_the_end_of_its_slot":               {bugName: "firing-waits-until-its-deadline", ruleNames: "P5/fired_late", isIntermittent: true},
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
