@@ -17,3 +17,12 @@ behind stays there for longer than a lease, and its duties would fire as verifie
 
 An orphaned proposal after a restart across a reorg was no such limit. A probe's first answer now suspends the stored root
 (`probe_after_a_restart_suspends_a_stored_root_until_the_second_probe`).
+
+## Long seeds that were traced and not fixed
+
+| Seed | Trace |
+|-|-|
+| 2000313 | A node restarts 32 slots behind and replays an old `chain_reorg`. Its head event comes first, so the reorg is measured from the head before the restart, and a provisional root replaces a final one. Bounding the old head by the depth would still reach the earlier boundary. |
+| 2000116 | A minority's fork wins an empty epoch, and its node leaves it without an event. The fork's root is final and all others are provisional, as if every upstream had restarted behind, so it fires until the next block. |
+| 2000067 | A balancer has one backend on an orphan, and a probe pairs that backend's root with a header that no event has named yet. |
+| 2000445, 2009391 | One backend of a balancer flags a fork as optimistic, and the other serves the same fork as validated. That is an ordinary fork, which wins a tie as the earlier URL. The checker had taken the upstream for optimistic. 9 firings of 2009391 are still lost, untraced. |
