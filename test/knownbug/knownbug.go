@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -15,15 +17,17 @@ const testVariable = "DUTYD_KNOWN_BUG_TEST"
 
 // ExpectFailure must be the first statement of a test or subtest that shows an open bug, outside any synctest bubble. It runs
 // the test in a child process, and skips it if it fails there with output that matches the regular expression failurePattern.
-// If it passes there, or fails with other output, t fails. The README's known issues list bugName.
+// If it passes there, or fails with other output, t fails. It also fails unless the README lists bugName.
 func ExpectFailure(t *testing.T, bugName, failurePattern string) {
 	t.Helper()
+	requireReadmeEntry(t, bugName)
 	checkInChildProcess(t, bugName, failurePattern, false)
 }
 
 // ExpectIntermittentFailure is ExpectFailure for a bug that does not show in every run, so its test may also pass.
 func ExpectIntermittentFailure(t *testing.T, bugName, failurePattern string) {
 	t.Helper()
+	requireReadmeEntry(t, bugName)
 	checkInChildProcess(t, bugName, failurePattern, true)
 }
 
@@ -43,6 +47,22 @@ func checkInChildProcess(t *testing.T, bugName, failurePattern string, mayPass b
 		t.Fatalf("known bug %s: %v\n%s", bugName, err, output)
 	}
 	t.Skipf("known bug %s", bugName)
+}
+
+func requireReadmeEntry(t *testing.T, bugName string) {
+	t.Helper()
+	if err := checkReadme(bugName); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func checkReadme(bugName string) error {
+	_, sourcePath, _, _ := runtime.Caller(0)
+	readme, err := os.ReadFile(filepath.Join(filepath.Dir(sourcePath), "../../README.md"))
+	if err == nil && !strings.Contains(string(readme), "`"+bugName+"`") {
+		return fmt.Errorf("the README's known issues do not list %s", bugName)
+	}
+	return err
 }
 
 // getChildArguments keeps the package's own flags, and replaces those of the testing package by a selection of testName.

@@ -3,6 +3,7 @@ package knownbug
 import (
 	"errors"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -30,10 +31,16 @@ func TestMarkedSubtestFailsOnlyInTheChildProcess(t *testing.T) {
 	t.Run("name with (regexp) characters", func(t *testing.T) {
 		hasRun = true
 		defer func() { isSkipped = t.Skipped() }()
-		ExpectFailure(t, "example", "fired twice")
+		checkInChildProcess(t, "example", "fired twice", false)
 		t.Fatal("fired twice")
 	})
 	if hasRun && !isSkipped && !t.Failed() {
 		t.Error("the marked subtest was not skipped")
+	}
+}
+
+func TestBugWithoutAnEntryInTheReadmeIsRefused(t *testing.T) {
+	if err := checkReadme("example"); err == nil || !strings.Contains(err.Error(), "do not list example") {
+		t.Errorf("error is %v, expected one that names the missing entry", err)
 	}
 }
