@@ -13,12 +13,14 @@ import (
 // admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
 // upstream wins the vote.
 func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
-	upstream := attempt.Upstream
+	upstream, timeoutAt := attempt.Upstream, m.now.Elapsed.Add(chainview.AnswerTimeout)
 	m.admitInput(heldInput{
 		upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true,
 		isReady: func() bool {
-			// A probe can fail for want of a confirmed validator, so a vote without an expected answer is not waited for.
-			isUncontested := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getSupporters()|m.getAwaitedUpstreams() == 0)
+			// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an answer
+			// is expected. The retries of that probe cause the step after timeoutAt.
+			isAwaited := m.getAwaitedUpstreams() != 0 && m.now.Elapsed < timeoutAt
+			isUncontested := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getSupporters() == 0 && !isAwaited)
 			return m.views.HasHead(upstream) && (isUncontested || m.getSupporters().Contains(upstream))
 		},
 		apply: func() { m.applyLookup(attempt, registry) },
