@@ -11,6 +11,8 @@ const MaxSourceCount = 16
 const (
 	// maxRateWander bounds the change of an oscillator's rate between measurements (PHI in RFC 5905).
 	maxRateWander = 15e-6
+	// maxContradictedRate exceeds the error of any oscillator. At 1, Earliest would stand still, and a timer for it would spin.
+	maxContradictedRate = 0.5
 	// minLeapStep is a second, less what a time daemon can slew between two readings.
 	minLeapStep = 900 * time.Millisecond
 	// maxHistoryLength is the number of measurements that are kept for each source.
@@ -100,7 +102,7 @@ func (s *source) addBounds(bounds timedBounds) {
 	if len(s.history) > 1 && (s.minRate > s.maxRate || s.combined.isEmpty()) {
 		previous := s.history[len(s.history)-2]
 		rate := float64(bounds.span(previous.interval).getWidth())/float64(bounds.measuredAt.Sub(previous.measuredAt)) + maxRateWander
-		s.history, s.combined, s.contradictedRate = append(s.history[:0], bounds), bounds, min(rate, 1)
+		s.history, s.combined, s.contradictedRate = append(s.history[:0], bounds), bounds, min(rate, maxContradictedRate)
 		s.minRate, s.maxRate = -maxRateError, maxRateError
 	}
 }

@@ -110,6 +110,18 @@ func TestSourceThatHasSteppedDoesNotComeToAgreeWithAnother(t *testing.T) {
 	}
 }
 
+// A timer for an instant of Earliest would otherwise expire again and again.
+func TestEarliestAdvancesAfterASourceHasStepped(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0, threeSources...)
+	f.measure(24*time.Hour, 24*time.Hour, 24*time.Hour)
+	f.run(time.Second)
+	f.measure()
+	earliest := f.reading.Earliest
+	if f.run(100 * millisecond); f.reading.Earliest.Sub(earliest) < 49*millisecond {
+		t.Errorf("Earliest advanced by %s in 100 ms, expected at least half of that", f.reading.Earliest.Sub(earliest))
+	}
+}
+
 func TestSlewOfTheWallClockDoesNotMoveTheSourcesEstimate(t *testing.T) {
 	for _, wallError := range []time.Duration{400 * millisecond, -400 * millisecond} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, wallError, threeSources...)
