@@ -1,0 +1,17 @@
+name: shrunk_seed_7300001
+seed: 7300001
+first_slot: 9
+slot_count: 118
+warmup: 1s
+request_bound: 1s
+chain: {slot_duration: 12s, slots_per_epoch: 16, altair_epoch: "0", fulu_epoch: "0", gloas_epoch: "18446744073709551615", epochs_per_sync_period: 4, sync_committee_size: 3, payload_committee_size: 1, empty_slot_probability: 0.03, late_block_probability: 0}
+topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
+clocks: {max_error: 500ms, max_rate_ppm: 100, operator_errors: [500ms, 500ms, -500ms, -500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {max_drift: 500ms, retention: 20m0s, knows_network: true, max_procs: 2}
+upstreams: {count: 1, per_operator: 1, latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{clock_offset: 500ms, max_latency: 1s, v1_only: true}]}
+subscribers: {definitions: true}
+queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
+faults:
+    - {kind: corrupt, slot: 109, offset: 1.788s, duration: 1m26.544s, targets: [0]}
+    - {kind: kill, slot: 123, offset: 3.607s, duration: 10.13s, targets: [1]}
+    - {kind: upstream, slot: 123, offset: 5.399s, duration: 1m20.769s, targets: [0], mode: minority_fork, depth: 33, probability: 1, backend: 2}

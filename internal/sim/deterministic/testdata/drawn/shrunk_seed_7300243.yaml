@@ -1,0 +1,16 @@
+name: shrunk_seed_7300243
+seed: 7300243
+first_slot: 28
+slot_count: 166
+warmup: 24s
+request_bound: 1s
+chain: {slot_duration: 12s, slots_per_epoch: 8, altair_epoch: "0", fulu_epoch: "0", gloas_epoch: "18446744073709551615", epochs_per_sync_period: 4, sync_committee_size: 3, payload_committee_size: 1, empty_slot_probability: 0.5, late_block_probability: 0.05}
+topology: {layout: shared, validator_count: 16, cluster_count: 2, operator_count: 4, membership_skew: 1, cluster_size_skew: 0.7, site_count: 1, machine_count: 1}
+clocks: {max_error: 500ms, max_rate_ppm: 0, operator_errors: [-337ms, -473ms, 500ms, -500ms], early_wakeup: 2ms, early_wakeup_probability: 0.1}
+daemon: {max_drift: 500ms, retention: 20m0s, max_procs: 2}
+upstreams: {count: 2, per_operator: 2, latency_p50: 5ms, latency_p99: 30ms, capacity: 0, nodes: [{clock_offset: -500ms, import_delay: 2.63s, max_latency: 1s, zero_sync_distance: true, sends_head_first: true, missing_endpoints: [header]}, {max_latency: 1s}]}
+subscribers: {definitions: true}
+queries: {rate: 1.3333333333333333, key_skew: 1.1, cluster_fraction: 0.1}
+faults:
+    - {kind: upstream, slot: 184, offset: 223ms, duration: 3m30.368s, targets: [0], mode: wrong_dependent_root}
+    - {kind: corrupt, slot: 184, offset: 1.493s, duration: 377ms, targets: [0]}
