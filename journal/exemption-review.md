@@ -58,12 +58,13 @@ delivery and the runner's own stalls. **One gap has no such reason.** No query's
 
 ## False reports
 
-Long seeds showed three, which a model that worked on the vote traced. Each correction has its pair.
+Long seeds showed four, of which a model that worked on the vote traced three. Each correction has its pair.
 
 | Seed, of 1,000 slots | The checker assumed | In fact |
 |-|-|-|
 | 2000445 | An upstream with one optimistic backend never opposes | The other backend served the same fork as validated |
 | 2000019 | An event that arrives after a root's last confirmation withdraws it | The same stream named that root later, so the event was older |
+| 9000838 | A slot is `on_time` for 100 ms of true time | The node measures them on its own clock, which was slewed by 8% |
 | 2000057 | An upstream with a wrong spec and a silent stream serves no root | It answered the probes |
 
 A second model then checked these changes, and found three exemptions wider than their pairs, two of which this review had accepted or

@@ -82,7 +82,11 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 	due, limit := c.getDueBounds(t, duty.Proposer, slot), infinity
 	switch event.Status {
 	case duty.OnTime:
+		// The node measures the threshold on its own clock, which a slew can slow down.
 		limit = due.end + duty.LateThreshold
+		for _, segment := range t.clock.selectSegments(interval{due.end, limit}) {
+			limit = max(limit, due.end+segment.findTime(due.end+duty.LateThreshold)-segment.findTime(due.end))
+		}
 	case duty.Late:
 		limit = c.getPermittedPeriod(slot).end
 	case duty.Missed:
