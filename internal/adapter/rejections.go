@@ -40,8 +40,9 @@ func (s *batchSender[ID]) sendBatch(ids []ID) error {
 		ids = ids[doneCount:]
 		if search.StepCount++; search.SuspectCount == 0 {
 			*search = exchange.RejectionSearch{}
-		} else if s.attempt.onStarted != nil {
-			s.attempt.onStarted() // Otherwise the attempt would count as lost, and its repetition would cancel it.
+		} else if search.StepCount > 1 && s.attempt.onStarted != nil {
+			// The route works. An attempt without progress would count as lost, and its repetition would cancel it.
+			s.attempt.onStarted()
 		}
 	}
 	return nil
