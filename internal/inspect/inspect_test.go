@@ -71,14 +71,22 @@ func TestMarginCountsNoOperatorThatHasFencedTheValidator(t *testing.T) {
 	}
 }
 
-func TestValidatorThatAllHaveFencedCountsOnlyIfItHasFired(t *testing.T) {
-	for status, expected := range map[duty.Status]ClusterState{duty.Missed: ClusterHealthy, duty.Expired: ClusterQuorumLost} {
+func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
+	for _, test := range []struct {
+		dutyType duty.Type
+		status   duty.Status
+		expected ClusterState
+	}{
+		{duty.Attester, duty.Missed, ClusterHealthy},
+		{duty.SyncMessage, duty.Expired, ClusterHealthy},
+		{duty.Attester, duty.Expired, ClusterQuorumLost},
+	} {
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes {
-			node.validators[0].Fenced, node.events = true, []duty.Event{{Status: status, Validators: []duty.ValidatorIndex{7}}}
+			node.validators[0].Fenced, node.events = true, []duty.Event{{Type: test.dutyType, Status: test.status, Validators: []duty.ValidatorIndex{7}}}
 		}
-		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != expected {
-			t.Errorf("after an event with status %s: %+v, expected %s", status, quorum.Clusters[0], expected)
+		if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != test.expected {
+			t.Errorf("after a %s event with status %s: %+v, expected %s", test.dutyType, test.status, quorum.Clusters[0], test.expected)
 		}
 	}
 }

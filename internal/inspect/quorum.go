@@ -149,8 +149,8 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
 }
 
-// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced and none has fired for
-// is new to the cluster, and has no duty that the loss of an operator could cost.
+// listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced and none has attested for
+// is new to the cluster, and has no attestation that the loss of an operator could cost. Its other duties fire before its fence ends.
 func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 	holders := map[bool]map[duty.ValidatorIndex][]*nodeState{false: {}, true: {}}
 	for _, node := range nodes {
@@ -162,7 +162,7 @@ func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 	}
 	for _, node := range nodes {
 		for _, event := range node.events {
-			if event.Status == duty.Fired || event.Status == duty.Expired {
+			if event.Type == duty.Attester && (event.Status == duty.Fired || event.Status == duty.Expired) {
 				for _, index := range event.Validators {
 					delete(holders[true], index)
 				}
