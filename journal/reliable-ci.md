@@ -28,10 +28,10 @@ Each real-time test was repeated beside a load average of 25 to 110, and read fo
 
 | Dependence | Evidence | Change |
 |-|-|-|
-| A start in the last 500 ms of an 8 s epoch | With a random phase, 2 of 44 runs of the command tests failed. | Those tests use epochs of 32 slots. |
+| A start in the last 500 ms of an 8 s epoch | With a random phase, 2 of 44 runs of the command tests failed. | Those tests used epochs of 32 slots until [the cause](bugs/status-omits-its-epoch.md) was fixed. |
 | A free port that another process takes before the bind | Reading | Ports outside the ephemeral range, held in the other protocol. This first stopped Lodestar, which binds its port in UDP too despite `--discv5 false`. |
 | Deadlines beside the compiler and the simulation | Reading | Packages with real deadlines run afterwards, one at a time. |
-| A scrape during `dutyd quorum`, which replays past slots | One healthy run of seven had `DutydSubscriberLagging` pending. | The test reads pending alerts two slots after the last command. |
+| A scrape during `dutyd quorum`, which replays past slots | One healthy run of seven had `DutydSubscriberLagging` pending. | The test read pending alerts two slots later until [the cause](bugs/quorum-report-counts-as-lag.md) was fixed. |
 | 1,000 subscribers that reconnect at once in `chaos` | On 2 cores and on 8 busy ones, queries took 185 to 195 ms while the runner itself stalled for over 100 ms. It first looked like noise, but both runs failed in the same slot. | CI runs the same faults and limits with 50. The slowest query then took 21 to 38 ms on 2 cores. |
 | A sync within an aggregation's 167 ms | None: 12 of 12 scenarios passed on the disk, and 12 of 12 on a tmpfs. | A tmpfs all the same, because other hosts have other disks. The unit tests keep the disk. |
 

@@ -40,7 +40,7 @@ func (n *node) writeConfig(beaconURL string) {
 }
 
 func newNodeWithUpstream(t *testing.T) *node {
-	return newNode(t, harness.ServeHandler(t, harness.NewLongEpochBeaconNode(t)))
+	return newNode(t, harness.ServeHandler(t, harness.NewBeaconNode(t)))
 }
 
 func (n *node) writeFile(name, content string) { harness.WriteFile(n.t, n.directory, name, content) }

@@ -27,6 +27,8 @@ type Cursor struct {
 	filter              filter
 	lastSlot            duty.Slot
 	position, requested position
+	// isHistorical is true if lastSlot had begun at Subscribe. Such a cursor awaits no later slot, so it has no lag.
+	isHistorical bool
 	// retryAt is zero unless the last read has failed and will be repeated.
 	retryAt time.Time
 	wait    waitState
@@ -65,8 +67,11 @@ func (l *Log) Subscribe(options duty.SubscribeOptions) (*Cursor, error) {
 	cursor.wakeup, cursor.closed = make(chan struct{}, 1), make(chan struct{})
 	cursor.requested = getRequestedPosition(&options)
 	cursor.position = cursor.requested
-	if current := l.snapshot.Load(); current != nil && cursor.requested.awaitsFirstSlot {
-		cursor.position = position{slot: l.getSlotInProgress(current)}
+	if current := l.snapshot.Load(); current != nil {
+		cursor.isHistorical = cursor.lastSlot <= current.headSlot
+		if cursor.requested.awaitsFirstSlot {
+			cursor.position = position{slot: l.getSlotInProgress(current)}
+		}
 	}
 	if selection.cluster != allClusters {
 		l.clusterCursorCount.Add(1)
@@ -115,6 +120,9 @@ func (c *Cursor) GetStatus() duty.SubscriberStatus {
 	}
 	if c.requested.awaitsFirstSlot && slot == math.MaxUint64 {
 		slot = current.firstSlot
+	}
+	if c.isHistorical {
+		return duty.SubscriberStatus{Name: c.name, Slot: slot}
 	}
 	commonSlot := min(slot, current.headSlot)
 	return duty.SubscriberStatus{Name: c.name, Slot: slot, LagSlots: uint64(current.headSlot - commonSlot), AheadSlots: uint64(slot - commonSlot)}

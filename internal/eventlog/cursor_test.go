@@ -82,6 +82,17 @@ func TestSubscriber150SlotsBehindReceivesEverySlotOnce(t *testing.T) {
 	expectNoEvent(t, cursor, nil)
 }
 
+func TestReplayOfPastSlotsHasNoLag(t *testing.T) {
+	node := newNode()
+	publishSlots(node, 100, 110)
+	for toSlot, expectedLag := range map[duty.Slot]uint64{109: 0, 110: 0, 111: 10} {
+		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(100)), ToSlot: &toSlot})
+		if actual := cursor.GetStatus().LagSlots; actual != expectedLag {
+			t.Errorf("LagSlots with ToSlot %d is %d, expected %d", toSlot, actual, expectedLag)
+		}
+	}
+}
+
 func TestStatusIsComputedAtDelivery(t *testing.T) {
 	const window = 12*time.Second - 2*eventlogtest.MaxDrift
 	for _, test := range []struct {

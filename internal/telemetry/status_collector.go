@@ -48,7 +48,7 @@ func (c *statusCollector) addNodeGauges() {
 		func(s *duty.NodeStatus) float64 { return convertBoolToGauge(s.FaultInjection) })
 	c.addGauge("dutyd_subscribers", "Open subscriptions.",
 		func(s *duty.NodeStatus) float64 { return float64(len(s.Subscribers)) })
-	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber.", getMaxSubscriberLag)
+	c.addGauge("dutyd_subscriber_max_lag_slots", "Lag of the slowest subscriber. One that requests only past slots has none.", getMaxSubscriberLag)
 	c.addGauge("dutyd_store_size_bytes", "Size of the durable records.",
 		func(s *duty.NodeStatus) float64 { return float64(s.Store.SizeBytes) })
 	c.addGauge("dutyd_store_free_bytes", "Free space of the data directory's file system.",

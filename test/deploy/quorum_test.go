@@ -162,8 +162,6 @@ func TestHealthyRunWithAReloadAndAPendingDepositRaisesNoAlert(t *testing.T) {
 			t.Fatalf("exit status %d, expected 0 and an idle second cluster: %+v", exitStatus, quorum)
 		}
 	}
-	// "dutyd quorum" reads past slots, so a scrape during its run sees a lagging subscriber. Later ones must not.
-	time.Sleep(2 * slotDuration)
 	// An alert that is still pending would fire in a longer run. The two exceptions are true: the chain does not know
 	// the deposit, which is information, and the host of this test need not have a time daemon.
 	if alerts := c.runQuery(fmt.Sprintf(`last_over_time(ALERTS{alertstate="firing"}[%dms]) or ALERTS{alertname!~"DutydUnknownValidator|DutydTimeSourcesFailing"}`,

@@ -23,14 +23,9 @@ const ValidatorList = "0,alpha\n1,alpha\n2,beta\n3,beta\n"
 const waitTimeout = time.Minute
 
 // NewBeaconNode returns an upstream of a chain with 4 validators and 4 slots of 2 s per epoch, at slot 100.
-func NewBeaconNode(t testing.TB) *beacontest.Node { return newBeaconNode(t, 4) }
-
-// NewLongEpochBeaconNode is NewBeaconNode with 32 slots per epoch, for a test that must not reach an epoch boundary.
-func NewLongEpochBeaconNode(t testing.TB) *beacontest.Node { return newBeaconNode(t, 32) }
-
-func newBeaconNode(t testing.TB, slotsPerEpoch uint64) *beacontest.Node {
+func NewBeaconNode(t testing.TB) *beacontest.Node {
 	config := beacontest.NewChainConfig(1, time.Now().Add(-200*time.Second).Truncate(time.Second), 4)
-	config.SlotDuration, config.SlotsPerEpoch = 2*time.Second, slotsPerEpoch
+	config.SlotDuration, config.SlotsPerEpoch = 2*time.Second, 4
 	node, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(t, err)
 	return node
