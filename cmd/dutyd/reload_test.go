@@ -2,6 +2,7 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -25,5 +26,17 @@ func TestReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
 	}
 	n.writeFile("dutyd.yaml", config+"retention: 24h\nlog-format: overridden\n")
 	n.runCommand("reload")
+	daemon.Stop(syscall.SIGTERM)
+}
+
+func TestReloadReadsTheListAtAChangedPath(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	daemon, url := n.startDaemon("")
+	harness.WaitForOK(t, url+"/readyz")
+	n.writeFile("remaining.txt", "0,alpha\n")
+	n.writeFile("dutyd.yaml", strings.ReplaceAll(harness.ReadFile(t, filepath.Join(n.directory, "dutyd.yaml")), "validators.txt", "remaining.txt"))
+	harness.AssertContains(t, n.runCommand("reload"), "0 added, 3 removed")
 	daemon.Stop(syscall.SIGTERM)
 }

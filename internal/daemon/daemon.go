@@ -110,7 +110,7 @@ func (d *daemon) createScheduler() (err error) {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
 	logKernelSourceHint(d.logger, &config, "/proc/self/status", host.ReadKernelState)
-	config.LoadValidators = newValidatorLoader(d.options.ValidatorsPath, d.options.Version, d.logger).loadValidators
+	config.LoadValidators = newValidatorLoader(d.reloader.getValidatorsPath, d.options.Version, d.logger).loadValidators
 	tuneGarbageCollector()
 	created, err := scheduler.New(config)
 	if err == nil {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,12 @@ type reloader struct {
 	logger    *slog.Logger
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed atomic.Bool
+	// reloaded holds the last valid settings that a reload has read, or nil.
+	reloaded atomic.Pointer[Options]
+}
+
+func (r *reloader) getValidatorsPath() string {
+	return cmp.Or(r.reloaded.Load(), r.options).ValidatorsPath
 }
 
 // reloadFiles also logs its error, because a SIGHUP has no caller to return it to and several requests can share it.
@@ -26,7 +33,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	if err != nil {
 		return changes, err
 	}
-	if err = r.reloadBeaconNodes(current); err == nil {
+	if err = r.reloadSettings(current); err == nil {
 		changes, err = current.ReloadValidators()
 	}
 	r.hasFailed.Store(err != nil)
@@ -38,7 +45,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	return changes, nil
 }
 
-func (r *reloader) reloadBeaconNodes(current *scheduler.Scheduler) error {
+func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	next, err := r.options.ReadSettings()
 	if err != nil {
 		return err
@@ -47,10 +54,11 @@ func (r *reloader) reloadBeaconNodes(current *scheduler.Scheduler) error {
 		return err
 	}
 	urls := next.Scheduler.BeaconNodes
-	headers, err := settings.ReadHeaders(r.options.BeaconHeadersFile, urls)
+	headers, err := settings.ReadHeaders(next.BeaconHeadersFile, urls)
 	if err != nil {
 		return fmt.Errorf("--beacon-headers-file: %w", err)
 	}
+	r.reloaded.Store(next)
 	return current.SetBeaconNodes(urls, headers)
 }
 

@@ -3,7 +3,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 
 	"bifrost.internal/dutyd/duty"
@@ -11,7 +10,6 @@ import (
 	"bifrost.internal/dutyd/internal/core/identity"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/internal/store"
-	"bifrost.internal/dutyd/internal/validatorfile"
 	"bifrost.internal/dutyd/scheduler"
 )
 
@@ -44,14 +42,6 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 	if o.AuthTokenFile != running.AuthTokenFile || o.ListenAddress != running.ListenAddress {
 		if _, _, err := o.readAPISettings(); err != nil {
 			return err
-		}
-	}
-	if _, err := settings.ReadHeaders(o.BeaconHeadersFile, o.Scheduler.BeaconNodes); err != nil {
-		return fmt.Errorf("--beacon-headers-file: %w", err)
-	}
-	if o.ValidatorsPath != running.ValidatorsPath {
-		if _, _, err := validatorfile.LoadWithDigest(o.ValidatorsPath, running.Version, slog.New(slog.DiscardHandler)); err != nil {
-			return fmt.Errorf("%w: %w", errInvalidList, err)
 		}
 	}
 	hasSameStore := o.Scheduler.DataDir == running.Scheduler.DataDir
