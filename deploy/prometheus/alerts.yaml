@@ -50,10 +50,14 @@ groups:
           sum by (cluster_id, epoch_number, root) (
             dutyd:cluster_operator:available
             * on (instance) group_left (epoch_number, root) dutyd_dependent_root_info{job="dutyd"})
-      # Available operators that are not on the root of most.
+          or label_replace(sum by (cluster_id, epoch_number, root) (
+            dutyd:cluster_operator:available
+            * on (instance) group_left (epoch_number, root) dutyd_proposer_root_info{job="dutyd"}), "type", "proposer", "", "")
+      # Available operators that are not on the root of most, for attestations or for proposals.
       - record: dutyd:cluster:dissenting_operators
         expr: |
-          sum by (cluster_id) (sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators))
+          max by (cluster_id) (sum by (cluster_id, type) (
+            sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators)))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
       # operator monitors only its own node. A target that has never answered can belong to any cluster.

@@ -322,6 +322,33 @@ tests:
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
             exp_annotations: &DutydOperatorSplit {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
+  # The operators agree on the attestations, and are split on the proposals.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="a",epoch_number="7",root="0xc"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="b",epoch_number="7",root="0xc"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="c",epoch_number="7",root="0xd"}', values: "1x10"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="7",root="0xa"}', values: "1x10"}
+      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="d",epoch_number="7",root="0xd"}', values: "1x10"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
   # One operator is already in the next epoch, one confirms no root, and cluster z is monitored by one of its operators only.
   - interval: 1m
     input_series:

@@ -91,6 +91,24 @@ func TestValidatorThatAllHaveFencedCountsOnlyIfItHasAttested(t *testing.T) {
 	}
 }
 
+func TestMarginCountsNoOperatorOnAnotherProposerRoot(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	for index, node := range nodes {
+		node.status.Epochs = append(node.status.Epochs, duty.EpochStatus{Type: duty.Proposer, DependentRoot: duty.Root{1, byte(index / 2)}})
+	}
+	if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != -1 {
+		t.Errorf("%+v, expected margin -1", quorum.Clusters[0])
+	}
+}
+
+func TestMarginCountsAnOperatorThatUsesAnotherClusterID(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	nodes[0].validators[0].Cluster, nodes[1].validators[0].Cluster = "", ""
+	if quorum.summarizeNodes(nodes); quorum.CheckMargins() != nil {
+		t.Errorf("%+v, expected healthy clusters", quorum.Clusters)
+	}
+}
+
 func TestMarginCountsNoOperatorOnAnotherChain(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("?aaa", duty.ValidatorActive)
 	for index, node := range nodes {

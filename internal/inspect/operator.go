@@ -23,7 +23,7 @@ type Operator struct {
 	// Fenced is true while the node bars duties of any validator, such as one that has just been added.
 	Fenced      bool      `json:"fenced"`
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
-	// DependentRoot is that of the attestations of the report's epoch. It is zero if the node has not confirmed it.
+	// DependentRoot is that of the attestations of the report's epoch. It is zero if the node lacks them.
 	DependentRoot duty.Root `json:"dependent_root,omitzero"`
 	// ClockOffsetSeconds is the node's wall clock minus this host's, to within half of the request's duration.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
@@ -94,10 +94,10 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 	}
 }
 
-// findAttesterRoot returns the root on which the node's attestations of epoch depend, or zero.
-func (n *nodeState) findAttesterRoot(epoch duty.Epoch) duty.Root {
+// findRoot returns the root on which the node's duties of dutyType and epoch depend, or zero.
+func (n *nodeState) findRoot(dutyType duty.Type, epoch duty.Epoch) duty.Root {
 	for _, set := range n.status.Epochs {
-		if set.Epoch == epoch && set.Type == duty.Attester {
+		if set.Epoch == epoch && set.Type == dutyType {
 			return set.DependentRoot
 		}
 	}

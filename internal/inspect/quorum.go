@@ -64,7 +64,7 @@ type Cluster struct {
 	State ClusterState `json:"state"`
 	// Margin is the number of Available operators minus the threshold.
 	Margin int `json:"margin"`
-	// Operators holds the URLs of the nodes that are up and list the cluster. A node that is down cannot say which
+	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
 	// Available holds those of Operators that are ready, not on another chain or root than most of the ready ones, and can
@@ -121,18 +121,15 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
-	members, activeIndices := map[string][]*nodeState{}, map[string][]duty.ValidatorIndex{}
+	members, activeIndices := listMembers(nodes), map[string][]duty.ValidatorIndex{}
 	holders, unlistedCount := listHolders(nodes), 0
 	for _, node := range nodes {
-		node.DependentRoot = node.findAttesterRoot(q.Epoch)
+		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
 		if node.Ready && !node.hasValidators {
 			unlistedCount++
 		}
 		for _, validator := range node.validators {
-			if listed := members[validator.Cluster]; len(listed) == 0 || listed[len(listed)-1] != node {
-				members[validator.Cluster] = append(listed, node)
-			}
 			if validator.Index != nil && validator.State == duty.ValidatorActive {
 				activeIndices[validator.Cluster] = append(activeIndices[validator.Cluster], *validator.Index)
 			}
@@ -140,13 +137,40 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	}
 	q.Clusters = []Cluster{}
 	for _, id := range slices.Sorted(maps.Keys(members)) {
-		cluster := newCluster(id, members[id], activeIndices[id], holders, q.Threshold)
+		cluster := q.newCluster(id, members[id], activeIndices[id], holders)
 		if cluster.State != ClusterIdle && cluster.Margin <= 0 && unlistedCount > 0 && cluster.Margin+unlistedCount >= 0 {
 			cluster.State = ClusterUnknown
 		}
 		q.Clusters = append(q.Clusters, cluster)
 	}
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
+}
+
+// listMembers returns the nodes that list a validator of each cluster, also under another cluster ID.
+func listMembers(nodes []*nodeState) map[string][]*nodeState {
+	clusterIDs := map[duty.ValidatorIndex][]string{}
+	for _, node := range nodes {
+		for _, validator := range node.validators {
+			if validator.Index != nil && !slices.Contains(clusterIDs[*validator.Index], validator.Cluster) {
+				clusterIDs[*validator.Index] = append(clusterIDs[*validator.Index], validator.Cluster)
+			}
+		}
+	}
+	members := map[string][]*nodeState{}
+	for _, node := range nodes {
+		for _, validator := range node.validators {
+			ids := []string{validator.Cluster}
+			if validator.Index != nil {
+				ids = clusterIDs[*validator.Index]
+			}
+			for _, id := range ids {
+				if !slices.Contains(members[id], node) {
+					members[id] = append(members[id], node)
+				}
+			}
+		}
+	}
+	return members
 }
 
 // listHolders returns the nodes that know each validator and have not fenced it. One that all have fenced and none has attested for
@@ -174,13 +198,12 @@ func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 }
 
 // newCluster takes from holders the nodes that can fire for each validator.
-func newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState, threshold int) Cluster {
-	// A node whose upstreams are unreachable reports no root, and goes on firing the duties that it knows.
-	root := findPluralityRoot(members, func(node *nodeState) duty.Root { return node.DependentRoot })
-	genesisRoot := findPluralityRoot(members, (*nodeState).getGenesisRoot)
-	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool {
-		return !node.Ready || node.getGenesisRoot() != genesisRoot || (node.DependentRoot != root && !node.DependentRoot.IsZero())
-	})
+func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState) Cluster {
+	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool { return !node.Ready })
+	ready = deleteDissenters(ready, (*nodeState).getGenesisRoot)
+	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
+		ready = deleteDissenters(ready, func(node *nodeState) duty.Root { return node.findRoot(dutyType, q.Epoch) })
+	}
 	available := ready
 	for _, index := range activeIndices {
 		if able := slices.DeleteFunc(slices.Clone(ready), func(node *nodeState) bool { return !slices.Contains(holders[index], node) }); len(able) < len(available) {
@@ -188,7 +211,7 @@ func newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorI
 		}
 	}
 	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}
-	cluster.Margin = len(cluster.Available) - threshold
+	cluster.Margin = len(cluster.Available) - q.Threshold
 	switch {
 	case len(activeIndices) == 0 && len(cluster.Available) > 0:
 		cluster.State = ClusterIdle
@@ -210,18 +233,18 @@ func listURLs(nodes []*nodeState) []string {
 	return urls
 }
 
-// findPluralityRoot returns the root that most ready members hold.
-func findPluralityRoot(members []*nodeState, getRoot func(*nodeState) duty.Root) (pluralityRoot duty.Root) {
-	counts := map[duty.Root]int{}
-	for _, node := range members {
-		if root := getRoot(node); node.Ready && !root.IsZero() {
+// deleteDissenters deletes the nodes that hold another root than the most common one.
+func deleteDissenters(nodes []*nodeState, getRoot func(*nodeState) duty.Root) []*nodeState {
+	counts, pluralityRoot := map[duty.Root]int{}, duty.Root{}
+	for _, node := range nodes {
+		if root := getRoot(node); !root.IsZero() {
 			counts[root]++
 			if counts[root] > counts[pluralityRoot] {
 				pluralityRoot = root
 			}
 		}
 	}
-	return pluralityRoot
+	return slices.DeleteFunc(nodes, func(node *nodeState) bool { return !getRoot(node).IsZero() && getRoot(node) != pluralityRoot })
 }
 
 // CheckMargins returns an error if a cluster with duties cannot lose another operator.

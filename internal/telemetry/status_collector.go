@@ -70,18 +70,23 @@ func (c *statusCollector) addDutyGauges() {
 	}, "state")
 	c.addGaugeVector("dutyd_epoch_resolved", "1 if queries for the type and epoch are answered. Absent while the chain has not determined the duties.",
 		collectResolvedEpochs, "type", "epoch")
-	c.addGaugeVector("dutyd_dependent_root_info", "Always 1. The labels hold the confirmed root of the current epoch's attestations.", func(s *duty.NodeStatus, emit emitFunc) {
-		for _, set := range s.Epochs {
-			if set.Type == duty.Attester && set.Epoch == s.Epoch && !set.DependentRoot.IsZero() {
-				emit(1, fmt.Sprint(set.Epoch), set.DependentRoot.String())
-			}
-		}
-	}, "epoch_number", "root")
+	c.addRootGauge("dutyd_dependent_root_info", "Always 1. The labels hold the root under which the current epoch's attestations fire.", duty.Attester)
+	c.addRootGauge("dutyd_proposer_root_info", "Always 1. The labels hold the root of the current epoch's proposals, which is an epoch newer before Fulu.", duty.Proposer)
 	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
 		for dutyType := range duty.TypeCount {
 			emit(convertBoolToGauge(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
 		}
 	}, "type")
+}
+
+func (c *statusCollector) addRootGauge(name, help string, dutyType duty.Type) {
+	c.addGaugeVector(name, help, func(s *duty.NodeStatus, emit emitFunc) {
+		for _, set := range s.Epochs {
+			if set.Type == dutyType && set.Epoch == s.Epoch && !set.DependentRoot.IsZero() {
+				emit(1, fmt.Sprint(set.Epoch), set.DependentRoot.String())
+			}
+		}
+	}, "epoch_number", "root")
 }
 
 func (c *statusCollector) addClockGauges() {
