@@ -161,7 +161,10 @@ func (s *headSet) isEarlyAgain(u *upstreamHead, clockBounds interval) bool {
 	return s.isEarly(u, clockBounds) && u.previousSlot > 0 && s.isBeforeSlot(u.previousArrivedAt, u.previousSlot, clockBounds)
 }
 
-func (s *headSet) getMaxHeadAge() time.Duration { return 2*s.spec.SlotDuration + maxHeadDelay }
+// GetMaxHeadAge returns the greatest age of a current head.
+func GetMaxHeadAge(spec *duty.ChainSpec) time.Duration { return 2*spec.SlotDuration + maxHeadDelay }
+
+func (s *headSet) getMaxHeadAge() time.Duration { return GetMaxHeadAge(s.spec) }
 
 func (s *headSet) isCurrent(u *upstreamHead, clockBounds interval) bool {
 	return u.isAnswering && !s.isEarly(u, clockBounds) && !s.isBeforeSlot(u.reportedAt, u.slot, clockBounds) &&
@@ -202,4 +205,11 @@ func (s *headSet) countFittingDates(clockBounds interval, now Counter) int {
 
 func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
 	return isMajority(s.countDates()-s.countFittingDates(clockBounds, now), s.countDates())
+}
+
+func (s *headSet) areMostDatesAhead(clockBounds interval, now Counter) bool {
+	aheadCount := s.countUpstreams(func(u *upstreamHead) bool {
+		return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
+	})
+	return isMajority(aheadCount, s.countDates())
 }

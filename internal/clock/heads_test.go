@@ -55,6 +55,16 @@ func TestOneEarlyBlockDoesNotStopAnAcceptedClock(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
+func TestOneEarlyBlockStopsAnAcceptedClockOnlyIfTheDatesAreAheadToo(t *testing.T) {
+	for dateError, isConfirmed := range map[time.Duration]bool{5 * time.Second: false, -5 * time.Second: true} {
+		f := newFixture(t, mainnetSlot, 1, 0)
+		f.probe(0, 0, dateError)
+		f.assertState("accepted", true)
+		f.sendEarlyHeads(0, 1)
+		f.assertState("accepted", isConfirmed)
+	}
+}
+
 func TestEarlyFallbackDoesNotStopTheClockWhileTheOtherUpstreamCanStillAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		loseAnswer func(*fixture)

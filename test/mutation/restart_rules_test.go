@@ -25,6 +25,10 @@ func listRestartMutants() []restartMutant {
 		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
 			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
 		}},
+		{"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
+			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
+		}},
+		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "return start.LastEarliest", "return latest"}}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},

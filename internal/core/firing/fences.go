@@ -62,7 +62,7 @@ func (f *Firer) assignFenceTimes() {
 			continue
 		}
 		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
-			latest := f.now.GetLatestAt(clock.Counter(fence.Clock.Counter))
+			latest := f.getLatestAt(clock.Counter(fence.Clock.Counter))
 			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), f.storage.requestCommit()
 			fence.checkedSets = nil
 			f.restrictionVersion++
@@ -78,7 +78,18 @@ func (f *Firer) assignFenceTimes() {
 // sources have let it open a slot early, and lasts until takeoverDelay after the wall clock's time.
 func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
 	margin := max(f.config.MaxDrift, takeoverDelay-f.config.MaxDrift)
-	return f.now.GetLatestAt(requestedAt).Add(margin + time.Nanosecond)
+	return f.getLatestAt(requestedAt).Add(margin + time.Nanosecond)
+}
+
+// getLatestAt returns the latest time at requestedAt. After a history loss that is not before the last commit, because an
+// old head can have accepted a slow clock. A commit that leads by more than a head's age counts as that of a fast clock,
+// which would otherwise bar duties for as long as it was ahead.
+func (f *Firer) getLatestAt(requestedAt clock.Counter) time.Time {
+	start, latest := &f.config.Start, f.now.GetLatestAt(requestedAt)
+	if lead := start.LastEarliest.Sub(latest); start.HistoryLoss != "" && requestedAt == f.startedAt && lead > 0 && lead <= clock.GetMaxHeadAge(f.spec) {
+		return start.LastEarliest
+	}
+	return latest
 }
 
 func (f *Firer) hasFenceWithoutTimes() bool {

@@ -154,7 +154,7 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	}
 	parts := f.recheckRows(p)
 	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
-	if p.isRecovered && parts[notExcluded] != p.Rows {
+	if p.isRecovered && (parts[notExcluded] != p.Rows || f.mayHaveLostOutcome(header.Slot)) {
 		f.voidRecord(p, duty.ReasonHistoryUnknown) // Its ID may have been delivered with all rows.
 		return nil
 	}

@@ -12,6 +12,8 @@ import (
 // historyState holds what earlier processes recorded.
 type historyState struct {
 	isLoaded bool
+	// firstSlot is the cursor's slot when the records were loaded.
+	firstSlot duty.Slot
 	// lastIncarnation is the highest one among the loaded records.
 	lastIncarnation uint64
 	// recovered holds the stored records of the cursor's slot and of later ones.
@@ -30,7 +32,7 @@ func (f *Firer) applyHistory(result record.Result) error {
 	case result.Err != nil:
 		return result.Err
 	}
-	f.history.isLoaded = true
+	f.history.isLoaded, f.history.firstSlot = true, f.cursor.slot
 	for _, r := range result.History.Records {
 		header := &r.Header
 		f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
@@ -82,6 +84,12 @@ func (f *Firer) resumeRecoveredRecords() {
 		resumed = append(resumed, p)
 	}
 	f.pending = slices.Insert(f.pending, 0, resumed...)
+}
+
+// mayHaveLostOutcome reports whether a recovered record of slot can have fired although it has no outcome, which a power
+// loss discards. A record after firstSlot was written on a fast clock: the fence of a reboot since then ends before it.
+func (f *Firer) mayHaveLostOutcome(slot duty.Slot) bool {
+	return f.config.Start.HistoryLoss != "" || slot > f.history.firstSlot
 }
 
 func (f *Firer) hasRecoveredRecord(dutyType duty.Type, slot duty.Slot) bool {

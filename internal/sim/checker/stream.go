@@ -54,13 +54,14 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		c.addViolation("P1 slot_skipped", subscriber.Operator, event.Slot, "%s received slot %d, expected slot %d", subscriber.Name, event.Slot, stream.nextSlot)
 	}
 	stream.nextSlot = max(stream.nextSlot, event.Slot+1)
-	// Under wrong time sources, the previous slot's records can be written, and lost, before its start.
-	unread := interval{c.getPermittedPeriod(max(event.Slot, 1) - 1).start, event.ReceivedAt}
+	// Under wrong time sources or a fast clock, the previous slot's records can be written, and lost, before its start.
+	t, previous := c.timelines[subscriber.Operator], c.getPermittedPeriod(max(event.Slot, 1)-1)
+	unread := interval{previous.start, event.ReceivedAt}
+	isDeleted := t.losesRecords(interval{unread.start - c.getCursorLead(t, previous), unread.end})
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
-	t := c.timelines[subscriber.Operator]
 	isPassedBeforeRestart := c.canCursorLead(t, c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
-	if isPassedBeforeRestart || t.losesRecords(unread) || unread.getLength() >= c.scenario.Daemon.Retention {
+	if isPassedBeforeRestart || isDeleted || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(source, subscriber, event)
@@ -118,10 +119,18 @@ func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscri
 
 // canCursorLead reports whether a fast clock can have moved the slot cursor into period, by at most maxCursorLead epochs.
 func (m *model) canCursorLead(t *timeline, period interval) bool {
-	return slices.ContainsFunc(t.clock.segments, func(segment clockSegment) bool {
+	return m.getCursorLead(t, period) > 0
+}
+
+// getCursorLead returns the largest error among those fast clocks, or zero.
+func (m *model) getCursorLead(t *timeline, period interval) (maxLead time.Duration) {
+	for _, segment := range t.clock.segments {
 		lead := min(max(segment.startError, segment.endError), m.getEpochStart(maxCursorLead))
-		return lead > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{segment.start, segment.end + lead + m.scenario.Daemon.MaxDrift})
-	})
+		if lead > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{segment.start, segment.end + lead + m.scenario.Daemon.MaxDrift}) {
+			maxLead = max(maxLead, lead)
+		}
+	}
+	return maxLead
 }
 
 // losesRecords reports whether a fault in period deletes records, or serves the subscribers from another disk.

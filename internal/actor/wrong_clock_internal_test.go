@@ -1,0 +1,55 @@
+package actor
+
+import (
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+// setTimeBack stands for a clock that shows an earlier time after a reboot. The counter does not change.
+func (h *host) setTimeBack(target time.Duration) {
+	h.now, h.bootedAt = target, h.bootedAt+target-h.now
+}
+
+func TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss(t *testing.T) {
+	for name, restarts := range map[string]bool{"in the first process": false, "after another restart": true} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.script.attesterSlot, h.killsAtFiring = 3, true
+			h.runUntil(3*slotDuration + 2*tick)
+			h.rebootHost()
+			h.setTimeBack(-4 * slotDuration)
+			h.runUntil(slotDuration)
+			if restarts {
+				h.restartProcess()
+			}
+			h.runUntil(4 * slotDuration)
+			h.assertEvents(duty.Attester, "3 fired [1 2]", "3 unconfirmed history_unknown [1 2]")
+		})
+	}
+}
+
+func TestFenceOfASlowClockCoversTheLastCommit(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(tick)
+	backup := h.takeBackup()
+	h.runUntil(slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.rebootHost()
+	h.restoreBackup(backup)
+	h.setTimeBack(-2 * slotDuration)
+	h.runUntil(slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestCommitOfAFarAheadClockDoesNotExtendAFence(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(5 * slotsPerEpoch * slotDuration)
+	h.rebootHost()
+	h.setTimeBack(-2 * slotDuration)
+	h.runUntil(0)
+	if fences := h.actor.ListFences(); len(fences) > 0 {
+		t.Errorf("the fences are %+v, expected none after the reboot's epoch", fences)
+	}
+}

@@ -1,0 +1,7 @@
+# The checker required the delivery of a record that was wiped
+
+- **Found by** long seed 9002436, traced by a model.
+- **Symptom:** `stored_not_delivered` for a subscriber that was disconnected from before a firing until after a wipe of the disk.
+- **Cause:** The checker excuses a record that is lost before the subscriber reads it, but looked for the loss only from the slot's start. A clock 5 s fast had written the record before that, and the wipe came in between. No scheduler could have delivered it.
+- **Fix:** That period starts earlier by the clock's lead. It is unchanged for a clock that leads by at most 2 × `max-drift`.
+- **Test:** The plan `wipe_follows_a_firing_on_a_fast_clock`.
