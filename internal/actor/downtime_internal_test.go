@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // newStoppedHost returns a host whose process has proposed in slot 0 and is killed.
@@ -107,6 +108,34 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 	h.runUntil(7 * slotDuration)
 	const blocked = " missed store_error [1]"
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3"+blocked, "4 missed downtime [1]")
+}
+
+func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
+	knownbug.ExpectFailure(t, "disk-fault-recorded-as-downtime", `1 missed downtime`)
+	h := newHost(t, enableProposals)
+	h.runUntil(slotDuration - tick/2)
+	h.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Write {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.runUntil(3 * slotDuration)
+	h.stopProcess()
+	h.fileSystem.SetHook(nil)
+	h.runUntil(6 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 missed store_error [1]")
+}
+
+func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 7
+	h.runUntil(3*slotDuration + 2*tick)
+	h.script.attesterSlot = 1
+	h.runUntil(5 * slotDuration)
+	h.restartProcess()
+	h.runUntil(7 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 7)
 }
 
 func (h *host) describeRecords(records []record.Record) (descriptions []string) {

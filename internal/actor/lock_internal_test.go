@@ -75,3 +75,17 @@ func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
 	h.runUntil(4 * slotDuration)
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }
+
+func TestLocksExpireOnANodeWithoutDuties(t *testing.T) {
+	h := newHost(t, func(h *host) { h.spec.Offsets[duty.Attester] = slotDuration })
+	h.script.isJustified = true
+	for range 6 {
+		h.runUntil(slotsPerEpoch*slotDuration - tick)
+		h.killProcess()
+		h.epoch++
+		h.setTimeBack(-tick)
+	}
+	if locks := h.loadStart().Locks; len(locks) != 3 || locks[2].Epoch != h.epoch-1 {
+		t.Errorf("the store has the locks %+v, expected those of the last 3 epochs", locks)
+	}
+}

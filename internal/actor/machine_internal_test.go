@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -30,6 +31,8 @@ type script struct {
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
 	isProposerContested bool
+	// indexOffset is added to the index of each validator. It requires a list of public keys.
+	indexOffset duty.ValidatorIndex
 }
 
 // scriptedMachine runs the real firing logic on a script. The root of its sets changes with script.attesterSlot.
@@ -66,12 +69,17 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 	case firing.StateSaved:
 		m.firer.ApplySavedState(input)
 	case core.ReplaceValidators:
-		m.registry = lookUpValidators(input.Registry)
+		m.registry = m.lookUpValidators(input.Registry)
 		m.firer.ApplyListChange(input.Change)
 	case core.Cancel:
 		m.firer.Cancel()
 		effects.Effects = m.firer.GetEffects()
 		return effects
+	}
+	if m.builtRegistry != nil && m.builtFrom.indexOffset != m.script.indexOffset {
+		renewed := m.lookUpValidators(m.registry.ForgetLookups())
+		m.firer.FenceReassignedKeys(renewed.ListReassignedKeys(m.registry))
+		m.registry = renewed
 	}
 	if m.builtRegistry != m.registry || m.builtFrom.attesterSlot != m.script.attesterSlot || m.builtFrom.proposer != m.script.proposer {
 		if !m.script.keepsSets || m.sets == nil {
@@ -92,10 +100,11 @@ func getPublicKey(index duty.ValidatorIndex) duty.PublicKey {
 	return duty.PublicKey{1, byte(index), byte(index >> 8), byte(index >> 16)}
 }
 
-func lookUpValidators(registry *dutyset.Registry) *dutyset.Registry {
+func (m *scriptedMachine) lookUpValidators(registry *dutyset.Registry) *dutyset.Registry {
 	var rows []dutyset.LookupRow
 	for validator := range registry.GetLookupIDs(nil) {
-		rows = append(rows, dutyset.LookupRow{Index: validator.Index, PublicKey: getPublicKey(validator.Index), ExitEpoch: duty.FarFutureEpoch})
+		index := cmp.Or(validator.Index, duty.ValidatorIndex(validator.PublicKey[1]))
+		rows = append(rows, dutyset.LookupRow{Index: index + m.script.indexOffset, PublicKey: getPublicKey(index), ExitEpoch: duty.FarFutureEpoch})
 	}
 	if rows == nil {
 		return registry
@@ -111,7 +120,7 @@ func (m *scriptedMachine) buildSets() {
 		builder := dutyset.NewBuilder(&m.spec, m.registry, endpoint, m.epoch)
 		addDuty := func(index duty.ValidatorIndex, slotIndex int) {
 			require.NoError(m.t, builder.AddDuty(&duty.Definition{
-				PublicKey: getPublicKey(index), ValidatorIndex: index, Slot: m.getSlot(slotIndex), CommitteeLength: 1, CommitteesAtSlot: 1,
+				PublicKey: getPublicKey(index - m.script.indexOffset), ValidatorIndex: index, Slot: m.getSlot(slotIndex), CommitteeLength: 1, CommitteesAtSlot: 1,
 			}))
 		}
 		if endpoint == dutyset.AttesterEndpoint {

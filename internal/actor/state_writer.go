@@ -56,7 +56,7 @@ func (a *Actor) saveState(now clock.Instant) {
 		return
 	}
 	w.isDirty, w.isWriting = false, true
-	state, generation := w.state, w.generation
+	state, generation, registry := w.state, w.generation, w.state.List.Registry
 	if report, slot := a.getUnfinishedDowntime(); report != nil { // The next process may have to finish it.
 		state.Sets = report.appendSets(state.Sets, slot)
 	}
@@ -75,7 +75,7 @@ func (a *Actor) saveState(now clock.Instant) {
 			if result.ListID == 0 { // A stored set covers only the validators that the stored list has confirmed.
 				return nil
 			}
-			return a.stepMachine(firing.StateSaved{ListID: result.ListID, Generation: generation, Sets: result.Sets})
+			return a.stepMachine(firing.StateSaved{ListID: result.ListID, Generation: generation, Registry: registry, Sets: result.Sets})
 		}
 	})
 }

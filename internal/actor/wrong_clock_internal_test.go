@@ -7,7 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// setTimeBack stands for a clock that shows an earlier time after a reboot. The counter does not change.
+// setTimeBack sets h.now to target, and leaves the counter as it is.
 func (h *host) setTimeBack(target time.Duration) {
 	h.now, h.bootedAt = target, h.bootedAt+target-h.now
 }
@@ -44,8 +44,8 @@ func TestFenceOfASlowClockCoversTheLastCommit(t *testing.T) {
 }
 
 func TestCommitOfAFarAheadClockDoesNotExtendAFence(t *testing.T) {
-	h := newHost(t)
-	h.runUntil(5 * slotsPerEpoch * slotDuration)
+	h := newHost(t, enableProposals)
+	h.runUntil(slotsPerEpoch * slotDuration)
 	h.rebootHost()
 	h.setTimeBack(-2 * slotDuration)
 	h.runUntil(0)

@@ -11,11 +11,23 @@ import (
 // registry's lookup is of another branch.
 var ErrKeyMismatch = errors.New("the row contradicts an earlier lookup")
 
-// ListReassignedKeys returns the confirmed validators of previous, by public key, that r does not have at the same index.
+// ListReassignedKeys returns the confirmed validators of previous that r does not have at the same index. Each is named
+// by its public key, and by its former index, which another key can take.
 func (r *Registry) ListReassignedKeys(previous *Registry) (validators []duty.Validator) {
 	for position, index := range previous.indices {
 		if own, found := slices.BinarySearch(r.indices, index); !found || r.publicKeys[own] != previous.publicKeys[position] {
-			validators = append(validators, duty.Validator{PublicKey: previous.publicKeys[position]})
+			validators = append(validators, duty.Validator{PublicKey: previous.publicKeys[position]}, duty.Validator{Index: index})
+		}
+	}
+	return validators
+}
+
+// ListUnmatchedKeys returns the validators of definitions, by public key, that r does not have at the same index.
+func (r *Registry) ListUnmatchedKeys(definitions []duty.Definition) (validators []duty.Validator) {
+	for index := range definitions {
+		definition := &definitions[index]
+		if position, found := slices.BinarySearch(r.indices, definition.ValidatorIndex); !found || r.publicKeys[position] != definition.PublicKey {
+			validators = append(validators, duty.Validator{PublicKey: definition.PublicKey})
 		}
 	}
 	return validators

@@ -19,7 +19,8 @@ type Fence struct {
 	PublicKeys []duty.PublicKey
 	// IsDueOnly marks the fence of a downtime. The rule of LastEpoch then applies only if FirstSlot is in an earlier epoch.
 	IsDueOnly bool
-	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node.
+	// FirstSlot is, with IsDueOnly, the first slot in which a standby can have fired instead of this node. Otherwise it
+	// is zero, or the slot in which PublicKeys have attested.
 	FirstSlot duty.Slot
 	// Exemption is the lock whose attestations the rule of LastEpoch does not bar. It is zero if there is none.
 	Exemption LockID
@@ -85,6 +86,9 @@ func UniteFences(first *Fence, second Fence) *Fence {
 
 // IsGlobal reports whether the fence covers every validator.
 func (f *Fence) IsGlobal() bool { return len(f.Indices) == 0 && len(f.PublicKeys) == 0 }
+
+// IsOfAttestation reports whether the fence bars only validators that have already attested in LastEpoch.
+func (f *Fence) IsOfAttestation() bool { return !f.IsDueOnly && f.FirstSlot != 0 }
 
 // CoversValidator reports whether the fence names the validator by index or by public key.
 func (f *Fence) CoversValidator(index duty.ValidatorIndex, publicKey duty.PublicKey) bool {

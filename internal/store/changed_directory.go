@@ -84,7 +84,7 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 
 // adoptDirectory locks the directory at the path. It can be empty, or hold this store, a part of it, or another store of
 // the same chain, whose records stay until they expire. The process keeps its own fences and locks. They do not cover
-// another process that has held the lock or has left records, so that sets hasOtherWriter.
+// another process that has held the lock or has left records or an epoch lock, so that sets hasOtherWriter.
 func (s *Store) adoptDirectory(chain record.ChainID) error {
 	if err := s.directory.acquireLock(); err != nil {
 		s.hasOtherWriter = s.hasOtherWriter || errors.Is(err, vfs.ErrLocked)
@@ -109,7 +109,7 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	s.catalog.pending.adoptRecords(found.pending.records)
 	s.outcomesFile = recovered.outcomesFile
 	s.catalog.runLocked(func() {
-		s.hasOtherWriter = s.hasOtherWriter || s.catalog.lacksRecordsOf(found)
+		s.hasOtherWriter = s.hasOtherWriter || s.catalog.lacksHistoryOf(recovered)
 		s.lostBefore.Store(uint64(recovered.findLostBefore(s.catalog.segments)))
 		s.catalog.adoptSegments(found)
 		s.shared.committedFiles = slices.Concat(s.shared.committedFiles, recovered.referencedFiles)
@@ -142,14 +142,15 @@ func (r *recovery) findLostBefore(segments []*segment) (lostBefore duty.Slot) {
 	return lostBefore
 }
 
-// lacksRecordsOf reports whether found has records in a log that c does not list. It runs with the mutex.
-func (c *catalog) lacksRecordsOf(found *catalog) bool {
+// lacksHistoryOf reports whether found has records or its epoch locks in a log that c does not list. It runs with the mutex.
+func (c *catalog) lacksHistoryOf(found *recovery) bool {
 	knownLogIDs := map[uint64]bool{}
 	for _, s := range c.segments {
 		knownLogIDs[s.FileID] = s.FileID != 0
 	}
-	return slices.ContainsFunc(found.segments, func(s *segment) bool {
-		return !s.Slots.IsEmpty() && s.fileSizes[logFile] > 0 && !knownLogIDs[s.FileID]
+	return slices.ContainsFunc(found.catalog.segments, func(s *segment) bool {
+		hasLocks := s == found.checkpointSegment && len(found.state.Locks) > 0
+		return (hasLocks || !s.Slots.IsEmpty()) && s.fileSizes[logFile] > 0 && !knownLogIDs[s.FileID]
 	})
 }
 

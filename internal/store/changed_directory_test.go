@@ -195,3 +195,15 @@ func TestDeletedTargetOfASymbolicLinkIsCreated(t *testing.T) {
 	require.NoError(t, err)
 	requireEqual(t, "records", events, expected)
 }
+
+func TestEpochLockOfAnotherProcessCausesAFence(t *testing.T) {
+	other, commit := newDiskNode(t), newCommit()
+	commit.Locks = []record.Lock{{LockID: record.LockID{Epoch: 1}, IsConfirmed: true}}
+	require.NoError(t, other.Commit(commit))
+	require.NoError(t, other.Close())
+	n := newDiskNode(t)
+	n.fireSlots(4, 4)
+	n.replaceDirectory(other.options.DataDir)
+	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
+	fenceOtherWriter(t, n, 5)
+}

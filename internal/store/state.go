@@ -48,6 +48,9 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 			state.ListOrigin = stored.ListUnknown
 		}
 	}
+	for _, lock := range metadata.Locks { // A node without duties has no events.
+		newestEpoch = max(newestEpoch, lock.Epoch)
+	}
 	firstEpoch := max(newestEpoch, fenceLifetimeEpochs) - fenceLifetimeEpochs
 	state.Fences = record.MergeFences(slices.DeleteFunc(state.Fences, func(fence record.Fence) bool { return fence.LastEpoch < firstEpoch }), metadata.Fences)
 	state.Locks = slices.DeleteFunc(state.Locks, func(lock record.Lock) bool { return lock.Epoch < firstEpoch })

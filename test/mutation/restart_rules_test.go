@@ -29,6 +29,10 @@ func listRestartMutants() []restartMutant {
 			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
 		}},
 		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "return start.LastEarliest", "return latest"}}},
+		{"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{fences, "return append(fences, fence)", "return fences"}}},
+		{"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
+			{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
+		}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},

@@ -100,12 +100,7 @@ func (f *Firer) needsCommitForOutcomes() bool {
 	if len(outcomes) == 0 || outcomes[0].Header.Slot < f.cursor.slot {
 		return len(outcomes) > 0
 	}
-	for dutyType := range duty.TypeCount {
-		if f.hasDuties(dutyType, f.cursor.slot+1) {
-			return false
-		}
-	}
-	return true
+	return !f.hasAnyDuties(f.cursor.slot + 1)
 }
 
 // scheduleMaintenance schedules one maintenance per slot, at the start of the longest gap between firing instants.

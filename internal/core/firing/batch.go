@@ -159,6 +159,15 @@ func (f *Firer) hasDuties(dutyType duty.Type, slot duty.Slot) bool {
 	return set != nil && set.HasDuties(slot) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift)
 }
 
+func (f *Firer) hasAnyDuties(slot duty.Slot) bool {
+	for dutyType := range duty.TypeCount {
+		if f.hasDuties(dutyType, slot) {
+			return true
+		}
+	}
+	return false
+}
+
 // getIdealTime returns the true time at which a duty is due.
 func (f *Firer) getIdealTime(dutyType duty.Type, slot duty.Slot) time.Time {
 	return f.spec.SlotStart(slot).Add(f.spec.Offset(dutyType, f.spec.EpochOf(slot)))

@@ -53,6 +53,22 @@ func (f *Firer) requestFence(requested record.Fence, requestedAt clock.Counter, 
 	f.fences = append(f.fences, fence{Fence: requested, commit: f.storage.requestCommit(), cause: cause})
 }
 
+// appendUnsavedKeyFence appends a fence of the keys that attest in r under an index that the saved list does not give them.
+// The next process knows attestations only by index, and its lookup can return another one.
+func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) []record.Fence {
+	saved := f.list.savedRegistry
+	if !dutytable.IsUniquePerEpoch(r.Header.Type) || saved == nil || saved.HasSameMembers(f.schedule.GetRegistry()) {
+		return fences
+	}
+	validators := saved.ListUnmatchedKeys(r.Rows.Definitions)
+	if len(validators) == 0 {
+		return fences
+	}
+	fence := record.NewFence(validators)
+	fence.DueBefore, fence.LastEpoch, fence.FirstSlot = r.Header.SlotStart, r.Header.Epoch, r.Header.Slot
+	return append(fences, fence)
+}
+
 // assignFenceTimes dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
 // a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected.
 func (f *Firer) assignFenceTimes() {

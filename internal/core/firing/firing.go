@@ -100,7 +100,9 @@ type StateSaved struct {
 	ListID record.ListID
 	// Generation is that of the ListChange that the list belongs to.
 	Generation uint64
-	Sets       []stored.Set
+	// Registry has the lookup results of the list.
+	Registry *dutyset.Registry
+	Sets     []stored.Set
 }
 
 // ApplySavedState lets the next commit name the saved list, and a lock name the saved sets.
@@ -108,7 +110,12 @@ func (f *Firer) ApplySavedState(s StateSaved) {
 	if s.ListID != f.list.id || s.Generation != f.list.savedGeneration {
 		f.list.id, f.list.savedGeneration, f.list.commit = s.ListID, s.Generation, f.storage.requestCommit()
 	}
+	f.list.savedRegistry = s.Registry
 	f.applySavedSets(s.Sets)
+	// The next start applies the saved sets to each slot since the last commit, also to those that preceded a reorg.
+	if f.cursor.state != cursorUnset && !f.hasAnyDuties(f.cursor.slot) {
+		f.storage.requestCommit()
+	}
 }
 
 // Firer holds the package's state. A step is BeginStep, at most one input, ProcessDueWork and GetEffects.
@@ -147,7 +154,7 @@ type chainState struct {
 
 // New returns a Firer whose cursor has not started.
 func New(config Config, schedule Schedule) *Firer {
-	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID}}
+	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID, savedRegistry: config.Start.List.Registry}}
 	f.applySavedSets(config.Start.Sets)
 	f.config.Start.State = stored.State{}
 	return f
@@ -201,8 +208,18 @@ func (f *Firer) ApplyListChange(change ListChange) {
 
 // FenceReassignedKeys fences validators, which can be none, that a lookup has moved to another index.
 func (f *Firer) FenceReassignedKeys(validators []duty.Validator) {
-	if len(validators) > 0 {
-		f.requestFence(record.NewFence(validators), f.now.Counter, "a lookup has changed the indices of validators")
+	if len(validators) == 0 {
+		return
+	}
+	const cause = "a lookup has changed the indices of validators"
+	reassigned := record.NewFence(validators)
+	f.requestFence(reassigned, f.now.Counter, cause)
+	// A record that was saved ahead has the former indices, and can be of a slot that follows that fence.
+	if count := len(f.pending); count > 0 {
+		header := &f.pending[count-1].Header
+		reassigned.DueBefore, reassigned.LastEpoch = header.SlotEnd, header.Epoch
+		f.fences = append(f.fences, fence{Fence: reassigned, commit: f.storage.requestCommit(), cause: cause})
+		f.restrictionVersion++
 	}
 }
 

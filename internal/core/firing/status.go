@@ -50,7 +50,7 @@ func (f *Firer) GetStatus() Status {
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	for index := range f.fences {
-		if fence := &f.fences[index]; f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
+		if fence := &f.fences[index]; !fence.IsOfAttestation() && f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
 			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -28,6 +29,8 @@ type listState struct {
 	generation, savedGeneration uint64
 	id                          record.ListID
 	commit                      commitNumber
+	// savedRegistry is that of the list that id names, or nil.
+	savedRegistry *dutyset.Registry
 }
 
 // isCurrent reports whether the next commit leaves the store with the list in use.
@@ -136,7 +139,7 @@ func (f *Firer) newCommit() *record.Operation {
 	}
 	for index := range f.pending {
 		if p := &f.pending[index]; !f.isDurable(p.commit) {
-			commit.Records = append(commit.Records, p.Record)
+			commit.Records, commit.Fences = append(commit.Records, p.Record), f.appendUnsavedKeyFence(commit.Fences, &p.Record)
 		}
 	}
 	return &record.Operation{Kind: record.CommitRecords, Commit: commit}
