@@ -111,11 +111,11 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 }
 
 func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
-	knownbug.ExpectFailure(t, "disk-fault-recorded-as-downtime", `1 missed downtime`)
+	knownbug.ExpectFailure(t, "disk-fault-recorded-as-downtime", `2 missed downtime`)
 	h := newHost(t, enableProposals)
 	h.runUntil(slotDuration - tick/2)
 	h.fileSystem.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.Write {
+		if operation == memfs.Write || operation == memfs.OpenWriter {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -124,7 +124,7 @@ func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
 	h.stopProcess()
 	h.fileSystem.SetHook(nil)
 	h.runUntil(6 * slotDuration)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 missed store_error [1]")
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error voided [1]", "2 missed store_error [1]")
 }
 
 func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {

@@ -71,7 +71,10 @@ func (s *Store) ensureDirectory(chain record.ChainID) error {
 	if err := errors.Join(s.closeActiveLog(), s.discardLog(next), sealed.closeFile(), s.directory.releaseLock()); err != nil {
 		return err
 	}
-	if err := s.adoptDirectory(chain); err != nil {
+	if err = s.adoptDirectory(chain); s.hasOtherWriter {
+		err = errors.Join(err, s.markers.removeFiles())
+	}
+	if err != nil {
 		return errors.Join(err, s.directory.releaseLock())
 	}
 	s.directory.isChanged.Store(false)

@@ -207,3 +207,18 @@ func TestEpochLockOfAnotherProcessCausesAFence(t *testing.T) {
 	requireErrorText(t, n.Maintain(0), errDirectoryChanged.Error())
 	fenceOtherWriter(t, n, 5)
 }
+
+func TestFormerDirectoryDoesNotReachTheMarkerAfterAnotherProcessHasFired(t *testing.T) {
+	n := newDiskNode(t)
+	n.fireSlots(4, 4)
+	former := n.replaceDirectory(t.TempDir())
+	other, err := Open(t.Context(), n.options)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(other.Commit(newFenceCommit(4)), other.Commit(newCommit(newRecord(5, duty.Attester, newRows(5, 1))))))
+	requireErrorText(t, n.Commit(newCommit()), errDirectoryChanged.Error())
+	requireErrorText(t, n.Commit(newCommit()), vfs.ErrLocked.Error())
+	require.NoError(t, other.Close())
+	n.replaceDirectory(former)
+	n.reopenStore()
+	requireEqual(t, "history loss", n.historyLoss, lossNoMarker)
+}

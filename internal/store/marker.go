@@ -176,6 +176,21 @@ func (m *markerSet) closeFiles() error {
 	return m.visitFiles((*markerFile).closeFile)
 }
 
+// removeFiles deletes the markers that this process has written, which can have replaced those of another process. The
+// next commit writes them again.
+func (m *markerSet) removeFiles() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.durable == nil {
+		return nil
+	}
+	if err := errors.Join(m.visitFiles((*markerFile).closeFile), m.visitFiles((*markerFile).removeMarker)); err != nil {
+		return fmt.Errorf("delete rollback marker: %w", err)
+	}
+	m.durable = nil
+	return nil
+}
+
 // visitFiles calls visit for each file, also after an error.
 func (m *markerSet) visitFiles(visit func(*markerFile) error) (err error) {
 	for _, file := range m.files {
@@ -225,6 +240,8 @@ func (f *markerFile) readMarker() (*marker, error) {
 	m.BlockedSince, _ = readUptime(content, positionBlockSize+uptimeBlockSize)
 	return m, nil
 }
+
+func (f *markerFile) removeMarker() error { return ignoreMissing(f.fileSystem.RemoveFile(f.path)) }
 
 // useWriter runs use while f.writer is open.
 func (f *markerFile) useWriter(use func() error) (err error) {

@@ -127,8 +127,7 @@ func (s *Store) createEmptyStore(uptime time.Duration) error {
 	s.state.ListOrigin = stored.ListNeverUsed
 	err := s.Commit(record.Commit{Uptime: uptime})
 	if err != nil && s.active != nil {
-		removeMarker := func(file *markerFile) error { return ignoreMissing(file.fileSystem.RemoveFile(file.path)) }
-		return errors.Join(err, s.catalog.removeSegment(s.active.segment), s.markers.visitFiles(removeMarker))
+		return errors.Join(err, s.catalog.removeSegment(s.active.segment), s.markers.visitFiles((*markerFile).removeMarker))
 	}
 	return err
 }

@@ -49,7 +49,7 @@ and the next slot in one case of eight. In about one case of 100 it spans an epo
 ## The search
 
 A breadth-first search over the rules, for one validator and one epoch, with a clock error of -1, 0 or +1 times `max-drift` at each reading
-and any assignment at each use. It models neither corruption nor `--commit-lead`. `go test ./internal/actor -traces 40000` draws the same
+and any assignment at each use. It models no corruption, and `--commit-lead` only for lookups. `go test ./internal/actor -traces 40000` draws the same
 steps at random on the real code.
 
 | Faults | States without a repeat |
@@ -59,8 +59,11 @@ steps at random on the real code.
 | Two hosts: handovers, kills, reboots, wipes and copies of either directory, in three slots | 3.5 million |
 | Two hosts and a backup, in two slots | 24.6 million |
 | Two hosts and a proposal | 0.4 million |
+| Exact clocks, a backup, and [lookups that return any index](key-attests-under-two-indices.md) | 3.1 million |
+| Exact clocks, two processes at once, and [two directories that replace each other](adoption-ignores-another-writer.md) once each process has tried the lock | 5.9 million |
 
 Each of these changes has a counterexample: no delay of firing or of the lock after a takeover; an interrupted takeover that counts as a
 run; a downtime that bars no epoch, or that omits a pause of the counter; a marker that is refreshed before its fence is durable; a lock that permits an earlier slot, or a later
-one after a fenced slot; a record of removals that any commit deletes. The first version of the two-host search missed the first, because
+one after a fenced slot; a record of removals that any commit deletes; a reassigned key's fence that is not stored, or that a lock lifts; a lock before its
+lookup is saved; an adoption that ignores a held lock or found records; a commit that does not check the path. The first version of the two-host search missed the first, because
 it started processes only at multiples of `max-drift`.

@@ -32,7 +32,8 @@ func (f *Firer) applyHistory(result record.Result) error {
 	case result.Err != nil:
 		return result.Err
 	}
-	f.history.isLoaded, f.history.firstSlot = true, f.cursor.slot
+	f.history.isLoaded = true
+	f.history.firstSlot = f.cursor.slot
 	for _, r := range result.History.Records {
 		header := &r.Header
 		f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)

@@ -43,8 +43,9 @@ type storageState struct {
 	// started is the last commit that has started, durable the last that has succeeded, and requested the last that
 	// is needed even without a record or a lock.
 	started, durable, requested commitNumber
-	// lastDuration is that of the last commit.
+	// lastDuration is that of the last commit, and lastSlot the cursor's slot at its start.
 	lastDuration time.Duration
+	lastSlot     duty.Slot
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
 	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
@@ -95,6 +96,16 @@ func (f *Firer) hasUnsavedState() bool {
 	return !f.isDurable(f.storage.requested) || slices.ContainsFunc(f.locks, func(l lock) bool { return !f.isDurable(l.commit) && f.canWriteLock(l.Epoch) })
 }
 
+// hasDutiesSinceCommit reports whether a closed slot of the cursor's epoch, from that of the last commit on, has duties.
+func (f *Firer) hasDutiesSinceCommit() bool {
+	for slot := max(f.storage.lastSlot, f.spec.FirstSlot(f.getEpoch())); slot < f.cursor.slot; slot++ {
+		if f.hasAnyDuties(slot) {
+			return true
+		}
+	}
+	return false
+}
+
 // isCommitImminent reports whether a commit without records would probably still be in flight when duties need the
 // disk. Their commit then carries its content. Due times are a third of a slot apart, so half of each gap stays free.
 func (f *Firer) isCommitImminent() bool {
@@ -113,6 +124,7 @@ func (f *Firer) isCommitImminent() bool {
 func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
 	s.started++
+	s.lastSlot = f.cursor.slot
 	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit()}
 	if f.cursor.state != cursorUnset {
 		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, time.Duration(f.now.Counter)
