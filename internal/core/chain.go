@@ -132,7 +132,7 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 		}
 		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
 		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned {
-			v.choice.Root, v.choice.IsFinal = set.Root, set.IsFinal
+			v.choice.Root, v.choice.IsFinal, v.choice.IsRestored = set.Root, set.IsFinal, true
 		}
 	}
 	if first, last := &m.votes[0], &m.votes[len(m.votes)-1]; first != last && !last.choice.Root.IsZero() {

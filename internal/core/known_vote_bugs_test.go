@@ -10,9 +10,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
 		"silent-return-to-older-head":          `got \[unresolved unverified\], expected a350`,
 		"balancer-routes-by-request":           "proposer duties of branch a are used under root b287",
-		"late-import-loses-a-tie":              `got \[assigned  b287\]`,
 		"lagging-backend-names-a-first-root":   `got \[353=a346,verified\]`,
-		"contested-root-fires-at-its-deadline": `got \[342=a287,unverified\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

@@ -75,6 +75,8 @@ func (m *Machine) addProbeNeeds(upstream int) {
 	if m.views != nil {
 		isRedundantFallback := m.isRedundantFallback(upstream)
 		probe, isPolled = m.views.GetProbe(upstream, isRedundantFallback), m.needsFlagProbe(upstream) || (!isRedundantFallback && m.views.NeedsStallProbe(upstream))
+		// A polled header would outdate the one-index requests of a probe in progress.
+		isPolled = isPolled || (!probe.IsNeeded && m.isStallDecisive(upstream))
 		if isPolled || m.clock.NeedsProbe(upstream) {
 			probe.IsNeeded, probe.IsHeaderNeeded, probe.DueAt = true, true, 0
 		}
@@ -109,6 +111,16 @@ func (m *Machine) isRedundantFallback(upstream int) bool {
 		}
 	}
 	return upstream == 1 && len(m.upstreams) == 2
+}
+
+// isStallDecisive reports whether the upstream is stalled, and a tie depends on whether it has caught up.
+func (m *Machine) isStallDecisive(upstream int) bool {
+	for index := range m.votes {
+		if v := &m.votes[index]; v.choice.DependsOnStall && v.choice.Voters.Contains(upstream) && v.election.Reports[upstream].IsStalled {
+			return true
+		}
+	}
+	return false
 }
 
 // needsFlagProbe reports whether the vote needs to know if the upstream's optimistic flag lasts.

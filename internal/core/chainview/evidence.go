@@ -239,7 +239,7 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 		if isChild && !v.head.Block.IsZero() {
 			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{v.head.Block, observedBlock{head.Block, s.now}})
 		}
-		v.formerSlot, v.missedBlock = v.head.Slot, s.findMissedChild(v, head.Block)
+		v.formerSlot, v.headMovedAt, v.missedBlock = v.head.Slot, s.now, s.findMissedChild(v, head.Block)
 	}
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)

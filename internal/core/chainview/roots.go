@@ -61,7 +61,9 @@ type UpstreamRoot struct {
 	HeadSlot duty.Slot
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
-	Optimism  Optimism
+	// IsStallConfirmed is true if the view has stayed at that head for AnswerTimeout, by evidence that is newer than InvalidatedAt.
+	IsStallConfirmed bool
+	Optimism         Optimism
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
 	InvalidatedAt clock.Instant
@@ -82,6 +84,8 @@ type evidence struct {
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
 	servedRoot duty.Root
 	servedAt   clock.Instant
+	// servedSince is the date of the first response in a row that has named servedRoot.
+	servedSince clock.Instant
 	// agreeingCount is the number of responses in a row that have named servedRoot. isDoubted is true if the last probe's
 	// was not believed, because it can come from one of several backends.
 	agreeingCount int

@@ -31,6 +31,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	if e.agreeingCount++; s.isMisnamed(v, e) {
 		return
 	}
+	s.requestOtherRoot(v, e)
 	if v.isRootWithdrawn(boundary, root, sentAt) {
 		s.setServedRival(v, e, root, sentAt)
 		return
@@ -154,10 +155,23 @@ func (s *Views) hasBeenBehind(v *view, e *evidence) bool {
 // noteServedRoot records the root that a response names. Another root than the last one ends a row of probes.
 func (e *evidence) noteServedRoot(root duty.Root, sentAt clock.Instant) {
 	if root != e.servedRoot {
-		e.agreeingCount, e.isDoubted = 0, false
+		e.agreeingCount, e.isDoubted, e.servedSince = 0, false, sentAt
 	}
 	if e.servedRoot, e.servedAt = root, sentAt; root != e.candidateRoot {
 		e.candidateRoot = duty.Root{}
+	}
+}
+
+// requestOtherRoot adds the other boundary to the probe if isMisnamed needs its response to judge the last root served for e.
+// That boundary's lease can outlast the repetitions for e.
+func (s *Views) requestOtherRoot(v *view, e *evidence) {
+	earlier, other := &v.evidence[0], &v.evidence[0]
+	if e == earlier {
+		other = &v.evidence[len(v.evidence)-1]
+	}
+	mayBeMisnamed := earlier.isFinal && e.servedRoot != e.root && (e == earlier || e.servedRoot == earlier.root)
+	if mayBeMisnamed && other.servedAt < e.servedSince && !other.isRootAwaited {
+		other.isRootAwaited, v.probeRequestedAt = true, s.now
 	}
 }
 

@@ -48,6 +48,8 @@ type view struct {
 	isHeadAnnounced bool
 	// headObservedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
 	headObservedAt, headerReceivedAt clock.Instant
+	// headMovedAt is when head last changed.
+	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
 	probeMovedHeadAt clock.Instant
 	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
@@ -212,8 +214,9 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsRivalRecent: e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
-		IsStalled:     v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
+		IsRivalRecent:    e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
+		IsStalled:        v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
+		IsStallConfirmed: v.missedBlock.at != 0 && v.headObservedAt >= max(max(v.missedBlock.at, v.headMovedAt).Add(AnswerTimeout), v.invalidatedAt),
 	}
 }
 

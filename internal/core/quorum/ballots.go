@@ -25,6 +25,8 @@ type ballot struct {
 	isLeased bool
 	// isCounted is true if no view has a higher rank.
 	isCounted bool
+	// isStalled is true if the view loses ties. Only a confirmed stall counts against the root in use.
+	isStalled bool
 }
 
 // HasLeftRootOptimistically reports whether an upstream has left rootInUse under the optimistic flag. It is pending until probes show
@@ -52,6 +54,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 			b = ballot{root: e.Previous.Root, rank: rankCurrent}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
+			b.isStalled = r.IsStallConfirmed || (r.IsStalled && r.Root != e.Previous.Root)
 		}
 		ballots, topRank = append(ballots, b), max(topRank, b.rank)
 	}

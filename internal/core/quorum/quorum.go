@@ -50,6 +50,10 @@ type Choice struct {
 	IsDecided bool
 	// IsContested is true if a view contradicts Root, and the answers of the awaited views can still replace it.
 	IsContested bool
+	// IsRestored is true if Root comes from the store, and no view has supported it since the start.
+	IsRestored bool
+	// DependsOnStall is true if another root would win a tie once the stalled views have caught up.
+	DependsOnStall bool
 	// Ancestor is the previous boundary's root in use when a view last confirmed Root, or zero.
 	Ancestor duty.Root
 	// PendingSince is when the state became Awaiting, Disputed or Suspended, and zero in the others.
@@ -115,10 +119,12 @@ func (e *Election) ChooseRoot() Choice {
 		next.Ancestor = unknownRoot // The vote that has replaced the ancestor has ended.
 	}
 	next.IsContested = e.isContested(ballots, &next, supportedSlot)
+	next.IsRestored = e.Previous.IsRestored && next.Root == e.Previous.Root && next.Supporters == 0
+	next.DependsOnStall = e.dependsOnStall(ballots)
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next), isBehindAbsentView:
+	case e.isSuspended(ballots, winner, &next), isBehindAbsentView, next.IsContested && next.IsRestored:
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed
@@ -160,21 +166,34 @@ func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlo
 	return supportedSlot, isAwaiting, isReorged
 }
 
-// selectWinner returns the root with the most votes. A tie goes to the earliest upstream that is not stalled.
+// selectWinner returns the root with the most votes. A tie goes to the earliest upstream whose root has a voter that is not stalled.
 func (e *Election) selectWinner(ballots []ballot) duty.Root {
 	winner, winnerCount, isWinnerStalled := e.Previous.Root, 0, false
-	for index, b := range ballots {
-		count := 0
+	for _, b := range ballots {
+		count, isStalled := 0, true
 		for _, other := range ballots {
 			if b.isCounted && other.isCounted && other.root == b.root {
-				count++
+				count, isStalled = count+1, isStalled && other.isStalled
 			}
 		}
-		if isStalled := e.Reports[index].IsStalled; count > winnerCount || (count == winnerCount && isWinnerStalled && !isStalled) {
+		if count > winnerCount || (count == winnerCount && isWinnerStalled && !isStalled) {
 			winner, winnerCount, isWinnerStalled = b.root, count, isStalled
 		}
 	}
 	return winner
+}
+
+// dependsOnStall reports whether the winner differs between counting every stall and counting none.
+func (e *Election) dependsOnStall(ballots []ballot) bool {
+	if !slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.IsStalled }) {
+		return false
+	}
+	var withStalls, withoutStalls [32]ballot
+	for index, b := range ballots {
+		withStalls[index], withoutStalls[index] = b, b
+		withStalls[index].isStalled, withoutStalls[index].isStalled = e.Reports[index].IsStalled, false
+	}
+	return e.selectWinner(withStalls[:len(ballots)]) != e.selectWinner(withoutStalls[:len(ballots)])
 }
 
 // isDisputed reports whether a view has left the winning root, and no supporter has had a block since. Until then

@@ -29,12 +29,14 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 	return duty.Root{}
 }
 
-// isSuspended reports whether another root than winner would win if each view voted for its rival, or whether next
-// descends from a suspended root. A view that has lost its vote while it keeps naming a rival counts if no other is left.
+// isSuspended reports whether another root than winner would win if each view voted for its rival and each stall were
+// confirmed, or whether next descends from a suspended root.
+// A view that has lost its vote while it keeps naming a rival counts if no other is left.
 func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
 	var buffer [32]ballot
 	assumed, isOpposed, isAwaiting := append(buffer[:0], ballots...), false, false
 	for index := range assumed {
+		assumed[index].isStalled = e.Reports[index].IsStalled
 		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
 			assumed[index].root = root
 			r := &e.Reports[index]
