@@ -51,7 +51,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		switch r := &e.Reports[index]; {
 		case e.holdsReplacedAncestor(index):
 		case isPending(r) || (hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)):
-			b = ballot{root: e.Previous.Root, rank: rankCurrent}
+			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStalled && e.Previous.Root.IsZero()}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
 			b.isStalled = r.IsStallConfirmed || (r.IsStalled && r.Root != e.Previous.Root)

@@ -173,7 +173,8 @@ func (e *Election) selectWinner(ballots []ballot) duty.Root {
 		count, isStalled := 0, true
 		for _, other := range ballots {
 			if b.isCounted && other.isCounted && other.root == b.root {
-				count, isStalled = count+1, isStalled && other.isStalled
+				count++
+				isStalled = isStalled && other.isStalled
 			}
 		}
 		if count > winnerCount || (count == winnerCount && isWinnerStalled && !isStalled) {
