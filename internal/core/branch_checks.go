@@ -33,6 +33,8 @@ type branchCheck struct {
 type checkQuestion struct {
 	request  exchange.Request
 	expected duty.Root
+	// minHeadSlot is the lowest slot that a header may have.
+	minHeadSlot duty.Slot
 	// unanswered has a bit for each repetition that is outstanding.
 	unanswered uint64
 }
@@ -52,7 +54,8 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 	isLinked := func() bool { return named == root || !(scheduleChain{m}).FindAncestor(boundary, named).IsZero() }
 	isAhead := attempt.Epoch > m.getEpoch()
 	if isAhead {
-		later.request = exchange.Request{Kind: exchange.FetchHead}
+		// A head before the boundary is its own R(boundary), so it is not of the branch of root.
+		later.request, later.minHeadSlot = exchange.Request{Kind: exchange.FetchHead}, m.spec.FirstSlot(boundary)
 	}
 	if root.IsZero() || isLinked() || (isAhead && m.views.GetHead(upstream).Block.IsZero()) {
 		m.schedule.AddSet(attempt.Endpoint, attempt.Epoch, set, true)
@@ -190,7 +193,7 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 		h.check.listNeeds(h.upstream, func(need dispatch.Need, question *checkQuestion, bit uint64) {
 			switch {
 			case !attempt.Satisfies(&need):
-			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected):
+			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected) && response.Head.Slot >= question.minHeadSlot:
 				question.unanswered, isExpected = question.unanswered&^bit, true
 			default:
 				h.check.hasFailed = true

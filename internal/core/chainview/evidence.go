@@ -26,6 +26,7 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(event.Upstream, head)
+	v.noteEvent(s.now)
 	if head.Slot < v.announcedSlot {
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
@@ -55,6 +56,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
+	v.noteEvent(s.now)
 	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
 	formerSlot, isOld := v.head.Slot, false
 	if index := s.findIndex(allUpstreams, event.OldHead); index >= 0 {
@@ -62,8 +64,9 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		formerSlot = s.heads[index].Slot
 		isOld = v.probeMovedHeadAt != 0 && formerSlot < v.head.Slot && head.Block != v.head.Block
 	} else if v.head.Block == head.Block {
-		formerSlot = v.formerSlot
+		formerSlot = v.estimateOldSlot(event, &v.formerHead, v.formerObservedAt)
 	} else if event.OldHead != v.head.Block {
+		formerSlot = v.estimateOldSlot(event, &v.head, v.headObservedAt)
 		// An unknown old head is at most the depth ahead of the new one.
 		isOld = v.probeMovedHeadAt != 0 && event.Slot < v.head.Slot && duty.Slot(event.Depth) < v.head.Slot-event.Slot
 	}
@@ -108,6 +111,23 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
+// estimateOldSlot returns the slot of a chain_reorg's old head, which no event has named, from the view's last head before it.
+// If the stream has reconnected since observedAt, the node can have restarted behind that head.
+func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clock.Instant) duty.Slot {
+	if event.OldHead != last.Block && observedAt < v.streamChangedAt && event.Slot < last.Slot {
+		return event.Slot + min(duty.Slot(event.Depth), last.Slot-event.Slot)
+	}
+	return last.Slot
+}
+
+// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime.
+func (v *view) noteEvent(now clock.Instant) {
+	if now < v.flushEnd || (v.unannouncedSince != 0 && now >= v.unannouncedSince.Add(propagationTime)) {
+		v.flushEnd = now.Add(BurstDuration)
+	}
+	v.unannouncedSince = 0
+}
+
 // isWithinReach reports whether a chain_reorg from a head in formerSlot, which can be zero, may have replaced the root of
 // boundary. Servers measure the depth from either head, so the lower one bounds the common ancestor.
 func (s *Views) isWithinReach(boundary duty.Epoch, event *exchange.Event, formerSlot duty.Slot) bool {
@@ -125,6 +145,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		}
 		return
 	}
+	isUnannounced := s.findIndex(1<<upstream, header.Block) < 0
 	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
 	if s.isHeadWithdrawn(v, &head, sentAt) {
 		for index := range v.evidence {
@@ -151,7 +172,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	// The late answer to a hedge must not outdate the one-index requests that the first answer has started.
 	isNewProbe := sentAt >= v.headerReceivedAt || head != v.head
 	if head.Slot != v.head.Slot || head.Block != v.head.Block {
-		v.probeMovedHeadAt = sentAt
+		if v.probeMovedHeadAt = sentAt; isUnannounced && v.headObservedAt != 0 {
+			v.unannouncedSince = cmp.Or(v.unannouncedSince, s.now)
+		}
 		for index := 0; index < len(v.evidence) && (s.isOfOtherBranch(v, head.Block) || v.head.Slot+LagLimit <= head.Slot); index++ {
 			v.evidence[index].agreeingCount = 0 // The earlier responses were not of this head.
 		}
@@ -239,7 +262,8 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 		if isChild && !v.head.Block.IsZero() {
 			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{v.head.Block, observedBlock{head.Block, s.now}})
 		}
-		v.formerSlot, v.headMovedAt, v.missedBlock = v.head.Slot, s.now, s.findMissedChild(v, head.Block)
+		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
+		v.headMovedAt, v.missedBlock = s.now, s.findMissedChild(v, head.Block)
 	}
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
@@ -356,6 +380,10 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		e.candidateRoot = duty.Root{}
 	}
 	e.isReorged, e.isWithdrawn, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, Rival{}, 0
+	if from == fromEvent && e.leaseEnd == 0 && s.now < v.flushEnd {
+		s.endLease(v, e, s.now) // A later event of the flush can leave the root again.
+		return
+	}
 	leaseStart := observedAt
 	if from == fromDuties && v.headObservedAt != 0 {
 		leaseStart = min(observedAt, v.headObservedAt) // Repeated fetches must not replace the probes, which show the head.

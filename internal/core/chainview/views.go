@@ -52,8 +52,13 @@ type view struct {
 	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
 	probeMovedHeadAt clock.Instant
-	// formerSlot is the slot of the previous head, for a chain_reorg that follows its head event.
-	formerSlot duty.Slot
+	// formerHead is the previous head, for a chain_reorg that follows its head event, and formerObservedAt is its date.
+	formerHead       Head
+	formerObservedAt clock.Instant
+	// unannouncedSince is when a probe first showed a new head that the stream has not named, or zero after an event.
+	unannouncedSince clock.Instant
+	// flushEnd is when the events end that a proxy may have buffered since then.
+	flushEnd clock.Instant
 	// highestSlots holds the highest slot of a head in an even and in an odd epoch.
 	highestSlots [2]duty.Slot
 	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional root.
