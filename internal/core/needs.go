@@ -152,7 +152,7 @@ func (m *Machine) addFetchNeed(fetch *schedule.Fetch) {
 	isFirstLookup := fetch.Request.Kind == exchange.LookUpValidators && fetch.Request.Registry.IsLookupPending() && !m.schedule.IsRenewal(fetch.Request.Registry)
 	need.IsOrdered = isRootless && !isFirstLookup
 	for upstream := range m.upstreams {
-		if fetch.Answered.Contains(upstream) {
+		if fetch.Answered.Contains(upstream) || (isRootless && fetch.Request.Kind == exchange.FetchDuties && m.hasLostVote(upstream)) { // admitSyncSet would drop its response.
 			continue
 		}
 		if m.canFetchFrom(upstream, v) {

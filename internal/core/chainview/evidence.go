@@ -26,7 +26,7 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(event.Upstream, head)
-	v.noteEvent(s.now)
+	v.noteEvent(event.Slot, s.now)
 	if head.Slot < v.announcedSlot {
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
@@ -56,7 +56,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
-	v.noteEvent(s.now)
+	v.noteEvent(event.Slot, s.now)
 	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
 	formerSlot, isOld := v.head.Slot, false
 	if index := s.findIndex(allUpstreams, event.OldHead); index >= 0 {
@@ -120,9 +120,10 @@ func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clo
 	return last.Slot
 }
 
-// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime.
-func (v *view) noteEvent(now clock.Instant) {
-	if now < v.flushEnd || (v.unannouncedSince != 0 && now >= v.unannouncedSince.Add(propagationTime)) {
+// noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts with
+// an event whose slot is no later than that probe's head.
+func (v *view) noteEvent(slot duty.Slot, now clock.Instant) {
+	if now < v.flushEnd || (v.unannouncedSince != 0 && now >= v.unannouncedSince.Add(propagationTime) && slot <= v.head.Slot) {
 		v.flushEnd = now.Add(BurstDuration)
 	}
 	v.unannouncedSince = 0

@@ -16,14 +16,14 @@ type Rival struct {
 	IsProvisional bool
 	// MayBeOldHead is true if Root can come from a backend that is behind, or that has not served the header.
 	MayBeOldHead bool
-	// Slot is when Root was first named.
-	Slot duty.Slot
+	// Slot is when Root was first named, and HeadSlot is the slot of the upstream's head when it last was.
+	Slot, HeadSlot duty.Slot
 }
 
 // setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
 // unless they are a majority: the rival can be of another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot}
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot}
 	if named := s.getNamedRoot(v.head.Block, e.boundary); !v.isHeadAnnounced && !named.IsZero() && named != root {
 		rival.MayBeOldHead = true // Another upstream's event shows that the header is of another branch.
 	}

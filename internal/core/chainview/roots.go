@@ -64,6 +64,8 @@ type UpstreamRoot struct {
 	// IsStallConfirmed is true if the view has stayed at that head for AnswerTimeout, by evidence that is newer than InvalidatedAt.
 	IsStallConfirmed bool
 	Optimism         Optimism
+	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
+	IsFlagUnchecked bool
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
 	InvalidatedAt clock.Instant

@@ -219,10 +219,16 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsFlagUnchecked:  v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsRivalRecent:    e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:        v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
 		IsStallConfirmed: v.missedBlock.at != 0 && v.headObservedAt >= max(max(v.missedBlock.at, v.headMovedAt).Add(AnswerTimeout), v.invalidatedAt),
 	}
+}
+
+// getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.
+func (v *view) getFlagTimeout(e *evidence) clock.Instant {
+	return max(v.flagCheckedAt, e.adoptedAt).Add(AnswerTimeout)
 }
 
 // IsRootKnown reports whether an event has named root or a view holds it or has it as a candidate, so that it is a block of this chain.
@@ -250,6 +256,9 @@ func (s *Views) NextDeadline() clock.Instant {
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil)
+			if v.optimism == Flagged {
+				next = next.GetNext(s.now, v.getFlagTimeout(e))
+			}
 			if e.rivalAt != 0 {
 				next = next.GetNext(s.now, e.rivalAt.Add(s.GetLeaseDuration()))
 			}

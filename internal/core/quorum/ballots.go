@@ -48,9 +48,11 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	}
 	for index := range e.Reports {
 		var b ballot
-		switch r := &e.Reports[index]; {
-		case e.holdsReplacedAncestor(index):
-		case isPending(r) || (hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)):
+		r := &e.Reports[index]
+		isSuspect := hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)
+		switch {
+		case e.holdsReplacedAncestor(index), isSuspect && r.IsFlagUnchecked:
+		case isPending(r) || isSuspect:
 			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStalled && e.Previous.Root.IsZero()}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}

@@ -62,6 +62,8 @@ type Choice struct {
 	LeaseEnd clock.Instant
 	// Supporters holds the leased views that vote for Root, and Voters all that vote.
 	Supporters, Voters UpstreamSet
+	// supportedSlot is the slot of the supporters' newest head.
+	supportedSlot duty.Slot
 }
 
 // UpstreamSet is a set of upstream indices.
@@ -163,6 +165,7 @@ func (e *Election) countSupporters(ballots []ballot, next *Choice) (supportedSlo
 		}
 		isAwaiting = isAwaiting || e.isAwaited(ballots, index)
 	}
+	next.supportedSlot = supportedSlot
 	return supportedSlot, isAwaiting, isReorged
 }
 

@@ -20,6 +20,7 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 		return r.Root
 	case rival.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
 	case rival.MayBeOldHead && r.IsFailing: // One answer of a frozen backend must not stop the duties for a whole outage.
+	case rival.MayBeOldHead && rival.HeadSlot+LagLimit <= next.supportedSlot: // The upstream is catching up.
 	case !r.IsFinal && next.Supporters == 0 && !rival.IsProvisional && !rival.Root.IsZero(): // The view was only behind.
 		return rival.Root
 	case !r.Root.IsZero() && r.Root != next.Root && (rival.MayBeOldHead || rival.Root == r.Root): // The view has left already.
