@@ -94,7 +94,7 @@ func (m *Machine) addProbeNeeds(upstream int) {
 		request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
 		requestCount := 1
 		if slices.Contains(probe.DoubtedBoundaries, boundary) {
-			requestCount = checkWidth
+			requestCount = checkWidth + probe.ExtraRequestCount
 		}
 		for repetition := range clock.Instant(requestCount) { // Each repetition has its own scope.
 			m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt-repetition, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))

@@ -34,6 +34,9 @@ type Probe struct {
 	Boundaries []duty.Epoch
 	// DoubtedBoundaries holds those of them whose request is sent several times at once, to reach every backend.
 	DoubtedBoundaries []duty.Epoch
+	// ExtraRequestCount is the number of further requests at once for each of those. It is nonzero after a round has agreed and
+	// minAgreeingCount responses are needed, which would otherwise take a slow upstream four more rounds.
+	ExtraRequestCount int
 	// IsHeaderNeeded is true if the probe is at its first request.
 	IsHeaderNeeded bool
 }
@@ -57,6 +60,9 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 				probe.Boundaries = append(probe.Boundaries, e.boundary)
 				if e.isDoubted && e.agreeingCount < minAgreeingCount {
 					probe.DoubtedBoundaries = append(probe.DoubtedBoundaries, e.boundary)
+					if e.agreeingCount >= minRepeatedCount {
+						probe.ExtraRequestCount = s.getRepeatedCount(v) - minRepeatedCount
+					}
 				}
 			}
 		}
