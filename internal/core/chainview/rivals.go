@@ -79,10 +79,11 @@ func (e *evidence) isPassedBy(head *Head) bool {
 }
 
 // isRivalNewer reports whether the response that has named the rival can be newer than evidence dated observedAt. An
-// event is dated by its arrival, and a response can overtake it.
+// event is dated by its arrival, and a response can overtake it. A server can handle overlapping requests in either order.
 func (e *evidence) isRivalNewer(observedAt clock.Instant, from evidenceSource) bool {
 	isMerelyBehind := e.rival.IsProvisional && e.isFinal
-	return observedAt < e.rivalAt || (from == fromEvent && e.rivalAt != 0 && !isMerelyBehind && observedAt < e.rivalReceivedAt.Add(BurstDuration))
+	isOverlapping := e.rivalAt != 0 && !e.rival.IsProvisional && !e.rival.MayBeOldHead && observedAt < e.rivalReceivedAt
+	return observedAt < e.rivalAt || isOverlapping || (from == fromEvent && e.rivalAt != 0 && !isMerelyBehind && observedAt < e.rivalReceivedAt.Add(BurstDuration))
 }
 
 // ApplyHeldRoot applies a response that was sent at sentAt and whose root cannot be applied yet. If the lease of
