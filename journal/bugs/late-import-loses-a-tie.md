@@ -1,7 +1,9 @@
-# A first upstream that imports one block late loses a tie to a fork (open)
+# A first upstream that imported one block late lost a tie to a fork
 
-- **Found by** seeds 7400731 and 7400763, traced by a model.
-- **Symptom:** The first of two upstreams had no working stream, and imported a block about 2 s after the second. The second forked in between. The fork's duties fired and were answered, also for up to 6 s after the first had caught up.
-- **Cause:** A view that has missed a block of its own branch for 1 s loses ties. Until it imports that block, it gives the same input as a node that froze before a reorg. After that, nothing probes it until its lease ends.
-- **Fix:** None was tried, for lack of time. Polling a stalled view while its stall decides a vote would shorten the second part.
-- **Test:** `late-import-loses-a-tie` in `internal/core/testdata/known_bugs/vote.txt`, as an expected failure.
+- **Found by** seeds 7400731 and 7400763, and long seeds such as 9002379 and 9002691, traced by a model.
+- **Symptom:** The first of two upstreams had no working stream, and imported a block about 2 s after the second, which then forked. The fork's duties fired and were answered, also seconds after the first had caught up.
+- **Cause:** A view lost ties 1 s after a missed block, by a header of any age, and even while its answer was awaited. Nothing probed it again until its lease ended.
+- **Fix:** Such a stall only suspends the root in use. It replaces it once the view has had the same head for the 3 s that a healthy upstream gets for an answer, by a header from after the split. The view is polled while its stall decides a tie.
+- **Failed attempt:** Ignoring the stall of every pending view delayed a fleet's first roots (17.85 s in `TestFleetStartsIfUpstreamsNeverReject`, limit 17.5 s). It still counts while no root is in use.
+- **Cost:** A reorg beside a frozen first upstream is followed up to 3 s later. That upstream gets a header request every 100 to 200 ms until it is 8 slots behind. A delay of over 3 s [still loses the tie](limits-of-the-vote.md).
+- **Test:** `first_upstream_that_imports_a_block_late_keeps_a_tie` and the two scripts on each side of it in `internal/core/testdata/vote.txt`. The first of these had required the replacement after 1 s.

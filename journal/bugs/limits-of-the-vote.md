@@ -7,6 +7,13 @@ A model checked each claimed limit for two situations that give a node the same 
 | Stale for a lease | A reorg happens, and the stream loses its events. | The slot is empty. | Nothing arrives in either case. Any lease longer than zero is stale in A, and a lease of zero puts a request before each answer, against the limit of 50 ms. | `two_silent_reorgs_during_slow_probes` bounds it |
 | A fork wins beside empty slots | The first upstream is canonical and has 8 empty slots. The second follows a dense fork. | The first is frozen on an orphan, and the second is canonical. | Both serve the same heads and roots. B is the common one. Stopping in both would let any frozen node silence a healthy one. | `fork-beside-empty-slots`, `optimistic-fork-beside-empty-slots` |
 | An orphan wins | A majority freezes just before a reorg, and the minority follows the reorg. | The majority is canonical and has empty slots, and the minority forks. | The majority wins [while it serves duties](stuck-majority-keeps-its-vote.md). | `frozen-majority-keeps-an-orphan` |
+| A contested root at its deadline | The first upstream hangs during a reorg that the second announces. | The first is slow, and the second forks. | A root that this process has confirmed fires, so A fires an orphan if a deadline falls into the 3 s of the vote. | `second_is_on_a_fork_after_an_outage` is B |
+| A stall of over 3 s | The first of two imports a block 4 s late, and the second forks. | The first freezes before a reorg. | The second wins until a poll shows the import. | `upstream_that_has_lost_a_tie_by_a_stall_is_polled` |
+| A final orphan beside older heads | Only a fork has a block after the boundary. | That branch is canonical, and the other upstreams have restarted behind. | The final root stays. | `final-orphan-beside-older-heads` |
+| An optimistic and a validated fork | The first upstream's flag lasts. | It flags every new block, and follows a reorg. | A root that another upstream has validated gets its vote until the flag has lasted. | `optimistic-fork-joins-a-validated-one` |
+| A majority of split balancers | Their duty requests reach backends on an orphan. | Their header routes lag behind a reorg. | Agreeing duty responses win. | `balancers-outvote-a-healthy-upstream` |
+| A lookup from a frozen backend | The backend froze before the deposit. | The key has no deposit. | The response names no state, so it is believed until the next lookup. | `lookup-from-a-frozen-backend` |
+| A deep replayed reorg | A node restarts behind, and replays a reorg whose slot plus depth passes the boundary. | A reorg to a lower head follows a reconnect. | It is believed (seeds 2000313 and 9001735). | `deep-reorg-replayed-after-a-restart` |
 | A sole upstream's fork | It follows a fork. | It follows a reorg. | It is believed. | |
 | Silence at an older head | The upstream drops the epoch's last block without an event, and no block follows. | It has restarted one block behind. | Either root is wrong in one case, so neither is answered or fired until the next block. | `silent-return-to-older-head`; `provisional_root_does_not_fire_while_its_only_upstream_is_at_an_older_head` is B |
 | Duties before a refetch | A reorg changes a duty that is due before one round trip ends. | | No node has the new set. Its size depends on the upstream's capacity: [the fleet](slow-last-refetch-in-a-fleet.md). | `TestFleetRefetchesInTimeBesideALossyUpstream` bounds it |
@@ -22,7 +29,6 @@ An orphaned proposal after a restart across a reorg was no such limit. A probe's
 
 | Seed | Trace |
 |-|-|
-| 2000313 | A node restarts 32 slots behind and replays an old `chain_reorg`. Its head event comes first, so the reorg is measured from the head before the restart, and a provisional root replaces a final one. Bounding the old head by the depth would still reach the earlier boundary. |
 | 2000116 | A minority's fork wins an empty epoch, and its node leaves it without an event. The fork's root is final and all others are provisional, as if every upstream had restarted behind, so it fires until the next block. |
 | 2000067 | A balancer has one backend on an orphan, and a probe pairs that backend's root with a header that no event has named yet. |
 | 2000445, 2009391 | One backend of a balancer flags a fork as optimistic, and the other serves the same fork as validated. That is an ordinary fork, which wins a tie as the earlier URL. The checker had taken the upstream for optimistic. 9 firings of 2009391 are still lost, untraced. |

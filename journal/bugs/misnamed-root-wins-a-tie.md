@@ -1,7 +1,9 @@
-# Open: a misnamed root wins a tie
+# A misnamed root won a tie
 
-- **Found by** seed 331, which had passed at `3d63196`.
-- **Symptom:** The first of two upstreams names each dependent root one epoch early, and a slot is empty. Queries are answered, and a proposal fires, under a root that is not the epoch's.
-- **Cause:** Not traced.
-- **Fix:** None was tried, for lack of time.
-- **Test:** `TestLimits/first_of_two_misnames_its_roots_beside_an_empty_slot` is expected to fail.
+- **Found by** seeds 331 and 9000019, traced by a model.
+- **Symptom:** The first of two upstreams named each dependent root one epoch early, and a slot was empty. Queries were answered, and a proposal fired, under a root that was not the epoch's.
+- **Cause:** [A misnamed root](misnamed-roots-replace-announced-ones.md) is recognized by the responses for both boundaries. Their leases can end at different times, and then only one was probed, until its root had persisted for a lease.
+- **Fix:** A response that can be misnamed adds the other boundary to the probe.
+- **Cost:** One more one-index request per silent reorg.
+- **Open:** At a start without an event (seed 9000743), and after an empty epoch (9000019, slot 367), the view has no two different roots to compare. At a start, the responses are those of a fork. Extending the comparison to an empty epoch was rejected on paper: an old response for the later boundary would hide a real reorg of the earlier one.
+- **Test:** `TestPlans/first_of_two_misnames_its_roots_*`. `misnamed-root-without-a-reference` is expected to fail.

@@ -1,7 +1,8 @@
-# Open: a restart behind hands a tie to a fork
+# A restart behind handed a tie to a fork
 
 - **Found by** seed 134.
-- **Symptom:** Two of four upstreams follow a fork, and the canonical root wins the tie by URL order. The first upstream restarts five slots behind with the same root, and the fork's duties fire.
-- **Cause:** Read from the trace: the older head costs that upstream the tie, although its root is final and unchanged.
-- **Fix:** None was tried, for lack of time.
-- **Test:** `TestLimits/first_of_four_restarts_behind_beside_a_fork_of_two` is expected to fail.
+- **Symptom:** Two of four upstreams followed a fork, and the canonical root won the tie by URL order. The first upstream restarted five slots behind with the same root, and the fork's duties fired.
+- **Cause:** A tie went to the earliest upstream that was not stalled, although the third showed that the first one's root was no orphan.
+- **Fix:** A root loses a tie only if all of its voters are stalled.
+- **Cost:** If the first freezes on an orphan and another keeps extending that orphan, the two win against two canonical ones for 8 slots.
+- **Test:** `TestPlans/first_of_four_restarts_behind_beside_a_fork_of_two`. The first half of `tie_between_stalled_upstreams_goes_to_the_first` had required the old result.

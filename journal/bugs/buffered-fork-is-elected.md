@@ -1,0 +1,8 @@
+# A fork that had ended was elected from a proxy's buffer
+
+- **Found by** long seeds 9000696, 9001081, 9001217 and 9002514, traced by a model.
+- **Symptom:** A proxy flushed old events that led to a fork and back. For the milliseconds in between, the fork was verified, and its proposal fired.
+- **Cause:** A `chain_reorg` is dated by its arrival. The flush's first event cleared the record that a probe had overtaken the stream.
+- **Fix:** If a probe has overtaken the stream by 1 s, and the next event is no newer than its head, no event of that burst starts a lease.
+- **Cost:** A real reorg in such a burst is followed 50 ms and one header later.
+- **Test:** The two `flush_of_a_buffered_stream_*` scripts in `internal/core/testdata/contradictions.txt`.
