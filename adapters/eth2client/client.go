@@ -13,7 +13,8 @@
 //   - It applies the service's timeout to attester and sync committee requests, so create the service with
 //     http.WithTimeout(2*time.Minute). With the default of 2 s, a slower node's attestations never resolve.
 //   - It caches the genesis and the spec for five minutes. If the node lacks the genesis block and its address starts
-//     to serve another chain, that chain's duties can fire.
+//     to serve another chain, that chain's duties can fire. A node that loses that block is refused until the cache expires.
+//   - It holds a lock while it requests either, so one lost request blocks the retries until it times out.
 //   - It returns no rows for an envelope without data, so two such responses in a row mean that there are no duties.
 //   - A stream that is cancelled during an outage leaves a goroutine for up to 15 minutes.
 //   - It exposes neither Date nor Retry-After.

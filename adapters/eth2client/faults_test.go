@@ -170,6 +170,65 @@ func TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain(t *testing.T) {
 	}
 }
 
+// cachingProvider returns the genesis that a test has stored.
+type cachingProvider struct {
+	*eth2http.Service
+	genesis  *apiv1.Genesis
+	hasBlock bool
+}
+
+func (p *cachingProvider) Genesis(context.Context, *api.GenesisOpts) (*api.Response[*apiv1.Genesis], error) {
+	return &api.Response[*apiv1.Genesis]{Data: p.genesis}, nil
+}
+
+func (p *cachingProvider) BeaconBlockHeader(ctx context.Context, options *api.BeaconBlockHeaderOpts) (*api.Response[*apiv1.BeaconBlockHeader], error) {
+	if !p.hasBlock {
+		return nil, &api.Error{StatusCode: http.StatusNotFound}
+	}
+	return p.Service.BeaconBlockHeader(ctx, options)
+}
+
+func TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	provider := &cachingProvider{f.service, &apiv1.Genesis{}, true}
+	client := eth2client.New(provider)
+	_, err := client.GetGenesis(f.ctx)
+	require.NoError(t, err)
+	provider.hasBlock = false
+	for range 2 {
+		if _, err := client.GetGenesis(f.ctx); err == nil {
+			t.Fatal("GetGenesis returned a genesis that was cached before the node changed")
+		}
+	}
+	provider.genesis = &apiv1.Genesis{}
+	for range 2 {
+		_, err = client.GetGenesis(f.ctx)
+		require.NoError(t, err)
+	}
+}
+
+func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-lost-spec-request", "waited for the first")
+	f := newFixture(t, time.Hour)
+	var requestCount atomic.Int64
+	received := make(chan struct{})
+	client := f.newProxiedClient(t, "config/spec", func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) > 1 {
+			f.node.ServeHTTP(writer, request)
+			return
+		}
+		close(received)
+		<-request.Context().Done()
+	})
+	firstCtx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	defer cancel()
+	go func() { _, _ = client.GetSpec(firstCtx) }()
+	<-received
+	if _, err := client.GetSpec(f.ctx); err != nil || firstCtx.Err() != nil {
+		t.Errorf("the second GetSpec waited for the first, and returned %v", err)
+	}
+}
+
 func TestAnotherChainIsNoticedWithoutTheGenesisBlock(t *testing.T) {
 	knownbug.ExpectFailure(t, "adapter-cached-genesis", "previous chain's genesis")
 	checkChainChange(t, "headers/genesis")
