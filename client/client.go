@@ -37,6 +37,9 @@ type Options struct {
 type Client struct {
 	baseURL string
 	options Options
+	// clockSemaphore guards clock, and admits one request for it at a time.
+	clockSemaphore chan struct{}
+	clock          clockReading
 }
 
 // New returns a client of the daemon at baseURL, such as "http://127.0.0.1:3700". It opens no connection.
@@ -53,7 +56,7 @@ func New(baseURL string, options Options) (*Client, error) {
 	options.MaxDrift = cmp.Or(options.MaxDrift, DefaultMaxDrift)
 	options.HTTPClient = cmp.Or(options.HTTPClient, http.DefaultClient)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options}, nil
+	return &Client{baseURL: strings.TrimRight(baseURL, "/"), options: options, clockSemaphore: make(chan struct{}, 1)}, nil
 }
 
 // QueryDuty returns one validator's duty.

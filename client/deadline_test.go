@@ -1,9 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -89,5 +93,45 @@ func TestTimeoutDuringTheClockRequestConsumesNoEvent(t *testing.T) {
 		defer cancel()
 		expectError(ctx, t, subscription, context.DeadlineExceeded)
 		expectEvent(t, subscription, "1-1-1", duty.Fired)
+	})
+}
+
+func TestDeadlineThatHasPassedOnlyLocallyIsConverted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events := scriptedResponse{chunks: []string{formatFiring(4*time.Second, -time.Minute)}, staysOpen: true}
+		subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, time.Second)}}).openSubscription(t)
+		if event, err := subscription.Next(t.Context()); err != nil || time.Until(event.Deadline) != 3*time.Second {
+			t.Errorf("Next() = deadline in %s, %v; expected 3s", time.Until(event.Deadline), err)
+		}
+	})
+}
+
+// slowStatusTransport answers each request after 10 ms.
+type slowStatusTransport struct{ requestCount atomic.Int64 }
+
+func (s *slowStatusTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	s.requestCount.Add(1)
+	time.Sleep(10 * time.Millisecond)
+	body, err := json.Marshal(duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Latest: time.Now()}})
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
+}
+
+func TestSubscriptionsShareAClockRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var transport slowStatusTransport
+		client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: &transport}})
+		require.NoError(t, err)
+		var checks sync.WaitGroup
+		for range 100 {
+			checks.Go(func() {
+				event := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(time.Second), Deadline: time.Now()}
+				if err := client.recheckStatus(t.Context(), &event); err != nil || event.Status != duty.Fired {
+					t.Errorf("status is %s with error %v, expected fired", event.Status, err)
+				}
+			})
+		}
+		if checks.Wait(); transport.requestCount.Load() != 1 {
+			t.Errorf("%d status requests, expected 1", transport.requestCount.Load())
+		}
 	})
 }
