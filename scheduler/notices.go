@@ -12,7 +12,7 @@ const maxUpcomingLead = time.Second
 
 // updateNotices derives the notices from status, off the actor. The returned channel receives when the next slot's
 // duties become upcoming. It is nil without a subscriber, so that notices then cost no wake-up.
-func (d *driver) updateNotices(status *duty.NodeStatus) <-chan time.Time {
+func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan time.Time {
 	spec := status.Chain
 	if spec == nil || !d.log.HasNoticeSubscribers() {
 		d.log.SetNotices(nil, nil, nil) // A later subscriber must not receive the state of an earlier time.
@@ -26,7 +26,7 @@ func (d *driver) updateNotices(status *duty.NodeStatus) <-chan time.Time {
 		notice := eventlog.Notice{Kind: duty.EpochNotice, Slot: spec.FirstSlot(epoch.Epoch), Type: epoch.Type, Status: duty.Unresolved, Reason: epoch.Reason}
 		if epoch.Resolved {
 			notice.Status, notice.Root, notice.DutyCount = duty.Resolved, epoch.DependentRoot, epoch.DutyCount
-			notice.ValidatorCount = len(d.actor.GetSnapshot().Registry.GetIndices())
+			notice.ListVersion = listVersion
 		}
 		notices = append(notices, notice)
 	}

@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,13 @@ func TestRemovalOfAValidatorCausesAnEpochNotice(t *testing.T) {
 		require.NoError(t, err)
 		if removalCount := countNotices(); initialCount != 1 || idleCount != 0 || removalCount != 1 {
 			t.Errorf("%d notices at first, %d without a change and %d after a removal, expected 1, 0 and 1", initialCount, idleCount, removalCount)
+		}
+		moved := slices.Clone(f.config.Validators[1:])
+		moved[0].Cluster = "other"
+		_, err = f.scheduler.SetValidators(moved)
+		require.NoError(t, err)
+		if moveCount := countNotices(); moveCount != 1 {
+			t.Errorf("%d notices after a move to another cluster, expected 1", moveCount)
 		}
 	})
 }

@@ -40,20 +40,23 @@ func (d *driver) reportObservations() {
 	}
 	var reported *dutyset.Registry
 	var upcomingTimer <-chan time.Time
+	listVersion := 0
 	for d.ctx.Err() == nil {
 		select {
 		case <-upcomingTimer:
 		case <-d.observations.wakeup:
 		case <-d.ctx.Done():
 		}
-		status := d.getMachineStatus()
-		upcomingTimer = d.updateNotices(&status)
+		status, registry := d.getMachineStatus(), d.actor.GetSnapshot().Registry
+		if reported != nil && !registry.HasSameMembers(reported) {
+			listVersion++
+		}
+		upcomingTimer = d.updateNotices(&status, listVersion)
 		for _, event := range d.observations.takeEvents() {
 			d.telemetry.ObserveEvent(event)
 		}
 		d.telemetry.ReportLostProposals(d.QueryDuties)
 		d.telemetry.ObserveStatus(status)
-		registry := d.actor.GetSnapshot().Registry
 		if !registry.IsLookupPending() {
 			d.telemetry.ObserveUnknownValidators(registry.GetValidatorCount() - len(registry.GetIndices()))
 		}

@@ -15,8 +15,8 @@ type Notice struct {
 	Reason duty.Reason
 	// Root is the block root in a head notice, and otherwise the dependent root.
 	Root duty.Root
-	// DutyCount and ValidatorCount are not delivered. They change when a validator joins or leaves a resolved set.
-	DutyCount, ValidatorCount int
+	// DutyCount and ListVersion are not delivered. They change when a validator joins or leaves a resolved set or a cluster.
+	DutyCount, ListVersion int
 }
 
 // QueryFunc returns the present duties of a slot, for one cluster or for all.
