@@ -79,13 +79,22 @@ func (f *fixture) assertSafety() {
 			received.Status == duty.Fired && f.getChain().GetSlot(elapsed) != received.Slot {
 			f.t.Fatalf("%s event %q of slot %d arrived %s after the slot's start", received.Kind, received.Status, received.Slot, received.receivedAt.Sub(received.SlotStart))
 		}
+		if len(f.config.DutyOffsets) > 0 && received.Status == duty.Fired {
+			dueTime := f.getChain().GetDueTime(received.Type, received.Slot)
+			if offset, isSet := f.config.DutyOffsets[received.Type]; isSet {
+				dueTime = f.getChain().GetSlotStart(received.Slot) + offset
+			}
+			if lead := dueTime - f.getChain().GetElapsed(received.receivedAt); lead > 0 {
+				f.t.Fatalf("%s duties of slot %d fired %s before their due time", received.Type, received.Slot, lead)
+			}
+		}
 		stream.Append(history.NewEvent(0, received.receivedAt.Sub(chain.GenesisTime), &received.Event, chain.GenesisTime))
 	}
 	f.recordStore()
 	observed := &history.History{GenesisTime: chain.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&f.run, &stream}}
 	result, err := checker.Check(runPlan, observed, checker.WithNodes(f.nodes...))
 	require.NoError(f.t, err)
-	// The checker knows the chain's offsets only.
+	// The checker knows the chain's offsets only, so the loop above has checked the due times.
 	if len(f.config.DutyOffsets) > 0 {
 		result.ViolationCount -= result.ViolationCounts[report.P2]["fired_before_due"]
 	}
