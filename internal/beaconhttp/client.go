@@ -25,7 +25,6 @@ type Client struct {
 	headers    http.Header
 	httpClient http.Client
 	secrets    secretList
-	activity   activityMonitor
 }
 
 var _ upstream.Client = (*Client)(nil)

@@ -48,12 +48,14 @@ func TestSlowRouteDoesNotCloseAWorkingHTTP2Connection(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	client := newClient(t, server.URL, nil, server.Client())
+	client, otherUpstream := newClient(t, server.URL, nil, server.Client()), newClient(t, server.URL+"/other", nil, server.Client())
+	probe := exchange.Request{Kind: exchange.FetchHead, IsFallback: true}
+	otherUpstream.Execute(t.Context(), probe, nil) // Opens the connection that both share.
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			client.Execute(ctx, exchange.Request{Kind: exchange.FetchHead, IsFallback: true}, nil)
+			otherUpstream.Execute(ctx, probe, nil)
 		}
 	}()
 	if response := client.Execute(ctx, exchange.Request{Kind: exchange.FetchGenesis}, nil); ctx.Err() == nil {

@@ -3,12 +3,14 @@ package beaconhttp
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/upstream"
@@ -46,14 +48,16 @@ func (c *Client) buildRequest(ctx context.Context, call httpCall) *http.Request 
 // sendRequest performs call and passes a response with status 200 to readResponse. All text that a server or a
 // transport controls passes through here, and is redacted.
 func (c *Client) sendRequest(ctx context.Context, call httpCall, readResponse func(*http.Response) error) error {
+	var monitor atomic.Pointer[activityMonitor]
+	ctx = traceSharedConnection(ctx, func(_ *tls.Conn, shared *activityMonitor) { monitor.Store(shared) })
 	response, err := c.httpClient.Do(c.buildRequest(ctx, call))
 	if err != nil {
 		// Do wraps every cause in a url.Error, which quotes the URL.
 		return fmt.Errorf("%s: %w", call.path, c.redactError(ctx, errors.Unwrap(err)))
 	}
 	defer response.Body.Close()
-	if response.ProtoMajor == 2 {
-		response.Body = monitoredBody{response.Body, &c.activity}
+	if shared := monitor.Load(); shared != nil {
+		response.Body = monitoredBody{response.Body, shared}
 	}
 	if call.body != nil {
 		call.body.release()
@@ -85,7 +89,7 @@ func (c *Client) fetchJSON(ctx context.Context, call httpCall, maxRowCount int, 
 
 // fetchDocument is fetchJSON for a response without rows.
 func (c *Client) fetchDocument(ctx context.Context, call httpCall, members ...member) error {
-	ctx, stop := c.activity.watchSharedConnection(ctx)
+	ctx, stop := watchSharedConnection(ctx)
 	defer stop()
 	return c.fetchJSON(ctx, call, 0, func(*responseBody) []member { return members })
 }
