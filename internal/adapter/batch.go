@@ -20,6 +20,9 @@ const (
 const progressRowCount = 512
 
 func (a *attempt) getBatchSize(maxIDCount int) int {
+	if a.request.IsLimitTentative && a.hasCompletedBatch {
+		return maxIDCount
+	}
 	return min(cmp.Or(a.request.MaxIDCount, maxIDCount), maxIDCount)
 }
 
@@ -39,6 +42,7 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 		return err
 	}
 	a.markStarted()
+	a.hasCompletedBatch = true
 	return nil
 }
 

@@ -116,6 +116,16 @@ func countResults(response exchange.Response) int {
 	return len(response.Registry.GetIndices())
 }
 
+func TestTentativeLimitEndsWithTheFirstAcceptedBatch(t *testing.T) {
+	for _, request := range []exchange.Request{newLookupRequest(t), newAttesterRequest(t)} {
+		request.MaxIDCount, request.IsLimitTentative = 100, true
+		client := &stubClient{root: duty.Root{1}}
+		if count := countResults(executeRequest(t, client, request)); count != validatorCount || client.callCount != 2 {
+			t.Errorf("%s: %d results after %d calls, expected %d after 2", request.Kind, count, client.callCount, validatorCount)
+		}
+	}
+}
+
 func TestHedgesResumeFromOneProgress(t *testing.T) {
 	for _, request := range []exchange.Request{newLookupRequest(t), newAttesterRequest(t)} {
 		request.MaxIDCount = 100

@@ -116,10 +116,12 @@ func (a *attempt) fetchBatches(ctx context.Context, indices []duty.ValidatorInde
 			return true
 		},
 	}
-	for batch := range slices.Chunk(indices[progress.IDCount:], a.getBatchSize(maxDutyIndexCount)) {
-		if err := sender.sendBatch(batch); err != nil {
+	for remaining := indices[progress.IDCount:]; len(remaining) > 0; {
+		batchSize := min(a.getBatchSize(maxDutyIndexCount), len(remaining))
+		if err := sender.sendBatch(slices.Clip(remaining[:batchSize])); err != nil {
 			return err
 		}
+		remaining = remaining[batchSize:]
 	}
 	// Without any response, only a sync committee of inactive validators is complete: it needs no root.
 	if skippedCount == len(indices) && (a.request.Endpoint != dutyset.SyncEndpoint || a.request.Registry.IsActive(indices[0], a.request.Epoch)) {

@@ -25,9 +25,9 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 	} else {
 		progress.Lookup = progress.Lookup.Clone()
 	}
-	fetchRows, batchSize := a.client.PostValidators, a.getBatchSize(maxLookupIDCount)
+	fetchRows, maxIDCount := a.client.PostValidators, maxLookupIDCount
 	if a.request.IsFallback {
-		fetchRows, batchSize = a.client.GetValidators, a.getBatchSize(upstream.MaxQueryIDCount)
+		fetchRows, maxIDCount = a.client.GetValidators, upstream.MaxQueryIDCount
 	}
 	var rowCount int
 	addRow := func(row *upstream.Validator) error {
@@ -71,7 +71,7 @@ func (a *attempt) lookUpValidators(ctx context.Context) error {
 			return true
 		},
 	}
-	for ids := range a.listLookupBatches(progress.IDCount, batchSize) {
+	for ids := range a.listLookupBatches(progress.IDCount, maxIDCount) {
 		if err := sender.sendBatch(ids); err != nil {
 			return err
 		}
@@ -108,11 +108,11 @@ func (a *attempt) checkRepeatedIDs(ctx context.Context) error {
 
 // listLookupBatches yields the IDs after the first skippedCount. It omits indices above maxLookupIndex, which therefore
 // stay unknown to the chain.
-func (a *attempt) listLookupBatches(skippedCount, batchSize int) iter.Seq[[]upstream.ValidatorID] {
+func (a *attempt) listLookupBatches(skippedCount, maxIDCount int) iter.Seq[[]upstream.ValidatorID] {
 	return func(yield func([]upstream.ValidatorID) bool) {
 		registry := a.request.Registry
 		// Most lookups are a start's, which names every validator, or a refresh, which names few.
-		capacity := min(batchSize, registry.GetValidatorCount()-len(registry.GetIndices())+len(a.request.Recheck))
+		capacity := min(a.getBatchSize(maxIDCount), registry.GetValidatorCount()-len(registry.GetIndices())+len(a.request.Recheck))
 		ids := make([]upstream.ValidatorID, 0, capacity)
 		for validator := range registry.GetLookupIDs(a.request.Recheck) {
 			if validator.Index > maxLookupIndex {
@@ -121,7 +121,7 @@ func (a *attempt) listLookupBatches(skippedCount, batchSize int) iter.Seq[[]upst
 			if skippedCount--; skippedCount >= 0 {
 				continue
 			}
-			if ids = append(ids, upstream.ValidatorID{Index: validator.Index, PublicKey: validator.PublicKey}); len(ids) == batchSize {
+			if ids = append(ids, upstream.ValidatorID{Index: validator.Index, PublicKey: validator.PublicKey}); len(ids) == a.getBatchSize(maxIDCount) {
 				if !yield(ids) {
 					return
 				}

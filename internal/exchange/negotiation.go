@@ -64,7 +64,9 @@ type route struct {
 type variant struct {
 	isFallback bool
 	maxIDCount int
-	expiresAt  time.Duration
+	// isLimitConfirmed is true once a larger batch has been refused right after one of maxIDCount was accepted.
+	isLimitConfirmed bool
+	expiresAt        time.Duration
 }
 
 type progressKey struct {
@@ -82,13 +84,14 @@ func getProgressKey(request *Request) progressKey {
 	return progressKey{route{request.Kind, request.Endpoint}, request.Epoch}
 }
 
-// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount and Progress. All other arguments of request must be set.
+// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount, IsLimitTentative and Progress. All other arguments of request must be set.
 func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
 	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
 	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
+	request.IsLimitTentative = request.MaxIDCount > 0 && !n.variants[key.route].isLimitConfirmed
 	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.awaitsRecheck(request)
 	request.Progress = n.findProgress(request)
 }
@@ -159,20 +162,25 @@ func (n *Negotiation) saveProgress(request *Request, response *Response, now tim
 	return saved == nil || saved.IDCount < progress.IDCount || saved.Search.StepCount < progress.Search.StepCount
 }
 
-func (n *Negotiation) setVariant(request *Request, isFallback bool, maxIDCount int, now time.Duration) {
+func (n *Negotiation) setVariant(request *Request, next variant, now time.Duration) {
 	if n.variants == nil {
 		n.variants = map[route]variant{}
 	}
-	n.variants[getProgressKey(request).route] = variant{isFallback, maxIDCount, now + NegotiationLifetime}
+	next.expiresAt = now + NegotiationLifetime
+	n.variants[getProgressKey(request).route] = next
 }
 
 func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time.Duration) Advice {
 	if failedIDCount <= minSplitIDCount {
 		// A batch of at most minSplitIDCount IDs was refused, so its size is not the cause: reset maxIDCount.
-		n.setVariant(request, request.IsFallback, 0, now)
+		n.setVariant(request, variant{isFallback: request.IsFallback}, now)
 		return BackOff
 	}
-	n.setVariant(request, request.IsFallback, (failedIDCount+1)/2, now)
+	next := variant{isFallback: request.IsFallback, maxIDCount: (failedIDCount + 1) / 2}
+	if request.IsLimitTentative && failedIDCount > request.MaxIDCount {
+		next.maxIDCount, next.isLimitConfirmed = request.MaxIDCount, true
+	}
+	n.setVariant(request, next, now)
 	return Continue
 }
 
@@ -187,7 +195,7 @@ func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice 
 	isProposerV2 := request.Kind == FetchDuties && !request.IsProposerV1()
 	hasFallback := request.Kind == FetchHead || (request.Kind == LookUpValidators && !n.isRefusingAll) || isProposerV2
 	isFallbackNext := hasFallback && !request.IsFallback
-	n.setVariant(request, isFallbackNext, 0, now)
+	n.setVariant(request, variant{isFallback: isFallbackNext}, now)
 	if isFallbackNext {
 		return Continue
 	}
@@ -199,7 +207,7 @@ func (n *Negotiation) switchVariant(request *Request, now time.Duration) Advice 
 // epoch finds every exit in time.
 func (n *Negotiation) excludeValidators(request *Request, response *Response, now time.Duration) Advice {
 	if request.Kind == FetchDuties && !request.IsFallback {
-		n.setVariant(request, true, request.MaxIDCount, now)
+		n.setVariant(request, variant{isFallback: true, maxIDCount: request.MaxIDCount}, now)
 		return BackOff
 	}
 	// A 404 or 501 is not worth a lookup in each epoch, because the route can be missing.

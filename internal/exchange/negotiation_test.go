@@ -90,6 +90,22 @@ func TestBatchesAreHalvedUntilTheSizeCannotBeTheCause(t *testing.T) {
 		step{maxIDCount: 16, statusCode: 413, failedIDCount: 16}, step{})
 }
 
+func TestLimitIsTentativeUntilALargerBatchIsRefusedAgain(t *testing.T) {
+	var negotiation exchange.Negotiation
+	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
+	for index, refusal := range []step{
+		{statusCode: 413, failedIDCount: 400, advice: exchange.Continue},
+		{maxIDCount: 200, statusCode: 413, failedIDCount: 200, advice: exchange.Continue},
+		{maxIDCount: 100, statusCode: 413, failedIDCount: 300, completedIDCount: 100, advice: exchange.Continue},
+	} {
+		runSteps(t, &negotiation, request, 0, refusal)
+		if negotiation.PrepareRequest(&request, 0); request.IsLimitTentative != (index < 2) {
+			t.Errorf("IsLimitTentative is %t after refusal %d", request.IsLimitTentative, index)
+		}
+	}
+	runSteps(t, &negotiation, request, 0, step{maxIDCount: 100, progressCount: 100})
+}
+
 func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)

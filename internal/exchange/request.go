@@ -75,6 +75,8 @@ type Request struct {
 	IsRouteFailing bool
 	// MaxIDCount limits the validators in one batch. Zero selects the adapter's limit.
 	MaxIDCount int
+	// IsLimitTentative ends MaxIDCount with the first accepted batch, because the refusal of larger ones can have ended.
+	IsLimitTentative bool
 	// Progress resumes an earlier attempt with the same arguments. It can be nil.
 	Progress *Progress
 }
