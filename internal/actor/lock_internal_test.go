@@ -83,7 +83,7 @@ func TestLocksExpireOnANodeWithoutDuties(t *testing.T) {
 		h.runUntil(slotsPerEpoch*slotDuration - tick)
 		h.killProcess()
 		h.epoch++
-		h.setTimeBack(-tick)
+		h.setTime(-tick)
 	}
 	if locks := h.loadStart().Locks; len(locks) != 3 || locks[2].Epoch != h.epoch-1 {
 		t.Errorf("the store has the locks %+v, expected those of the last 3 epochs", locks)

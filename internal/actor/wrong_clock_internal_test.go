@@ -7,8 +7,8 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// setTimeBack sets h.now to target, and leaves the counter as it is.
-func (h *host) setTimeBack(target time.Duration) {
+// setTime sets h.now to target, and leaves the counter as it is.
+func (h *host) setTime(target time.Duration) {
 	h.now, h.bootedAt = target, h.bootedAt+target-h.now
 }
 
@@ -19,7 +19,7 @@ func TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss(t *testing.T) {
 			h.script.attesterSlot, h.killsAtFiring = 3, true
 			h.runUntil(3*slotDuration + 2*tick)
 			h.rebootHost()
-			h.setTimeBack(-4 * slotDuration)
+			h.setTime(-4 * slotDuration)
 			h.runUntil(slotDuration)
 			if restarts {
 				h.restartProcess()
@@ -38,7 +38,7 @@ func TestFenceOfASlowClockCoversTheLastCommit(t *testing.T) {
 	h.assertAttestationCount(testValidator, 1)
 	h.rebootHost()
 	h.restoreBackup(backup)
-	h.setTimeBack(-2 * slotDuration)
+	h.setTime(-2 * slotDuration)
 	h.runUntil(slotDuration)
 	h.assertAttestationCount(testValidator, 1)
 }
@@ -47,9 +47,27 @@ func TestCommitOfAFarAheadClockDoesNotExtendAFence(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.runUntil(slotsPerEpoch * slotDuration)
 	h.rebootHost()
-	h.setTimeBack(-2 * slotDuration)
+	h.setTime(-2 * slotDuration)
 	h.runUntil(0)
 	if fences := h.actor.ListFences(); len(fences) > 0 {
 		t.Errorf("the fences are %+v, expected none after the reboot's epoch", fences)
+	}
+}
+
+func TestForwardStepMovesOnlyAFenceThatNoHeadHasFollowed(t *testing.T) {
+	for headSlotIndex, expected := range map[int]string{-1: "7 missed history_unknown [1 2]", 0: "7 fired [1 2]"} {
+		h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+		h.script.attesterSlot = 7
+		h.rebootHost()
+		h.runUntil(tick)
+		h.script.headSlot = h.getSlot(headSlotIndex)
+		h.runUntil(slotDuration)
+		h.setTime(5 * slotDuration)
+		h.clockID++
+		h.wakeProcess()
+		h.runUntil(6 * slotDuration)
+		h.restartProcess()
+		h.runUntil(8 * slotDuration)
+		h.assertEvents(duty.Attester, expected)
 	}
 }

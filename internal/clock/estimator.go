@@ -245,7 +245,10 @@ func (e *Estimator) updateReading() {
 	earliest, estimate := e.applySources(clockBounds)
 	e.clockBounds = clockBounds
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
-	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper)}, record
+	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper), 0}, record
+	if e.state == accepted && e.heads.spec != nil {
+		r.Accepted.HeadSlot = e.heads.getAgreedHeadSlot(clockBounds, r.Counter)
+	}
 	r.Ambiguous = e.isAmbiguous()
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
 	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()

@@ -207,9 +207,22 @@ func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
 	return isMajority(s.countDates()-s.countFittingDates(clockBounds, now), s.countDates())
 }
 
+func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter) bool {
+	return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
+}
+
 func (s *headSet) areMostDatesAhead(clockBounds interval, now Counter) bool {
-	aheadCount := s.countUpstreams(func(u *upstreamHead) bool {
-		return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
-	})
-	return isMajority(aheadCount, s.countDates())
+	return isMajority(s.countUpstreams(func(u *upstreamHead) bool { return s.isDateAhead(u, clockBounds, now) }), s.countDates())
+}
+
+// getAgreedHeadSlot returns the newest head, or zero if any upstream suggests that the clock is slow.
+func (s *headSet) getAgreedHeadSlot(clockBounds interval, now Counter) (slot duty.Slot) {
+	for index := range s.upstreams {
+		u := &s.upstreams[index]
+		if s.isEarly(u, clockBounds) || s.isDateAhead(u, clockBounds, now) {
+			return 0
+		}
+		slot = max(slot, u.slot)
+	}
+	return slot
 }

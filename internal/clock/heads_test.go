@@ -65,6 +65,19 @@ func TestOneEarlyBlockStopsAnAcceptedClockOnlyIfTheDatesAreAheadToo(t *testing.T
 	}
 }
 
+func TestReadingHasNoHeadSlotWhileAnUpstreamIsAhead(t *testing.T) {
+	for name, showLead := range map[string]func(*fixture){
+		"an early head": func(f *fixture) { f.sendEarlyHeads(2, 1) },
+		"a later Date":  func(f *fixture) { f.probe(2, 0, 5*time.Second) },
+	} {
+		f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+		before := f.reading.Accepted.HeadSlot
+		if showLead(f); before != startSlot || f.reading.Accepted.HeadSlot != 0 {
+			t.Errorf("HeadSlot is %d before and %d after %s, expected %d and 0", before, f.reading.Accepted.HeadSlot, name, startSlot)
+		}
+	}
+}
+
 func TestEarlyFallbackDoesNotStopTheClockWhileTheOtherUpstreamCanStillAnswer(t *testing.T) {
 	for name, test := range map[string]struct {
 		loseAnswer func(*fixture)

@@ -1,7 +1,11 @@
 // Package clock turns raw clock samples into an interval that contains true time. It performs no I/O.
 package clock
 
-import "time"
+import (
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
 
 // minStep separates steps from sampling noise.
 const minStep = time.Millisecond
@@ -46,6 +50,9 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
+	// HeadSlot is the newest head among the upstreams. It is zero unless the wall clock is accepted, and no upstream's head
+	// or Date is ahead of it.
+	HeadSlot duty.Slot
 }
 
 // Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than
