@@ -27,7 +27,7 @@ func newQuorumCommand() *cobra.Command {
 		Short: "Print each cluster's margin across several operators, and the recent duties without a quorum",
 		Long: `Print each cluster's margin across several operators, and the recent duties without a quorum.
 
-It only reads. The exit status is 1 if a cluster with an active validator cannot lose another operator.`,
+It only reads. The exit status is 1 if a cluster with duties cannot lose another operator.`,
 		Example: "  dutyd quorum http://10.0.0.1:3700 http://10.0.0.2:3700 http://10.0.0.3:3700 http://10.0.0.4:3700 --auth-token-files a,b,c,d",
 		// The token of the configuration file belongs to this host's daemon, so other operators must not receive it.
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {

@@ -140,6 +140,14 @@ func TestClusterIsIdleOnlyIfAReadyOperatorSaysSo(t *testing.T) {
 	}
 }
 
+func TestClusterOfAnExitedSyncCommitteeMemberIsNotIdle(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("a---", duty.ValidatorExited)
+	nodes[0].events = []duty.Event{{Type: duty.SyncMessage, Status: duty.Expired, Validators: []duty.ValidatorIndex{7}}}
+	if quorum.summarizeNodes(nodes); quorum.Clusters[0].State != ClusterQuorumLost {
+		t.Errorf("%+v, expected a lost quorum", quorum.Clusters[0])
+	}
+}
+
 func TestDutiesWithoutQuorum(t *testing.T) {
 	newEvent := func(status duty.Status, reason duty.Reason, slot duty.Slot, root byte) []duty.Event {
 		return []duty.Event{{Type: duty.Attester, Status: status, Reason: reason, Slot: slot, DependentRoot: duty.Root{root}, Validators: []duty.ValidatorIndex{7}}}

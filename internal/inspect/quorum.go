@@ -54,7 +54,7 @@ const (
 	ClusterHealthy    ClusterState = "healthy"     // It can lose another operator.
 	ClusterNoMargin   ClusterState = "no_margin"   // It needs every operator that is left.
 	ClusterQuorumLost ClusterState = "quorum_lost" // Fewer operators than the threshold can fire the same duties.
-	ClusterIdle       ClusterState = "idle"        // The operators that have looked up its validators show none active.
+	ClusterIdle       ClusterState = "idle"        // The operators that have looked up its validators show none with duties.
 	ClusterUnknown    ClusterState = "unknown"     // Its margin depends on a ready operator whose validators could not be read.
 )
 
@@ -122,7 +122,7 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	members, activeIndices := listMembers(nodes), map[string][]duty.ValidatorIndex{}
-	holders, unlistedCount := listHolders(nodes), 0
+	holders, isSyncMember, unlistedCount := listHolders(nodes), findSyncMembers(nodes), 0
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
@@ -130,7 +130,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 			unlistedCount++
 		}
 		for _, validator := range node.validators {
-			if validator.Index != nil && validator.State == duty.ValidatorActive {
+			if validator.Index != nil && (validator.State == duty.ValidatorActive || isSyncMember[*validator.Index]) {
 				activeIndices[validator.Cluster] = append(activeIndices[validator.Cluster], *validator.Index)
 			}
 		}
@@ -144,6 +144,21 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 		q.Clusters = append(q.Clusters, cluster)
 	}
 	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
+}
+
+// findSyncMembers returns the validators with a recent sync message. They keep that duty after their exit.
+func findSyncMembers(nodes []*nodeState) map[duty.ValidatorIndex]bool {
+	isMember := map[duty.ValidatorIndex]bool{}
+	for _, node := range nodes {
+		for _, event := range node.events {
+			if event.Type == duty.SyncMessage {
+				for _, index := range event.Validators {
+					isMember[index] = true
+				}
+			}
+		}
+	}
+	return isMember
 }
 
 // listMembers returns the nodes that list a validator of each cluster, also under another cluster ID.

@@ -49,6 +49,11 @@ func TestMarginOfOperatorsThatLackDifferentValidators(t *testing.T) {
 	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/different_lists.yaml")
 }
 
+func TestQuorumAlertFollowsAListChangeWithinTwoSlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "late-quorum-alert", `got: .*alertstate="pending"`)
+	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/removed_validator.yaml")
+}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	binary, directory, arguments := buildDaemon(t), t.TempDir(), []string{"verify"}
 	for _, name := range []string{"dutyd.service", "dutyd-time-sync.service"} {
