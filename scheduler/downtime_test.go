@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/test/knownbug"
@@ -40,4 +41,26 @@ func TestDowntimeIsRecordedUnderTheCanonicalRoot(t *testing.T) {
 func TestDowntimeOfAnEarlierEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
 	knownbug.ExpectFailure(t, "downtime-records-of-earlier-epochs", "the downtime's record has validators")
 	runReorgDuringDowntime(t, boundarySlot+2)
+}
+
+func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot-2, 0)
+		f.stopScheduler()
+		f.sleepUntil(boundarySlot+3, slotDuration/2)
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+5, 0)
+		var recorded, expected []duty.ValidatorIndex
+		for slot := boundarySlot; slot < boundarySlot+3; slot++ {
+			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: &slot, Type: new(duty.Proposer)}) {
+				require.NoError(t, err)
+				recorded = append(recorded, event.Validators...)
+			}
+			expected = append(expected, f.listAssigned(duty.Proposer, slot, f.getElapsed())...)
+		}
+		if len(expected) == 0 || !slices.Equal(recorded, expected) {
+			t.Errorf("the downtime's records have the proposers %v, expected %v and at least one", recorded, expected)
+		}
+	})
 }

@@ -97,8 +97,9 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
 	return err
 }
 
-// verifyDowntimeSets replaces the report's sets that a reorg has orphaned. It returns false while the machine is still
-// verifying or fetching one. Only the sets of the current epoch can be replaced, because no earlier ones are fetched.
+// verifyDowntimeSets replaces the report's sets that a reorg has orphaned, and adds those that were not stored. It returns
+// false while the machine is still verifying or fetching one. Only the sets of the current epoch can be replaced, because
+// no earlier ones are fetched.
 func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	w, report := &a.downtimeWriter, a.archive.downtime.Load()
 	if w.verificationDeadline == 0 {
@@ -108,7 +109,7 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	verified.sets = slices.Clone(report.sets)
 	for dutyType := range duty.TypeCount {
 		set := report.findSet(dutyType, slot)
-		if set == nil || set.DependentRoot.IsZero() {
+		if set != nil && set.DependentRoot.IsZero() {
 			continue
 		}
 		result := a.GetSnapshot().QueryDuties(now, dutyType, slot, "")
@@ -119,14 +120,16 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 		endpoint := dutytable.GetEndpoint(dutyType)
 		for _, current := range a.stateWriter.state.Sets {
 			isInUse := current.Endpoint == endpoint && current.Epoch == dutytable.GetSetEpoch(report.spec, endpoint, slot) && !current.IsOrphaned
-			if isInUse && current.Duties.DependentRoot != set.DependentRoot {
+			if isInUse && verified.findSet(dutyType, slot) == nil {
+				verified.sets = append(verified.sets, current)
+			} else if isInUse && set != nil && current.Duties.DependentRoot != set.DependentRoot {
 				verified.sets[slices.IndexFunc(report.sets, func(other stored.Set) bool { return other.Duties == set && other.Epoch == current.Epoch })] = current
 				// A subscriber may have received the orphaned duties, and an ID has only one content.
 				verified.firstID.Sequence = report.firstID.Sequence + uint32(duty.TypeCount)
 			}
 		}
 	}
-	if w.verificationDeadline = 0; verified.firstID != report.firstID {
+	if w.verificationDeadline = 0; verified.firstID != report.firstID || len(verified.sets) > len(report.sets) {
 		a.archive.downtime.Store(&verified)
 		a.log.DropCachedSlots()
 	}

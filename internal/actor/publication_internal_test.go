@@ -41,6 +41,29 @@ func TestFiringThatWasSavedAheadKeepsItsIDWithoutItsOutcome(t *testing.T) {
 	}
 }
 
+func TestRecoveredRecordThatWasSavedAheadIsStoredWithItsReason(t *testing.T) {
+	h := newHost(t, enableCommitLead)
+	h.killsAtFiring = true
+	h.runUntil(2 * tick)
+	h.runUntil(slotDuration)
+	const unconfirmed = "0 unconfirmed history_unknown [1 2]"
+	h.assertEvents(duty.Attester, "0 fired [1 2]", unconfirmed)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, unconfirmed)
+}
+
+func TestOnlyAStoredFiringIsMarkedAsRepublished(t *testing.T) {
+	for _, hasOutcome := range []bool{false, true} {
+		h := newHost(t)
+		h.killsAtFiring = !hasOutcome
+		h.runUntil(2 * tick)
+		h.killProcess()
+		h.runUntil(slotDuration - tick)
+		if last := h.published[len(h.published)-1]; last.Header.Status != duty.Fired || last.IsRepublished != hasOutcome {
+			t.Errorf("the last event is %s with IsRepublished %t, expected fired and %t", last.Header.Status, last.IsRepublished, hasOutcome)
+		}
+	}
+}
+
 func TestRecordThatACrashCostsFollowsTheSubscribersCursor(t *testing.T) {
 	h := newHost(t, enableCommitLead)
 	h.publishMissWithinTheLead()
@@ -90,7 +113,7 @@ func TestRecordThatWaitsForAVoteDelaysNoLaterOneAndKeepsItsID(t *testing.T) {
 	firedID := h.lastID
 	h.killProcess()
 	h.startProcess(0)
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 unconfirmed [1]")
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 unconfirmed history_unknown [1]")
 	if h.lastID != firedID {
 		t.Errorf("the last recovered event has ID %s, expected the proposal's %s", h.lastID, firedID)
 	}

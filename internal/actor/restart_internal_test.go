@@ -52,6 +52,15 @@ func TestRebootCostsNoAttestationOnceTheEpochIsLocked(t *testing.T) {
 	h.assertEvents(duty.Attester, "4 fired [1 2]")
 }
 
+func TestLiftedFenceIsNotReportedAtTheEndOfItsEpoch(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.offerLock(4, 0)
+	h.rebootHost()
+	h.runUntil(slotsPerEpoch*slotDuration - tick/2)
+	h.assertNotReadyReason("")
+}
+
 func TestRebootWithoutALockCostsTheEpoch(t *testing.T) {
 	for name, spoil := range map[string]func(*host){
 		"not justified":  func(h *host) { h.script.isJustified = false },

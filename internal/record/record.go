@@ -17,6 +17,8 @@ type Record struct {
 	Rows *Rows
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
+	// IsRepublished is true if an earlier process has decided the record. It is not stored.
+	IsRepublished bool
 	// SavedAs is set in the outcome of such a record if it got another ID. It is the provisional ID, which Header.ID replaces.
 	SavedAs duty.EventID
 }

@@ -63,8 +63,11 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Header.Slot <= t.firstSlot {
 		event.Header.Status = duty.Unconfirmed
 	}
-	t.metrics.observeDuty(&event)
-	t.eventLogger.observeDuty(&event)
+	// A miss counts again, because the earlier process may have stopped before a scrape.
+	if !event.IsRepublished || event.Header.Status != duty.Fired {
+		t.metrics.observeDuty(&event)
+		t.eventLogger.observeDuty(&event)
+	}
 	t.lostProposals.observeDuty(&event)
 }
 

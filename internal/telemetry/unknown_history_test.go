@@ -7,6 +7,17 @@ import (
 	"bifrost.internal/dutyd/internal/record"
 )
 
+func TestRepublishedFiringIsNeitherLoggedNorCounted(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		header := duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Status: duty.Fired}
+		for _, isRepublished := range []bool{false, true} {
+			f.ObserveEvent(record.Record{Header: header, Rows: &record.Rows{Validators: []duty.ValidatorIndex{7}}, IsRepublished: isRepublished})
+		}
+		f.assertLogs(`"proposal fired" slot=0`)
+		f.assertSamples(`dutyd_duties_fired_total{type="proposer"} 1`)
+	})
+}
+
 func TestFencedProposalFromBeforeTheStartIsUnconfirmed(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		for slot := range duty.Slot(3) {

@@ -1,7 +1,10 @@
-# Open: a new store waits for a recent head
+# A new store waited for a recent head (partly open)
 
-- **Found by** long seed 2200058.
-- **Symptom:** After a corruption, with one of two upstreams down and the other five slots behind, the node publishes no slot and fires nothing.
-- **Cause:** Without a stored spec, a slot duration is used only once a recent head fits it. A head that stays behind never does.
-- **Fix:** None was tried, for lack of time.
-- **Test:** `TestLimits/new_store_beside_a_lagging_upstream` is expected to fail.
+- **Found by** long seeds 2200058, 9104427, 9104445 and 9104463.
+- **Symptom:** After a corruption, with one of two upstreams down and the other five slots behind, the node published no slot and fired nothing.
+- **Cause:** Without a stored spec or a majority, a slot duration was used only once a recent head fitted it. A head that stays behind never does.
+- **Fix:** An old head suffices if it would be early under a duration that is 1 ms longer, and the current proposers are served. At 12 s slots that holds from 12,000 slots of chain per slot of lag.
+- **Open:** On a younger chain, a lag equals a wrong duration: in slot 341, a head is 6 slots old under 11.8 s instead of 12 s.
+- **Tried:** Accepting any duration that no upstream disputes passes the four seeds, but publishes slots under those 11.8 s.
+- **Cost:** None.
+- **Test:** The plan `new_store_of_an_old_chain_beside_a_lagging_upstream`, and the expected failure `TestLimits/new_store_beside_a_lagging_upstream`.

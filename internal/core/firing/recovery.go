@@ -77,9 +77,13 @@ func (f *Firer) resumeRecoveredRecords() {
 			continue
 		}
 		p := pendingRecord{Record: r, isRecovered: true, reservedAt: f.now.Elapsed}
-		if p.IsUndecided() && p.IsAhead {
+		switch {
+		case !p.IsUndecided():
+			p.IsRepublished = true
+		case p.IsAhead:
 			p.Header.Reason = duty.ReasonHistoryUnknown
-		} else if p.IsUndecided() {
+			f.storage.outcomes.addOutcome(record.Record{Header: p.Header, IsAhead: true, SavedAs: p.SavedAs})
+		default:
 			p.commit = f.storage.getNextCommit()
 		}
 		resumed = append(resumed, p)

@@ -50,8 +50,10 @@ func (f *Firer) GetStatus() Status {
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	for index := range f.fences {
-		if fence := &f.fences[index]; !fence.IsOfAttestation() && f.getFenceEnd(fence, duty.Attester).After(f.now.Estimate) {
-			status.Fences = append(status.Fences, FenceStatus{f.getFenceEnd(fence, duty.Attester), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
+		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
+		fence := &f.fences[index]
+		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
+			status.Fences = append(status.Fences, FenceStatus{end, fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
 		}
 	}
 	inUse := f.schedule.GetSet(duty.Attester, f.cursor.slot)

@@ -73,6 +73,13 @@ func isPast(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	return h.isKnown && h.slot <= spec.SlotAt(now.GetLatestAt(h.arrivedAt).Add(maxHeadLead))
 }
 
+// excludesLongerSlots reports whether the head is past under spec, and early under any longer duration in milliseconds.
+// Its age is then a lag, and not the effect of a slot duration that is too short.
+func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
+	longer := duty.ChainSpec{GenesisTime: spec.GenesisTime, SlotDuration: spec.SlotDuration + time.Millisecond}
+	return isPast(h, spec, now) && !isPast(h, &longer, now)
+}
+
 // isCurrent reports whether, under spec, the head is of the last slots. An unknown head counts as the genesis block,
 // because upstreams can refuse the request before genesis.
 func isCurrent(h head, spec *duty.ChainSpec, now *clock.Reading) bool {

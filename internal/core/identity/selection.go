@@ -133,7 +133,8 @@ func (t *Tracker) selectUnboundChain(e election, now *clock.Reading, hasProposer
 	}
 	// A chain that waits for this node's proposal has no current head. Its upstreams serve the duties of this slot
 	// only if they count the slots alike, to within two epochs.
-	t.isBound = isNamed || t.hasHead(t.spec, now, isCurrent) || (hasMajority && hasProposers && t.hasHead(t.spec, now, isPast))
+	fitsOldHead := hasMajority && t.hasHead(t.spec, now, isPast) || t.hasHead(t.spec, now, excludesLongerSlots)
+	t.isBound = isNamed || t.hasHead(t.spec, now, isCurrent) || (hasProposers && fitsOldHead)
 	return isReplaced
 }
 
