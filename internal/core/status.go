@@ -169,6 +169,8 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 				if !m.coversAllValidators(answer.set) || answer.set.MayLackExitedMember(m.spec, m.schedule.GetRegistry(), 0) {
 					status.Reason = duty.ReasonFetching
 				}
+			} else if entry.Set != nil {
+				status.DependentRoot = entry.Set.DependentRoot
 			}
 			status.Resolved = status.Reason == ""
 			statuses = append(statuses, status)
