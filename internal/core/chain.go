@@ -73,12 +73,13 @@ func (m *Machine) getFiringReading() clock.Reading {
 	return reading
 }
 
-// observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec.
+// observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or branch.
 func (m *Machine) observeEvent(event *exchange.Event) {
 	if event.Kind == exchange.Head {
 		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
 	} else if event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen {
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
+		m.schedule.ForgetSyncVoters()
 	}
 }
 

@@ -58,6 +58,11 @@ func (h *host) runCommand(name string, arguments []string) {
 	case "release":
 		h.held = arguments
 		h.deliverInputs()
+	case "hold-commits":
+		h.holdsCommits = true
+	case "release-commits":
+		h.inputs, h.heldCommits, h.holdsCommits = append(h.inputs, h.heldCommits...), nil, false
+		h.drainInputs()
 	case "delay":
 		h.latency, h.delayed = parseDuration(arguments[0]), arguments[1:]
 	case "reject":

@@ -49,6 +49,9 @@ type host struct {
 	held, rejected, delayed selector
 	rejection               exchange.Response
 	latency                 time.Duration
+	// heldCommits holds the store's results while holdsCommits is true.
+	heldCommits  []core.Input
+	holdsCommits bool
 
 	previousIncarnation uint64
 	stepCount           int
@@ -124,7 +127,9 @@ func (h *host) applyEffects(effects *core.Effects) {
 			checkRows(r.Header.Type, r.Header.DependentRoot, r.Rows.Validators[0])
 		}
 	}
-	if effects.Store != nil {
+	if effects.Store != nil && h.holdsCommits {
+		h.heldCommits = append(h.heldCommits, record.Result{})
+	} else if effects.Store != nil {
 		h.inputs = append(h.inputs, record.Result{})
 	}
 	if effects.Background != nil {

@@ -48,6 +48,9 @@ func (m *Machine) tallyVotes() {
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
 		}
+		if v.choice.Root != e.Previous.Root && index == 0 {
+			m.schedule.ReopenSyncVotes()
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	if pendingSince == clock.Never && f.schedule.GetDuties(dutyType, slot).IsSuspended {
 		return f.getDeadlineDelay(slot)
 	}
-	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin-f.storage.lastDuration)
+	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin-f.limitCommitEstimate(f.storage.lastDuration))
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
@@ -124,7 +124,7 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
 			return false
 		}
-	case !p.IsAhead && f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never:
+	case !p.IsAhead && p.reservedAt >= f.storage.pauseEndedAt && f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never:
 		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.
 		return f.getDueDelay(header.Type, header.Slot) <= 0
 	}

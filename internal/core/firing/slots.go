@@ -49,6 +49,7 @@ func (f *Firer) GetSlot() (slot duty.Slot, ok bool) {
 
 // HandlePause tells the cursor that the process has not run for a while.
 func (f *Firer) HandlePause() {
+	f.storage.pauseEndedAt = f.now.Elapsed
 	f.cursor.resumeAt = cmp.Or(f.cursor.resumeAt, f.now.Elapsed.Add(bufferedEventDelay))
 }
 

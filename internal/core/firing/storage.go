@@ -43,9 +43,11 @@ type storageState struct {
 	// started is the last commit that has started, durable the last that has succeeded, and requested the last that
 	// is needed even without a record or a lock.
 	started, durable, requested commitNumber
-	// lastDuration is that of the last commit, and lastSlot the cursor's slot at its start.
+	// lastDuration is that of the last commit without a pause, and lastSlot the cursor's slot at the last commit's start.
 	lastDuration time.Duration
 	lastSlot     duty.Slot
+	// pauseEndedAt is when the last pause ended, or zero.
+	pauseEndedAt clock.Instant
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
 	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
@@ -106,10 +108,15 @@ func (f *Firer) hasDutiesSinceCommit() bool {
 	return false
 }
 
+// limitCommitEstimate bounds the time that is set aside for a commit. Due times are a third of a slot apart, so half of each gap stays free.
+func (f *Firer) limitCommitEstimate(estimate time.Duration) time.Duration {
+	return min(estimate, f.spec.SlotDuration/6)
+}
+
 // isCommitImminent reports whether a commit without records would probably still be in flight when duties need the
-// disk. Their commit then carries its content. Due times are a third of a slot apart, so half of each gap stays free.
+// disk. Their commit then carries its content.
 func (f *Firer) isCommitImminent() bool {
-	horizon := min(2*f.storage.lastDuration, f.spec.SlotDuration/6)
+	horizon := f.limitCommitEstimate(2 * f.storage.lastDuration)
 	for _, slot := range f.listSlots() {
 		for dutyType := range duty.TypeCount {
 			if delay := f.getCommitDelay(dutyType, slot); delay > 0 && delay < horizon && f.hasDuties(dutyType, slot) {
@@ -178,7 +185,9 @@ func (f *Firer) CompleteOperation(result record.Result) {
 
 func (f *Firer) completeCommit(commit *record.Commit, err error) {
 	s := &f.storage
-	s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
+	if s.submittedAt >= s.pauseEndedAt {
+		s.lastDuration = f.now.Elapsed.Sub(s.submittedAt)
+	}
 	s.outcomes.finishCommit(err)
 	if errors.Is(err, record.ErrOtherWriter) {
 		f.requestFence(record.Fence{}, f.now.Counter, record.ErrOtherWriter.Error())

@@ -41,7 +41,8 @@ func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice)
 		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
 			assumed[index].root = root
 			r := &e.Reports[index]
-			isOpposed = isOpposed || (r.LeaseState == chainview.Absent && !r.IsFailing && r.IsRivalRecent && root == r.Rival.Root)
+			isNamed := (r.IsRivalRecent && root == r.Rival.Root) || (r.IsUnconfirmed && root == r.Root)
+			isOpposed = isOpposed || (r.LeaseState == chainview.Absent && !r.IsFailing && isNamed)
 		}
 		isAwaiting = isAwaiting || (e.isAwaited(ballots, index) && assumed[index].root == next.Root)
 	}

@@ -176,6 +176,25 @@ func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Ins
 	}
 }
 
+// ForgetSyncVoters makes the voters of each confirmed committee unknown, because one can have been repaired or replaced.
+func (s *Schedule) ForgetSyncVoters() {
+	for _, duties := range s.duties {
+		if v := duties.syncVotes; v != nil && !v.isOpen() {
+			v.sets = nil
+		}
+	}
+}
+
+// ReopenSyncVotes follows a change of the root of the current epoch's attestations. The committees whose voters are unknown, as after
+// a start, can be of another branch. Each stays in use until its new vote ends.
+func (s *Schedule) ReopenSyncVotes() {
+	for _, duties := range s.duties {
+		if v := duties.syncVotes; v != nil && v.sets == nil {
+			v.isConfirmed = false
+		}
+	}
+}
+
 // appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not voted
 // are asked at once, so that a hung one delays nothing.
 func (s *Schedule) appendSyncFetches(fetches []Fetch, fetch Fetch, v *syncVotes) []Fetch {
