@@ -60,8 +60,8 @@ func (h *host) runCommand(name string, arguments []string) {
 		h.deliverInputs()
 	case "hold-commits":
 		h.holdsCommits = true
-	case "release-commits":
-		h.inputs, h.heldCommits, h.holdsCommits = append(h.inputs, h.heldCommits...), nil, false
+	case "finish-commit", "release-commits":
+		h.inputs, h.heldCommits, h.holdsCommits = append(h.inputs, h.heldCommits...), nil, name == "finish-commit"
 		h.drainInputs()
 	case "delay":
 		h.latency, h.delayed = parseDuration(arguments[0]), arguments[1:]
