@@ -46,7 +46,18 @@ func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	if pendingSince == clock.Never && f.schedule.GetDuties(dutyType, slot).IsSuspended {
 		return f.getDeadlineDelay(slot)
 	}
-	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getDeadlineDelay(slot)-voteWaitMargin-f.limitCommitEstimate(f.storage.lastDuration))
+	return min(pendingSince.Add(voteWaitTimeout).Sub(f.now.Elapsed), f.getLastCommitDelay(slot))
+}
+
+// getLastCommitDelay returns the time until the last commit must start that can end before the deadline of slot.
+func (f *Firer) getLastCommitDelay(slot duty.Slot) time.Duration {
+	return f.getDeadlineDelay(slot) - voteWaitMargin - f.limitCommitEstimate(f.storage.lastDuration)
+}
+
+// hasSuspensionTimedOut reports whether p must be voided, because its root is still suspended, and the duties that follow
+// its ID would miss their deadline. A record that was saved ahead is renumbered instead.
+func (f *Firer) hasSuspensionTimedOut(p *pendingRecord) bool {
+	return !p.isAhead() && f.getLastCommitDelay(p.Header.Slot) <= 0 && f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsSuspended
 }
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
@@ -120,6 +131,8 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		return false
 	case f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) == RootUnknown:
 		return false
+	case f.hasSuspensionTimedOut(p):
+		return true
 	case p.isRecovered:
 		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
 			return false
@@ -150,6 +163,10 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	header := &p.Header
 	if !p.IsUndecided() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
 		f.voidRecord(p, duty.ReasonReorg)
+		return nil
+	}
+	if f.hasSuspensionTimedOut(p) {
+		f.voidRecord(p, duty.ReasonDeadline)
 		return nil
 	}
 	parts := f.recheckRows(p)
