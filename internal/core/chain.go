@@ -40,6 +40,7 @@ func (m *Machine) updateChain() {
 		m.replaceChain(wasBound)
 	}
 	if len(m.votes) > 0 {
+		m.updateReturningUpstreams()
 		m.identity.UpdateParameters(m.getEpoch(), m.hasVoteOnParameters)
 	}
 	if spec := m.identity.GetSpec(); spec != m.spec {

@@ -71,11 +71,21 @@ func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 	return m.views.GetUpstreamRoot(upstream, m.getAttesterBoundary())
 }
 
+// updateReturningUpstreams must precede hasVoteOnParameters. An upstream's fork schedule can exclude all others from the vote on
+// the roots, so after an absence it counts only once that upstream can confirm each root itself.
+func (m *Machine) updateReturningUpstreams() {
+	for upstream := range m.upstreams {
+		u := &m.upstreams[upstream]
+		u.isReturning = m.getAttesterRoot(upstream).LeaseState == chainview.Absent ||
+			(u.isReturning && m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState == chainview.Absent)
+	}
+}
+
 // hasVoteOnParameters reports whether the upstream answers and keeps up, whichever fork schedule it follows.
 func (m *Machine) hasVoteOnParameters(upstream int) bool {
 	report := m.getAttesterRoot(upstream)
 	isLagging := report.LeaseState == chainview.Leased && report.HeadSlot+quorum.LagLimit <= m.getNewestHead(quorum.AllUpstreams).Slot
-	return report.LeaseState != chainview.Absent && report.Optimism != chainview.Optimistic && !isLagging
+	return !m.upstreams[upstream].isReturning && report.Optimism != chainview.Optimistic && !isLagging
 }
 
 // getSupporters returns the upstreams that confirm the root of the current epoch's attestations.
