@@ -22,7 +22,7 @@ type upstreamState struct {
 	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
 	// that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
-	// isReturning is true from the loss of its vote on the attestations' root until it votes on every boundary again.
+	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int

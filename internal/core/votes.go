@@ -75,9 +75,11 @@ func (m *Machine) getAttesterRoot(upstream int) chainview.UpstreamRoot {
 // the roots, so after an absence it counts only once that upstream can confirm each root itself.
 func (m *Machine) updateReturningUpstreams() {
 	for upstream := range m.upstreams {
-		u := &m.upstreams[upstream]
-		u.isReturning = m.getAttesterRoot(upstream).LeaseState == chainview.Absent ||
-			(u.isReturning && m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState == chainview.Absent)
+		u, earlier, later := &m.upstreams[upstream], m.getAttesterRoot(upstream).LeaseState, chainview.Leased
+		if u.isReturning {
+			later = m.views.GetUpstreamRoot(upstream, m.getEpoch()).LeaseState
+		}
+		u.isReturning = earlier == chainview.Absent || (u.isReturning && (earlier != chainview.Leased || later != chainview.Leased))
 	}
 }
 
