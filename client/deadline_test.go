@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -132,6 +133,23 @@ func TestSubscriptionsShareAClockRequest(t *testing.T) {
 		}
 		if checks.Wait(); transport.requestCount.Load() != 1 {
 			t.Errorf("%d status requests, expected 1", transport.requestCount.Load())
+		}
+	})
+}
+
+func TestLostClockRequestExpiresOnlyOneEvent(t *testing.T) {
+	knownbug.ExpectFailure(t, "client-clock-requests", "expired")
+	synctest.Test(t, func(t *testing.T) {
+		transport := &scriptedTransport{responses: []scriptedResponse{{staysOpen: true}, newStatusResponse(t, 0)}}
+		client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: transport}})
+		require.NoError(t, err)
+		first := duty.Event{Status: duty.Fired, SlotStart: time.Now(), SlotEnd: time.Now().Add(2 * time.Second), Deadline: time.Now()}
+		second := first
+		second.SlotEnd = time.Now().Add(time.Second)
+		go func() { _ = client.recheckStatus(t.Context(), &first) }()
+		synctest.Wait()
+		if err := client.recheckStatus(t.Context(), &second); err != nil || second.Status != duty.Fired {
+			t.Errorf("status is %s with error %v, expected fired", second.Status, err)
 		}
 	})
 }

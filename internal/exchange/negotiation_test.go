@@ -8,6 +8,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 var errFailed = errors.New("failed")
@@ -104,6 +105,15 @@ func TestLimitIsTentativeUntilALargerBatchIsRefusedAgain(t *testing.T) {
 		}
 	}
 	runSteps(t, &negotiation, request, 0, step{maxIDCount: 100, progressCount: 100})
+}
+
+func TestConfirmedLimitEndsWithinAMinute(t *testing.T) {
+	knownbug.ExpectFailure(t, "lifted-limit-keeps-small-batches", "maxIDCount:100 ")
+	var negotiation exchange.Negotiation
+	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
+	runSteps(t, &negotiation, request, 0,
+		step{statusCode: 413, failedIDCount: 200, advice: exchange.Continue}, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
+	runSteps(t, &negotiation, request, time.Minute, step{})
 }
 
 func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {

@@ -6,3 +6,4 @@
 - **Fix:** After the first accepted batch, the rest is sent at full size. Only a refusal of that confirms the limit.
 - **Cost:** One more refused request per 5 minutes and route, at a server with a real limit.
 - **Test:** `TestTentativeLimitEndsWithTheFirstAcceptedBatch` in `internal/adapter`, and `TestLimitIsTentativeUntilALargerBatchIsRefusedAgain` in `internal/exchange`.
+- **Open:** A second model tester showed that a real limit of 1 KiB is confirmed, and outlasts its repair by 5 minutes. `TestConfirmedLimitEndsWithinAMinute` is expected to fail. Trying the full size whenever the progress has doubled would end it, at more refusals; that was not built.
