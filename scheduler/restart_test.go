@@ -73,6 +73,22 @@ func TestLostMarkerCostsNoAttestationOfALockedEpoch(t *testing.T) {
 	})
 }
 
+func TestRestartInsideASlotLogsItsProposalOnce(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		var counts []int
+		for _, stopOffset := range []time.Duration{time.Second, 2 * slotDuration} {
+			recorder := f.recordTelemetry()
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, stopOffset)
+			f.stopScheduler()
+			counts = append(counts, strings.Count(recorder.readLogs(), fmt.Sprintf(`"proposal fired" slot=%d `, startSlot+2)))
+		}
+		if counts[0] != 1 || counts[1] != 0 {
+			t.Errorf("the two processes log the proposal %v times, expected [1 0]", counts)
+		}
+	})
+}
+
 func TestSubscriberThatResumesReceivesTheDutiesOfTheDowntime(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.runUntilStop(startSlot + 2)

@@ -1,7 +1,8 @@
 package actor
 
 import (
-	"strings"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
@@ -58,7 +59,16 @@ func TestAttestationThatMovesToALaterSlotAfterTheLockFires(t *testing.T) {
 }
 
 func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
+	runCorruptionAfterRemoval(t, ".set")
+	runCorruptionAfterRemoval(t, ".copy")
+}
+
+func TestCorruptLockedSetAndCopyCostNoAttestationAfterARemoval(t *testing.T) {
 	knownbug.ExpectFailure(t, "corrupt-locked-set-after-removal", `missed epoch_locked`)
+	runCorruptionAfterRemoval(t, ".set", ".copy")
+}
+
+func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 	h := newHost(t)
 	h.script.attesterSlot = 3
 	h.runUntil(slotDuration)
@@ -67,11 +77,13 @@ func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
 	h.killProcess()
 	backup := h.takeBackup()
 	for name, content := range backup {
-		if strings.HasSuffix(name, ".set") {
+		if slices.Contains(extensions, filepath.Ext(name)) {
 			content[len(content)/2] ^= 1
 		}
 	}
 	h.restoreBackup(backup)
+	h.runUntil(2 * slotDuration)
+	h.restartProcess()
 	h.runUntil(4 * slotDuration)
 	h.assertEvents(duty.Attester, "3 fired [1]")
 }

@@ -34,11 +34,15 @@ func TestKeyAttestsOnceIfItsLookupWasNotSaved(t *testing.T) {
 	h.assertEvents(duty.Attester, "0 fired [11]", "3 missed history_unknown [1]")
 }
 
+// The second key moves from index 2 to 3, and the first takes index 2.
 func TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead(t *testing.T) {
-	h := newHost(t, listPublicKey, func(h *host) { h.commitLead = slotDuration })
-	h.runUntil(-3 * tick / 2)
-	h.script.indexOffset = 10
+	h := newHost(t, listPublicKey, func(h *host) {
+		h.now, h.commitLead = -3*slotDuration, 2*slotDuration
+		h.validators = append(h.validators, duty.Validator{PublicKey: getPublicKey(otherValidator)})
+	})
+	h.runUntil(-3 * tick)
+	h.script.indexOffset = 1
 	h.wakeProcess()
 	h.runUntil(slotDuration)
-	h.assertEvents(duty.Attester, "0 missed unknown_validator voided [1]", "0 missed history_unknown [11]")
+	h.assertEvents(duty.Attester, "0 missed history_unknown voided [2]", "0 missed unknown_validator voided [1]", "0 missed history_unknown [3]")
 }

@@ -96,7 +96,7 @@ func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manife
 		if err = cmp.Or(err, ctx.Err()); isLoaded || err != nil || start.List.Registry == nil {
 			return loaded
 		}
-		err = ignoreCorruption(s.directory.readFile(getSetName(digest), func(reader *fileReader) error {
+		decodeSet := func(reader *fileReader) error {
 			content := reader.readBytes(0, reader.size)
 			if sha256.Sum256(content) != digest {
 				return codec.ErrCorrupt
@@ -106,7 +106,12 @@ func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manife
 				loaded, s.saver.setDigests[duties] = loadedSet{duties, unlisted}, digest
 			}
 			return err
-		}))
+		}
+		if err = ignoreCorruption(s.directory.readFile(getSetName(digest), decodeSet)); err == nil && loaded.duties == nil {
+			if err = ignoreCorruption(s.directory.readFile(getSetCopyName(digest), decodeSet)); loaded.duties != nil {
+				s.saver.copiedSet = digest
+			}
+		}
 		loadedSets[digest] = loaded
 		return loaded
 	}

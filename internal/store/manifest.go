@@ -18,6 +18,7 @@ import (
 const (
 	listExtension = ".list"
 	setExtension  = ".set"
+	copyExtension = ".copy"
 	// manifestCopyCount files alternate, so that a torn write leaves the last synced manifest.
 	manifestCopyCount = 2
 	// manifestHeaderSize holds the block's length, its sequence number and the head slot.
@@ -25,6 +26,10 @@ const (
 )
 
 func getListName(id record.ListID) string { return fmt.Sprintf("%016x%s", uint64(id), listExtension) }
+
+func getSetCopyName(digest record.SetDigest) string {
+	return hex.EncodeToString(digest[:]) + copyExtension
+}
 
 func getSetName(digest record.SetDigest) string { return hex.EncodeToString(digest[:]) + setExtension }
 

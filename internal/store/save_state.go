@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type stateSaver struct {
 	// previousListID is kept because its commit can still be on its way when the next list is saved.
 	previousListID record.ListID
 	setDigests     map[*dutyset.Set]record.SetDigest
+	// copiedSet is the last set whose copy was written or loaded.
+	copiedSet record.SetDigest
 
 	// inheritedTableIDs names the key tables of the previous process until they are verified.
 	inheritedTableIDs []uint64
@@ -80,7 +83,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
 		}
 	}
-	err = errors.Join(err, s.saveKeyTables(state.List.Registry))
+	err = errors.Join(err, s.saveKeyTables(state.List.Registry), s.copyLockedSet())
 	if saver.hasUnsyncedEntries {
 		if syncErr := s.directory.syncEntries(); syncErr != nil {
 			return result, errors.Join(err, syncErr, s.removeUnusedFiles(sets))
@@ -139,7 +142,7 @@ func (s *Store) saveSet(set *dutyset.Set) (record.SetDigest, error) {
 	content := set.Encode()
 	// A lock may name the file of an equal set, so that is never written again.
 	if digest = sha256.Sum256(content); !slices.Contains(slices.Collect(maps.Values(s.saver.setDigests)), digest) {
-		if err := s.writeStateFile(getSetName(digest), func(writer io.Writer) error { _, err := writer.Write(content); return err }); err != nil {
+		if err := s.writeSetFile(getSetName(digest), content); err != nil {
 			return digest, err
 		}
 	}
@@ -147,10 +150,38 @@ func (s *Store) saveSet(set *dutyset.Set) (record.SetDigest, error) {
 	return digest, nil
 }
 
+func (s *Store) writeSetFile(name string, content []byte) error {
+	return s.writeStateFile(name, func(writer io.Writer) error { _, err := writer.Write(content); return err })
+}
+
+// findLockedSet returns the digest that the newest lock names, or zero.
+func (s *Store) findLockedSet() (digest record.SetDigest) {
+	s.catalog.runLocked(func() {
+		for _, file := range s.shared.committedFiles {
+			digest = cmp.Or(file.set, digest)
+		}
+	})
+	return digest
+}
+
+// copyLockedSet writes a second file of that set. After a change of the list, no fetch can replace it.
+func (s *Store) copyLockedSet() error {
+	locked := s.findLockedSet()
+	for set, digest := range s.saver.setDigests {
+		if digest == locked && digest != s.saver.copiedSet {
+			if err := s.writeSetFile(getSetCopyName(digest), set.Encode()); err != nil {
+				return err
+			}
+			s.saver.copiedSet = digest
+		}
+	}
+	return nil
+}
+
 // removeUnusedFiles deletes the lists, sets and key tables that neither the saver, the manifest, sets nor the log refers to.
 func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
-	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
+	kept := []string{getListName(saver.list.id), getListName(saver.previousListID), getSetCopyName(s.findLockedSet())}
 	for _, set := range saver.manifest.syncedSets {
 		kept = append(kept, getSetName(record.SetDigest(set.Digest)))
 	}
@@ -200,5 +231,5 @@ func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 // isStateFile reports whether name has the form of a list, a set or a key table. Other files are not the store's.
 func isStateFile(name string) bool {
 	extension := strings.TrimLeft(name, "0123456789abcdef")
-	return len(name)-len(extension) >= 16 && slices.Contains([]string{listExtension, setExtension, keyTableExtension}, extension)
+	return len(name)-len(extension) >= 16 && slices.Contains([]string{listExtension, setExtension, copyExtension, keyTableExtension}, extension)
 }

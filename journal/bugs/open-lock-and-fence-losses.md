@@ -13,7 +13,9 @@ Model testers and the seeds found them. Each has an expected failure in `interna
 
 - **Symptom:** A start that finds the locked set corrupt loses the epoch's attestations, if the list has changed since that set's fetch.
 - **Cause:** The lock holds only the set's digest, which covers the validators of the fetch. A new fetch has other validators.
-- **Tried:** Nothing was built. Accepting any set of the same root is unsafe, because a root does not determine the rows that an upstream returns. A second copy of the set, or a second lock after each change of the list, would work. Both add stored state to the rule against slashing, for three coincidences inside one epoch.
+- **Fix:** The first save of the state after a lock writes a copy of its set, which a start reads if the set is corrupt. A reload causes such a save. It costs one more file per epoch, and leaves the lock's rule unchanged.
+- **Open:** Both files are corrupt, or the list changes during a stop that precedes that save.
+- **Rejected:** Accepting any set of the same root, because a root does not determine the rows that an upstream returns. A second lock after each change of the list, which adds stored state to the rule against slashing.
 
 ## A validator that is added one round trip before a deadline
 

@@ -5,4 +5,4 @@
 - **Cause:** A start publishes its slot's stored outcomes for the subscribers, and the telemetry observed them too.
 - **Fix:** It skips such a firing. A miss still counts again, because the earlier process may have stopped before a scrape.
 - **Cost:** None.
-- **Test:** `TestOnlyAStoredFiringIsMarkedAsRepublished` in `internal/actor`, and `TestRepublishedFiringIsNeitherLoggedNorCounted` in `internal/telemetry`.
+- **Test:** `TestRestartInsideASlotLogsItsProposalOnce` in `scheduler`, `TestOnlyAStoredFiringIsMarkedAsRepublished` in `internal/actor`, and `TestRepublishedFiringIsNeitherLoggedNorCounted` in `internal/telemetry`.
