@@ -173,8 +173,9 @@ func TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain(t *testing.T) {
 // cachingProvider returns the genesis that a test has stored.
 type cachingProvider struct {
 	*eth2http.Service
-	genesis  *apiv1.Genesis
-	hasBlock bool
+	genesis *apiv1.Genesis
+	// headerStatus is the error status of each header request, or 0.
+	headerStatus int
 }
 
 func (p *cachingProvider) Genesis(context.Context, *api.GenesisOpts) (*api.Response[*apiv1.Genesis], error) {
@@ -182,19 +183,25 @@ func (p *cachingProvider) Genesis(context.Context, *api.GenesisOpts) (*api.Respo
 }
 
 func (p *cachingProvider) BeaconBlockHeader(ctx context.Context, options *api.BeaconBlockHeaderOpts) (*api.Response[*apiv1.BeaconBlockHeader], error) {
-	if !p.hasBlock {
-		return nil, &api.Error{StatusCode: http.StatusNotFound}
+	if p.headerStatus != 0 {
+		return nil, &api.Error{StatusCode: p.headerStatus}
 	}
 	return p.Service.BeaconBlockHeader(ctx, options)
 }
 
 func TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain(t *testing.T) {
 	f := newFixture(t, time.Hour)
-	provider := &cachingProvider{f.service, &apiv1.Genesis{}, true}
+	provider := &cachingProvider{f.service, &apiv1.Genesis{}, 0}
 	client := eth2client.New(provider)
 	_, err := client.GetGenesis(f.ctx)
 	require.NoError(t, err)
-	provider.hasBlock = false
+	for range 2 {
+		provider.genesis, provider.headerStatus = &apiv1.Genesis{}, http.StatusServiceUnavailable
+		if _, err := client.GetGenesis(f.ctx); err == nil {
+			t.Fatal("status 503 ended the pin")
+		}
+	}
+	provider.headerStatus = http.StatusNotFound
 	for range 2 {
 		if _, err := client.GetGenesis(f.ctx); err == nil {
 			t.Fatal("GetGenesis returned a genesis that was cached before the node changed")

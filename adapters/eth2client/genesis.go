@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/attestantio/go-eth2-client/api"
@@ -13,6 +15,11 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/upstream"
 )
+
+// temporaryStatusCodes do not show that a node lacks the genesis block.
+var temporaryStatusCodes = []int{
+	http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+}
 
 // genesisPin holds the root of the genesis block that the node served when the service first returned a genesis.
 type genesisPin struct {
@@ -42,8 +49,8 @@ func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
 func (p *genesisPin) checkBlock(cached *apiv1.Genesis, blockRoot duty.Root, requestErr error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	_, isRefusal := errors.AsType[*upstream.StatusError](requestErr)
-	isRefusal = isRefusal || errors.Is(requestErr, upstream.ErrUnsupported)
+	status, hasStatus := errors.AsType[*upstream.StatusError](requestErr)
+	isRefusal := hasStatus && !slices.Contains(temporaryStatusCodes, status.StatusCode) || errors.Is(requestErr, upstream.ErrUnsupported)
 	if requestErr != nil && !isRefusal {
 		return requestErr
 	}

@@ -7,3 +7,4 @@
 - **Tried:** Nothing else. Accepting the 404 at once would fire the duties of another chain's node that lacks the block.
 - **Cost:** Up to 5 minutes without that node, until go-eth2-client's cache expires.
 - **Test:** `TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain` in `adapters/eth2client`.
+- **Later:** A second model tester showed that a 503 across the cache's expiry ended the pin too, after which another chain's duties fired. A temporary status now changes nothing.
