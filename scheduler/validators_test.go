@@ -219,7 +219,8 @@ func TestRemovalThatCannotBeRecordedIsRefused(t *testing.T) {
 		if _, err := f.scheduler.SetValidators(f.config.Validators[300:]); err == nil || !strings.Contains(err.Error(), "marker") {
 			t.Errorf("SetValidators returned %v, expected an error that names the marker", err)
 		}
-		require.NoError(t, errors.Join(os.Remove(paths[0]), os.Remove(removalsPath)))
+		// The scheduler deletes removalsPath itself once it can write the marker.
+		require.NoError(t, errors.Join(os.Remove(removalsPath), os.Remove(paths[0])))
 		f.sleepUntil(startSlot+5, 0)
 		f.assertFired(startSlot+2, startSlot+4, duty.Attester)
 	})
