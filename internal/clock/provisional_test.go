@@ -124,3 +124,14 @@ func TestClockThatIsASlotFastAtARebootIsNotAccepted(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.assertExcludesNoTrueTime()
 }
+
+func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-drops-a-provisional-clock", `unconfirmed after the restart`)
+	f := newRebootedFixture(t, 1, 0, time.Second)
+	f.run(3 * 32 * mainnetSlot)
+	f.assertState("provisional", true)
+	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	if f.run(time.Minute); !f.reading.Confirmed {
+		t.Error("the clock is unconfirmed after the restart, expected it to stay in use")
+	}
+}

@@ -73,6 +73,12 @@ func isPast(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
 	return h.isKnown && h.slot <= spec.SlotAt(now.GetLatestAt(h.arrivedAt).Add(maxHeadLead))
 }
 
+// isOfLastTwoEpochs reports whether the head is past under spec, and of the current or the previous epoch. An older head
+// also fits a duration that is too long, under which upstreams serve the duties of slots that have ended.
+func isOfLastTwoEpochs(h head, spec *duty.ChainSpec, now *clock.Reading) bool {
+	return isPast(h, spec, now) && spec.EpochOf(spec.SlotAt(now.Estimate)) <= spec.EpochOf(h.slot)+1
+}
+
 // excludesLongerSlots reports whether the head is past under spec, and early under any longer duration in milliseconds.
 // Its age is then a lag, and not the effect of a slot duration that is too short.
 func excludesLongerSlots(h head, spec *duty.ChainSpec, now *clock.Reading) bool {

@@ -133,7 +133,7 @@ func (t *Tracker) selectUnboundChain(e election, now *clock.Reading, hasProposer
 	}
 	// A chain that waits for this node's proposal has no current head. Its upstreams serve the duties of this slot
 	// only if they count the slots alike, to within two epochs.
-	fitsOldHead := hasMajority && t.hasHead(t.spec, now, isPast) || t.hasHead(t.spec, now, excludesLongerSlots)
+	fitsOldHead := hasMajority && t.hasHead(t.spec, now, isOfLastTwoEpochs) || t.hasHead(t.spec, now, excludesLongerSlots)
 	t.isBound = isNamed || t.hasHead(t.spec, now, isCurrent) || (hasProposers && fitsOldHead)
 	return isReplaced
 }

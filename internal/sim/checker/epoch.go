@@ -112,7 +112,8 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) {
+			// A corruption can destroy the outcome that an earlier listing has shown.
+			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) && !isNarrowedOutcome(event, earlier, voided) {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.
@@ -128,18 +129,18 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 	})
 }
 
-// isNarrowedOutcome reports whether later is the outcome of the undecided record earlier, whose other validators the
-// listing of later has in voided records.
-func isNarrowedOutcome(earlier, later *observation, voided []*observation) bool {
-	if later.subscriber != fromStore || earlier.Status != duty.Unconfirmed || later.Status == duty.Unconfirmed {
+// isNarrowedOutcome reports whether decided is the outcome of the record undecided, whose other validators the
+// listing of decided has in voided records.
+func isNarrowedOutcome(undecided, decided *observation, voided []*observation) bool {
+	if decided.subscriber != fromStore || undecided.Status != duty.Unconfirmed || decided.Status == duty.Unconfirmed {
 		return false
 	}
-	validators := slices.Clone(later.Validators)
+	validators := slices.Clone(decided.Validators)
 	for _, part := range voided {
-		if part != later && part.operator == later.operator && part.at == later.at && part.Type == later.Type && part.Slot == later.Slot {
+		if part != decided && part.operator == decided.operator && part.at == decided.at && part.Type == decided.Type && part.Slot == decided.Slot {
 			validators = append(validators, part.Validators...)
 		}
 	}
 	slices.Sort(validators)
-	return slices.Equal(validators, earlier.Validators)
+	return slices.Equal(validators, undecided.Validators)
 }
