@@ -87,7 +87,7 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 	for _, test := range []struct {
 		reorgSlot, firstSlot duty.Slot
 		reason               duty.Reason
-	}{{startSlot + 3, startSlot + 3, duty.ReasonUnverified}, {startSlot + 2, startSlot + 10, duty.ReasonUnverified}} {
+	}{{startSlot + 3, startSlot + 3, duty.ReasonReorg}, {startSlot + 2, startSlot + 10, duty.ReasonUnverified}} {
 		runWithFixture(t, 2, nil, func(t *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, 0)

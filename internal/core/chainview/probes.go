@@ -104,7 +104,9 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 // NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
 func (s *Views) NeedsStallProbe(upstream int) bool {
 	v := &s.views[upstream]
-	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headObservedAt < v.missedBlock.at.Add(propagationTime)
+	isSuspected := s.now >= v.missedBlock.at.Add(propagationTime/2) && v.headObservedAt < v.missedBlock.at.Add(propagationTime)
+	deadline := s.getImportDeadline(v)
+	return v.missedBlock.at != 0 && (isSuspected || (s.now >= deadline && v.headObservedAt < deadline))
 }
 
 // RequestProbe asks for a probe without ending a lease.

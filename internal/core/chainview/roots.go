@@ -61,7 +61,7 @@ type UpstreamRoot struct {
 	HeadSlot duty.Slot
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
-	// IsStallConfirmed is true if the view has stayed at that head for AnswerTimeout, by evidence that is newer than InvalidatedAt.
+	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
 	IsStallConfirmed bool
 	Optimism         Optimism
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.

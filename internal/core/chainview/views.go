@@ -222,8 +222,23 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsFlagUnchecked:  v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsRivalRecent:    e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:        v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
-		IsStallConfirmed: v.missedBlock.at != 0 && v.headObservedAt >= max(max(v.missedBlock.at, v.headMovedAt).Add(AnswerTimeout), v.invalidatedAt),
+		IsStallConfirmed: s.isStallConfirmed(v),
 	}
+}
+
+// getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a third into a slot.
+func (s *Views) getImportDeadline(v *view) clock.Instant {
+	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
+}
+
+// getStallProbeTimeout returns by when a healthy upstream has answered the first probe after a missed block.
+func (v *view) getStallProbeTimeout() clock.Instant {
+	return v.missedBlock.at.Add(propagationTime/2 + AnswerTimeout)
+}
+
+func (s *Views) isStallConfirmed(v *view) bool {
+	hasTimedOut := s.now >= v.getStallProbeTimeout() && v.headerReceivedAt < v.missedBlock.at
+	return v.missedBlock.at != 0 && (v.headObservedAt >= s.getImportDeadline(v) || hasTimedOut)
 }
 
 // getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.
@@ -250,6 +265,9 @@ func (s *Views) NextDeadline() clock.Instant {
 	for index := range s.views {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
+		if v.missedBlock.at != 0 {
+			next = next.GetNext(s.now, s.getImportDeadline(v), v.getStallProbeTimeout())
+		}
 		if v.optimism != Validated {
 			next = next.GetNext(s.now, v.flagCheckedAt.Add(s.GetLeaseDuration()))
 		}

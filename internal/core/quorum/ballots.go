@@ -53,7 +53,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		switch {
 		case e.holdsReplacedAncestor(index), isSuspect && r.IsFlagUnchecked:
 		case isPending(r) || isSuspect:
-			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStalled && e.Previous.Root.IsZero()}
+			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed || (r.IsStalled && e.Previous.Root.IsZero())}
 		case r.LeaseState == chainview.Leased:
 			b = ballot{root: r.Root, rank: e.getRank(index), isLeased: true}
 			b.isStalled = r.IsStallConfirmed || (r.IsStalled && r.Root != e.Previous.Root)

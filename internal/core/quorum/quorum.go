@@ -126,7 +126,7 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next), isBehindAbsentView, next.IsContested && next.IsRestored:
+	case e.isSuspended(ballots, winner, &next), isBehindAbsentView, next.IsContested && next.IsRestored && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed

@@ -64,6 +64,14 @@ func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot dut
 	return isContested
 }
 
+// hasValidatedRival reports whether an upstream without the optimistic flag has named another root than root, or withdrawn its own.
+func (e *Election) hasValidatedRival(root duty.Root) bool {
+	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		hasOtherRoot := (!r.Root.IsZero() && r.Root != root) || (!r.Rival.Root.IsZero() && r.Rival.Root != root)
+		return r.Optimism == chainview.Validated && (hasOtherRoot || r.IsWithdrawn)
+	})
+}
+
 // canAwaitedViewsElect reports whether an answer is expected from a view, and root would win with the votes of all such views.
 func (e *Election) canAwaitedViewsElect(ballots []ballot, root duty.Root) bool {
 	var buffer [32]ballot
