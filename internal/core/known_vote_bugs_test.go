@@ -8,16 +8,18 @@ import (
 
 func TestKnownBugsOfTheVote(t *testing.T) {
 	failurePatterns := map[string]string{
-		"silent-return-to-older-head":           `got \[unresolved unverified\], expected a350`,
-		"balancer-routes-by-request":            "proposer duties of branch a are used under root b287",
-		"lagging-backend-names-a-first-root":    `got \[353=a346,verified\]`,
-		"misnamed-root-without-a-reference":     `got \[assigned  a255\]`,
-		"lookup-from-a-frozen-backend":          `got \[not_assigned \]`,
-		"balancers-outvote-a-healthy-upstream":  `got \[343=b287,unverified\]`,
-		"final-orphan-beside-older-heads":       `got \[355=d351,unverified\]`,
-		"optimistic-fork-joins-a-validated-one": `got \[assigned  b287\]`,
-		"slow-first-proposal-before-fulu":       `at 353\+0s: got \[\]`,
-		"deep-reorg-replayed-after-a-restart":   `got \[341=a280,verified\]`,
+		"silent-return-to-older-head":              `got \[unresolved unverified\], expected a350`,
+		"balancer-routes-by-request":               "proposer duties of branch a are used under root b287",
+		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
+		"misnamed-root-without-a-reference":        `got \[assigned  a255\]`,
+		"lookup-from-a-frozen-backend":             `got \[not_assigned \]`,
+		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
+		"final-orphan-beside-older-heads":          `got \[355=d351,unverified\]`,
+		"optimistic-fork-joins-a-validated-one":    `got \[assigned  b287\]`,
+		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
+		"deep-reorg-replayed-after-a-restart":      `got \[341=a280,verified\]`,
+		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
+		"lagging-first-upstream-keeps-an-orphan":   `346=a287`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

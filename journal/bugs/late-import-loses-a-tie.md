@@ -3,7 +3,8 @@
 - **Found by** seeds 7400731 and 7400763, and long seeds such as 9002379 and 9002691, traced by a model.
 - **Symptom:** The first of two upstreams had no working stream, and imported a block about 2 s after the second, which then forked. The fork's duties fired and were answered, also seconds after the first had caught up.
 - **Cause:** A view lost ties 1 s after a missed block, by a header of any age, and even while its answer was awaited. Nothing probed it again until its lease ended.
-- **Fix:** Such a stall only suspends the root in use. It replaces it once the view has had the same head for the 3 s that a healthy upstream gets for an answer, by a header from after the split. The view is polled while its stall decides a tie.
+- **Fix:** Such a stall only suspends the root in use. It replaces it once a probe still shows that head after a third of a slot (1 to 3 s), or times out. The view is polled while its stall decides a tie.
 - **Failed attempt:** Ignoring the stall of every pending view delayed a fleet's first roots (17.85 s in `TestFleetStartsIfUpstreamsNeverReject`, limit 17.5 s). It still counts while no root is in use.
-- **Cost:** A reorg beside a frozen first upstream is followed up to 3 s later. That upstream gets a header request every 100 to 200 ms until it is 8 slots behind. A delay of over 3 s [still loses the tie](limits-of-the-vote.md).
+- **Regression:** The first version needed 3 s at every slot duration, and a header from after the reorg. A model tester showed that a hung or slow first upstream then cost up to three slots of 2 s, and `TestFrozenUpstreamLosesItsVote` failed in 1 of 40 runs (`reorg_beside_a_hung_or_slow_stalled_upstream_is_followed_at_once`).
+- **Cost:** A reorg that precedes the confirmation waits for it. A frozen first upstream gets a header request every 100 to 200 ms until it is 8 slots behind. A longer delay [still loses the tie](limits-of-the-vote.md).
 - **Test:** `first_upstream_that_imports_a_block_late_keeps_a_tie` and the two scripts on each side of it in `internal/core/testdata/vote.txt`. The first of these had required the replacement after 1 s.

@@ -8,7 +8,8 @@ A model checked each claimed limit for two situations that give a node the same 
 | A fork wins beside empty slots | The first upstream is canonical and has 8 empty slots. The second follows a dense fork. | The first is frozen on an orphan, and the second is canonical. | Both serve the same heads and roots. B is the common one. Stopping in both would let any frozen node silence a healthy one. | `fork-beside-empty-slots`, `optimistic-fork-beside-empty-slots` |
 | An orphan wins | A majority freezes just before a reorg, and the minority follows the reorg. | The majority is canonical and has empty slots, and the minority forks. | The majority wins [while it serves duties](stuck-majority-keeps-its-vote.md). | `frozen-majority-keeps-an-orphan` |
 | A contested root at its deadline | The first upstream hangs during a reorg that the second announces. | The first is slow, and the second forks. | A root that this process has confirmed fires, so A fires an orphan if a deadline falls into the 3 s of the vote. | `second_is_on_a_fork_after_an_outage` is B |
-| A stall of over 3 s | The first of two imports a block 4 s late, and the second forks. | The first freezes before a reorg. | The second wins until a poll shows the import. | `upstream_that_has_lost_a_tie_by_a_stall_is_polled` |
+| A stall of over 3 s, or a third of a slot | The first of two imports a block 4 s late, and the second forks. | The first freezes before a reorg. | The second wins until a poll shows the import. | `upstream_that_has_lost_a_tie_by_a_stall_is_polled` |
+| A lagging first upstream during a reorg | The second announces a reorg, which the first follows 4 slots later. | The second announces a fork. | The `chain_reorg` discards the blocks that show the stall, so the first wins again at its next block. Keeping them was not tried; the checker requires B (seeds 9001738 and 9002259). | `lagging-first-upstream-keeps-an-orphan` |
 | A final orphan beside older heads | Only a fork has a block after the boundary. | That branch is canonical, and the other upstreams have restarted behind. | The final root stays. | `final-orphan-beside-older-heads` |
 | An optimistic and a validated fork | The first upstream's flag lasts. | It flags every new block, and follows a reorg. | A root that another upstream has validated gets its vote until the flag has lasted. | `optimistic-fork-joins-a-validated-one` |
 | A majority of split balancers | Their duty requests reach backends on an orphan. | Their header routes lag behind a reorg. | Agreeing duty responses win. | `balancers-outvote-a-healthy-upstream` |
