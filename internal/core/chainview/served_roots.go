@@ -55,6 +55,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 	// A root that is leased as provisional needs the extra probes only after a contradiction.
 	isSampled := e.agreeingCount >= minAgreeingCount || (!isRival && root == e.root && s.getRepeatedCount(v) < minAgreeingCount)
 	e.isDoubted = true
+	needsSamples := false
 	switch {
 	case isOfOtherHead && s.isKnownBefore(root, v.head.Slot):
 		fallthrough
@@ -73,7 +74,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		return
 	default:
 		if isFinal = false; !isSampled && root == e.root {
-			v.probeRequestedAt = s.now
+			v.probeRequestedAt, needsSamples = s.now, true
 		}
 	}
 	s.extendPendingVotes(v, stepAppliedRoot<<(boundary%2))
@@ -91,6 +92,9 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		return
 	}
 	e.isRootAwaited, v.isFailing = e.isRootAwaited && sentAt < v.headerReceivedAt, false
+	if needsSamples {
+		e.isRootAwaited, e.isDoubted = true, true // The probe goes on in rounds, instead of one response per header.
+	}
 	if needsRepetition && root != e.candidateRoot {
 		e.candidateRoot, e.candidateSince = root, sentAt
 		s.setServedRival(v, e, root, sentAt)
