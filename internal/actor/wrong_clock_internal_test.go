@@ -71,3 +71,17 @@ func TestForwardStepMovesOnlyAFenceThatNoHeadHasFollowed(t *testing.T) {
 		h.assertEvents(duty.Attester, expected)
 	}
 }
+
+func TestForwardStepDuringADowntimeMovesNoFinalFence(t *testing.T) {
+	h := newHost(t, enableProposals, func(h *host) { h.now = -3 * slotDuration })
+	h.script.attesterSlot = 7
+	h.rebootHost()
+	h.runUntil(tick)
+	h.script.headSlot = h.getSlot(0)
+	h.runUntil(2 * slotDuration)
+	h.killProcess()
+	h.setTime(5 * slotDuration)
+	h.clockID++
+	h.runUntil(8 * slotDuration)
+	h.assertEvents(duty.Attester, "7 fired [1 2]")
+}

@@ -271,9 +271,9 @@ func (e *Estimator) isUsable() bool {
 }
 
 // isProvenSlow reports whether most heads are early on clockBounds. One early block can be its proposer's fault, so a clock
-// that a head has accepted needs two in a row, or Date headers that are ahead of it too.
+// that a head has accepted needs two in a row.
 func (e *Estimator) isProvenSlow() bool {
-	if e.state == provisional || e.heads.areMostDatesAhead(e.clockBounds, e.reading.Counter) {
+	if e.state == provisional {
 		return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarly)
 	}
 	return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarlyAgain)

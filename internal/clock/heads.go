@@ -211,18 +211,16 @@ func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter
 	return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
 }
 
-func (s *headSet) areMostDatesAhead(clockBounds interval, now Counter) bool {
-	return isMajority(s.countUpstreams(func(u *upstreamHead) bool { return s.isDateAhead(u, clockBounds, now) }), s.countDates())
-}
-
-// getAgreedHeadSlot returns the newest head, or zero if any upstream suggests that the clock is slow.
+// getAgreedHeadSlot returns the newest head among the upstreams that are not ahead of the clock, if they are a majority.
 func (s *headSet) getAgreedHeadSlot(clockBounds interval, now Counter) (slot duty.Slot) {
+	agreeingCount := 0
 	for index := range s.upstreams {
-		u := &s.upstreams[index]
-		if s.isEarly(u, clockBounds) || s.isDateAhead(u, clockBounds, now) {
-			return 0
+		if u := &s.upstreams[index]; u.isAnswering && !s.isEarly(u, clockBounds) && !s.isDateAhead(u, clockBounds, now) {
+			slot, agreeingCount = max(slot, u.slot), agreeingCount+1
 		}
-		slot = max(slot, u.slot)
+	}
+	if !isMajority(agreeingCount, s.countAnswering()) {
+		return 0
 	}
 	return slot
 }

@@ -55,25 +55,23 @@ func TestOneEarlyBlockDoesNotStopAnAcceptedClock(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestOneEarlyBlockStopsAnAcceptedClockOnlyIfTheDatesAreAheadToo(t *testing.T) {
-	for dateError, isConfirmed := range map[time.Duration]bool{5 * time.Second: false, -5 * time.Second: true} {
-		f := newFixture(t, mainnetSlot, 1, 0)
-		f.probe(0, 0, dateError)
-		f.assertState("accepted", true)
-		f.sendEarlyHeads(0, 1)
-		f.assertState("accepted", isConfirmed)
-	}
+func TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, 0)
+	f.probe(0, 0, 5*time.Second)
+	f.sendEarlyHeads(0, 1)
+	f.assertState("accepted", true)
 }
 
-func TestReadingHasNoHeadSlotWhileAnUpstreamIsAhead(t *testing.T) {
-	for name, showLead := range map[string]func(*fixture){
-		"an early head": func(f *fixture) { f.sendEarlyHeads(2, 1) },
-		"a later Date":  func(f *fixture) { f.probe(2, 0, 5*time.Second) },
+func TestReadingHasNoHeadSlotWhileMostUpstreamsAreAhead(t *testing.T) {
+	for name, showLead := range map[string]func(*fixture, int){
+		"an early head": func(f *fixture, upstream int) { f.sendEarlyHeads(upstream, 1) },
+		"a later Date":  func(f *fixture, upstream int) { f.probe(upstream, 0, 5*time.Second) },
 	} {
 		f := newAcceptedFixture(t, mainnetSlot, 3, 0)
-		before := f.reading.Accepted.HeadSlot
-		if showLead(f); before != startSlot || f.reading.Accepted.HeadSlot != 0 {
-			t.Errorf("HeadSlot is %d before and %d after %s, expected %d and 0", before, f.reading.Accepted.HeadSlot, name, startSlot)
+		for upstream, expected := range []duty.Slot{startSlot, 0} {
+			if showLead(f, upstream); f.reading.Accepted.HeadSlot != expected {
+				t.Errorf("HeadSlot is %d after %s of %d upstreams, expected %d", f.reading.Accepted.HeadSlot, name, upstream+1, expected)
+			}
 		}
 	}
 }

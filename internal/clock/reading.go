@@ -50,8 +50,8 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
-	// HeadSlot is the newest head among the upstreams. It is zero unless the wall clock is accepted, and no upstream's head
-	// or Date is ahead of it.
+	// HeadSlot is the newest head that is not early. It is zero unless the wall clock is accepted, and most upstreams'
+	// heads and Date headers are not ahead of it.
 	HeadSlot duty.Slot
 }
 

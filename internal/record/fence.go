@@ -32,7 +32,7 @@ type Fence struct {
 type FenceClock struct {
 	// BootID identifies the host's boot.
 	BootID uint64
-	// ClockID identifies the accepted clock within that boot.
+	// ClockID identifies the accepted clock within that boot. It is zero once the date is final.
 	ClockID int64
 	// Counter is the unadjusted counter when the fence was requested.
 	Counter time.Duration

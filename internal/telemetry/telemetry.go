@@ -63,10 +63,12 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Header.Slot <= t.firstSlot {
 		event.Header.Status = duty.Unconfirmed
 	}
-	// A miss counts again, because the earlier process may have stopped before a scrape.
+	// A miss or a late firing counts again, because the earlier process may have stopped before a scrape.
 	if !event.IsRepublished || event.Header.Status != duty.Fired {
 		t.metrics.observeDuty(&event)
 		t.eventLogger.observeDuty(&event)
+	} else if event.Header.Late {
+		t.metrics.late.WithLabelValues(event.Header.Type.String()).Add(float64(countDuties(&event)))
 	}
 	t.lostProposals.observeDuty(&event)
 }

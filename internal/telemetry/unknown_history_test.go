@@ -18,6 +18,14 @@ func TestRepublishedFiringIsNeitherLoggedNorCounted(t *testing.T) {
 	})
 }
 
+func TestRepublishedLateFiringCountsAsLate(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		header := duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Status: duty.Fired, Late: true}
+		f.ObserveEvent(record.Record{Header: header, Rows: &record.Rows{Validators: []duty.ValidatorIndex{7}}, IsRepublished: true})
+		f.assertSamples(`dutyd_duties_late_total{type="proposer"} 1`, `dutyd_duties_fired_total{type="proposer"} 0`)
+	})
+}
+
 func TestFencedProposalFromBeforeTheStartIsUnconfirmed(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		for slot := range duty.Slot(3) {

@@ -25,14 +25,7 @@ func listRestartMutants() []restartMutant {
 		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
 			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
 		}},
-		{"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
-			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
-		}},
 		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "return start.LastEarliest", "return latest"}}},
-		{"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{fences, "return append(fences, fence)", "return fences"}}},
-		{"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
-			{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
-		}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},
@@ -86,8 +79,22 @@ func listRestartMutants() []restartMutant {
 	}
 }
 
+// listEventMutants returns the mutants whose second attestation has the same ID or another index, so that only the list of
+// events shows it.
+func listEventMutants() []restartMutant {
+	return []restartMutant{
+		{"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
+			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
+		}},
+		{"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}}},
+		{"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
+			{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
+		}},
+	}
+}
+
 func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
-	for _, defect := range listRestartMutants() {
+	for _, defect := range append(listRestartMutants(), listEventMutants()...) {
 		if _, err := applyReplacements(defect.replacements); err != nil {
 			t.Errorf("mutant %q: %v", defect.name, err)
 		}
@@ -96,10 +103,12 @@ func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
 
 func TestSimulationCatchesRestartMutants(t *testing.T) {
 	skipWithoutMutantsFlag(t)
-	for _, defect := range listRestartMutants() {
-		t.Run(defect.name, func(t *testing.T) {
-			t.Parallel()
-			requireTestOutput(t, defect.replacements, "./internal/actor", defect.test, "has 2 attestations")
-		})
+	for expectedOutput, defects := range map[string][]restartMutant{"has 2 attestations": listRestartMutants(), "the attester events are": listEventMutants()} {
+		for _, defect := range defects {
+			t.Run(defect.name, func(t *testing.T) {
+				t.Parallel()
+				requireTestOutput(t, defect.replacements, "./internal/actor", defect.test, expectedOutput)
+			})
+		}
 	}
 }

@@ -23,8 +23,6 @@ type fence struct {
 	cause string
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
-	// isFinal is true once a head has followed the fence's end on the clock that dated it.
-	isFinal bool
 }
 
 // hasTimes is true for a fence of format 1, which has times but no clock.
@@ -72,18 +70,18 @@ func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) [
 }
 
 // assignFenceTimes dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
-// a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected. A final fence keeps
-// its date: the counter stops while a virtual machine is paused, which would move the fence into a later epoch.
+// a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected.
 func (f *Firer) assignFenceTimes() {
 	for index := range f.fences {
 		fence, clockID := &f.fences[index], int64(f.now.Accepted.ID)
-		if fence.hasTimes() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == clockID) {
-			fence.isFinal = fence.isFinal || f.now.Accepted.HeadSlot >= max(f.spec.SlotAt(f.getFenceEnd(fence, duty.Attester)), 1)
+		if fence.hasTimes() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == 0) {
 			continue
 		}
-		if fence.isFinal {
-			fence.commit = f.storage.requestCommit() // The next process must find the new clock's ID.
-		} else if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
+		if fence.hasTimes() && fence.Clock.ClockID == clockID {
+			f.finalizeEndedFence(fence)
+			continue
+		}
+		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
 			latest := f.getLatestAt(clock.Counter(fence.Clock.Counter))
 			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), f.storage.requestCommit()
 			fence.checkedSets = nil
@@ -94,6 +92,18 @@ func (f *Firer) assignFenceTimes() {
 	f.fences = slices.DeleteFunc(f.fences, func(fence fence) bool {
 		return f.isDurable(fence.commit) && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
 	})
+}
+
+// finalizeEndedFence makes the date final once a head has followed the fence's end. The counter stops while a virtual
+// machine is paused, so the next clock would move the fence into a later epoch.
+func (f *Firer) finalizeEndedFence(fence *fence) {
+	if f.now.Accepted.HeadSlot < max(f.spec.SlotAt(f.getFenceEnd(fence, duty.Attester)), 1) {
+		return
+	}
+	fence.Clock.ClockID, fence.commit = 0, f.storage.getNextCommit()
+	if !f.hasAnyDuties(f.cursor.slot + 1) {
+		f.storage.requestCommit()
+	}
 }
 
 // getDueBefore returns the end of a fence that was requested at requestedAt. The margin covers another process whose time
