@@ -138,6 +138,19 @@ func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
 	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 7)
 }
 
+func TestStopWithinTheCommitLeadReportsTheFencedDuties(t *testing.T) {
+	knownbug.ExpectFailure(t, "stop-omits-part-of-a-batch", `records are \["2 missed cancelled voided \[1 2\]"\]`)
+	h := newHost(t, func(h *host) { h.commitLead = 2 * tick })
+	h.script.attesterSlot = 2
+	h.runUntil(tick)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.runUntil(2*slotDuration + 3*tick/2)
+	h.stopProcess()
+	h.advanceTo(3 * slotDuration)
+	h.runUntil(5 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 3, "2 missed cancelled voided [1 2]", "2 missed downtime [3]")
+}
+
 func (h *host) describeRecords(records []record.Record) (descriptions []string) {
 	for _, r := range records {
 		descriptions = append(descriptions, h.describeRecord(r))
