@@ -28,3 +28,11 @@ A model grouped the wrong firings and answers by their traces. Any change of the
 | Upstreams with clocks 60 s slow restart behind, and predict the proposers under a root that is the provisional one | 9002740 | Open, without a test |
 | Another chain's slow response arrives after the upstream has returned | 9001536 | Open, without a test |
 | Not traced to a cause | 9000517, 9000668, 9000739, 9000902, 9001043, 9002251, 9002818, 9002991 | Open |
+
+Three short seeds are in `testdata/limits` as shrunk plans. None is traced, and no fix was tried.
+
+| Seed | Known issue | The shrunk plan at `0cf10ea` |
+|-|-|-|
+| 7500016 | `second-switch-to-another-chain` | Fails |
+| 7400801 | `root-outlives-an-older-head` | Fails |
+| 7500018 | `root-outlives-an-older-head` | Passes, by timing or because a later fix caused it |
