@@ -466,7 +466,7 @@ components:
         type: {$ref: "#/components/schemas/DutyType"}
         resolved: {type: boolean}
         reason: {$ref: "#/components/schemas/QueryReason"}
-        dependent_root: {$ref: "#/components/schemas/Root"}
+        dependent_root: {$ref: "#/components/schemas/Root"} # Also present while the duties are unverified.
         duty_count: {type: integer}
     SubscriberStatus:
       type: object

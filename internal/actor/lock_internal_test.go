@@ -74,6 +74,8 @@ func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 	h.runUntil(slotDuration)
 	h.offerLock(3, 0)
 	h.reloadValidators(testValidator)
+	h.restartProcess()
+	h.runUntil(slotDuration + tick)
 	h.killProcess()
 	backup := h.takeBackup()
 	for name, content := range backup {

@@ -80,7 +80,7 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
 	} else if event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen {
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
-		m.schedule.ForgetSyncVoters()
+		m.schedule.ForgetSyncVoters(event.Upstream)
 	}
 }
 

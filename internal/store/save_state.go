@@ -169,8 +169,11 @@ func (s *Store) copyLockedSet() error {
 	locked := s.findLockedSet()
 	for set, digest := range s.saver.setDigests {
 		if digest == locked && digest != s.saver.copiedSet {
-			if err := s.writeSetFile(getSetCopyName(digest), set.Encode()); err != nil {
-				return err
+			// A loaded set lacks the rows of removed validators, and must not replace the copy.
+			if content := set.Encode(); sha256.Sum256(content) == digest {
+				if err := s.writeSetFile(getSetCopyName(digest), content); err != nil {
+					return err
+				}
 			}
 			s.saver.copiedSet = digest
 		}

@@ -7,3 +7,4 @@
 - **Failed attempt:** Reopening it after every such reorg raised a fleet's p99 from under 3.75 s to 4.2 s.
 - **Cost:** One more request per voter at the first deep reorg after a start, a reload or a reconnect. A node without a stream that is repaired in place is not noticed.
 - **Test:** `sync_committee_is_requested_again_after_its_branch_is_replaced` in `internal/core/testdata/contradictions.txt`.
+- **Later:** Another model tester kept the fork's committee with the first upstream down, so that the vote stayed open. An upstream whose stream closes now votes again in such a vote too, at one request per close.

@@ -30,7 +30,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	if head.Slot < v.announcedSlot {
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
-	v.announcedSlot = head.Slot
+	v.announcedSlot, v.announcedAt = head.Slot, s.now
 	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
@@ -481,6 +481,9 @@ func (s *Views) NotePause() {
 			v.evidence[evidenceIndex].leaseEnd = 0
 		}
 		v.invalidatedAt = s.now
+		if v.missedBlock.at != 0 {
+			v.missedBlock.at = s.now // No probe was sent or read during the pause.
+		}
 	}
 }
 

@@ -63,8 +63,9 @@ type view struct {
 	highestSlots [2]duty.Slot
 	// probedSlot is the highest slot of a header since the last reorg. A lower head is behind, so it is no provisional root.
 	probedSlot duty.Slot
-	// announcedSlot is the slot of the last head event.
+	// announcedSlot is the slot of the last head event, and announcedAt is when that was applied.
 	announcedSlot duty.Slot
+	announcedAt   clock.Instant
 	// reorg is the last chain_reorg. It dates the head event of the same block.
 	reorg observedBlock
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
@@ -231,14 +232,24 @@ func (s *Views) getImportDeadline(v *view) clock.Instant {
 	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
 }
 
-// getStallProbeTimeout returns by when a healthy upstream has answered the first probe after a missed block.
+// getStallEvidenceStart returns the earliest date of a header that shows a stall. Unless the stream that named the head is still
+// open, the stall can have ended unseen, so the header must follow the end of the lease.
+func (v *view) getStallEvidenceStart() clock.Instant {
+	if v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt {
+		return v.missedBlock.at
+	}
+	return max(v.missedBlock.at, v.invalidatedAt)
+}
+
+// getStallProbeTimeout returns by when a healthy upstream has sent such a header.
 func (v *view) getStallProbeTimeout() clock.Instant {
-	return v.missedBlock.at.Add(propagationTime/2 + AnswerTimeout)
+	return v.getStallEvidenceStart().Add(propagationTime/2 + AnswerTimeout)
 }
 
 func (s *Views) isStallConfirmed(v *view) bool {
-	hasTimedOut := s.now >= v.getStallProbeTimeout() && v.headerReceivedAt < v.missedBlock.at
-	return v.missedBlock.at != 0 && (v.headObservedAt >= s.getImportDeadline(v) || hasTimedOut)
+	start := v.getStallEvidenceStart()
+	hasTimedOut := s.now >= v.getStallProbeTimeout() && v.headerReceivedAt < start
+	return v.missedBlock.at != 0 && (v.headObservedAt >= max(s.getImportDeadline(v), start) || hasTimedOut)
 }
 
 // getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.

@@ -176,11 +176,14 @@ func (s *Schedule) withdrawSyncVotes(upstreams quorum.UpstreamSet, now clock.Ins
 	}
 }
 
-// ForgetSyncVoters makes the voters of each confirmed committee unknown, because one can have been repaired or replaced.
-func (s *Schedule) ForgetSyncVoters() {
+// ForgetSyncVoters makes the voters of each confirmed committee unknown, because upstream can have been repaired or replaced.
+// On an unconfirmed one that is in use, upstream votes again.
+func (s *Schedule) ForgetSyncVoters(upstream int) {
 	for _, duties := range s.duties {
 		if v := duties.syncVotes; v != nil && !v.isOpen() {
 			v.sets = nil
+		} else if v != nil && v.votedAt == 0 && v.sets != nil {
+			v.sets[upstream] = nil
 		}
 	}
 }

@@ -105,6 +105,14 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 	}
 	earlierReads := map[readKey][]*observation{}
 	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return !event.Voided || event.subscriber != fromStore })
+	fired := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return event.Status != duty.Fired || event.subscriber != fromStore })
+	// A corruption can destroy the outcome that an earlier listing has shown.
+	isOutcomeLost := func(earlier, later *observation) bool {
+		return isNarrowedOutcome(later, earlier, voided) && !slices.ContainsFunc(fired, func(kept *observation) bool {
+			isSameBatch := kept.operator == later.operator && kept.at == later.at && kept.Slot == later.Slot && kept.Type == later.Type
+			return isSameBatch && slices.Equal(kept.Validators, earlier.Validators)
+		})
+	}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
 		if event.subscriber != fromStore && len(c.sources) == 1 || !event.hasRecord() {
 			return false
@@ -112,8 +120,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
 			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			// A corruption can destroy the outcome that an earlier listing has shown.
-			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) && !isNarrowedOutcome(event, earlier, voided) {
+			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) && !isOutcomeLost(earlier, event) {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.
