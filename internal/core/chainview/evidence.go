@@ -480,10 +480,7 @@ func (s *Views) NotePause() {
 		for evidenceIndex := range v.evidence {
 			v.evidence[evidenceIndex].leaseEnd = 0
 		}
-		v.invalidatedAt = s.now
-		if v.missedBlock.at != 0 {
-			v.missedBlock.at = s.now // No probe was sent or read during the pause.
-		}
+		v.invalidatedAt, v.resumedAt = s.now, s.now
 	}
 }
 

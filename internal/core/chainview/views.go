@@ -105,6 +105,8 @@ type view struct {
 	probeLead time.Duration
 	// invalidatedAt is when a lease last ended early. The probes in flight then cannot renew it.
 	invalidatedAt clock.Instant
+	// resumedAt is when the process last resumed from a pause, or zero.
+	resumedAt clock.Instant
 	// probeRequestedAt is the date from which evidence is needed although the leases go on, as after a reconnect.
 	probeRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
@@ -236,7 +238,7 @@ func (s *Views) getImportDeadline(v *view) clock.Instant {
 // open, the stall can have ended unseen, so the header must follow the end of the lease.
 func (v *view) getStallEvidenceStart() clock.Instant {
 	if v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt {
-		return v.missedBlock.at
+		return max(v.missedBlock.at, v.resumedAt)
 	}
 	return max(v.missedBlock.at, v.invalidatedAt)
 }
