@@ -6,3 +6,4 @@
 - **Fix:** It merges them in either order, if the removed validators are listed as voided beside the firing.
 - **Too loose at first:** A model tester showed that it also hid a real second record. It now merges only if the later listing lacks the firing.
 - **Test:** `TestLostOutcomeMergesOnlyIfItsOtherValidatorsWereVoided` in `internal/sim/checker`.
+- **Open:** A second `unconfirmed` record with exactly the validators of a firing is merged with it, as it was before.
