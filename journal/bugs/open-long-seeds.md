@@ -36,3 +36,6 @@ Three short seeds are in `testdata/limits` as shrunk plans. None is traced, and 
 | 7500016 | `second-switch-to-another-chain` | Fails |
 | 7400801 | `root-outlives-an-older-head` | Fails |
 | 7500018 | `root-outlives-an-older-head` | Passes, by timing or because a later fix caused it |
+
+Of the long seeds 9100001 to 9103000, 91 fail at `0cf10ea` (39 with a wrong firing or answer) and 79 at `afcd909` (32). 9100079 and 9100282 fire a wrong
+definition only at the later commit, and 9100241 an orphaned one. The first two are not traced.
