@@ -10,11 +10,10 @@
 //     queries can be stale, and duties of the orphaned branch can fire, until the next head event or for one lease:
 //     a slot plus 3 s. The status shows the stream as open until probes find it silent.
 //   - Its head and chain_reorg events lack execution_optimistic, so an optimistic node keeps its vote while it sends them.
-//   - It applies the service's timeout to attester and sync committee requests, so create the service with
-//     http.WithTimeout(2*time.Minute). With the default of 2 s, a slower node's attestations never resolve.
-//   - It caches the genesis and the spec for five minutes. If the node lacks the genesis block and its address starts
-//     to serve another chain, that chain's duties can fire. A node that loses that block is refused until the cache expires.
-//   - It holds a lock while it requests either, so one lost request blocks the retries until it times out.
+//   - It applies the service's timeout, 2 s by default, to attester and sync committee requests. A slower one is sent again
+//     without it. Create the service with http.WithTimeout(2*time.Minute) to save that attempt.
+//   - It caches the genesis and the spec for five minutes, so the adapter identifies the chain by the genesis block, or else by a
+//     finalized one. A node that loses both, as in a checkpoint sync, is refused until the cache expires.
 //   - It returns no rows for an envelope without data, so two such responses in a row mean that there are no duties.
 //   - A stream that is cancelled during an outage leaves a goroutine for up to 15 minutes.
 //   - It exposes neither Date nor Retry-After.
@@ -60,7 +59,7 @@ func New(provider Provider) upstream.Client { return client{provider, &genesisPi
 
 // GetSpec undoes go-eth2-client's parsing of the integers, the durations and their schedule. The scheduler needs no other value.
 func (c client) GetSpec(ctx context.Context) (map[string]string, error) {
-	response, err := fetchResponse(ctx, c.provider.Spec, &api.SpecOpts{Common: commonOptions})
+	response, err := c.fetchSpec(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +153,7 @@ func (c client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, 
 			options.PubKeys = append(options.PubKeys, phase0.BLSPubKey(id.PublicKey))
 		}
 	}
-	response, err := fetchRows(ctx, c.provider.Validators, options, func(rows map[phase0.ValidatorIndex]*apiv1.Validator) int { return len(rows) })
+	response, err := fetchRows(ctx, c, c.provider.Validators, options, func(rows map[phase0.ValidatorIndex]*apiv1.Validator) int { return len(rows) })
 	if err != nil {
 		return err
 	}

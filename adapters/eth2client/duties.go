@@ -17,17 +17,17 @@ func (c client) GetProposerDutiesV2(ctx context.Context, epoch duty.Epoch, addRo
 	if !isSupported {
 		return duty.Root{}, upstream.ErrUnsupported
 	}
-	response, err := fetchDuties(ctx, provider.ProposerDutiesV2, &api.ProposerDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch)})
+	response, err := fetchDuties(ctx, c, provider.ProposerDutiesV2, &api.ProposerDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch)})
 	return addDuties(response, err, convertProposerDuty, addRow)
 }
 
 func (c client) GetProposerDutiesV1(ctx context.Context, epoch duty.Epoch, addRow upstream.AddDutyFunc) (duty.Root, error) {
-	response, err := fetchDuties(ctx, c.provider.ProposerDuties, &api.ProposerDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch)})
+	response, err := fetchDuties(ctx, c, c.provider.ProposerDuties, &api.ProposerDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch)})
 	return addDuties(response, err, convertProposerDuty, addRow)
 }
 
 func (c client) GetAttesterDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) (duty.Root, error) {
-	response, err := fetchDuties(ctx, c.provider.AttesterDuties, &api.AttesterDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
+	response, err := fetchDuties(ctx, c, c.provider.AttesterDuties, &api.AttesterDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
 	return addDuties(response, err, func(row *apiv1.AttesterDuty) duty.Definition {
 		definition := newDefinition(row.PubKey, row.ValidatorIndex, row.Slot)
 		definition.CommitteeIndex, definition.CommitteeLength = uint64(row.CommitteeIndex), row.CommitteeLength
@@ -41,14 +41,14 @@ func (c client) GetPTCDuties(ctx context.Context, epoch duty.Epoch, indices []du
 	if !isSupported {
 		return duty.Root{}, upstream.ErrUnsupported
 	}
-	response, err := fetchDuties(ctx, provider.PTCDuties, &api.PTCDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
+	response, err := fetchDuties(ctx, c, provider.PTCDuties, &api.PTCDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
 	return addDuties(response, err, func(row *apiv1.PTCDuty) duty.Definition {
 		return newDefinition(row.PubKey, row.ValidatorIndex, row.Slot)
 	}, addRow)
 }
 
 func (c client) GetSyncDuties(ctx context.Context, epoch duty.Epoch, indices []duty.ValidatorIndex, addRow upstream.AddDutyFunc) error {
-	response, err := fetchDuties(ctx, c.provider.SyncCommitteeDuties, &api.SyncCommitteeDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
+	response, err := fetchDuties(ctx, c, c.provider.SyncCommitteeDuties, &api.SyncCommitteeDutiesOpts{Common: commonOptions, Epoch: phase0.Epoch(epoch), Indices: convertIndices[phase0.ValidatorIndex](indices)})
 	_, err = addDuties(response, err, func(row *apiv1.SyncCommitteeDuty) duty.Definition {
 		definition := newDefinition(row.PubKey, row.ValidatorIndex, 0)
 		definition.SyncCommitteeIndices = convertIndices[duty.SyncCommitteeIndex](row.ValidatorSyncCommitteeIndices)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/attestantio/go-eth2-client/api"
 	apiv1 "github.com/attestantio/go-eth2-client/api/v1"
 	eth2http "github.com/attestantio/go-eth2-client/http"
+	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/rs/zerolog"
 
 	"bifrost.internal/dutyd/adapters/eth2client"
@@ -130,7 +132,6 @@ func checkSlowResponse(t *testing.T, route string) {
 func TestLookupOutlastsTheServiceTimeout(t *testing.T) { checkSlowResponse(t, "head/validators") }
 
 func TestAttesterRequestOutlastsTheServiceTimeout(t *testing.T) {
-	knownbug.ExpectFailure(t, "adapter-service-timeout", "the service's own timeout expired")
 	checkSlowResponse(t, "duties/attester")
 }
 
@@ -215,7 +216,6 @@ func TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain(t *test
 }
 
 func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "adapter-lost-spec-request", "waited for the first")
 	f := newFixture(t, time.Hour)
 	var requestCount atomic.Int64
 	received := make(chan struct{})
@@ -227,7 +227,7 @@ func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
 		close(received)
 		<-request.Context().Done()
 	})
-	firstCtx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	firstCtx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
 	defer cancel()
 	go func() { _, _ = client.GetSpec(firstCtx) }()
 	<-received
@@ -236,9 +236,38 @@ func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
 	}
 }
 
+// checkpointProvider is a node without the genesis block. It serves the blocks in roots, of which the last is the finalized one.
+type checkpointProvider struct {
+	*eth2http.Service
+	roots []phase0.Root
+}
+
+func (p *checkpointProvider) BeaconBlockHeader(_ context.Context, options *api.BeaconBlockHeaderOpts) (*api.Response[*apiv1.BeaconBlockHeader], error) {
+	for _, root := range slices.Backward(p.roots) {
+		if options.Block == "finalized" || options.Block == root.String() {
+			header := &phase0.SignedBeaconBlockHeader{Message: &phase0.BeaconBlockHeader{}}
+			return &api.Response[*apiv1.BeaconBlockHeader]{Data: &apiv1.BeaconBlockHeader{Root: root, Header: header}}, nil
+		}
+	}
+	return nil, &api.Error{StatusCode: http.StatusNotFound}
+}
+
 func TestAnotherChainIsNoticedWithoutTheGenesisBlock(t *testing.T) {
-	knownbug.ExpectFailure(t, "adapter-cached-genesis", "previous chain's genesis")
-	checkChainChange(t, "headers/genesis")
+	f := newFixture(t, time.Hour)
+	provider := &checkpointProvider{Service: f.service}
+	client := eth2client.New(provider)
+	// The node finalizes new blocks and prunes old ones.
+	for _, provider.roots = range [][]phase0.Root{{{1}}, {{1}, {2}}, {{2}, {3}}} {
+		require.NoError(t, sendRequest(f.ctx, client, "beacon/genesis"))
+	}
+	provider.roots = []phase0.Root{{9}}
+	for range 2 {
+		if err := sendRequest(f.ctx, client, "beacon/genesis"); err == nil {
+			t.Fatal("GetGenesis returned the previous chain's genesis")
+		}
+	}
+	provider.roots = []phase0.Root{{3}, {4}}
+	require.NoError(t, sendRequest(f.ctx, client, "beacon/genesis"))
 }
 
 func TestNoGoroutineOutlivesAStreamThatIsCancelledDuringAnOutage(t *testing.T) {

@@ -16,52 +16,94 @@ import (
 	"bifrost.internal/dutyd/upstream"
 )
 
-// temporaryStatusCodes do not show that a node lacks the genesis block.
+// temporaryStatusCodes do not show that a node lacks a block.
 var temporaryStatusCodes = []int{
 	http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
 }
 
-// genesisPin holds the root of the genesis block that the node served when the service first returned a genesis.
+// genesisPin holds the blocks that identify the chain of the service's cached genesis.
 type genesisPin struct {
 	mutex sync.Mutex
 	// cached is compared by value, because the host's own request can fill the cache again before the chain changes.
-	cached    *apiv1.Genesis
-	blockRoot duty.Root
-	// disputed is what the service had cached when the node stopped serving blockRoot, or nil. It is compared by address: another
+	cached *apiv1.Genesis
+	// genesisRoot and finalizedRoot are zero if the node lacks that block. One that synced from a checkpoint can lack the first.
+	genesisRoot, finalizedRoot duty.Root
+	// disputed is what the service had cached when the node stopped serving those blocks, or nil. It is compared by address: another
 	// one was fetched since, and replaces the pin.
 	disputed *apiv1.Genesis
 }
 
-// GetGenesis checks the service's cached genesis against the genesis block's header, which the service does not cache.
+// blockResult is the outcome of a header request. root is zero if err is set.
+type blockResult struct {
+	root duty.Root
+	err  error
+}
+
+// getTemporaryError returns err, unless it shows that the node does not serve the block.
+func (r blockResult) getTemporaryError() error {
+	status, hasStatus := errors.AsType[*upstream.StatusError](r.err)
+	if hasStatus && !slices.Contains(temporaryStatusCodes, status.StatusCode) || errors.Is(r.err, upstream.ErrUnsupported) {
+		return nil
+	}
+	return r.err
+}
+
+// GetGenesis checks the service's cached genesis against block headers, which the service does not cache.
 // The scheduler calls it to learn whether the address now serves another chain.
 func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
-	header, headerErr := c.getHeader(ctx, "genesis")
-	response, err := fetchObject(ctx, c.provider.Genesis, &api.GenesisOpts{Common: commonOptions})
+	var requests sync.WaitGroup
+	requestBlock := func(blockID string, result *blockResult) {
+		requests.Go(func() {
+			header, err := c.getHeader(ctx, blockID)
+			*result = blockResult{header.Root, err}
+		})
+	}
+	var genesis, finalized, pinned blockResult
+	requestBlock("genesis", &genesis)
+	requestBlock("finalized", &finalized)
+	if root := c.pin.getFinalizedRoot(); !root.IsZero() {
+		requestBlock(root.String(), &pinned)
+	}
+	requests.Wait()
+	response, err := requireData(fetchCachedResponse(ctx, c.provider.Genesis, &api.GenesisOpts{Common: commonOptions}))
 	if err != nil {
 		return upstream.Genesis{}, err
 	}
-	if err := c.pin.checkBlock(response.Data, header.Root, headerErr); err != nil {
+	if err := c.pin.checkBlocks(response.Data, genesis, finalized, pinned); err != nil {
 		return upstream.Genesis{}, err
 	}
 	return upstream.Genesis{Time: response.Data.GenesisTime, ValidatorsRoot: duty.Root(response.Data.GenesisValidatorsRoot)}, nil
 }
 
-func (p *genesisPin) checkBlock(cached *apiv1.Genesis, blockRoot duty.Root, requestErr error) error {
+func (p *genesisPin) getFinalizedRoot() duty.Root {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	status, hasStatus := errors.AsType[*upstream.StatusError](requestErr)
-	isRefusal := hasStatus && !slices.Contains(temporaryStatusCodes, status.StatusCode) || errors.Is(requestErr, upstream.ErrUnsupported)
-	if requestErr != nil && !isRefusal {
-		return requestErr
+	return p.finalizedRoot
+}
+
+// checkBlocks takes in pinned the result of the request for finalizedRoot.
+func (p *genesisPin) checkBlocks(cached *apiv1.Genesis, genesis, finalized, pinned blockResult) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isComparable := !genesis.root.IsZero() && !p.genesisRoot.IsZero()
+	if err := cmp.Or(genesis.getTemporaryError(), pinned.getTemporaryError()); err != nil && !isComparable {
+		return err
+	}
+	if err := finalized.getTemporaryError(); err != nil && genesis.root.IsZero() && pinned.root.IsZero() {
+		return err
+	}
+	var mismatch error
+	switch {
+	case isComparable && genesis.root != p.genesisRoot:
+		mismatch = fmt.Errorf("%w: its genesis block changed from %s to %s", upstream.ErrOtherChain, p.genesisRoot, genesis.root)
+	case !isComparable && pinned.root.IsZero() && !cmp.Or(p.finalizedRoot, p.genesisRoot).IsZero():
+		mismatch = fmt.Errorf("the node no longer serves block %s, so its chain is unknown until go-eth2-client's cached genesis expires", cmp.Or(p.finalizedRoot, p.genesisRoot))
 	}
 	isPinned := p.cached != nil && p.cached.GenesisValidatorsRoot == cached.GenesisValidatorsRoot && p.cached.GenesisTime.Equal(cached.GenesisTime)
-	if isPinned && blockRoot != p.blockRoot && (p.disputed == nil || p.disputed == cached) {
+	if isPinned && mismatch != nil && (p.disputed == nil || p.disputed == cached) {
 		p.disputed = cached
-		return cmp.Or(requestErr, fmt.Errorf("%w: its genesis block changed from %s to %s", upstream.ErrOtherChain, p.blockRoot, blockRoot))
+		return mismatch
 	}
-	p.cached, p.blockRoot, p.disputed = cached, blockRoot, nil
-	if isRefusal {
-		p.cached = nil // A node that synced from a checkpoint can lack the genesis block.
-	}
+	p.cached, p.genesisRoot, p.finalizedRoot, p.disputed = cached, genesis.root, cmp.Or(finalized.root, pinned.root), nil
 	return nil
 }

@@ -2,17 +2,12 @@ package eth2client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 
 	"github.com/attestantio/go-eth2-client/api"
 
 	"bifrost.internal/dutyd/upstream"
 )
-
-// commonOptions lifts the service's timeout, which is 2 s by default. The scheduler's context bounds each request.
-var commonOptions = api.CommonOpts{Timeout: math.MaxInt64}
 
 // requestFunc is a method of a go-eth2-client service.
 type requestFunc[Options, Data any] = func(context.Context, Options) (*api.Response[Data], error)
@@ -24,17 +19,21 @@ func fetchResponse[Options, Data any](ctx context.Context, request requestFunc[O
 			response, err = nil, fmt.Errorf("%w: go-eth2-client panicked: %v", upstream.ErrInvalidResponse, cause)
 		}
 	}()
-	switch response, err = request(ctx, options); {
-	case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
-		return nil, fmt.Errorf("%w: the service's own timeout expired; create it with http.WithTimeout(2*time.Minute)", context.DeadlineExceeded)
-	case err != nil:
+	if response, err = sendRequest(ctx, request, options); err != nil {
 		return nil, convertError(err)
 	}
 	return response, nil
 }
 
+func (c client) fetchSpec(ctx context.Context) (*api.Response[map[string]any], error) {
+	return fetchCachedResponse(ctx, c.provider.Spec, &api.SpecOpts{Common: commonOptions})
+}
+
 func fetchObject[Options, Data any](ctx context.Context, request requestFunc[Options, *Data], options Options) (*api.Response[*Data], error) {
-	response, err := fetchResponse(ctx, request, options)
+	return requireData(fetchResponse(ctx, request, options))
+}
+
+func requireData[Data any](response *api.Response[*Data], err error) (*api.Response[*Data], error) {
 	if err == nil && response.Data == nil {
 		return nil, newMissingError("data")
 	}
@@ -43,7 +42,11 @@ func fetchObject[Options, Data any](ctx context.Context, request requestFunc[Opt
 
 // fetchRows accepts an empty result only if it repeats, in the envelope of a list. go-eth2-client also returns no rows for
 // a body without data, such as an error with status 200.
-func fetchRows[Options, Rows any](ctx context.Context, request requestFunc[Options, Rows], options Options, countRows func(Rows) int) (response *api.Response[Rows], err error) {
+func fetchRows[Options, Rows any](ctx context.Context, c client, request requestFunc[Options, Rows], options Options, countRows func(Rows) int) (response *api.Response[Rows], err error) {
+	// The service reads the spec for most rows, and would refill its cache without initialLockTimeout.
+	if _, err := c.fetchSpec(ctx); err != nil {
+		return nil, err
+	}
 	for range 2 {
 		if response, err = fetchResponse(ctx, request, options); err != nil || countRows(response.Data) > 0 {
 			return response, err
@@ -55,6 +58,6 @@ func fetchRows[Options, Rows any](ctx context.Context, request requestFunc[Optio
 	return response, nil
 }
 
-func fetchDuties[Options, Row any](ctx context.Context, request requestFunc[Options, []*Row], options Options) (*api.Response[[]*Row], error) {
-	return fetchRows(ctx, request, options, func(rows []*Row) int { return len(rows) })
+func fetchDuties[Options, Row any](ctx context.Context, c client, request requestFunc[Options, []*Row], options Options) (*api.Response[[]*Row], error) {
+	return fetchRows(ctx, c, request, options, func(rows []*Row) int { return len(rows) })
 }

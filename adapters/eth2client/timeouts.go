@@ -1,0 +1,48 @@
+package eth2client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/attestantio/go-eth2-client/api"
+)
+
+// commonOptions lifts the service's timeout, which is 2 s by default. The scheduler's context bounds each request.
+var commonOptions = api.CommonOpts{Timeout: math.MaxInt64}
+
+// initialLockTimeout exceeds the 3 s in which a healthy upstream answers.
+const initialLockTimeout = 4 * time.Second
+
+// earlyDeadlineContext reports a deadline at which it does not end. context.WithTimeout sets no timer under a parent with an
+// earlier deadline, so this lifts the service's timeout in the requests that ignore commonOptions.
+type earlyDeadlineContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c earlyDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+// sendRequest repeats a request that the service's own timeout has ended, without that timeout. The first attempt
+// keeps the true deadline, which a host's transport may read.
+func sendRequest[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
+	response, err := request(ctx, options)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return request(earlyDeadlineContext{ctx, time.Now()}, options)
+	}
+	return response, err
+}
+
+// fetchCachedResponse requests a document that the service caches. The service holds a lock during that request, so a
+// lost one blocks all others. Each attempt therefore has a timeout, which doubles.
+func fetchCachedResponse[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
+	for timeout := initialLockTimeout; ; timeout *= 2 {
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		response, err := fetchResponse(attemptCtx, request, options)
+		hasTimedOut := attemptCtx.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil || !hasTimedOut {
+			return response, err
+		}
+	}
+}
