@@ -451,6 +451,30 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
+  # Operator d disables a duty type that the others fire, and all four disable another.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="a",type="payload_attester"}', values: "1x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="a",type="sync_message"}', values: "0x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="b",type="payload_attester"}', values: "1x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="b",type="sync_message"}', values: "0x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="c",type="payload_attester"}', values: "1x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="c",type="sync_message"}', values: "0x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="d",type="payload_attester"}', values: "1x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="d",type="sync_message"}', values: "1x10"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
   # Operator d is not ready, and has missed an exit.
   - interval: 1m
     input_series:

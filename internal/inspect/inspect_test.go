@@ -119,6 +119,18 @@ func TestMarginCountsNoOperatorOnAnotherChain(t *testing.T) {
 	}
 }
 
+func TestMarginCountsNoOperatorThatDisablesATypeWhichAnotherFires(t *testing.T) {
+	for disabledCount, expected := range []int{1, 0, -1, -2, 1} {
+		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+		for _, node := range nodes[:disabledCount] {
+			node.status.DisabledTypes = []duty.Type{duty.SyncMessage}
+		}
+		if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != expected {
+			t.Errorf("%d operators disable a type: %+v, expected margin %d", disabledCount, quorum.Clusters[0], expected)
+		}
+	}
+}
+
 func TestSlotOfWhichNoOperatorHasRecordsIsListed(t *testing.T) {
 	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 	for _, node := range nodes {

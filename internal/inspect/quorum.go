@@ -68,7 +68,7 @@ type Cluster struct {
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
 	// Available holds those of Operators that are ready, not on another chain or root than most of the ready ones, and can
-	// fire for the active validator for which the fewest of those can.
+	// fire for the active validator, or the duty type, for which the fewest of those can. A type that all disable does not count.
 	Available []string `json:"available"`
 }
 
@@ -220,9 +220,18 @@ func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []dut
 		ready = deleteDissenters(ready, func(node *nodeState) duty.Root { return node.findRoot(dutyType, q.Epoch) })
 	}
 	available := ready
-	for _, index := range activeIndices {
-		if able := slices.DeleteFunc(slices.Clone(ready), func(node *nodeState) bool { return !slices.Contains(holders[index], node) }); len(able) < len(available) {
+	// limitAvailable takes the operators that can fire one kind of duty.
+	limitAvailable := func(canFire func(*nodeState) bool) {
+		if able := slices.DeleteFunc(slices.Clone(ready), func(node *nodeState) bool { return !canFire(node) }); len(able) < len(available) {
 			available = able
+		}
+	}
+	for _, index := range activeIndices {
+		limitAvailable(func(node *nodeState) bool { return slices.Contains(holders[index], node) })
+	}
+	for dutyType := range duty.TypeCount {
+		if isEnabled := func(node *nodeState) bool { return !slices.Contains(node.status.DisabledTypes, dutyType) }; slices.ContainsFunc(ready, isEnabled) {
+			limitAvailable(isEnabled)
 		}
 	}
 	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}

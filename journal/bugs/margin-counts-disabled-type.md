@@ -1,0 +1,9 @@
+# The margin counted an operator that had disabled a duty type
+
+- **Found by** a model tester.
+- **Symptom:** Operators whose offset left the sync messages no window were ready, and the margin was 1 while those duties had no quorum.
+- **Cause:** Neither margin read `disabled_types`.
+- **Fix:** Both omit an operator that disables a type which a ready one fires.
+- **Tried:** Making the node not ready was rejected: a short slot can disable a type on every operator, and no node of that chain would ever be ready.
+- **Cost:** None.
+- **Test:** `TestMarginCountsNoOperatorThatDisablesATypeWhichAnotherFires` in `internal/inspect`, and a case in `deploy/prometheus/alerts_test.yaml`.
