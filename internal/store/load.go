@@ -47,7 +47,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 		}
 	}
 	s.saver.manifest.syncedSets = m.Sets
-	start.Spec, start.IsSpecConfirmed, start.HeadSlot = m.Spec, m.IsSpecConfirmed, m.headSlot
+	start.Spec, start.IsSpecConfirmed, start.HeadSlot, start.StalledBranches = m.Spec, m.IsSpecConfirmed, m.headSlot, m.StalledBranches
 	switch start.ListOrigin {
 	case stored.ListImported:
 		err = errors.Join(s.importListRecord(start), s.importLookupCache(start))

@@ -48,6 +48,8 @@ type manifest struct {
 	KeyTables       []uint64        `json:"key_tables"`
 	Sets            []manifestSet   `json:"sets"`
 	Lookup          manifestLookup  `json:"lookup,omitzero"`
+
+	StalledBranches []stored.StalledBranch `json:"stalled_branches,omitempty"`
 }
 
 // manifestLookup dates the lookup results of one list.

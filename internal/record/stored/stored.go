@@ -21,7 +21,16 @@ type State struct {
 	// List is written if it differs from the last one. It is the store's list only once a commit names it.
 	List List
 	// LookupDate is loaded only with the List that it was saved with.
-	LookupDate LookupDate
+	LookupDate      LookupDate
+	StalledBranches []StalledBranch
+}
+
+// StalledBranch is a root that an upstream has held while it missed blocks of that root's branch, and while another root opposed it.
+type StalledBranch struct {
+	Boundary duty.Epoch `json:"boundary"`
+	Root     duty.Root  `json:"root"`
+	// Slot is the lowest head slot with which an upstream is not behind on the branch.
+	Slot duty.Slot `json:"slot"`
 }
 
 // LookupDate tells how long the validators that the last lookup did not find certainly have no duties.

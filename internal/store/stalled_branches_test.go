@@ -1,0 +1,17 @@
+package store
+
+import (
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+func TestStalledBranchesAreLoaded(t *testing.T) {
+	n, state := newMemoryNode(t, 1), newState(t, 2)
+	n.commitState(state)
+	state.StalledBranches = []stored.StalledBranch{{Boundary: 9, Root: duty.Root{7}, Slot: 341}}
+	n.commitState(state)
+	n.reopenStore()
+	requireEqual(t, "stalled branches", n.loadStart().StalledBranches, state.StalledBranches)
+}
