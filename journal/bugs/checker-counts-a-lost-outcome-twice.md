@@ -4,6 +4,7 @@
 - **Symptom:** `fired_twice` between two listings of the store. The stream had one firing.
 - **Cause:** A record that was saved ahead fired without a validator that had just been removed. A corruption later destroyed that outcome, so the next listing showed the record as `unconfirmed`, with both validators. The checker merged such listings only in the opposite order.
 - **Fix:** It merges them in either order, if the removed validators are listed as voided beside the firing.
-- **Too loose at first:** A model tester showed that it also hid a real second record. It now merges only if the later listing lacks the firing.
-- **Test:** `TestLostOutcomeMergesOnlyIfItsOtherValidatorsWereVoided` in `internal/sim/checker`.
-- **Open:** A second `unconfirmed` record with exactly the validators of a firing is merged with it, as it was before.
+- **Too loose twice:** A model tester showed that the first rule hid a real second record. The second guarded only a `fired` record with other validators, and needed neither a fault nor the same ID.
+- **Now:** Two listings show one record only under one ID, or with `--commit-lead` under a higher sequence of the same process. Each listing repeats a record at most once. An outcome may vanish only across a fault that loses the data directory's or the runtime directory's contents.
+- **Cost:** History files hold the stored ID, so `dutysim` does not read those of an earlier release.
+- **Test:** `TestTwoListingsAreMergedOnlyForOneRecord` in `internal/sim/checker`.

@@ -22,6 +22,8 @@ type observation struct {
 	source     *sourceState
 	// isOverruled marks a record that was written under another root while its set was settled.
 	isOverruled bool
+	// storedID is the record's ID in a listing, and zero for a subscriber's event.
+	storedID duty.EventID
 }
 
 // groupObservations returns the groups of equal keys. Each group keeps the order of observations.
@@ -66,9 +68,9 @@ func (c *checker) loadObservations(firstEpoch, lastEpoch duty.Epoch) (map[setKey
 	return observations, c.readSources(func(source *sourceState, record history.Record) error {
 		var loaded observation
 		if event, isEvent := record.(*history.Event); isEvent && event.Kind == duty.DutyEvent {
-			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false}
+			loaded = observation{event.Outcome, c.plan.Subscribers[event.Subscriber].Operator, event.Subscriber, event.ReceivedAt, source, false, duty.EventID{}}
 		} else if stored, isStored := record.(*history.Stored); isStored {
-			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, source, false}
+			loaded = observation{stored.Outcome, stored.Operator, fromStore, stored.ReadAt, source, false, stored.ID}
 		}
 		if key := c.truth.getSetKey(loaded.Type, loaded.Slot); loaded.source != nil && key.epoch >= firstEpoch && key.epoch <= lastEpoch {
 			observations[key] = append(observations[key], new(loaded))
@@ -105,22 +107,19 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 	}
 	earlierReads := map[readKey][]*observation{}
 	voided := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return !event.Voided || event.subscriber != fromStore })
-	fired := slices.DeleteFunc(slices.Clone(observations), func(event *observation) bool { return event.Status != duty.Fired || event.subscriber != fromStore })
-	// A corruption can destroy the outcome that an earlier listing has shown.
-	isOutcomeLost := func(earlier, later *observation) bool {
-		return isNarrowedOutcome(later, earlier, voided) && !slices.ContainsFunc(fired, func(kept *observation) bool {
-			isSameBatch := kept.operator == later.operator && kept.at == later.at && kept.Slot == later.Slot && kept.Type == later.Type
-			return isSameBatch && slices.Equal(kept.Validators, earlier.Validators)
-		})
-	}
+	// A listing shows each record once, so at most one of its events repeats an earlier read.
+	relistedAt := map[*observation][]time.Duration{}
 	return slices.DeleteFunc(observations, func(event *observation) bool {
 		if event.subscriber != fromStore && len(c.sources) == 1 || !event.hasRecord() {
 			return false
 		}
 		key := readKey{event.operator, event.subscriber, event.Slot}
 		for _, earlier := range earlierReads[key] {
-			isOtherRead := earlier.source != event.source || event.subscriber == fromStore && earlier.at != event.at
-			if !isOtherRead || !slices.Equal(earlier.Validators, event.Validators) && !isNarrowedOutcome(earlier, event, voided) && !isOutcomeLost(earlier, event) {
+			isRepeat := earlier.source != event.source && slices.Equal(earlier.Validators, event.Validators)
+			if event.subscriber == fromStore {
+				isRepeat = !slices.Contains(relistedAt[earlier], event.at) && c.isRelistedRecord(earlier, event, voided)
+			}
+			if !isRepeat {
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.
@@ -128,11 +127,38 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 				*earlier = *event
 			}
 			if earlier.NodeFiredAt == event.NodeFiredAt || event.Status == duty.Unconfirmed {
+				relistedAt[earlier] = append(relistedAt[earlier], event.at)
 				return true
 			}
 		}
 		earlierReads[key] = append(earlierReads[key], event)
 		return false
+	})
+}
+
+// isRelistedRecord reports whether later can be the record earlier, as another listing shows it.
+func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observation) bool {
+	isOtherListing := earlier.source != later.source || earlier.at != later.at
+	// A record that was saved ahead can get a higher sequence number until it has an outcome.
+	isRenumbered := func(undecided, other *observation) bool {
+		return c.scenario.Daemon.CommitLead > 0 && undecided.Status == duty.Unconfirmed &&
+			undecided.storedID.Incarnation == other.storedID.Incarnation && undecided.storedID.Sequence < other.storedID.Sequence
+	}
+	if !isOtherListing || earlier.storedID != later.storedID && !isRenumbered(earlier, later) && !isRenumbered(later, earlier) {
+		return false
+	}
+	isOutcomeLost := earlier.Status != duty.Unconfirmed && later.Status == duty.Unconfirmed
+	if isOutcomeLost && !c.canLoseOutcome(later.operator, interval{earlier.at, later.at}) {
+		return false
+	}
+	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) || isNarrowedOutcome(later, earlier, voided)
+}
+
+// canLoseOutcome reports whether a fault in period damages the data directory or the runtime directory.
+func (c *checker) canLoseOutcome(operator int, period interval) bool {
+	return slices.ContainsFunc(c.operators[operator].faults, func(fault appliedFault) bool {
+		traits := fault.Kind.GetTraits()
+		return (traits.LosesData || traits.LosesMarker) && period.overlaps(interval{fault.Start, fault.endedBy})
 	})
 }
 

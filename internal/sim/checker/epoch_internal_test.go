@@ -1,36 +1,62 @@
 package checker
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
-func TestLostOutcomeMergesOnlyIfItsOtherValidatorsWereVoided(t *testing.T) {
-	for voidedValidator, expectedCount := range map[duty.ValidatorIndex]int{2: 2, 3: 3} {
-		observations := []*observation{
-			{Outcome: history.Outcome{Status: duty.Fired, Validators: []duty.ValidatorIndex{1}}, subscriber: fromStore},
-			{Outcome: history.Outcome{Status: duty.Missed, Voided: true, Validators: []duty.ValidatorIndex{voidedValidator}}, subscriber: fromStore},
-			{Outcome: history.Outcome{Status: duty.Unconfirmed, Validators: []duty.ValidatorIndex{1, 2}}, subscriber: fromStore, at: time.Minute},
-		}
-		if kept := new(checker).removeRepeatedReads(observations); len(kept) != expectedCount {
-			t.Errorf("with validator %d voided, %d observations remain, expected %d", voidedValidator, len(kept), expectedCount)
+func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
+	newRecord := func(status duty.Status, incarnation uint64, sequence uint32, validators ...duty.ValidatorIndex) observation {
+		return observation{
+			Outcome:    history.Outcome{Status: status, Voided: status == duty.Missed, Validators: validators},
+			subscriber: fromStore, storedID: duty.EventID{Incarnation: incarnation, Sequence: sequence},
 		}
 	}
-}
-
-func TestUndecidedRecordBesideItsFiringIsNotMerged(t *testing.T) {
-	var observations []*observation
-	for _, at := range []time.Duration{0, time.Minute} {
-		observations = append(observations,
-			&observation{Outcome: history.Outcome{Status: duty.Fired, Validators: []duty.ValidatorIndex{1}}, subscriber: fromStore, at: at},
-			&observation{Outcome: history.Outcome{Status: duty.Missed, Voided: true, Validators: []duty.ValidatorIndex{2}}, subscriber: fromStore, at: at})
-	}
-	second := &observation{Outcome: history.Outcome{Status: duty.Unconfirmed, Validators: []duty.ValidatorIndex{1, 2}}, subscriber: fromStore, at: time.Minute}
-	if !slices.Contains(new(checker).removeRepeatedReads(append(observations, second)), second) {
-		t.Error("the second record was merged with the first")
+	type listing = []observation
+	fired, expired, voided := newRecord(duty.Fired, 1, 5, 1), newRecord(duty.Expired, 1, 5, 1), newRecord(duty.Missed, 1, 6, 2)
+	undecided, wider := newRecord(duty.Unconfirmed, 1, 5, 1), newRecord(duty.Unconfirmed, 1, 5, 1, 2)
+	for _, test := range []struct {
+		name           string
+		earlier, later listing
+		fault          plan.FaultKind
+		commitLead     time.Duration
+		expectedCount  int
+	}{
+		{"same firing", listing{fired}, listing{fired}, plan.FaultKill, 0, 1},
+		{"recovered outcome", listing{undecided}, listing{fired}, plan.FaultKill, 0, 1},
+		{"firing of another process after a wipe", listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultWipe, time.Second, 2},
+		{"renumbered record", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, time.Second, 1},
+		{"higher sequence without a commit lead", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, 0, 2},
+		{"lower sequence", listing{undecided}, listing{newRecord(duty.Fired, 1, 4, 1)}, plan.FaultKill, time.Second, 2},
+		{"outcome lost to a corruption", listing{fired}, listing{undecided}, plan.FaultCorrupt, 0, 1},
+		{"outcome lost to a reboot", listing{fired}, listing{undecided}, plan.FaultReboot, 0, 1},
+		{"outcome lost without a data loss", listing{fired}, listing{undecided}, plan.FaultKill, 0, 2},
+		{"narrowed outcome lost", listing{fired, voided}, listing{wider}, plan.FaultCorrupt, 0, 2},
+		{"narrowed outcome lost without a data loss", listing{fired, voided}, listing{wider}, plan.FaultKill, 0, 3},
+		{"another validator was voided", listing{fired, newRecord(duty.Missed, 1, 6, 3)}, listing{wider}, plan.FaultCorrupt, 0, 3},
+		{"undecided record with another ID", listing{fired, voided}, listing{newRecord(duty.Unconfirmed, 2, 5, 1, 2)}, plan.FaultCorrupt, 0, 3},
+		{"wider record beside its firing", listing{fired, voided}, listing{fired, voided, wider}, plan.FaultCorrupt, 0, 3},
+		{"wider record before its expired firing", listing{expired, voided}, listing{wider, expired, voided}, plan.FaultCorrupt, 0, 3},
+		{"same validators beside their firing", listing{fired}, listing{fired, undecided}, plan.FaultCorrupt, 0, 2},
+	} {
+		c := &checker{
+			model:     &model{scenario: &plan.Scenario{}},
+			operators: []operatorHistory{{faults: []appliedFault{{Fault: &plan.Fault{Start: time.Second}, endedBy: 2 * time.Second}}}},
+		}
+		c.scenario.Daemon.CommitLead, c.operators[0].faults[0].Kind = test.commitLead, test.fault
+		var observations []*observation
+		for index, records := range []listing{test.earlier, test.later} {
+			for _, record := range records {
+				record.at = time.Duration(index) * time.Minute
+				observations = append(observations, &record)
+			}
+		}
+		if kept := c.removeRepeatedReads(observations); len(kept) != test.expectedCount {
+			t.Errorf("%s: %d observations remain, expected %d", test.name, len(kept), test.expectedCount)
+		}
 	}
 }

@@ -120,5 +120,8 @@ func (c *checker) checkMissingRecord(event *observation, validator duty.Validato
 // mustBeDelivered reports whether a subscriber's stream passed a stored event while the operator still had it.
 func (c *checker) mustBeDelivered(subscriber int, event *observation) bool {
 	stream := &c.streams[subscriber]
+	if passedAt, hasLoss := stream.passedAt[event.Slot]; hasLoss && c.timelines[event.operator].losesRecords(interval{min(c.getFiringTime(event).start, passedAt), passedAt}) {
+		return false
+	}
 	return event.Slot >= stream.firstSlot && event.Slot+1 < stream.nextSlot && !slices.Contains(stream.lostSlots, event.Slot) && !c.mayHaveSlowClock(event)
 }

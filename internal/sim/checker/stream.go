@@ -16,8 +16,10 @@ type streamState struct {
 	// firstSlot and lastSlot are the range that the subscriber requested.
 	firstSlot, lastSlot duty.Slot
 	nextSlot            duty.Slot
-	// lostSlots lists the slots whose records may have been deleted before the subscriber read them, or written after.
+	// lostSlots lists the slots whose records may have been unreadable or pruned when the subscriber read them, or written after.
 	lostSlots []duty.Slot
+	// passedAt holds the time at which the subscriber left a slot, if a fault may have deleted records of it by then.
+	passedAt map[duty.Slot]time.Duration
 	// retries is when the subscriber may be waiting to read again after a read error.
 	retries intervalSet
 }
@@ -34,7 +36,7 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 		return
 	}
 	if stream.source == nil {
-		stream.nextSlot = stream.firstSlot
+		stream.nextSlot, stream.passedAt = stream.firstSlot, map[duty.Slot]time.Duration{}
 	}
 	if stream.source != source {
 		// A restarted runner subscribes again, at or before its earlier position.
@@ -57,11 +59,13 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	// Under wrong time sources or a fast clock, the previous slot's records can be written, and lost, before its start.
 	t, previous := c.timelines[subscriber.Operator], c.getPermittedPeriod(max(event.Slot, 1)-1)
 	unread := interval{previous.start, event.ReceivedAt}
-	isDeleted := t.losesRecords(interval{unread.start - c.getCursorLead(t, previous), unread.end})
+	if t.losesRecords(interval{unread.start - c.getCursorLead(t, previous), unread.end}) {
+		stream.passedAt[event.Slot-1] = event.ReceivedAt
+	}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
 	isPassedBeforeRestart := c.canCursorLead(t, c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
-	if isPassedBeforeRestart || isDeleted || unread.getLength() >= c.scenario.Daemon.Retention {
+	if isPassedBeforeRestart || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(source, subscriber, event)

@@ -29,7 +29,7 @@ func newSampleRecords(index int) []Record {
 	return []Record{
 		&Event{index, at, duty.DutyEvent, outcome},
 		&StoreRead{index, at, 5}, &Subscription{index, 3, 1<<64 - 1},
-		&Stored{index, at, outcome},
+		&Stored{index, at, duty.EventID{Slot: 3, Incarnation: 1 << 63, Sequence: 2}, outcome},
 		&Query{index, duty.Attester, 8, 77, true, false, at, at + time.Millisecond, at + time.Second, fmt.Sprint("error ", index), duty.Unresolved, duty.ReasonReorg, duty.Root{1}, 42},
 		&Process{index, at, ProcessExited, -1},
 		&Fault{index, 3, at, true}, &Notice{2, 1, at, 7, duty.Root{9}, true},

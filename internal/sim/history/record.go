@@ -89,12 +89,13 @@ type Stored struct {
 	Operator int
 	// ReadAt equals the ReadAt of the listing's StoreRead.
 	ReadAt time.Duration
+	ID     duty.EventID
 	Outcome
 }
 
 // NewStored returns the record of a stored event.
 func NewStored(operator int, readAt time.Duration, event *duty.Event, genesisTime time.Time) *Stored {
-	return &Stored{Operator: operator, ReadAt: readAt, Outcome: newOutcome(event, genesisTime)}
+	return &Stored{Operator: operator, ReadAt: readAt, ID: event.ID, Outcome: newOutcome(event, genesisTime)}
 }
 
 // Query is one duty query and its answer.
