@@ -45,7 +45,7 @@ const (
 const (
 	ReasonDeadline       Reason = "deadline"        // The window closed first.
 	ReasonUnresolved     Reason = "unresolved"      // The duties were not known by the deadline.
-	ReasonAlreadyFired   Reason = "already_fired"   // A reorg moved an attestation that already has a record.
+	ReasonAlreadyFired   Reason = "already_fired"   // A reorg moved an attestation that has fired.
 	ReasonStoreError     Reason = "store_error"     // The disk failed, was full or was stalled.
 	ReasonHistoryUnknown Reason = "history_unknown" // An earlier process could have fired the duty.
 	ReasonCancelled      Reason = "cancelled"       // The scheduler stopped while the record was being written.

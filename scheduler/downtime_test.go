@@ -1,8 +1,10 @@
 package scheduler_test
 
 import (
+	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
@@ -63,4 +65,36 @@ func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 			t.Errorf("the downtime's records have the proposers %v, expected %v and at least one", recorded, expected)
 		}
 	})
+}
+
+// runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber receives.
+func runResumeBeforeFulu(t *testing.T, latency time.Duration) {
+	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch, c.LatencyP50 = duty.FarFutureEpoch, latency }
+	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot-2, 0)
+		f.stopScheduler()
+		require.NoError(t, os.RemoveAll(f.config.RuntimeDir)) // In virtual time, only a lost marker sets a fence.
+		f.sleepUntil(boundarySlot+3, 0)
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+7, 0)
+		for slot := boundarySlot; slot < boundarySlot+3; slot++ {
+			events, expected := f.listDutyEvents(duty.Proposer, slot), f.listAssigned(duty.Proposer, slot, f.getElapsed())
+			if len(events) != 1 || !slices.Equal(events[0].Validators, expected) {
+				t.Errorf("slot %d has the proposer events %v, expected a miss of %v", slot, listOutcomes(events), expected)
+			}
+		}
+		if events := f.listDutyEvents(duty.SyncContribution, boundarySlot+5); len(events) != 1 || events[0].Status != duty.Fired {
+			t.Errorf("the events after the fence are %v, expected a firing", listOutcomes(events))
+		}
+	})
+}
+
+func TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
+	runResumeBeforeFulu(t, 200*time.Millisecond)
+}
+
+func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "resumed-stream-precedes-the-vote", `has the proposer events \[\]`)
+	runResumeBeforeFulu(t, 1500*time.Millisecond)
 }

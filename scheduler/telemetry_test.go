@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -142,4 +143,23 @@ func TestSlowUpstreamIsNotShownAsUnreachable(t *testing.T) {
 			t.Errorf("expected the state slow, and never unreachable:\n%s", logs)
 		}
 	})
+}
+
+func TestAdditionJustBeforeADeadlineCountsOnlyARealProposal(t *testing.T) {
+	const slot = startSlot + 3
+	for lostCount, proposalSlot := range []duty.Slot{slot + 5, slot} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			proposer, added := f.listAssigned(duty.Proposer, slot, f.getElapsed())[0], f.listAssigned(duty.Proposer, proposalSlot, f.getElapsed())[0]
+			f.config.Validators = slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool { return v.Index == proposer || v.Index == added })
+			recorder := f.recordTelemetry()
+			f.startScheduler()
+			f.sleepUntil(slot, slotDuration-510*time.Millisecond)
+			_, err := f.scheduler.SetValidators(append(f.config.Validators, duty.Validator{Index: added}))
+			require.NoError(t, err)
+			f.sleepUntil(slot+2, 0)
+			f.assertMissed(duty.Proposer, slot, duty.ReasonHistoryUnknown, false)
+			harness.AssertContains(t, recorder.readMetrics(), fmt.Sprintf("dutyd_proposals_lost_unresolved_total %d\n", lostCount))
+			harness.AssertContains(t, recorder.readMetrics(), `dutyd_duties_missed_total{reason="history_unknown",type="proposer"} 0`)
+		})
+	}
 }

@@ -133,11 +133,12 @@ func (a *Actor) Stop() {
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
-		if queue == ListQueue { // A large list takes long to build, and its task does not use the data directory.
+		// A large list takes long to build, and a read can hang. The next process repeats the downtime's last task.
+		if queue == ListQueue || queue == DowntimeQueue {
 			continue
 		}
 		a.runTask(queue, func() continuation {
-			if finishedCount.Add(1) < int32(QueueCount)-1 {
+			if finishedCount.Add(1) < int32(QueueCount)-2 {
 				return nil
 			}
 			if err := a.store.Close(); err != nil {

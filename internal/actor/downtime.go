@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,8 @@ type downtimeReport struct {
 	// those of the slots that start earlier.
 	isHistoryUnknown bool
 	fencedUntil      time.Time
+	// validatorFences holds the stored fences that name validators, and so date their additions.
+	validatorFences []record.Fence
 	// From blockedFrom to blockedUntil an earlier process ran, but could not commit.
 	blockedFrom, blockedUntil time.Time
 	// firstSlot and endSlot are inclusive and exclusive.
@@ -34,20 +37,24 @@ type downtimeReport struct {
 	maxDrift time.Duration
 }
 
-// newDowntimeReport returns nil if the store has no duty sets.
-func newDowntimeReport(start *stored.Start, now clock.Sample) *downtimeReport {
+// newDowntimeReport returns nil if the store has no duty sets. blockedUptime is the result of Store.ReadBlockedUptime.
+func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clock.Sample) *downtimeReport {
 	sets := slices.DeleteFunc(slices.Clone(start.Sets), func(set stored.Set) bool { return set.IsOrphaned })
 	if start.Spec == nil || start.List.Registry == nil || start.UnreportedSince.IsZero() || len(sets) == 0 {
 		return nil
 	}
 	r := &downtimeReport{spec: start.Spec, registry: start.List.Registry, sets: sets, firstSlot: start.Spec.SlotAt(start.UnreportedSince)}
 	r.isHistoryUnknown = start.HistoryLoss != ""
-	if marker := start.Marker; marker.BlockedSince > 0 {
-		bootTime := now.Wall.Add(-time.Duration(now.Counter))
-		r.blockedFrom, r.blockedUntil = bootTime.Add(marker.BlockedSince), bootTime.Add(marker.Uptime)
+	marker, ranUntil := start.Marker, start.Marker.Uptime
+	if blockedUptime <= time.Duration(now.Counter) {
+		ranUntil = max(ranUntil, blockedUptime)
 	}
+	bootTime := now.Wall.Add(-time.Duration(now.Counter))
+	r.blockedFrom, r.blockedUntil = bootTime.Add(cmp.Or(marker.BlockedSince, marker.Uptime)), bootTime.Add(ranUntil)
 	for _, fence := range start.Fences {
-		if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
+		if !fence.IsGlobal() {
+			r.validatorFences = append(r.validatorFences, fence)
+		} else if fence.DueBefore.After(r.fencedUntil) {
 			r.fencedUntil = fence.DueBefore
 		}
 	}
@@ -73,11 +80,11 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 	}
 	for dutyType := range duty.TypeCount {
 		set := r.findSet(dutyType, slot)
-		isRecorded := slices.ContainsFunc(recorded, func(other record.Record) bool { return other.Header.Type == dutyType })
-		if set == nil || isRecorded || !dutytable.CanFire(r.spec, dutyType, slot, r.maxDrift) {
+		if set == nil || !dutytable.CanFire(r.spec, dutyType, slot, r.maxDrift) {
 			continue
 		}
-		if rows := set.GetView(r.registry, slot).BuildRows(r.registry); rows != nil {
+		ofType := slices.DeleteFunc(slices.Clone(recorded), func(other record.Record) bool { return other.Header.Type != dutyType })
+		if rows := r.selectUnrecordedRows(set, slot, ofType); rows != nil {
 			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
 			header.Type, header.DependentRoot = dutyType, set.DependentRoot
 			header.Status, header.Reason = duty.Missed, reason
@@ -86,6 +93,38 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		}
 	}
 	return missed
+}
+
+// selectUnrecordedRows returns the duties of set in slot that recorded, which holds the records of one type, lacks. A process
+// stores the fenced duties and the others separately, and can stop in between. A record under another root, or one without
+// validators, stands for all duties of its type. The result can be nil.
+func (r *downtimeReport) selectUnrecordedRows(set *dutyset.Set, slot duty.Slot, recorded []record.Record) *record.Rows {
+	if len(recorded) == 0 {
+		return set.GetView(r.registry, slot).BuildRows(r.registry)
+	}
+	var validators []duty.ValidatorIndex
+	for _, other := range recorded {
+		if other.Rows == nil || other.Header.DependentRoot != set.DependentRoot {
+			return nil
+		}
+		validators = append(validators, other.Rows.Validators...)
+	}
+	slices.Sort(validators)
+	rows := set.GetView(r.registry, slot).BuildRows(r.registry)
+	if rows == nil {
+		return nil
+	}
+	return rows.SelectRows(func(rowIndex int) bool {
+		_, isRecorded := slices.BinarySearch(validators, rows.Validators[rowIndex])
+		return !isRecorded && !r.wasAddedAfter(slot, &rows.Definitions[rowIndex])
+	}, false)
+}
+
+// wasAddedAfter reports whether a fence that was requested after the deadline of slot names the validator of definition.
+func (r *downtimeReport) wasAddedAfter(slot duty.Slot, definition *duty.Definition) bool {
+	return slices.ContainsFunc(r.validatorFences, func(fence record.Fence) bool {
+		return fence.DueBefore.After(r.spec.SlotStart(slot+1).Add(r.maxDrift)) && fence.CoversValidator(definition.ValidatorIndex, definition.PublicKey)
+	})
 }
 
 func (r *downtimeReport) findSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set {

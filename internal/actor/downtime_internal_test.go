@@ -1,6 +1,9 @@
 package actor
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -8,9 +11,12 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/fault"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // newStoppedHost returns a host whose process has proposed in slot 0 and is killed.
@@ -30,7 +36,7 @@ func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
 		},
 		"stop before the records are written": func(h *host) {
 			h.advanceTo(4*slotDuration + tick)
-			h.isHeld[StateQueue] = true
+			h.isHeld[StateQueue], h.isHeld[DowntimeQueue] = true, true
 			h.runUntil(4*slotDuration + 3*tick)
 		},
 		"stop after the sets of a later epoch are saved": func(h *host) {
@@ -63,9 +69,9 @@ func TestShortLivedProcessLeavesTheDowntimeToTheNext(t *testing.T) {
 func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
 	h := newStoppedHost(t)
 	h.advanceTo(2 * time.Hour)
-	h.isHeld[StateQueue] = true
+	h.isHeld[StateQueue], h.isHeld[DowntimeQueue] = true, true
 	h.runUntil(h.now + 2*slotDuration)
-	h.isHeld[StateQueue] = false
+	h.isHeld = [QueueCount]bool{}
 	h.runTasks()
 	if len(h.downtime) == 0 || h.downtime[0].Header.Slot != h.getSlot(1) {
 		t.Fatalf("the downtime's records are %q, expected them to start in slot 1", h.describeRecords(h.downtime))
@@ -93,12 +99,7 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 7
 	h.runUntil(slotDuration - tick/2)
-	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
-		if (operation == memfs.Write || operation == memfs.OpenWriter) && strings.HasPrefix(path, dataDirectory) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
+	h.fillDataDisk()
 	for _, slotCount := range []time.Duration{3, 4} {
 		h.runUntil(slotCount * slotDuration)
 		h.stopProcess()
@@ -139,7 +140,6 @@ func TestDutyThatAReorgMovesIntoThePastIsNotRecordedAsDowntime(t *testing.T) {
 }
 
 func TestStopWithinTheCommitLeadReportsTheFencedDuties(t *testing.T) {
-	knownbug.ExpectFailure(t, "stop-omits-part-of-a-batch", `records are \["2 missed cancelled voided \[1 2\]"\]`)
 	h := newHost(t, func(h *host) { h.commitLead = 2 * tick })
 	h.script.attesterSlot = 2
 	h.runUntil(tick)
@@ -149,6 +149,79 @@ func TestStopWithinTheCommitLeadReportsTheFencedDuties(t *testing.T) {
 	h.advanceTo(3 * slotDuration)
 	h.runUntil(5 * slotDuration)
 	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 3, "2 missed cancelled voided [1 2]", "2 missed downtime [3]")
+}
+
+func TestDowntimeAddsNoDutyToASlotThatWasServedWhole(t *testing.T) {
+	for name, change := range map[string]func(*host){
+		"addition during the downtime": func(h *host) { h.reloadValidators(testValidator, otherValidator, 3) },
+		"reorg during the downtime":    func(h *host) { h.script.attesterSlot, h.script.proposer = 7, otherValidator },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, enableProposals)
+			h.runUntil(3 * tick)
+			h.killProcess()
+			h.advanceTo(2*slotDuration + tick)
+			change(h)
+			h.startProcess(0)
+			h.restartProcess()
+			h.runUntil(5 * slotDuration)
+			h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+			h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 1, "0 fired [1]")
+		})
+	}
+}
+
+func TestHungReadOfTheDowntimeDelaysNoLock(t *testing.T) {
+	h := newStoppedHost(t)
+	h.advanceTo(2 * slotDuration)
+	h.startProcess(0)
+	h.now += tick
+	h.stepActor(core.Wakeup{})
+	readsLog := false
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		readsLog = readsLog || operation == memfs.Read && strings.HasSuffix(path, ".log")
+		return nil
+	})
+	for !readsLog { // The first task that reads a log never returns.
+		task, ok := h.takeTask()
+		if !ok {
+			t.Fatal("no task has read a log")
+		}
+		if input := task.Run(); input != nil && !readsLog {
+			h.stepActor(input)
+		}
+		h.isHeld[task.Queue] = readsLog
+	}
+	h.runUntil(4 * slotDuration)
+	if h.offerLock(6, 0); !h.actor.machine.GetFiringStatus().IsLockConfirmed {
+		t.Error("the epoch has no confirmed lock")
+	}
+	h.actor.Stop()
+	for task, ok := h.takeTask(); ok; task, ok = h.takeTask() {
+		task.Run()
+	}
+	h.loadStart() // It fails while the data directory is locked.
+}
+
+func TestFullDiskThatAlsoHoldsTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
+	faultPath := filepath.Join(t.TempDir(), "faults.json")
+	require.NoError(t, os.WriteFile(faultPath, []byte(`{}`), 0o600))
+	faults, err := fault.Load(faultPath)
+	require.NoError(t, err)
+	h := newHost(t, enableProposals, func(h *host) { h.options.Faults = faults })
+	h.runUntil(slotDuration - tick/2)
+	require.NoError(t, errors.Join(os.WriteFile(faultPath, []byte(`{"disk_full": true}`), 0o600), faults.Reload()))
+	h.runUntil(3 * slotDuration)
+	h.stopProcess()
+	h.options.Faults = nil
+	for _, slotCount := range []time.Duration{4, 7} {
+		h.advanceTo(slotCount * slotDuration)
+		h.runUntil((slotCount + 2) * slotDuration)
+		h.killProcess()
+	}
+	h.startProcess(0)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 7, "0 fired [1]", "1 missed store_error [1]", "2 missed store_error [1]",
+		"3 missed downtime [1]", "4 missed history_unknown [1]", "5 fired [1]", "6 missed downtime [1]")
 }
 
 func (h *host) describeRecords(records []record.Record) (descriptions []string) {

@@ -21,6 +21,8 @@ type downtimeWriter struct {
 	retryAt   clock.Instant
 	// verificationDeadline ends the wait for the upstreams' view of the last epoch. It is zero after that wait.
 	verificationDeadline clock.Instant
+	// holdsSubscribers is true while resuming subscribers share that wait.
+	holdsSubscribers bool
 	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
 	observedEnd duty.Slot
 	errorLog    errorLog
@@ -35,6 +37,19 @@ func (a *Actor) beginDowntimeReport(firstEvent duty.EventID, now clock.Instant) 
 	if report.endSlot = min(report.endSlot, firstEvent.Slot); report.firstSlot < report.endSlot {
 		a.archive.downtime.Store(report)
 		a.downtimeWriter.slot, a.downtimeWriter.verificationDeadline = report.firstSlot, now.Add(report.spec.SlotDuration)
+		if a.machine.GetFiringStatus().IsSlotFenced {
+			a.downtimeWriter.holdsSubscribers = true
+			a.log.HoldSlots(report.firstSlot, report.endSlot)
+		}
+	}
+}
+
+// releaseSubscribers ends their wait once the report is verified, and at the deadline of the last slot in which nothing can fire.
+func (a *Actor) releaseSubscribers() {
+	w := &a.downtimeWriter
+	if w.holdsSubscribers && (w.verificationDeadline == 0 || a.archive.downtime.Load() == nil || !a.machine.GetFiringStatus().IsSlotFenced) {
+		w.holdsSubscribers = false
+		a.log.ReleaseSlots()
 	}
 }
 
@@ -61,7 +76,7 @@ func (a *Actor) saveDowntime(now clock.Instant) {
 	}
 	w.isWriting = true
 	report, slot := a.archive.downtime.Load(), w.slot
-	a.runTask(StateQueue, func() continuation {
+	a.runTask(DowntimeQueue, func() continuation {
 		err := a.saveDowntimeSlot(report, slot)
 		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed yet", err)
 		return func() error {

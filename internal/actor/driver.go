@@ -43,8 +43,10 @@ const (
 	CommitQueue Queue = iota
 	// BackgroundQueue appends outcomes and maintains the store.
 	BackgroundQueue
-	// StateQueue writes the validator list, the duty sets and the records of a downtime.
+	// StateQueue writes the validator list and the duty sets.
 	StateQueue
+	// DowntimeQueue reads the slots of a downtime, and appends their records.
+	DowntimeQueue
 	// ListQueue builds validator lists.
 	ListQueue
 	// RuntimeQueue writes the marker's refreshes and the clock record.
@@ -62,7 +64,7 @@ const (
 )
 
 // UsesDataDirectory reports whether the queue's tasks wait for the disk of the data directory.
-func (q Queue) UsesDataDirectory() bool { return q <= StateQueue }
+func (q Queue) UsesDataDirectory() bool { return q <= DowntimeQueue }
 
 // Task is work that can block or take long, and so runs outside Step.
 type Task struct {

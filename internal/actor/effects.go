@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.saveState(effects.Reading.Elapsed)
 		a.saveDowntime(effects.Reading.Elapsed)
 	}
+	a.releaseSubscribers()
 	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
@@ -124,6 +126,7 @@ func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
 		}
 		return continuation(func() error {
 			a.releaseStoredEvents(operation.Outcomes, err)
+			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(firing.BackgroundResult{Err: err})
 		})
 	}})
@@ -149,7 +152,13 @@ func (a *Actor) encodeRows(rows *record.Rows) {
 
 func (a *Actor) refreshMarker(uptime time.Duration) {
 	a.tryRunTask(RuntimeQueue, maxRuntimeTaskCount, func() {
-		a.logError(&a.markerErrorLog, "rollback marker is outdated; the next start may be fenced", a.store.RefreshMarker(uptime))
+		err := a.store.RefreshMarker(uptime)
+		if err != nil {
+			err = errors.Join(err, a.store.RecordBlockedUptime(uptime))
+		} else {
+			a.store.RemoveBlockedRecord()
+		}
+		a.logError(&a.markerErrorLog, "rollback marker is outdated; the next start may be fenced", err)
 	})
 }
 

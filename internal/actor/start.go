@@ -67,7 +67,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	if removed := start.UnstoredRemovals; removed != nil { // They can have been on another node since, so they count as added.
 		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
 	}
-	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start, a.config.Clock.Now())
+	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start, a.store.ReadBlockedUptime(), a.config.Clock.Now())
 	a.preloadedHistory = a.preloadHistory(&start)
 	a.stateWriter.setList(list, a.firstChange.Generation)
 	a.hasStoredList.Store(start.ListOrigin != stored.ListNeverUsed)

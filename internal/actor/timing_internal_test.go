@@ -66,7 +66,7 @@ func TestRecordThatIsOvertakenWithinTheLeadNeverFires(t *testing.T) {
 		overtake func(*host)
 		expected []string
 	}{
-		"reorg":   {func(h *host) { h.script.attesterSlot = 2 }, []string{"1 missed reorg voided [1 2]", "2 missed already_fired [1 2]"}},
+		"reorg":   {func(h *host) { h.script.attesterSlot = 2 }, []string{"1 missed reorg voided [1 2]", "2 missed reorg [1 2]"}},
 		"removal": {func(h *host) { h.reloadValidators(otherValidator) }, []string{"1 fired [2]", "1 missed unknown_validator voided [1]"}},
 		"removal and return": {func(h *host) {
 			h.reloadValidators(otherValidator)

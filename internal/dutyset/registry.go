@@ -139,6 +139,15 @@ func (r *Registry) FindIndex(validator duty.Validator) (duty.ValidatorIndex, boo
 	return r.indices[position], true
 }
 
+// FindCluster returns the cluster of a managed validator that a lookup has confirmed.
+func (r *Registry) FindCluster(index duty.ValidatorIndex) (record.ClusterKey, bool) {
+	position, found := r.findPosition(newValidatorName(duty.Validator{Index: index}))
+	if !found {
+		return 0, false
+	}
+	return r.clusters[position], true
+}
+
 // IsUnconfirmed reports whether the validator is managed, but no lookup has found it.
 func (r *Registry) IsUnconfirmed(validator duty.Validator) bool {
 	_, found := findEntry(r.unconfirmed, newValidatorName(validator))

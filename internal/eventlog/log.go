@@ -29,6 +29,8 @@ type Log struct {
 	readClock func() clock.Reading
 	// chain is that of the next Publish.
 	chain *chain
+	// heldStart and heldEnd are those of the first Publish.
+	heldStart, heldEnd duty.Slot
 
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
@@ -88,6 +90,7 @@ func (l *Log) Publish(records []record.Record) {
 		return
 	}
 	next := newSnapshot(l.chain, records[0].Header.ID)
+	next.heldStart, next.heldEnd = l.heldStart, l.heldEnd
 	if previous := l.snapshot.Load(); previous != nil {
 		next = *previous
 	}
@@ -95,6 +98,18 @@ func (l *Log) Publish(records []record.Record) {
 		next.appendRecord(&records[index])
 	}
 	next.trimSlots(*l.storedID.Load())
+	l.snapshot.Store(&next)
+	l.notifier.signalDispatcher()
+}
+
+// HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can still
+// change and a cursor never returns to a slot. A historical cursor does not wait. It must precede the first Publish.
+func (l *Log) HoldSlots(start, end duty.Slot) { l.heldStart, l.heldEnd = start, end }
+
+// ReleaseSlots ends HoldSlots. The publisher calls it, after the first Publish.
+func (l *Log) ReleaseSlots() {
+	next := *l.snapshot.Load()
+	next.heldStart, next.heldEnd = 0, 0
 	l.snapshot.Store(&next)
 	l.notifier.signalDispatcher()
 }

@@ -144,7 +144,7 @@ func (n *notifier) dispatchEvents() bool {
 	}
 	n.enqueueCluster(allClusters)
 	n.wakeBatch()
-	if start.chain != current.chain || start.slot != current.headSlot {
+	if start.chain != current.chain || start.slot != current.headSlot || start.heldEnd != current.heldEnd {
 		n.broadcastCount, start.recordCount = len(n.cursors), 0
 	}
 	if unfiltered := n.byCluster[allClusters]; unfiltered == nil || unfiltered.Len() < len(n.cursors) {

@@ -123,6 +123,8 @@ func (b *batch) loadSlot(ctx context.Context) error {
 	case b.isLoaded && b.events.slot == slot:
 	case slot >= b.current.getOldestSlot():
 		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
+	case slot >= b.current.heldStart && slot < b.current.heldEnd && !b.isHistorical:
+		return errNoEvent
 	case slot > b.groupEnd:
 		return errGroupEnded
 	default:

@@ -31,6 +31,8 @@ type snapshot struct {
 	endedBytes int
 	// [droppedStart, droppedEnd) is the last range of slots that left memory while the store was behind.
 	droppedStart, droppedEnd duty.Slot
+	// [heldStart, heldEnd) is the range of HoldSlots.
+	heldStart, heldEnd duty.Slot
 }
 
 func newSnapshot(started *chain, firstID duty.EventID) snapshot {
@@ -42,6 +44,7 @@ type logEnd struct {
 	chain       *chain
 	slot        duty.Slot
 	recordCount int
+	heldEnd     duty.Slot
 }
 
 // getEnd is valid on a nil receiver.
@@ -49,7 +52,7 @@ func (s *snapshot) getEnd() logEnd {
 	if s == nil {
 		return logEnd{}
 	}
-	return logEnd{s.chain, s.headSlot, len(s.headRecords)}
+	return logEnd{s.chain, s.headSlot, len(s.headRecords), s.heldEnd}
 }
 
 func (s *snapshot) getOldestSlot() duty.Slot { return s.headSlot - duty.Slot(len(s.endedSlots)) }

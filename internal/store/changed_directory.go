@@ -14,8 +14,7 @@ import (
 
 var errDirectoryChanged = errors.New("the data directory was deleted, replaced or mounted over; the next commit continues in the one at its path")
 
-// GetDirectoryGeneration returns a number that increases when a commit finds the data directory changed. The files of
-// SaveState may then be gone.
+// GetDirectoryGeneration returns a number that increases whenever files of SaveState may be gone.
 func (s *Store) GetDirectoryGeneration() uint64 { return s.directoryGeneration.Load() }
 
 // checkDirectory fails if the path does not lead to the locked directory, the active log and the key tables in use.
@@ -46,6 +45,18 @@ func (s *Store) checkDirectory() error {
 		return err
 	}
 	return errDirectoryChanged
+}
+
+// checkSavedList lets the next SaveState write a deleted list again. Without it, a start counts every validator as added.
+func (s *Store) checkSavedList() {
+	id := s.savedListID.Load()
+	if id == 0 {
+		return
+	}
+	err := s.directory.readFile(getListName(record.ListID(id)), func(*fileReader) error { return nil })
+	if errors.Is(err, fs.ErrNotExist) && s.savedListID.CompareAndSwap(id, 0) {
+		s.directoryGeneration.Add(1)
+	}
 }
 
 // ensureDirectory moves the store to the directory that is at its path, if that has changed. It then waits for the other writers.

@@ -30,6 +30,7 @@
 // length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
 //
 // The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit.
+// Firings that it refuses are appended to a file of the same format beside the marker, which ends in ".outcomes".
 //
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.
@@ -43,6 +44,7 @@
 // succeeded, or zero. The clock record beside it ends in ".clock".
 // While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
+// While the marker cannot be written, the length of a sparse file that ends in ".blocked" is the uptime in units of 100 ms.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
 // record is corrupt or pruned, or if an earlier loss has no durable fence.

@@ -81,6 +81,7 @@ func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.
 	}
 	s.catalog.keyTables.setListedNames(list.Registry)
 	start.List, start.ListID, s.saver.list = list.List, list.id, list
+	s.savedListID.Store(uint64(list.id))
 	return nil
 }
 
@@ -96,20 +97,14 @@ func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manife
 		if err = cmp.Or(err, ctx.Err()); isLoaded || err != nil || start.List.Registry == nil {
 			return loaded
 		}
-		decodeSet := func(reader *fileReader) error {
-			content := reader.readBytes(0, reader.size)
-			if sha256.Sum256(content) != digest {
-				return codec.ErrCorrupt
-			}
-			duties, unlisted, err := dutyset.DecodeSet(content, start.List.Registry)
-			if err == nil {
-				loaded, s.saver.setDigests[duties] = loadedSet{duties, unlisted}, digest
-			}
-			return err
+		content, readErr := s.readSetFile(getSetName(digest), digest)
+		if errors.Is(readErr, codec.ErrCorrupt) {
+			content, readErr = s.readSetFile(getSetCopyName(digest), digest)
 		}
-		if err = ignoreCorruption(s.directory.readFile(getSetName(digest), decodeSet)); err == nil && loaded.duties == nil {
-			if err = ignoreCorruption(s.directory.readFile(getSetCopyName(digest), decodeSet)); loaded.duties != nil {
-				s.saver.copiedSet = digest
+		if err = ignoreCorruption(readErr); readErr == nil {
+			duties, unlisted, decodeErr := dutyset.DecodeSet(content, start.List.Registry)
+			if err = ignoreCorruption(decodeErr); decodeErr == nil {
+				loaded, s.saver.setDigests[duties] = loadedSet{duties, unlisted}, digest
 			}
 		}
 		loadedSets[digest] = loaded

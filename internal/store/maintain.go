@@ -31,6 +31,7 @@ func (s *Store) Maintain(pruneBefore duty.Slot) error {
 		if err := s.checkDirectory(); err != nil {
 			return err
 		}
+		s.checkSavedList()
 		return errors.Join(s.pruneSegments(pruneBefore), s.trimAbandonedLogs(), s.removeImportedFiles(), s.RefreshMarker(0), s.prepareNextLog(pruneBefore))
 	})
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
 const (
@@ -54,7 +55,10 @@ func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 		if err != nil {
 			return err
 		}
-		return s.writeOutcomes(pending, storeID)
+		if err := s.writeOutcomes(pending, storeID); err != nil {
+			return errors.Join(err, s.fallbackOutcomes.appendFirings(s, pending, storeID))
+		}
+		return nil
 	})
 	if err != nil {
 		return fmt.Errorf("append outcomes: %w", err)
@@ -69,29 +73,33 @@ func (s *Store) writeOutcomes(pending []record.Record, storeID uint64) error {
 	if file.storeID != storeID || len(file.keys) > 0 && !slices.Contains(listKeys(pending), file.keys[0]) {
 		*file = outcomesFile{storeID: storeID}
 	}
-	var fired, others []record.Record
-	for _, outcome := range removeOutcomes(pending, file.keys) {
+	openWriter := func() (vfs.Writer, error) { return s.directory.openWriter(pendingOutcomesName) }
+	fired, others := partitionFirings(removeOutcomes(pending, file.keys))
+	if err := s.appendOutcomesFrame(file, openWriter, fired); err != nil {
+		return err
+	}
+	return s.appendOutcomesFrame(file, openWriter, others)
+}
+
+func partitionFirings(outcomes []record.Record) (fired, others []record.Record) {
+	for _, outcome := range outcomes {
 		if outcome.Header.Status == duty.Fired {
 			fired = append(fired, outcome)
 		} else {
 			others = append(others, outcome)
 		}
 	}
-	if err := s.appendOutcomesFrame(fired); err != nil {
-		return err
-	}
-	return s.appendOutcomesFrame(others)
+	return fired, others
 }
 
-func (s *Store) appendOutcomesFrame(outcomes []record.Record) error {
+func (s *Store) appendOutcomesFrame(file *outcomesFile, openWriter func() (vfs.Writer, error), outcomes []record.Record) error {
 	if len(outcomes) == 0 {
 		return nil
 	}
-	writer, err := s.directory.openWriter(pendingOutcomesName)
+	writer, err := openWriter()
 	if err != nil {
 		return err
 	}
-	file := &s.outcomesFile
 	frames := frameWriter{Writer: writer, fileID: file.storeID, length: file.length}
 	encoded := frames.encodeFrame(&frame.Metadata{}, nil, outcomes, func(rows *record.Rows) frame.EncodedRows {
 		s.PrepareRows(rows)
@@ -104,10 +112,10 @@ func (s *Store) appendOutcomesFrame(outcomes []record.Record) error {
 	return nil
 }
 
-// readPendingOutcomes returns the content of the file up to its first torn frame. A missing file is empty.
-func (c *catalog) readPendingOutcomes() (outcomes []record.Record, content outcomesFile, err error) {
+// readOutcomesFile returns the content of the file name up to its first torn frame. A missing file is empty.
+func (c *catalog) readOutcomesFile(name string) (outcomes []record.Record, content outcomesFile, err error) {
 	reader := recordReader{catalog: c}
-	err = c.directory.readFile(pendingOutcomesName, func(file *fileReader) error {
+	err = c.directory.readFile(name, func(file *fileReader) error {
 		file.readBytes(0, file.size) // One read gives a consistent copy while a node overwrites the file.
 		for {
 			header, err := file.readHeader(content.length)

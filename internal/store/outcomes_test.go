@@ -40,7 +40,7 @@ func TestOutcomesFileHoldsEachPendingOutcomeOnce(t *testing.T) {
 			expected = append(expected, convertToEvent(missed[0].Header, missed[0].Rows))
 		}
 	}
-	outcomes, _, err := n.catalog.readPendingOutcomes()
+	outcomes, _, err := n.catalog.readOutcomesFile(pendingOutcomesName)
 	require.NoError(t, err)
 	requireEqual(t, "number of outcomes and file size", []int{len(outcomes), len(n.disk.TakeSnapshot(testDataDir)[pendingOutcomesName])}, []int{3, pageSize})
 	n.reopenStore()

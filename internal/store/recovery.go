@@ -41,7 +41,7 @@ type recovery struct {
 func recoverCatalog(c *catalog) (*recovery, error) {
 	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
 	// A running node moves outcomes from this file to the log, so the file is read first.
-	outcomes, file, err := c.readPendingOutcomes()
+	outcomes, file, err := c.readOutcomesFile(pendingOutcomesName)
 	if err == nil {
 		err = c.listSegments()
 	}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -26,8 +25,8 @@ type stateSaver struct {
 	// previousListID is kept because its commit can still be on its way when the next list is saved.
 	previousListID record.ListID
 	setDigests     map[*dutyset.Set]record.SetDigest
-	// copiedSet is the last set whose copy was written or loaded.
-	copiedSet record.SetDigest
+	// copiedSets holds the lockable sets whose two files were verified or written.
+	copiedSets []record.SetDigest
 
 	// inheritedTableIDs names the key tables of the previous process until they are verified.
 	inheritedTableIDs []uint64
@@ -83,7 +82,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
 		}
 	}
-	err = errors.Join(err, s.saveKeyTables(state.List.Registry), s.copyLockedSet())
+	err = errors.Join(err, s.saveKeyTables(state.List.Registry), s.copyLockableSets(sets))
 	if saver.hasUnsyncedEntries {
 		if syncErr := s.directory.syncEntries(); syncErr != nil {
 			return result, errors.Join(err, syncErr, s.removeUnusedFiles(sets))
@@ -117,7 +116,7 @@ func getLookupChain(state *stored.State) record.ChainID {
 
 func (s *Store) saveList(state *stored.State) error {
 	list := savedList{state.List, getLookupChain(state), s.saver.list.id}
-	if list.Registry == nil || list == s.saver.list {
+	if list.Registry == nil || list == s.saver.list && s.savedListID.Load() != 0 {
 		return nil
 	}
 	list.id = record.ListID(s.directory.fileSystem.GenerateID() | 1)
@@ -130,6 +129,7 @@ func (s *Store) saveList(state *stored.State) error {
 	})
 	if err == nil {
 		s.saver.previousListID, s.saver.list = s.saver.list.id, list
+		s.savedListID.Store(uint64(list.id))
 	}
 	return err
 }
@@ -154,37 +154,13 @@ func (s *Store) writeSetFile(name string, content []byte) error {
 	return s.writeStateFile(name, func(writer io.Writer) error { _, err := writer.Write(content); return err })
 }
 
-// findLockedSet returns the digest that the newest lock names, or zero.
-func (s *Store) findLockedSet() (digest record.SetDigest) {
-	s.catalog.runLocked(func() {
-		for _, file := range s.shared.committedFiles {
-			digest = cmp.Or(file.set, digest)
-		}
-	})
-	return digest
-}
-
-// copyLockedSet writes a second file of that set. After a change of the list, no fetch can replace it.
-func (s *Store) copyLockedSet() error {
-	locked := s.findLockedSet()
-	for set, digest := range s.saver.setDigests {
-		if digest == locked && digest != s.saver.copiedSet {
-			// A loaded set lacks the rows of removed validators, and must not replace the copy.
-			if content := set.Encode(); sha256.Sum256(content) == digest {
-				if err := s.writeSetFile(getSetCopyName(digest), content); err != nil {
-					return err
-				}
-			}
-			s.saver.copiedSet = digest
-		}
-	}
-	return nil
-}
-
 // removeUnusedFiles deletes the lists, sets and key tables that neither the saver, the manifest, sets nor the log refers to.
 func (s *Store) removeUnusedFiles(sets []stored.Set) error {
 	saver := &s.saver
-	kept := []string{getListName(saver.list.id), getListName(saver.previousListID), getSetCopyName(s.findLockedSet())}
+	kept := []string{getListName(saver.list.id), getListName(saver.previousListID)}
+	for _, digest := range s.listLockableSets(sets) {
+		kept = append(kept, getSetCopyName(digest))
+	}
 	for _, set := range saver.manifest.syncedSets {
 		kept = append(kept, getSetName(record.SetDigest(set.Digest)))
 	}

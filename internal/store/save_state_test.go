@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestFailedSaveKeepsTheSetOfTheSameRoot(t *testing.T) {
@@ -44,5 +46,20 @@ func TestFailedSaveKeepsTheSetOfTheSameRoot(t *testing.T) {
 			n.commitState(extended)
 			requireEqual(t, "set files after a save", len(n.listFiles(setExtension)), 1)
 		})
+	}
+}
+
+func TestSetThatIsLoadedAfterARemovalAndThenLockedGetsACopy(t *testing.T) {
+	n, state := newMemoryNode(t, 1), newState(t, 4)
+	state.List = newState(t, 3).List
+	digest := n.commitState(state).Sets[0].Digest
+	n.reopenStore()
+	state = n.loadStart().State
+	require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: record.LockID{Set: digest}}}}))
+	n.commitState(state)
+	require.NoError(t, n.disk.RemoveFile(filepath.Join(testDataDir, getSetName(digest))))
+	n.reopenStore()
+	if n.loadStart().Locks[0].Duties == nil {
+		t.Error("the lock has no set, expected that of its copy")
 	}
 }

@@ -194,7 +194,7 @@ func TestDamagedStateIsLeftOut(t *testing.T) {
 				start := n.loadStart()
 				extension := filepath.Ext(name)
 				requireEqual(t, name+": loss, list, spec and sets", []any{start.HistoryLoss, start.ListOrigin == stored.ListLoaded, start.Spec != nil, len(start.Sets) > 0},
-					[]any{"", extension != listExtension, extension != ".1", extension == keyTableExtension})
+					[]any{"", extension != listExtension, extension != ".1", extension != listExtension && extension != ".1"})
 				n.commitState(state)
 				expected := n.fireSlots(1, 1)
 				n.reopenStore()

@@ -24,6 +24,8 @@ type Store struct {
 	catalog                 *catalog
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
+	blockedRecord           *runtimeFile
+	hasBlockedRecord        atomic.Bool
 
 	// Open sets these.
 	historyLoss string
@@ -35,8 +37,10 @@ type Store struct {
 	// writers is held for reading by each writer, so that the directory stays locked until they have returned.
 	writers  sync.RWMutex
 	isClosed atomic.Bool
-	// directoryGeneration counts the calls of adoptDirectory.
+	// directoryGeneration counts the calls of adoptDirectory and the deletions of the saved list.
 	directoryGeneration atomic.Uint64
+	// savedListID is saver.list.id, or zero once that file is found deleted.
+	savedListID atomic.Uint64
 	// lostBefore is the slot after the last one with a record that the adopted directory lacks.
 	lostBefore atomic.Uint64
 
@@ -47,9 +51,10 @@ type Store struct {
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
 
-	// outcomesFileMutex serializes AppendOutcomes, and guards outcomesFile.
+	// outcomesFileMutex serializes AppendOutcomes, and guards the two files.
 	outcomesFileMutex sync.Mutex
 	outcomesFile      outcomesFile
+	fallbackOutcomes  fallbackOutcomes
 
 	// Only Load, SaveState and adoptDirectory access saver.
 	saver stateSaver
@@ -95,13 +100,15 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	}
 	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
-		directory:   directory,
-		catalog:     &catalog{directory: directory},
-		markers:     newMarkerSet(baseFile, configuredPath),
-		clockRecord: baseFile.appendExtension(clockRecordExtension),
-		listRecord:  baseFile.appendExtension(listRecordExtension),
-		state:       frame.State{StoreID: fileSystem.GenerateID()},
-		saver:       newStateSaver(0),
+		directory:        directory,
+		catalog:          &catalog{directory: directory},
+		markers:          newMarkerSet(baseFile, configuredPath),
+		clockRecord:      baseFile.appendExtension(clockRecordExtension),
+		listRecord:       baseFile.appendExtension(listRecordExtension),
+		blockedRecord:    baseFile.appendExtension(blockedRecordExtension),
+		fallbackOutcomes: fallbackOutcomes{file: baseFile.appendExtension(fallbackOutcomesExtension)},
+		state:            frame.State{StoreID: fileSystem.GenerateID()},
+		saver:            newStateSaver(0),
 	}, nil
 }
 
@@ -187,7 +194,9 @@ func (s *Store) recoverState() error {
 	for _, fence := range s.state.Fences {
 		s.inheritedFenceClocks = append(s.inheritedFenceClocks, fence.Clock)
 	}
-	return nil
+	firings, err := s.fallbackOutcomes.readFile(s.state.StoreID)
+	s.catalog.pending.adoptRecords(firings)
+	return err
 }
 
 // runWriter runs write unless the store is closed.

@@ -22,7 +22,7 @@ func (l *lostProposals) observeDuty(event *record.Record) {
 	case header.Type != duty.Proposer:
 	case event.Rows != nil:
 		l.nextUnreportedSlot = header.Slot + 1
-	case header.Reason == duty.ReasonUnresolved && header.Slot >= l.nextUnreportedSlot:
+	case header.Slot >= l.nextUnreportedSlot:
 		l.unresolvedSlots[header.Slot] = struct{}{}
 	}
 }

@@ -59,6 +59,11 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		t.eventLogger.observeSlot(&event.Header)
 		return
 	}
+	t.lostProposals.observeDuty(&event)
+	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out.
+	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Rows == nil {
+		return
+	}
 	// An earlier process can have fired a duty whose slot had begun before this one started.
 	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Header.Slot <= t.firstSlot {
 		event.Header.Status = duty.Unconfirmed
@@ -70,7 +75,6 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	} else if event.Header.Late {
 		t.metrics.late.WithLabelValues(event.Header.Type.String()).Add(float64(countDuties(&event)))
 	}
-	t.lostProposals.observeDuty(&event)
 }
 
 // ObserveStatus logs how status differs from the previous one. Changes of a flapping condition are logged by a

@@ -1,7 +1,6 @@
-# Open: three losses around the epoch lock and list changes
+# Open: two losses around the epoch lock
 
-Model testers and the seeds found them. Each has an expected failure in `internal/actor/lock_internal_test.go` or
-`internal/core/known_firing_bugs_test.go`. The node reports the first two as not ready.
+Model testers and the seeds found them. Each has an expected failure in `internal/actor/lock_internal_test.go`. The node reports both as not ready.
 
 ## An attestation that moves to an earlier slot of a locked epoch
 
@@ -13,12 +12,6 @@ Model testers and the seeds found them. Each has an expected failure in `interna
 
 - **Symptom:** A start that finds the locked set corrupt loses the epoch's attestations, if the list has changed since that set's fetch.
 - **Cause:** The lock holds only the set's digest, which covers the validators of the fetch. A new fetch has other validators.
-- **Fix:** The first save of the state after a lock writes a copy of its set, which a start reads if the set is corrupt. A reload causes such a save. It costs one more file per epoch, and leaves the lock's rule unchanged.
-- **Open:** Both files are corrupt, or the list changes during a stop that precedes that save.
+- **Fix:** [A copy of the set](locked-set-lacks-its-copy.md) is saved with it, and a start reads it if the set is corrupt. It costs one more file per epoch, and leaves the lock's rule unchanged.
+- **Open:** Both files are corrupt, or the set is and a disk fault has prevented the copy.
 - **Rejected:** Accepting any set of the same root, because a root does not determine the rows that an upstream returns. A second lock after each change of the list, which adds stored state to the rule against slashing.
-
-## A validator that is added one round trip before a deadline
-
-- **Symptom:** Its duties of that slot have no `missed` event. They are fenced, so none could have fired.
-- **Cause:** At the deadline the node does not know whether the validator has a duty, and a slot's events end there.
-- **Tried:** An event without validators, first as `unresolved` and then as `history_unknown`. Each raised [a false alert](../reliable-ci.md#the-false-alarm) in about one reload of eight.

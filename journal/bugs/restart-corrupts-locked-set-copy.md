@@ -6,4 +6,4 @@
 - **Fix:** A copy is written only if its content has that digest.
 - **Cost:** None.
 - **Test:** `TestCorruptLockedSetCostsNoAttestationAfterARemoval` in `internal/actor`, which now restarts before the corruption.
-- **Open:** A set that is loaded after a removal, and locked later, gets no copy: `corrupt-locked-set-after-removal`. Copying the file's bytes was not tried.
+- **Incomplete:** A set that was loaded after a removal, and locked later, [got no copy](locked-set-lacks-its-copy.md).

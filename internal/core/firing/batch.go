@@ -17,6 +17,8 @@ const (
 	excludedByLock
 	excludedByFence
 	excludedAsReserved
+	// excludedAsVoided marks an attestation that has not fired, but whose record in another slot may be durable.
+	excludedAsVoided
 	excludedAsRemoved
 	// excludedAsReported produces no event, because the slot already has one for the duty.
 	excludedAsReported
@@ -24,7 +26,7 @@ const (
 
 var exclusionReasons = [excludedAsReported]duty.Reason{
 	excludedByLock: duty.ReasonEpochLocked, excludedByFence: duty.ReasonHistoryUnknown,
-	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsRemoved: duty.ReasonUnknownValidator,
+	excludedAsReserved: duty.ReasonAlreadyFired, excludedAsVoided: duty.ReasonReorg, excludedAsRemoved: duty.ReasonUnknownValidator,
 }
 
 // partition holds rows by their exclusion. An element without rows is nil.
@@ -113,7 +115,7 @@ func (f *Firer) ensureBatch(dutyType duty.Type, slot duty.Slot) *batch {
 func (f *Firer) indexRows(dutyType duty.Type, b *batch, part exclusion, isReserved bool) *record.Rows {
 	rows := b.parts[part]
 	if rows != nil {
-		f.identities.addEntry(dutyType, identityEntry{b.key.slot, rows.Validators, isReserved, b.key.set})
+		f.identities.addEntry(dutyType, identityEntry{slot: b.key.slot, validators: rows.Validators, isReserved: isReserved, set: b.key.set})
 		b.parts[part], b.key.identityVersion = nil, f.identities.versions[dutyType]
 	}
 	return rows

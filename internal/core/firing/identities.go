@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,6 +27,19 @@ type identityEntry struct {
 	// set is the set that the duties came from. It is nil if an earlier process recorded them, or once another set
 	// has an entry, so that a replaced set is not kept in memory.
 	set *dutyset.Set
+	// movedExclusion applies to a reserved duty that a reorg moves to another slot. Zero means excludedAsReserved.
+	movedExclusion exclusion
+}
+
+// newRecordEntry returns the entry of a record with rows that is decided, or that an earlier process has stored.
+func newRecordEntry(r *record.Record) identityEntry {
+	entry := identityEntry{slot: r.Header.Slot, validators: r.Rows.Validators, isReserved: r.Header.Status != duty.Missed || r.Header.Voided}
+	if r.Header.Voided {
+		entry.movedExclusion = excludedAsVoided
+	} else if r.Header.Status == duty.Unconfirmed {
+		entry.movedExclusion = excludedByFence
+	}
+	return entry
 }
 
 func (i *identityIndex) addEntry(dutyType duty.Type, entry identityEntry) {
@@ -68,7 +82,7 @@ func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, k
 			if !entry.isReserved || entry.set == key.set || getIdentitySlot(spec, dutyType, entry.slot) != getIdentitySlot(spec, dutyType, key.slot) {
 				continue
 			}
-			exclusion = excludedAsReserved
+			exclusion = cmp.Or(entry.movedExclusion, excludedAsReserved)
 		}
 		recorded := entry.validators
 		for rowIndex, validator := range exclusions.rows.Validators {

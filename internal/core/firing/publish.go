@@ -6,6 +6,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -169,13 +170,13 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 		f.voidRecord(p, duty.ReasonDeadline)
 		return nil
 	}
+	outcomeRows := f.applyClusterMoves(p)
 	parts := f.recheckRows(p)
 	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
 	if p.isRecovered && (parts[notExcluded] != p.Rows || f.mayHaveLostOutcome(header.Slot)) {
 		f.voidRecord(p, duty.ReasonHistoryUnknown) // Its ID may have been delivered with all rows.
 		return nil
 	}
-	var outcomeRows *record.Rows
 	if parts[firstPart] != p.Rows {
 		p.Rows, outcomeRows = parts[firstPart], parts[firstPart]
 	}
@@ -193,6 +194,26 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	}
 	f.publishOutcome(p.Record, outcomeRows)
 	return voided
+}
+
+// applyClusterMoves gives a record that was saved ahead the clusters of the list in use, and returns its rows if that has
+// changed them. Any other record keeps its clusters, because after a crash it can be delivered again as it was committed.
+func (f *Firer) applyClusterMoves(p *pendingRecord) *record.Rows {
+	registry := f.schedule.GetRegistry()
+	if !p.isAhead() || p.key.registry == registry {
+		return nil
+	}
+	clusters := slices.Clone(p.Rows.Clusters)
+	for rowIndex, index := range p.Rows.Validators {
+		if cluster, isListed := registry.FindCluster(index); isListed {
+			clusters[rowIndex] = cluster
+		}
+	}
+	if slices.Equal(clusters, p.Rows.Clusters) {
+		return nil
+	}
+	p.Rows = &record.Rows{Validators: p.Rows.Validators, Clusters: clusters, Definitions: p.Rows.Definitions}
+	return p.Rows
 }
 
 // recheckRows applies the removals, fences and locks that have appeared since p was reserved.
@@ -225,7 +246,7 @@ func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
 		f.effects.Publish = append(f.effects.Publish, p.Record)
 		return
 	}
-	var outcomeRows *record.Rows
+	outcomeRows := f.applyClusterMoves(p)
 	f.setDecisionTimes(p)
 	p.Header.Reason = reason
 	if !p.isRecovered {
@@ -259,6 +280,9 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 		if id := r.Header.ID; id.Incarnation == f.cursor.incarnation {
 			f.cursor.sequence = max(f.cursor.sequence, id.Sequence)
 		}
+	}
+	if header := &r.Header; dutytable.IsUniquePerEpoch(header.Type) && r.Rows != nil && (header.Voided || header.ID.Incarnation != f.cursor.incarnation) {
+		f.identities.addEntry(header.Type, newRecordEntry(&r)) // Its movedExclusion outranks that of the undecided record.
 	}
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)

@@ -38,7 +38,7 @@ func (f *Firer) applyHistory(result record.Result) error {
 		header := &r.Header
 		f.history.lastIncarnation = max(f.history.lastIncarnation, header.ID.Incarnation)
 		if r.Rows != nil {
-			f.identities.addEntry(header.Type, identityEntry{slot: header.Slot, validators: r.Rows.Validators, isReserved: header.Status != duty.Missed || header.Voided})
+			f.identities.addEntry(header.Type, newRecordEntry(&r))
 		}
 		// If the stored spec is lost and the upstreams report another slot duration, this slot number is another time.
 		if header.Slot >= f.cursor.slot && header.SlotEnd.Equal(f.spec.SlotStart(header.Slot+1)) {

@@ -161,9 +161,12 @@ func (f *Firer) closeSlot() {
 			}
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
-		isUnresolved := awaitsVote || f.hasUnknownDuties(dutyType, duties)
-		if isUnresolved && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) && !f.hasRecoveredRecord(dutyType, slot) {
-			f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
+		if (awaitsVote || !duties.IsComplete) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) && !f.hasRecoveredRecord(dutyType, slot) {
+			if awaitsVote || f.hasUnknownDuties(dutyType, duties) {
+				f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
+			} else if dutyType != duty.Proposer || !f.hasDuties(dutyType, slot) { // A slot has one proposer.
+				f.publishMissed(dutyType, duty.ReasonHistoryUnknown, nil)
+			}
 		}
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil

@@ -14,6 +14,8 @@ type Status struct {
 	HasCommitted, HasStarted bool
 	// Fences holds the fences that still bar a duty.
 	Fences []FenceStatus
+	// IsSlotFenced is true if a fence bars every duty of the cursor's slot.
+	IsSlotFenced bool
 	// Epoch is that of the cursor. IsJustified is true if the previous epoch has been shown as justified.
 	Epoch       duty.Epoch
 	IsJustified bool
@@ -54,6 +56,9 @@ func (f *Firer) GetStatus() Status {
 		fence := &f.fences[index]
 		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
 			status.Fences = append(status.Fences, FenceStatus{end, fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
+		}
+		if fence.IsGlobal() && f.getFenceEnd(fence, duty.Proposer).After(f.spec.SlotStart(f.cursor.slot)) {
+			status.IsSlotFenced = true
 		}
 	}
 	inUse := f.schedule.GetSet(duty.Attester, f.cursor.slot)

@@ -1,0 +1,126 @@
+package actor
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
+)
+
+// fillDataDisk fails each write in the data directory.
+func (h *host) fillDataDisk() {
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if (operation == memfs.Write || operation == memfs.OpenWriter) && strings.HasPrefix(path, dataDirectory) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func TestFiringOnAFullDiskIsStoredAsFiredAfterARestart(t *testing.T) {
+	for name, stop := range map[string]func(*host){"stop": (*host).stopProcess, "kill": (*host).killProcess} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, enableProposals, enableCommitLead)
+			h.script.attesterSlot = 1
+			h.runUntil(slotDuration)
+			h.fillDataDisk()
+			for range 2 {
+				h.runUntil(h.now + 2*slotDuration)
+				stop(h)
+			}
+			h.fileSystem.SetHook(nil)
+			h.runUntil(6 * slotDuration)
+			for name := range h.fileSystem.TakeSnapshot(runtimeDirectory) {
+				if strings.HasSuffix(name, ".outcomes") {
+					t.Errorf("the runtime directory still has %s after a commit", name)
+				}
+			}
+			h.restartProcess()
+			h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
+			h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+		})
+	}
+}
+
+func TestMoveWithinTheCommitLeadFiresInTheNewCluster(t *testing.T) {
+	for name, finish := range map[string]func(*host){"firing": func(*host) {}, "stop": (*host).stopProcess} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, enableCommitLead)
+			h.script.attesterSlot = 1
+			h.runUntil(slotDuration + tick)
+			h.validators = []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}
+			h.stepActor(Reload{Validators: h.validators, Done: func(_ duty.ValidatorChanges, err error) { require.NoError(t, err) }})
+			h.runTasks()
+			finish(h)
+			h.runUntil(2 * slotDuration)
+			records, err := h.actor.store.ReadSlot(h.getSlot(1))
+			require.NoError(t, err)
+			for source, r := range map[string]record.Record{"stored": records[0], "published": h.published[len(h.published)-1].Record} {
+				if expected := []record.ClusterKey{record.NewClusterKey("new"), 0}; !slices.Equal(r.Rows.Clusters, expected) {
+					t.Errorf("the %s record has the clusters %v, expected %v", source, r.Rows.Clusters, expected)
+				}
+			}
+		})
+	}
+}
+
+func TestMovedAttestationIsAlreadyFiredOnlyAfterAFiring(t *testing.T) {
+	for name, test := range map[string]struct {
+		runSlot  func(*host)
+		expected string
+	}{
+		"firing":       {func(*host) {}, "4 missed already_fired [1 2]"},
+		"failed write": {(*host).fillDataDisk, "4 missed reorg [1 2]"},
+		"kill":         {func(h *host) { h.killsAtFiring = true }, "4 missed history_unknown [1 2]"},
+		"kill and second delivery": {func(h *host) {
+			h.killsAtFiring = true
+			h.runUntil(slotDuration + 2*tick)
+		}, "4 missed already_fired [1 2]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, restarts := range []bool{false, true} {
+				h := newHost(t)
+				h.script.attesterSlot = 1
+				h.runUntil(slotDuration)
+				test.runSlot(h)
+				h.runUntil(2 * slotDuration)
+				h.fileSystem.SetHook(nil)
+				if h.runUntil(3 * slotDuration); restarts {
+					h.killProcess()
+				}
+				h.script.attesterSlot, h.published = 4, nil
+				h.runUntil(5 * slotDuration)
+				h.assertEvents(duty.Attester, test.expected)
+			}
+		})
+	}
+}
+
+// A kill before the step that delivers a firing and a kill after it leave the same bytes, so no reader can tell them apart.
+func TestKillLeavesNoEvidenceOfADelivery(t *testing.T) {
+	var snapshots [2][]memfs.Snapshot
+	for deliveryCount := range snapshots {
+		h := newHost(t)
+		h.script.attesterSlot, h.killsAtFiring = 1, true
+		h.runUntil(slotDuration + tick)
+		if deliveryCount == 0 {
+			h.interceptCommit = func(task Task) bool {
+				task.Run()
+				h.killProcess()
+				return true
+			}
+		}
+		h.runUntil(2 * slotDuration)
+		h.assertAttestationCount(testValidator, deliveryCount)
+		snapshots[deliveryCount] = []memfs.Snapshot{h.takeBackup(), h.fileSystem.TakeSnapshot(runtimeDirectory)}
+	}
+	if !reflect.DeepEqual(snapshots[0], snapshots[1]) {
+		t.Error("the files differ, so a start could store the delivered firing as fired")
+	}
+}

@@ -1,0 +1,9 @@
+# A move between clusters within the commit lead fired in the old cluster
+
+- **Found by** a model tester.
+- **Symptom:** `dutyd records --cluster` listed a firing under the cluster that the validator had left. The old cluster's subscriber received it too.
+- **Cause:** The check before the delivery applied removals and fences, but not clusters.
+- **Fix:** A record that was saved ahead takes the clusters of the list in use when it is decided, and its outcome stores those rows.
+- **Rejected:** The same without a lead. That record was due under the old list, and a restart can deliver it again as committed, so two clusters' signers would receive it.
+- **Cost:** One more copy of the slot's rows after such a move.
+- **Test:** `TestMoveWithinTheCommitLeadFiresInTheNewCluster` in `internal/actor`.
