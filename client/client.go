@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -37,9 +38,9 @@ type Options struct {
 type Client struct {
 	baseURL string
 	options Options
-	// clockSemaphore guards clock, and admits one request for it at a time.
+	// clockSemaphore admits one request for clock at a time.
 	clockSemaphore chan struct{}
-	clock          clockReading
+	clock          atomic.Pointer[clockReading]
 }
 
 // New returns a client of the daemon at baseURL, such as "http://127.0.0.1:3700". It opens no connection.

@@ -48,38 +48,59 @@ func (c *Client) findDeadline(ctx context.Context, event *duty.Event) (deadline 
 	if (localMargin > 0) == (daemonMargin > 0) {
 		return event.Deadline, localMargin > 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(max(localMargin, daemonMargin), event.SlotEnd.Sub(event.SlotStart)))
-	defer cancel()
-	reading, err := c.readClock(ctx)
-	deadline = reading.sentAt.Add(event.SlotEnd.Sub(reading.Latest))
-	if isOpen = err == nil && reading.Confirmed && time.Now().Before(deadline); !isOpen || daemonMargin > 0 {
+	if deadline, isOpen = c.clock.Load().extrapolateDeadline(event, now); !isOpen {
+		ctx, cancel := context.WithTimeout(ctx, min(max(localMargin, daemonMargin), event.SlotEnd.Sub(event.SlotStart)))
+		defer cancel()
+		if reading, err := c.readClock(ctx); err == nil {
+			deadline = reading.sentAt.Add(event.SlotEnd.Sub(reading.Latest))
+			isOpen = reading.Confirmed && time.Now().Before(deadline)
+		}
+	}
+	if !isOpen || daemonMargin > 0 {
 		return event.Deadline, isOpen
 	}
 	return deadline, true
 }
 
-// clockReading is the daemon's clock at some instant between sentAt and receivedAt.
+// clockReading is the daemon's clock at some instant after sentAt.
 type clockReading struct {
 	duty.ClockStatus
-	sentAt, receivedAt time.Time
+	sentAt time.Time
+}
+
+// maxRateErrorDivisor bounds the rate error of this host's clock by 1/2,000, the largest that NTP corrects.
+const maxRateErrorDivisor = 2000
+
+// extrapolateDeadline reports whether this earlier reading, which can be nil, shows the event's slot to be open at now.
+// A reading whose age has used up half of the remaining time shows nothing, so that it is renewed.
+func (r *clockReading) extrapolateDeadline(event *duty.Event, now time.Time) (deadline time.Time, isOpen bool) {
+	if r == nil || !r.Confirmed {
+		return time.Time{}, false
+	}
+	// The monotonic clock stops during a suspend, and the wall clock can step backward.
+	age := max(now.Sub(r.sentAt), now.Round(0).Sub(r.sentAt))
+	// Deadline reflects what the daemon has learned since the reading, such as a pause of both clocks.
+	remaining := min(event.SlotEnd.Sub(r.Latest), event.Deadline.Sub(r.Wall)) - age
+	rateError := age / maxRateErrorDivisor
+	return now.Add(remaining - rateError), remaining > 2*rateError
 }
 
 // readClock shares one request among the calls that overlap it, because each response lists every subscriber.
-func (c *Client) readClock(ctx context.Context) (clockReading, error) {
-	calledAt := time.Now()
+func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
+	previous := c.clock.Load()
 	select {
 	case c.clockSemaphore <- struct{}{}:
 		defer func() { <-c.clockSemaphore }()
 	case <-ctx.Done():
-		return clockReading{}, ctx.Err()
+		return nil, ctx.Err()
 	}
-	if !c.clock.receivedAt.After(calledAt) {
+	if c.clock.Load() == previous {
 		sentAt := time.Now()
 		status, err := c.GetStatus(ctx)
 		if err != nil {
-			return clockReading{}, err
+			return nil, err
 		}
-		c.clock = clockReading{status.Clock, sentAt, time.Now()}
+		c.clock.Store(&clockReading{status.Clock, sentAt})
 	}
-	return c.clock, nil
+	return c.clock.Load(), nil
 }

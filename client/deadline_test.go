@@ -54,7 +54,7 @@ func formatFiring(untilSlotEnd, untilDeadline time.Duration) string {
 
 // newStatusResponse returns the status of a daemon whose bound of true time is at latestOffset from now.
 func newStatusResponse(t *testing.T, latestOffset time.Duration) scriptedResponse {
-	body, err := json.Marshal(duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Latest: time.Now().Add(latestOffset)}})
+	body, err := json.Marshal(duty.NodeStatus{Clock: duty.ClockStatus{Confirmed: true, Wall: time.Now(), Latest: time.Now().Add(latestOffset)}})
 	require.NoError(t, err)
 	return scriptedResponse{code: http.StatusOK, body: string(body)}
 }
@@ -105,6 +105,37 @@ func TestDeadlineThatHasPassedOnlyLocallyIsConverted(t *testing.T) {
 			t.Errorf("Next() = deadline in %s, %v; expected 3s", time.Until(event.Deadline), err)
 		}
 	})
+}
+
+func TestEarlierClockReadingReplacesARequestOnlyWhileItProvesTheDeadline(t *testing.T) {
+	const clockLead, remaining = 300 * time.Millisecond, 600 * time.Millisecond
+	for name, test := range map[string]struct {
+		age, untilSlotEnd, untilDeadline time.Duration
+		expected                         duty.Status
+	}{
+		"recent reading":                {time.Minute, remaining - clockLead, remaining, duty.Fired},
+		"old reading":                   {time.Hour, remaining - clockLead, remaining, duty.Expired},
+		"the daemon has found a pause":  {time.Minute, 5 * time.Second, -time.Second, duty.Expired},
+		"the daemon's clock has jumped": {time.Minute, -time.Second, time.Minute, duty.Expired},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				transport := &scriptedTransport{responses: []scriptedResponse{newStatusResponse(t, -clockLead), {err: syscall.ECONNREFUSED}}}
+				client, err := New("http://dutyd.test", Options{HTTPClient: &http.Client{Transport: transport}})
+				require.NoError(t, err)
+				expectStatus := func(untilSlotEnd, untilDeadline time.Duration, expected duty.Status) {
+					slotEnd := time.Now().Add(untilSlotEnd)
+					event := duty.Event{Status: duty.Fired, SlotStart: slotEnd.Add(-12 * time.Second), SlotEnd: slotEnd, Deadline: time.Now().Add(untilDeadline)}
+					if err := client.recheckStatus(t.Context(), &event); err != nil || event.Status != expected {
+						t.Errorf("status is %s with error %v, expected %s", event.Status, err, expected)
+					}
+				}
+				expectStatus(remaining-clockLead, remaining, duty.Fired)
+				time.Sleep(test.age)
+				expectStatus(test.untilSlotEnd, test.untilDeadline, test.expected)
+			})
+		})
+	}
 }
 
 // slowStatusTransport answers each request after 10 ms.
