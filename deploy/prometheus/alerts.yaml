@@ -12,13 +12,21 @@ groups:
         expr: |
           max by (instance) (dutyd_ready{job="dutyd"})
           or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
-      # 1 for each operator of a cluster with an active validator. One that is down keeps its clusters. Without the
+      # The targets that have been ready, so that their clusters are known.
+      - record: dutyd:operator:known
+        expr: dutyd:operator:ready == 1 or (dutyd:operator:known and dutyd:operator:ready)
+      # 1 for each operator of a cluster with an active validator. One that is down keeps a cluster until no other has an active
+      # validator of it, and either one still lists it, as after an exit, or the threshold has dropped it. Without the
       # scrape parameter clusters=true, all operators form one cluster without an ID.
       - record: dutyd:cluster_operator:member
         expr: |
           group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} > 0)
           or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
-          or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0)
+          or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0 unless on (cluster_id) ((
+            dutyd_cluster_active_validators{job="dutyd"} == 0 and on (instance) dutyd:operator:ready == 1
+            or count by (cluster_id) (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready == 1
+              unless dutyd:cluster_operator:member) >= scalar(dutyd:threshold)
+          ) unless on (cluster_id) dutyd_cluster_active_validators{job="dutyd"} > 0))
       # The members, and the targets that were members and have dropped a cluster which another still serves.
       - record: dutyd:cluster_operator:known
         expr: |
@@ -63,7 +71,7 @@ groups:
             sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators)))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
-      # operator monitors only its own node. A target that has never answered can belong to any cluster.
+      # operator monitors only its own node. A target that has never been ready can belong to any cluster.
       - record: dutyd:cluster:margin
         expr: |
           (
@@ -71,7 +79,7 @@ groups:
             - dutyd:cluster:dissenting_operators - scalar(dutyd:threshold)
           ) and (
             count by (cluster_id) (dutyd:cluster_operator:known)
-            + scalar(count(dutyd:operator:ready == 0 unless on (instance) dutyd:cluster_operator:known) or vector(0))
+            + scalar(count(dutyd:operator:ready == 0 unless dutyd:operator:known unless on (instance) dutyd:cluster_operator:known) or vector(0))
             >= scalar(dutyd:threshold)
           )
       - alert: DutydMarginLost

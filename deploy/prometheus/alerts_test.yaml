@@ -520,6 +520,41 @@ tests:
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
             exp_annotations: *DutydQuorumLost
+  # An operator has a process for each of three clusters. It empties two lists, and stops those processes.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x3 0x6"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x3 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x3 0x6"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x3 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="z"}', values: "4 4 stale"}
+    promql_expr_test:
+      - expr: min_over_time(dutyd:cluster:margin[4m])
+        eval_time: 10m
+        exp_samples: []
+  # While operator d is down, the validators of cluster x exit, and the others drop cluster y.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x3 0x6"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4x3 stale"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x3 0x6"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4x3 stale"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x3 0x6"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4x3 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4 4 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
+    promql_expr_test:
+      - expr: min_over_time(dutyd:cluster:margin[4m])
+        eval_time: 10m
+        exp_samples: []
   # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
   - interval: 1m
     input_series:
