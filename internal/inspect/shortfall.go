@@ -102,7 +102,8 @@ func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown
 	outcomes, isKnown = map[dutyKey]dutyOutcome{}, map[nodeDuty]bool{}
 	for _, node := range nodes {
 		for _, event := range node.events {
-			if event.Reason == duty.ReasonAlreadyFired || event.Reason == duty.ReasonReorg {
+			// An attestation that a reorg has voided exists on every branch, and its record bars the new one.
+			if event.Reason == duty.ReasonAlreadyFired || event.Reason == duty.ReasonReorg && event.Type != duty.Attester {
 				continue // The duty belongs to another slot, or no longer exists.
 			}
 			for _, validator := range event.Validators {
