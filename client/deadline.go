@@ -39,27 +39,39 @@ func (c *Client) isStaleNotice(event *duty.Event) bool {
 	return event.Kind == duty.UpcomingNotice && c.getElapsedTime(event) >= 0
 }
 
-// findDeadline reports whether true time is certainly inside the event's slot. Deadline is exact on the daemon's
-// host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell where it runs, so if they disagree, it
-// reads the daemon's clock. deadline is the event's, or its time on this host's clock if it has passed only there.
+// findDeadline reports whether true time is certainly inside the event's slot, and until when that holds on this host's clock.
+// Deadline is exact on the daemon's host, and SlotEnd minus MaxDrift is safe on another. The client cannot tell where it runs,
+// so it takes the earlier one. It reads the daemon's clock if only the later one leaves time to start a duty.
 func (c *Client) findDeadline(ctx context.Context, event *duty.Event) (deadline time.Time, isOpen bool) {
-	now := time.Now()
-	localMargin, daemonMargin := event.SlotEnd.Sub(now.Add(c.options.MaxDrift)), event.Deadline.Sub(now)
-	if (localMargin > 0) == (daemonMargin > 0) {
-		return event.Deadline, localMargin > 0
-	}
-	if deadline, isOpen = c.clock.Load().extrapolateDeadline(event, now); !isOpen {
-		ctx, cancel := context.WithTimeout(ctx, min(max(localMargin, daemonMargin), event.SlotEnd.Sub(event.SlotStart)))
-		defer cancel()
-		if reading, err := c.readClock(ctx); err == nil {
-			deadline = reading.sentAt.Add(event.SlotEnd.Sub(reading.Latest))
-			isOpen = reading.Confirmed && time.Now().Before(deadline)
+	now, localDeadline := time.Now(), event.SlotEnd.Add(-c.options.MaxDrift)
+	localMargin, daemonMargin := localDeadline.Sub(now), event.Deadline.Sub(now)
+	if (localMargin > 0) != (daemonMargin > 0) || localMargin < duty.LateThreshold && daemonMargin > 2*duty.LateThreshold {
+		deadline, isOpen = c.clock.Load().extrapolateDeadline(event, now)
+		if !isOpen {
+			deadline, isOpen = c.fetchDeadline(ctx, event, max(localMargin, daemonMargin))
+		}
+		if isOpen && (daemonMargin <= 0 || deadline.Before(event.Deadline)) {
+			return deadline, true
+		} else if isOpen {
+			return event.Deadline, true
 		}
 	}
-	if !isOpen || daemonMargin > 0 {
-		return event.Deadline, isOpen
+	if deadline = event.Deadline; localMargin > 0 && localMargin < daemonMargin {
+		deadline = localDeadline
 	}
-	return deadline, true
+	return deadline, localMargin > 0 && time.Now().Before(deadline)
+}
+
+// fetchDeadline converts the end of the event's slot by a new reading of the daemon's clock.
+func (c *Client) fetchDeadline(ctx context.Context, event *duty.Event, timeout time.Duration) (deadline time.Time, isOpen bool) {
+	ctx, cancel := context.WithTimeout(ctx, min(timeout, event.SlotEnd.Sub(event.SlotStart)))
+	defer cancel()
+	reading, err := c.readClock(ctx)
+	if err != nil {
+		return time.Time{}, false
+	}
+	deadline = reading.sentAt.Add(event.SlotEnd.Sub(reading.Latest))
+	return deadline, reading.Confirmed && time.Now().Before(deadline)
 }
 
 // clockReading is the daemon's clock at some instant after sentAt.

@@ -107,6 +107,24 @@ func TestDeadlineThatHasPassedOnlyLocallyIsConverted(t *testing.T) {
 	})
 }
 
+func TestDeadlineIsNoLaterThanIsSafeOnThisHost(t *testing.T) {
+	const latestOffset = 100 * time.Millisecond
+	// The daemon's clock is read only if this host's leaves too little time.
+	for untilSlotEnd, expected := range map[time.Duration]time.Duration{
+		4 * time.Second:        4*time.Second - DefaultMaxDrift,
+		510 * time.Millisecond: 510*time.Millisecond - latestOffset,
+		400 * time.Millisecond: 400*time.Millisecond - latestOffset,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			events := scriptedResponse{chunks: []string{formatFiring(untilSlotEnd, time.Minute)}, staysOpen: true}
+			subscription := (&scriptedTransport{responses: []scriptedResponse{events, newStatusResponse(t, latestOffset)}}).openSubscription(t)
+			if event, err := subscription.Next(t.Context()); err != nil || event.Status != duty.Fired || time.Until(event.Deadline) != expected {
+				t.Errorf("Next() = %s with a deadline in %s, %v; expected fired and %s", event.Status, time.Until(event.Deadline), err, expected)
+			}
+		})
+	}
+}
+
 func TestEarlierClockReadingReplacesARequestOnlyWhileItProvesTheDeadline(t *testing.T) {
 	const clockLead, remaining = 300 * time.Millisecond, 600 * time.Millisecond
 	for name, test := range map[string]struct {

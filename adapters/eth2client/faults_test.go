@@ -215,6 +215,14 @@ func TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain(t *test
 	}
 }
 
+func TestUnavailableHeadersBlockNoNodeThatHasNeverServedThem(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	client := eth2client.New(&cachingProvider{f.service, &apiv1.Genesis{}, http.StatusServiceUnavailable})
+	for range 2 {
+		require.NoError(t, sendRequest(f.ctx, client, "beacon/genesis"))
+	}
+}
+
 func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	var requestCount atomic.Int64

@@ -86,11 +86,14 @@ func (p *genesisPin) checkBlocks(cached *apiv1.Genesis, genesis, finalized, pinn
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isComparable := !genesis.root.IsZero() && !p.genesisRoot.IsZero()
-	if err := cmp.Or(genesis.getTemporaryError(), pinned.getTemporaryError()); err != nil && !isComparable {
-		return err
-	}
-	if err := finalized.getTemporaryError(); err != nil && genesis.root.IsZero() && pinned.root.IsZero() {
-		return err
+	if !isComparable && pinned.root.IsZero() {
+		// An error status matters only for a block that the node has served.
+		if _, hasStatus := errors.AsType[*upstream.StatusError](genesis.err); hasStatus && p.genesisRoot.IsZero() {
+			genesis.err = nil
+		}
+		if err := cmp.Or(genesis.getTemporaryError(), pinned.getTemporaryError()); err != nil {
+			return err
+		}
 	}
 	var mismatch error
 	switch {
