@@ -51,7 +51,7 @@ const (
 	ReasonCancelled      Reason = "cancelled"       // The scheduler stopped while the record was being written.
 	ReasonEpochLocked    Reason = "epoch_locked"    // The store's lock of the epoch does not permit the attestation's slot.
 	ReasonDowntime       Reason = "downtime"        // No process was running.
-	ReasonNoRecord       Reason = "no_record"       // The slot precedes this process and the store has nothing on it.
+	ReasonNoRecord       Reason = "no_record"       // The store does not know the slot's duties, or no longer has their records.
 )
 
 // Result answers a query for one validator's duty.

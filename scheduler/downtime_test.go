@@ -1,27 +1,35 @@
 package scheduler_test
 
 import (
+	"net/http"
 	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/store"
+	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
 // runReorgDuringDowntime stops the scheduler across a reorg of the first epoch's attestations, and starts it in restartSlot.
-// It checks the record of a slot of the downtime.
 func runReorgDuringDowntime(t *testing.T, restartSlot duty.Slot) {
+	runDowntime(t, 1, restartSlot, (*fixture).injectReorg)
+}
+
+// runDowntime calls changeChain during a downtime that ends in restartSlot, and checks the record of one of its slots.
+func runDowntime(t *testing.T, upstreamCount int, restartSlot duty.Slot, changeChain func(*fixture)) {
 	const missedSlot = startSlot + 4
-	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+	runWithFixture(t, upstreamCount, preventLocks, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		f.stopScheduler()
-		f.injectReorg()
+		changeChain(f)
 		f.sleepUntil(restartSlot, slotDuration/2)
 		f.startScheduler()
 		f.sleepUntil(restartSlot+2, 0)
@@ -41,8 +49,19 @@ func TestDowntimeIsRecordedUnderTheCanonicalRoot(t *testing.T) {
 }
 
 func TestDowntimeOfAnEarlierEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
-	knownbug.ExpectFailure(t, "downtime-records-of-earlier-epochs", "the downtime's record has validators")
 	runReorgDuringDowntime(t, boundarySlot+2)
+	runReorgDuringDowntime(t, boundarySlot+32+2)
+}
+
+func TestDowntimeOfAFinalizedEpochIsRecordedUnderTheCanonicalRoot(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-records-of-earlier-epochs", "the downtime's record has validators")
+	runReorgDuringDowntime(t, boundarySlot+2*32+2)
+}
+
+func TestForkedUpstreamDoesNotReplaceTheDowntimeOfAnEarlierEpoch(t *testing.T) {
+	runDowntime(t, 3, boundarySlot+2, func(f *fixture) {
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultMinorityFork, Start: f.getElapsed(), Depth: 64, Probability: 1}))
+	})
 }
 
 func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
@@ -97,4 +116,69 @@ func TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
 	knownbug.ExpectFailure(t, "resumed-stream-precedes-the-vote", `has the proposer events \[\]`)
 	runResumeBeforeFulu(t, 1500*time.Millisecond)
+}
+
+func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {
+	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 70: duty.ReasonNoRecord} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			isAssigned := func(v duty.Validator) bool {
+				return slices.ContainsFunc(defaultTypes, func(dutyType duty.Type) bool {
+					return slices.Contains(f.listAssigned(dutyType, startSlot+1, f.getElapsed()), v.Index)
+				})
+			}
+			f.config.Validators = slices.DeleteFunc(f.config.Validators, isAssigned)[:1]
+			for _, slot := range []duty.Slot{startSlot, startSlot + 10, lastStartSlot, lastStartSlot + 4} {
+				f.sleepUntil(slot, 0)
+				f.startScheduler()
+				f.sleepUntil(slot+4, 0)
+				f.stopScheduler()
+			}
+			f.startScheduler()
+			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: expected, lastStartSlot - 1: expected} {
+				subscription, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
+				require.NoError(t, err)
+				if event, err := subscription.Next(t.Context()); err != nil || event.Reason != reason {
+					t.Errorf("slot %d has reason %q and error %v, expected reason %q", slot, event.Reason, err, reason)
+				}
+				subscription.Close()
+			}
+		})
+	}
+}
+
+// pastEpochRefuser answers the duty requests for the first epoch with status 400, and counts them.
+type pastEpochRefuser struct {
+	http.RoundTripper
+	refusalCount atomic.Int64
+}
+
+func (r *pastEpochRefuser) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.Contains(request.URL.Path, "/duties/") || !strings.HasSuffix(request.URL.Path, "/10") {
+		return r.RoundTripper.RoundTrip(request)
+	}
+	r.refusalCount.Add(1)
+	return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody, Request: request}, nil
+}
+
+func TestEarlierEpochIsRequestedOnlyAfterAReorgAndMayBeRefused(t *testing.T) {
+	for reorgCount := range int64(2) {
+		runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, 0)
+			if f.stopScheduler(); reorgCount > 0 {
+				f.injectReorg()
+			}
+			f.sleepUntil(boundarySlot+2, 0)
+			refuser := &pastEpochRefuser{RoundTripper: f.config.HTTPClient.Transport}
+			f.config.HTTPClient = &http.Client{Transport: refuser}
+			f.startScheduler()
+			f.sleepUntil(boundarySlot+6, 0)
+			f.assertFired(boundarySlot+3, boundarySlot+5, defaultTypes...)
+			f.assertMissed(duty.Attester, startSlot+4, duty.ReasonDowntime, false)
+			// One probe tries two indices.
+			if count, lastError := refuser.refusalCount.Load(), f.scheduler.GetStatus().Upstreams[0].LastError; count != 2*reorgCount || lastError != "" {
+				t.Errorf("%d requests were refused and the upstream's error is %q, expected %d and none", count, lastError, 2*reorgCount)
+			}
+		})
+	}
 }

@@ -163,3 +163,18 @@ func TestAdditionJustBeforeADeadlineCountsOnlyARealProposal(t *testing.T) {
 		})
 	}
 }
+
+func TestProposalThatWasLostBeforeARestartIsNamedOnce(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder := f.recordTelemetry()
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 4)}))
+		for _, slot := range []duty.Slot{startSlot + 3, startSlot + 8, startSlot + 10} {
+			f.startScheduler()
+			f.sleepUntil(slot, 0)
+			f.stopScheduler()
+		}
+		if count := strings.Count(recorder.readLogs(), fmt.Sprintf(`"proposal missed" slot=%d `, startSlot+1)); count != 1 {
+			t.Errorf("%d lines name the proposal, expected 1:\n%s", count, recorder.readLogs())
+		}
+	})
+}

@@ -33,7 +33,7 @@ type Config struct {
 	// the stored list is used, and validators can be nil.
 	LoadValidators func(storedDigest [32]byte) (validators []duty.Validator, digest [32]byte, err error)
 	Clock          Clock
-	// ObserveDowntime can be nil. A task passes it the records of the duties that were missed or interrupted before the start.
+	// ObserveDowntime can be nil. Open and a task pass it the records of the duties that were missed or interrupted before the start.
 	ObserveDowntime func([]record.Record)
 	// Logger can be nil. Only tasks use it, so a blocked handler never delays a step.
 	Logger *slog.Logger
@@ -75,6 +75,8 @@ type Actor struct {
 	archive    archive
 	// publishedSlotStart is the start of the slot of the last published event.
 	publishedSlotStart time.Time
+	// completeSince is the lower bound of Commit.CompleteSince. It is zero until the first slot event.
+	completeSince time.Time
 	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
 	logChain identity.Chain
 	// hasStoredList is false until the first list of an initialized store is committed.

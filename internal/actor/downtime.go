@@ -32,6 +32,9 @@ type downtimeReport struct {
 	blockedFrom, blockedUntil time.Time
 	// firstSlot and endSlot are inclusive and exclusive.
 	firstSlot, endSlot duty.Slot
+	// With this report, each duty from completeSince until before coveredEndSlot has a record.
+	completeSince  time.Time
+	coveredEndSlot duty.Slot
 	// firstID has the incarnation of the records, and the sequence number of the first type.
 	firstID  duty.EventID
 	maxDrift time.Duration
@@ -62,8 +65,25 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	for _, set := range sets {
 		firstEpoch, r.endSlot = min(firstEpoch, set.Epoch), max(r.endSlot, start.Spec.FirstSlot(set.Epoch+1))
 	}
+	// A node with few duties can have made its last commit in the epoch before its sets.
+	continuesRange := !start.CompleteSince.IsZero() && start.Spec.EpochOf(r.firstSlot)+1 >= firstEpoch
 	r.firstSlot = max(r.firstSlot, start.Spec.FirstSlot(firstEpoch))
+	if r.completeSince = start.Spec.SlotStart(r.firstSlot); continuesRange {
+		r.completeSince = start.CompleteSince
+	}
+	for r.coveredEndSlot = r.firstSlot; r.hasAllSets(r.coveredEndSlot); {
+		r.coveredEndSlot++
+	}
 	return r
+}
+
+func (r *downtimeReport) hasAllSets(slot duty.Slot) bool {
+	for dutyType := range duty.TypeCount {
+		if dutytable.GetDependency(r.spec, dutytable.GetEndpoint(dutyType), r.spec.EpochOf(slot)).Exists && r.findSet(dutyType, slot) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // listMissed returns a record for each type with duties in slot that recorded lacks.

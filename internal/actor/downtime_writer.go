@@ -21,6 +21,9 @@ type downtimeWriter struct {
 	retryAt   clock.Instant
 	// verificationDeadline ends the wait for the upstreams' view of the last epoch. It is zero after that wait.
 	verificationDeadline clock.Instant
+	// pastSets and awaitsPastSets collect those effects of the machine.
+	pastSets       []stored.Set
+	awaitsPastSets bool
 	// holdsSubscribers is true while resuming subscribers share that wait.
 	holdsSubscribers bool
 	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
@@ -42,6 +45,16 @@ func (a *Actor) beginDowntimeReport(firstEvent duty.EventID, now clock.Instant) 
 			a.log.HoldSlots(report.firstSlot, report.endSlot)
 		}
 	}
+}
+
+// beginCompleteRange must precede beginDowntimeReport. firstSlot is that of the process's first slot event.
+func (a *Actor) beginCompleteRange(firstSlot duty.Slot) {
+	spec := a.GetSnapshot().Spec
+	if report := a.downtime; report != nil && firstSlot <= report.coveredEndSlot {
+		firstSlot = min(firstSlot, spec.SlotAt(report.completeSince))
+	}
+	a.completeSince = spec.SlotStart(firstSlot)
+	a.log.SetFirstCompleteSlot(firstSlot)
 }
 
 // releaseSubscribers ends their wait once the report is verified, and at the deadline of the last slot in which nothing can fire.
@@ -113,12 +126,13 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
 }
 
 // verifyDowntimeSets replaces the report's sets that a reorg has orphaned, and adds those that were not stored. It returns
-// false while the machine is still verifying or fetching one. Only the sets of the current epoch can be replaced, because
-// no earlier ones are fetched.
+// false while the machine is still verifying or fetching one.
 func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	w, report := &a.downtimeWriter, a.archive.downtime.Load()
 	if w.verificationDeadline == 0 {
 		return true
+	} else if w.awaitsPastSets && now < w.verificationDeadline {
+		return false
 	}
 	verified, slot := *report, report.endSlot-1
 	verified.sets = slices.Clone(report.sets)
@@ -144,7 +158,11 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 			}
 		}
 	}
-	if w.verificationDeadline = 0; verified.firstID != report.firstID || len(verified.sets) > len(report.sets) {
+	for _, past := range w.pastSets {
+		verified.sets[slices.IndexFunc(report.sets, func(set stored.Set) bool { return set.Endpoint == past.Endpoint && set.Epoch == past.Epoch })] = past
+		verified.firstID.Sequence = report.firstID.Sequence + uint32(duty.TypeCount)
+	}
+	if w.verificationDeadline, w.pastSets = 0, nil; verified.firstID != report.firstID || len(verified.sets) > len(report.sets) {
 		a.archive.downtime.Store(&verified)
 		a.log.DropCachedSlots()
 	}

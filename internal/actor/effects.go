@@ -25,6 +25,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.submitBackgroundOperation(effects.Background)
 	}
 	if len(effects.Publish) > 0 {
+		if a.completeSince.IsZero() {
+			a.beginCompleteRange(effects.Publish[0].Header.Slot)
+		}
 		if a.downtime != nil {
 			a.beginDowntimeReport(effects.Publish[0].Header.ID, effects.Reading.Elapsed)
 		}
@@ -41,6 +44,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 	a.applyUpstreamEffects(effects)
 	if effects.State != nil {
 		a.stateWriter.setState(*effects.State)
+	}
+	if a.downtimeWriter.awaitsPastSets = effects.AwaitsPastSets; effects.PastSet != nil {
+		a.downtimeWriter.pastSets = append(a.downtimeWriter.pastSets, *effects.PastSet)
 	}
 	if effects.RefreshesMarker {
 		a.refreshMarker(time.Duration(effects.Reading.Counter))
@@ -99,6 +105,9 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 
 func (a *Actor) submitCommit(operation *record.Operation) {
 	operation.Commit.UnreportedSince = a.getUnreportedSince()
+	if a.completeSince.After(operation.Commit.CompleteSince) {
+		operation.Commit.CompleteSince = a.completeSince
+	}
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
 		if result.Err == nil && operation.Commit.List != 0 {

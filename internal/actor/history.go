@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -27,6 +28,28 @@ func (a *Actor) preloadHistory(start *stored.Start) *preloadedHistory {
 	}
 	operation := record.Operation{Kind: record.LoadHistory, History: request}
 	return &preloadedHistory{request, operation.Execute(a.store)}
+}
+
+// observeUnknownProposers passes Config.ObserveDowntime the epoch's misses whose proposer the earlier processes have not
+// learned, so that this one reports those that turn out to be managed.
+func (a *Actor) observeUnknownProposers() {
+	if a.preloadedHistory == nil || a.config.ObserveDowntime == nil {
+		return
+	}
+	var unknown []record.Record
+	for _, r := range a.preloadedHistory.result.History.Records {
+		if r.Header.Type != duty.Proposer || r.Rows != nil {
+			continue
+		}
+		if a.downtime != nil {
+			if set := a.downtime.findSet(duty.Proposer, r.Header.Slot); set != nil && set.HasDuties(r.Header.Slot) {
+				continue
+			}
+		}
+		r.IsRepublished = true
+		unknown = append(unknown, r)
+	}
+	a.config.ObserveDowntime(unknown)
 }
 
 // findResult returns the result of request, unless that needs another read. It is valid on a nil receiver.

@@ -69,6 +69,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	}
 	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start, a.store.ReadBlockedUptime(), a.config.Clock.Now())
 	a.preloadedHistory = a.preloadHistory(&start)
+	a.observeUnknownProposers()
 	a.stateWriter.setList(list, a.firstChange.Generation)
 	a.hasStoredList.Store(start.ListOrigin != stored.ListNeverUsed)
 	a.writtenClockRecord = a.store.ReadClockRecord()

@@ -40,6 +40,9 @@ type Effects struct {
 	firing.Effects
 	// State replaces what the store holds for the next start, unless it is nil. Its List is zero.
 	State *stored.State
+	// PastSet, unless nil, replaces a stored set of an ended epoch in the downtime's report. AwaitsPastSets is true while one can follow.
+	PastSet        *stored.Set
+	AwaitsPastSets bool
 	// Changes holds the requests to send and to cancel. Their responses are inputs.
 	dispatch.Changes
 	// OpenStreams are opened. Each must end with a StreamClosed input.

@@ -91,6 +91,7 @@ type Machine struct {
 	rootLink      rootLink
 	needs         needList
 	justification justification
+	pastSets      pastSetCheck
 	// syncVoteDeadline is when a vote on a sync committee next stops waiting for a response.
 	syncVoteDeadline clock.Instant
 	// savedState is the last State effect, or else what the store held at the start.
@@ -106,6 +107,7 @@ func New(config Config) *Machine {
 	// The machine must not keep the first registry and the stored sets alive.
 	m.savedState, m.config.Registry, m.config.Firing = config.Start.State, nil, firing.Config{}
 	m.savedState.List, m.config.Start = stored.List{}, stored.Start{Chain: config.Start.Chain, HistoryLoss: config.Start.HistoryLoss, LastEarliest: config.Start.LastEarliest}
+	m.pastSets = newPastSetCheck(&config.Start)
 	m.upstreams = make([]upstreamState, len(config.UpstreamNames))
 	m.dispatcher = dispatch.New(len(m.upstreams), m.random)
 	m.schedule = schedule.New(scheduleChain{m}, config.Registry, m.random.Float64())
@@ -178,7 +180,9 @@ func (m *Machine) applyInput(input Input) {
 		m.observeEvent(&input)
 		m.applyStreamEvent(&input)
 	case exchange.Response:
-		m.applyResponse(&input)
+		if !m.applyPastSetResponse(&input) {
+			m.applyResponse(&input)
+		}
 	case ResponseStarted:
 		m.dispatcher.MarkStarted(m.now.Elapsed, input.RequestID)
 	case clock.Measurement:

@@ -7,6 +7,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -29,8 +30,8 @@ type Log struct {
 	readClock func() clock.Reading
 	// chain is that of the next Publish.
 	chain *chain
-	// heldStart and heldEnd are those of the first Publish.
-	heldStart, heldEnd duty.Slot
+	// The first Publish uses these.
+	heldStart, heldEnd, firstCompleteSlot duty.Slot
 
 	storedID atomic.Pointer[duty.EventID]
 	snapshot atomic.Pointer[snapshot] // nil until the first slot event
@@ -59,11 +60,12 @@ type chain struct {
 func New(readClock func() clock.Reading) *Log {
 	var replayMutex sync.Mutex
 	l := &Log{
-		readClock: readClock,
-		replays:   newReplayQueue(&replayMutex),
-		resumes:   newReplayQueue(&replayMutex),
-		batches:   sync.Pool{New: func() any { return &batch{} }},
-		closed:    make(chan struct{}),
+		readClock:         readClock,
+		firstCompleteSlot: math.MaxUint64,
+		replays:           newReplayQueue(&replayMutex),
+		resumes:           newReplayQueue(&replayMutex),
+		batches:           sync.Pool{New: func() any { return &batch{} }},
+		closed:            make(chan struct{}),
 	}
 	l.notifier = notifier{snapshot: &l.snapshot, signal: make(chan struct{}, 1), byCluster: map[record.ClusterKey]*list.List{}}
 	l.notices.Store(&noticeList{})
@@ -90,7 +92,7 @@ func (l *Log) Publish(records []record.Record) {
 		return
 	}
 	next := newSnapshot(l.chain, records[0].Header.ID)
-	next.heldStart, next.heldEnd = l.heldStart, l.heldEnd
+	next.heldStart, next.heldEnd, next.firstCompleteSlot = l.heldStart, l.heldEnd, min(l.firstCompleteSlot, next.firstSlot)
 	if previous := l.snapshot.Load(); previous != nil {
 		next = *previous
 	}
@@ -101,6 +103,9 @@ func (l *Log) Publish(records []record.Record) {
 	l.snapshot.Store(&next)
 	l.notifier.signalDispatcher()
 }
+
+// SetFirstCompleteSlot declares that from slot on, a slot without records in the archive had no duties. It must precede the first Publish.
+func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot }
 
 // HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can still
 // change and a cursor never returns to a slot. A historical cursor does not wait. It must precede the first Publish.

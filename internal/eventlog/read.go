@@ -154,7 +154,7 @@ func (b *batch) generateSlotEvent() {
 	switch {
 	case b.events.err != nil:
 		reason, b.position.isLossReported = duty.ReasonStoreError, true
-	case b.events.isPruned, len(b.events.records) == 0 && slot < b.current.firstSlot:
+	case b.events.isPruned, len(b.events.records) == 0 && slot < b.current.firstCompleteSlot:
 		reason = duty.ReasonNoRecord
 	}
 	b.delivery = Delivery{Event: duty.Event{

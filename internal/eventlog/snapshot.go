@@ -33,6 +33,8 @@ type snapshot struct {
 	droppedStart, droppedEnd duty.Slot
 	// [heldStart, heldEnd) is the range of HoldSlots.
 	heldStart, heldEnd duty.Slot
+	// firstCompleteSlot is at most firstSlot. From it on, a slot without records had no duties.
+	firstCompleteSlot duty.Slot
 }
 
 func newSnapshot(started *chain, firstID duty.EventID) snapshot {

@@ -233,3 +233,13 @@ func TestGapsExcludeProposalsAndUnresolvedSlots(t *testing.T) {
 		t.Errorf("gaps are %+v, expected %+v", gaps, expected)
 	}
 }
+
+func TestUnresolvedAdditionIsNoLostBatch(t *testing.T) {
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	for _, node := range nodes {
+		node.events = []duty.Event{{Type: duty.Proposer, Status: duty.Missed, Reason: duty.ReasonHistoryUnknown, Slot: 5}}
+	}
+	if quorum.summarizeNodes(nodes); len(quorum.DutiesWithoutQuorum) > 0 {
+		t.Errorf("the duties without a quorum are %+v, expected none", quorum.DutiesWithoutQuorum)
+	}
+}

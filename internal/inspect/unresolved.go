@@ -23,7 +23,7 @@ func findUnresolvedBatches(nodes []*nodeState) map[batchKey]map[*nodeState]bool 
 			addNode(batchKey{slot, duty.Attester}, node, false)
 		}
 		for _, event := range node.events {
-			if event.Status == duty.Missed && len(event.Validators) == 0 {
+			if event.Status == duty.Missed && len(event.Validators) == 0 && event.Reason != duty.ReasonHistoryUnknown {
 				addNode(batchKey{event.Slot, event.Type}, node, true)
 			}
 		}

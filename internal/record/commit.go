@@ -32,6 +32,9 @@ type Commit struct {
 	// UnreportedSince is the start of the first slot that can have a duty without a record or an outcome, in this commit
 	// or an earlier one. The zero value keeps the previous commit's.
 	UnreportedSince time.Time
+	// CompleteSince is the start of the slots, up to UnreportedSince, in which each duty has a record or an outcome. The
+	// zero value keeps the previous commit's.
+	CompleteSince time.Time
 	// Records holds undecided records, and Outcomes the final state of earlier records and of missed duties.
 	Records, Outcomes []Record
 	Fences            []Fence

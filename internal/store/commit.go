@@ -69,7 +69,7 @@ func (s *Store) commitOutcomes(commit *record.Commit) error {
 	if len(s.catalog.pending.mergeWith(commit.Outcomes)) == 0 {
 		return nil
 	}
-	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince, Outcomes: commit.Outcomes}); err != nil {
+	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince, CompleteSince: commit.CompleteSince, Outcomes: commit.Outcomes}); err != nil {
 		return fmt.Errorf("commit outcomes: %w", err)
 	}
 	return nil
@@ -128,6 +128,9 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 // encodeCommit encodes a frame for the active log.
 func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.Record) (*frame.Metadata, *encodedFrame) {
 	metadata := &frame.Metadata{Changes: frame.Changes{Fences: commit.Fences, Locks: commit.Locks, List: commit.List, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince}}
+	if !commit.CompleteSince.Equal(s.state.CompleteSince) {
+		metadata.CompleteSince = commit.CompleteSince
+	}
 	if s.coversEarlierSegments(commit.Fences) {
 		metadata.FencedSegment = s.firstOwnSegment
 	}

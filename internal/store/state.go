@@ -65,6 +65,7 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 		state.List, state.ListOrigin = metadata.List, stored.ListLoaded
 	}
 	state.Earliest, state.UnreportedSince = cmp.Or(metadata.Earliest, state.Earliest), cmp.Or(metadata.UnreportedSince, state.UnreportedSince)
+	state.CompleteSince = cmp.Or(metadata.CompleteSince, state.CompleteSince)
 }
 
 // stateFileID identifies a list, or a set if list is zero. Commit tracks these instead of names, which take longer to

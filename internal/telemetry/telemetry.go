@@ -60,8 +60,9 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		return
 	}
 	t.lostProposals.observeDuty(&event)
-	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out.
-	if event.Header.Reason == duty.ReasonHistoryUnknown && event.Rows == nil {
+	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out, also
+	// for the events that an earlier process has counted.
+	if event.Rows == nil && (event.Header.Reason == duty.ReasonHistoryUnknown || event.IsRepublished) {
 		return
 	}
 	// An earlier process can have fired a duty whose slot had begun before this one started.

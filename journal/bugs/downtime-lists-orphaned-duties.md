@@ -4,7 +4,8 @@
 - **Symptom:** After a reorg during the downtime, the wrong validators were recorded as missed.
 - **Cause:** The report used the stored sets.
 - **Fix:** It is stored once the sets of the current epoch are verified, or after one slot, from the sets then in use. Corrected records get other IDs.
-- **Still open:** Earlier epochs, whose sets a start does not fetch (`TestDowntimeOfAnEarlierEpochIsRecordedUnderTheCanonicalRoot`), and [a subscriber whose wait ends before the verification](resumed-stream-precedes-the-vote.md).
-- **Tried:** Fetching the earlier epochs' sets from the first upstream passes that test. But the vote holds no root for those epochs, so with the first of three upstreams on a fork, it replaced right records with wrong ones. It would also make a beacon node rebuild old states during a start. The stored sets were kept: they won a vote once, and each record names its `dependent_root`.
-- **Cost:** Without an upstream, the records and log lines of a downtime come one slot later.
-- **Test:** `TestDowntimeIsRecordedUnderTheCanonicalRoot` in `scheduler`.
+- **Second fix:** For the two previous epochs, a start checks the stored roots. If a later stored root is the verified one, that takes no request. Otherwise it asks that root's supporters with one index, and fetches a set whose root differs. A refusal ends the check without reaching the negotiation, where status 400 would start a search for a rejected validator.
+- **Still open:** Older epochs, for which a beacon node would have to rebuild a finalized state while it serves live duties (`TestDowntimeOfAFinalizedEpochIsRecordedUnderTheCanonicalRoot`), upstreams that refuse or take over a slot, and [a subscriber whose wait ends before the verification](resumed-stream-precedes-the-vote.md).
+- **Tried:** Fetching the earlier epochs from the first upstream. With the first of three on a fork, that replaced right records with wrong ones.
+- **Cost:** Without an upstream, the records and log lines of a downtime come one slot later. A start after a reorg, or after a downtime of about an epoch, sends up to two more probes.
+- **Test:** `downtime_test.go` in `scheduler`.

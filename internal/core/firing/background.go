@@ -26,6 +26,8 @@ type outcomeQueue struct {
 	rowCount int
 	// appendedCount and committingCount are lengths of prefixes of records.
 	appendedCount, committingCount int
+	// droppedUntil is the end of the last slot with an outcome that was not queued.
+	droppedUntil time.Time
 }
 
 func (q *outcomeQueue) addOutcome(outcome record.Record) {
@@ -35,6 +37,8 @@ func (q *outcomeQueue) addOutcome(outcome record.Record) {
 	}
 	if len(q.records) < maxQueuedOutcomes || outcome.Header.Status == duty.Fired {
 		q.records, q.rowCount = append(q.records, outcome), q.rowCount+outcome.Rows.Len()
+	} else {
+		q.droppedUntil = outcome.Header.SlotEnd
 	}
 }
 

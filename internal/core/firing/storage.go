@@ -132,7 +132,7 @@ func (f *Firer) newCommit() *record.Operation {
 	s := &f.storage
 	s.started++
 	s.lastSlot = f.cursor.slot
-	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit()}
+	commit := record.Commit{MarkerGeneration: f.list.savedGeneration, Outcomes: s.outcomes.startCommit(), CompleteSince: s.outcomes.droppedUntil}
 	if f.cursor.state != cursorUnset {
 		commit.Chain, commit.Rebinds, commit.Uptime = record.NewChainID(f.spec), s.needsRebind, time.Duration(f.now.Counter)
 		if f.now.Confirmed {

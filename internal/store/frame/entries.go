@@ -23,6 +23,7 @@ const (
 	contentsEntry      = 8
 	fencedSegmentEntry = 9
 	unreportedEntry    = 10
+	completeEntry      = 11
 )
 
 // An event's entry has from typicalEventSize to typicalBodySize bytes.
@@ -121,6 +122,9 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 	if !c.UnreportedSince.IsZero() {
 		buffer = codec.AppendEntry(buffer, unreportedEntry, codec.AppendTimes(nil, c.UnreportedSince))
 	}
+	if !c.CompleteSince.IsZero() {
+		buffer = codec.AppendEntry(buffer, completeEntry, codec.AppendTimes(nil, c.CompleteSince))
+	}
 	if c.FencedSegment != 0 {
 		buffer = codec.AppendEntry(buffer, fencedSegmentEntry, codec.AppendUvarints(nil, c.FencedSegment))
 	}
@@ -142,6 +146,8 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 		d.ReadTimes(&c.Earliest)
 	case unreportedEntry:
 		d.ReadTimes(&c.UnreportedSince)
+	case completeEntry:
+		d.ReadTimes(&c.CompleteSince)
 	case fencedSegmentEntry:
 		c.FencedSegment = d.ReadUvarint()
 	}

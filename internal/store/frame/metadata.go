@@ -24,8 +24,8 @@ type Changes struct {
 	Fences []record.Fence
 	Locks  []record.Lock
 	// The following fields are zero if they do not change.
-	List                      record.ListID
-	Earliest, UnreportedSince time.Time
+	List                                     record.ListID
+	Earliest, UnreportedSince, CompleteSince time.Time
 	// FencedSegment is the first segment of the latest process that requested a global fence without an exemption. That
 	// fence covers whatever is missing from earlier segments.
 	FencedSegment uint64

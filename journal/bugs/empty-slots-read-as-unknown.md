@@ -1,0 +1,10 @@
+# After a restart, every earlier slot without duties read as `no_record`
+
+- **Found by** a model tester.
+- **Symptom:** After a rolling restart of a small cluster, `dutyd quorum` listed 24 of 32 slots as unknown.
+- **Cause:** The store could not tell an empty slot that a process had served from one in a gap.
+- **Fix:** A commit stores since when each duty has a record. A start continues that range if the stored sets cover its whole downtime, and otherwise begins a new one. So does an outcome that a failing disk has cost.
+- **Rejected:** Deriving it from the logs' slot ranges, which also span gaps.
+- **Limit:** Only the last range is kept, so empty slots before a gap or an upgrade stay `no_record`.
+- **Cost:** One entry of about 10 bytes per log, which earlier releases skip.
+- **Test:** `TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap` in `scheduler`.

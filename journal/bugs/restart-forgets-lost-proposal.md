@@ -1,0 +1,9 @@
+# A restart in an outage hid a lost proposal
+
+- **Found by** a model tester.
+- **Symptom:** A proposal was missed as `unresolved`, and its epoch resolved after a restart. It had no log line and raised no alert.
+- **Cause:** The slots that awaited their proposer were only in memory.
+- **Fix:** A start takes them from the records of its epoch. It skips a proposal that the stored set has, which the earlier process has reported.
+- **Limit:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch.
+- **Cost:** None.
+- **Test:** `TestProposalThatWasLostBeforeARestartIsNamedOnce` in `scheduler`.
