@@ -10,6 +10,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -123,4 +124,60 @@ func TestKillLeavesNoEvidenceOfADelivery(t *testing.T) {
 	if !reflect.DeepEqual(snapshots[0], snapshots[1]) {
 		t.Error("the files differ, so a start could store the delivered firing as fired")
 	}
+}
+
+func TestMoveDuringTheSyncFiresInTheNewClusterAlsoAfterAKill(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot, h.killsAtFiring = 1, true
+	h.runUntil(slotDuration + tick)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(slotDuration + 2*tick)
+	h.stepActor(Reload{Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) {}})
+	h.runTasks()
+	h.isHeld[CommitQueue], h.published = false, nil
+	h.runTasks()
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Attester, "1 fired [1 2]", "1 fired [1 2]")
+	for _, p := range h.published {
+		if expected := record.NewClusterKey("new"); p.Rows != nil && p.Rows.Clusters[0] != expected {
+			t.Errorf("event %s has cluster %d, expected %d", p.Header.ID, p.Rows.Clusters[0], expected)
+		}
+	}
+}
+
+// runReorgIntoThePast moves the attestations from slot 6 to slot 1 during slot 3, calls change in slot 4, and ends the epoch.
+func runReorgIntoThePast(t *testing.T, change func(*host), expected ...string) {
+	h := newHost(t)
+	h.script.attesterSlot = 6
+	h.runUntil(3*slotDuration + tick)
+	h.script.attesterSlot = 1
+	h.runUntil(4*slotDuration + tick)
+	change(h)
+	h.runUntil((slotsPerEpoch + 1) * slotDuration)
+	h.assertEvents(duty.Attester, expected...)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, slotsPerEpoch, expected...)
+}
+
+func TestAttestationThatAReorgMovesIntoThePastIsMissedOnce(t *testing.T) {
+	runReorgIntoThePast(t, func(*host) {}, "7 missed reorg [1 2]")
+	runReorgIntoThePast(t, func(h *host) { h.script.attesterSlot = 2 }, "7 missed reorg [1 2]")
+	runReorgIntoThePast(t, func(h *host) { h.script.attesterSlot = 6 }, "6 fired [1 2]")
+	runReorgIntoThePast(t, func(h *host) { h.reloadValidators(otherValidator, 3) }, "7 missed reorg [2]")
+}
+
+func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
+	runReorgIntoThePast(t, (*host).killProcess, "7 missed reorg [1 2]")
+}
+
+func TestAttestationThatMovesBeforeTheStartIsNotCalledMissed(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 1
+	h.runUntil(3 * slotDuration)
+	h.restoreBackup(nil)
+	h.script.attesterSlot = 6
+	h.runUntil(4 * slotDuration)
+	h.script.attesterSlot = 1
+	h.runUntil((slotsPerEpoch + 1) * slotDuration)
+	h.assertEvents(duty.Attester, "1 fired [1 2]")
 }

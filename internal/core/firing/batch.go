@@ -45,6 +45,18 @@ func (l *exclusionList) markRow(rowIndex int, value exclusion) {
 	l.values[rowIndex] = max(l.values[rowIndex], value)
 }
 
+// markValidators marks the rows of validators, which is sorted.
+func (l *exclusionList) markValidators(validators []duty.ValidatorIndex, value exclusion) {
+	for rowIndex, validator := range l.rows.Validators {
+		for len(validators) > 0 && validators[0] < validator {
+			validators = validators[1:]
+		}
+		if len(validators) > 0 && validators[0] == validator {
+			l.markRow(rowIndex, value)
+		}
+	}
+}
+
 // partitionRows returns the rows themselves, with their encodings, if none is marked.
 func (l *exclusionList) partitionRows() (parts partition) {
 	if l.values == nil {

@@ -138,10 +138,11 @@ type Firer struct {
 
 // chainState is the state that belongs to one chain.
 type chainState struct {
-	cursor     slotCursor
-	history    historyState
-	batches    batchCache
-	identities identityIndex
+	cursor         slotCursor
+	history        historyState
+	batches        batchCache
+	identities     identityIndex
+	firstAttesters firstAttesterSet
 	// pending is in the order of publication.
 	pending []pendingRecord
 	fences  []fence

@@ -84,14 +84,6 @@ func (i *identityIndex) markRecorded(spec *duty.ChainSpec, dutyType duty.Type, k
 			}
 			exclusion = cmp.Or(entry.movedExclusion, excludedAsReserved)
 		}
-		recorded := entry.validators
-		for rowIndex, validator := range exclusions.rows.Validators {
-			for len(recorded) > 0 && recorded[0] < validator {
-				recorded = recorded[1:]
-			}
-			if len(recorded) > 0 && recorded[0] == validator {
-				exclusions.markRow(rowIndex, exclusion)
-			}
-		}
+		exclusions.markValidators(entry.validators, exclusion)
 	}
 }

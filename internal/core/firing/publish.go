@@ -147,6 +147,7 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
 func (f *Firer) publishRecords() {
+	f.recommitMovedRecords()
 	var voided []record.Record
 	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot && f.canPublishRecord(&f.pending[0]) {
 		voided = append(voided, f.decideRecord(&f.pending[0])...)
@@ -170,7 +171,7 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 		f.voidRecord(p, duty.ReasonDeadline)
 		return nil
 	}
-	outcomeRows := f.applyClusterMoves(p)
+	outcomeRows := f.moveAheadRecord(p)
 	parts := f.recheckRows(p)
 	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
 	if p.isRecovered && (parts[notExcluded] != p.Rows || f.mayHaveLostOutcome(header.Slot)) {
@@ -196,12 +197,32 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 	return voided
 }
 
-// applyClusterMoves gives a record that was saved ahead the clusters of the list in use, and returns its rows if that has
-// changed them. Any other record keeps its clusters, because after a crash it can be delivered again as it was committed.
-func (f *Firer) applyClusterMoves(p *pendingRecord) *record.Rows {
+// recommitMovedRecords commits a record again if a validator has changed its cluster during the sync, because after a crash
+// it is delivered again as it was committed. Without time for that sync, it keeps the clusters that it was due under.
+func (f *Firer) recommitMovedRecords() {
+	for index := range f.pending {
+		p := &f.pending[index]
+		hasTime := f.getDeadlineDelay(p.Header.Slot) > f.storage.lastDuration+voteWaitMargin
+		if !p.IsAhead && !p.isRecovered && f.isDurable(p.commit) && hasTime && f.applyClusterMoves(p) {
+			p.commit = f.storage.getNextCommit()
+		}
+	}
+}
+
+// moveAheadRecord returns the rows of a record that was saved ahead if applyClusterMoves changes them, or nil. Such a
+// record never fires after a crash, so only its outcome needs them.
+func (f *Firer) moveAheadRecord(p *pendingRecord) *record.Rows {
+	if p.isAhead() && f.applyClusterMoves(p) {
+		return p.Rows
+	}
+	return nil
+}
+
+// applyClusterMoves gives p the clusters of the list in use, and reports whether that has changed any.
+func (f *Firer) applyClusterMoves(p *pendingRecord) bool {
 	registry := f.schedule.GetRegistry()
-	if !p.isAhead() || p.key.registry == registry {
-		return nil
+	if p.key.registry == registry {
+		return false
 	}
 	clusters := slices.Clone(p.Rows.Clusters)
 	for rowIndex, index := range p.Rows.Validators {
@@ -210,10 +231,10 @@ func (f *Firer) applyClusterMoves(p *pendingRecord) *record.Rows {
 		}
 	}
 	if slices.Equal(clusters, p.Rows.Clusters) {
-		return nil
+		return false
 	}
 	p.Rows = &record.Rows{Validators: p.Rows.Validators, Clusters: clusters, Definitions: p.Rows.Definitions}
-	return p.Rows
+	return true
 }
 
 // recheckRows applies the removals, fences and locks that have appeared since p was reserved.
@@ -246,7 +267,7 @@ func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
 		f.effects.Publish = append(f.effects.Publish, p.Record)
 		return
 	}
-	outcomeRows := f.applyClusterMoves(p)
+	outcomeRows := f.moveAheadRecord(p)
 	f.setDecisionTimes(p)
 	p.Header.Reason = reason
 	if !p.isRecovered {

@@ -85,6 +85,7 @@ func (f *Firer) advanceCursor() {
 	if !f.canAdvanceCursor() || f.now.Elapsed < f.cursor.resumeAt {
 		return
 	}
+	f.trackFirstAttesterSet()
 	if f.cursor.state == cursorBeforeSlot && f.getStartDelay(f.cursor.slot) <= 0 && f.getIncarnationDelay() <= 0 {
 		f.openSlot()
 	}
@@ -168,6 +169,9 @@ func (f *Firer) closeSlot() {
 				f.publishMissed(dutyType, duty.ReasonHistoryUnknown, nil)
 			}
 		}
+	}
+	if f.spec.EpochOf(slot+1) != f.getEpoch() {
+		f.reportMovedAttestations()
 	}
 	f.batches[slot%2], f.effects.Prepare = slotBatches{}, nil
 	f.cursor.slot, f.cursor.state, f.cursor.closedAt = slot+1, cursorBeforeSlot, f.now.Elapsed
