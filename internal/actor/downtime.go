@@ -175,6 +175,8 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 
 func (a *archive) NeedsDisk(slot duty.Slot) bool { return a.store.NeedsDisk(slot) }
 
+func (a *archive) GetLogNumber(slot duty.Slot) uint64 { return a.store.GetLogNumber(slot) }
+
 // findNextSlot returns the first slot from slot on whose epoch has a set, or endSlot.
 func (r *downtimeReport) findNextSlot(slot duty.Slot) duty.Slot {
 	next := r.endSlot

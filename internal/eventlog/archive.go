@@ -25,6 +25,8 @@ type Archive interface {
 	ReadSlot(duty.Slot) ([]record.Record, error)
 	// NeedsDisk is false if ReadSlot would read no file for the slot. It performs no I/O.
 	NeedsDisk(duty.Slot) bool
+	// GetLogNumber returns the number of the first log that ReadSlot would read, or zero. It performs no I/O.
+	GetLogNumber(duty.Slot) uint64
 }
 
 // slotEvents holds the duty events of one slot. It is immutable, and shared by all cursors.

@@ -13,8 +13,10 @@ const (
 	// stalledReadTimeout is how long a read of the archive can hold its replay queue. A read that takes longer waits for
 	// the disk, and needs no processor.
 	stalledReadTimeout = 500 * time.Millisecond
-	// maxReadCount bounds the threads that the stalled reads of one replay queue occupy.
+	// maxReadCount bounds the threads that the stalled reads of one replay queue and log occupy.
 	maxReadCount = 16
+	// readSemaphoreCount is the number of consecutive logs that have separate bounds.
+	readSemaphoreCount = 16
 )
 
 var errReadPending = errors.New("the read of the next slot has not returned")
@@ -68,7 +70,7 @@ func (b *batch) readArchive(ctx context.Context, slot duty.Slot) (slotEvents, er
 		if cached, found := cache.findSlot(slot); found {
 			return cached, nil
 		}
-		b.pendingRead = cache.ensureRead(slot, queue.readSemaphore, b.log.closed)
+		b.pendingRead = cache.ensureRead(slot, queue.readSemaphores[cache.archive.GetLogNumber(slot)%readSemaphoreCount], b.log.closed)
 	}
 	read := b.pendingRead
 	if b.waitForRead(ctx, time.After(time.Until(read.deadline))); !isClosed(read.done) {

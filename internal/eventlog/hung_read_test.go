@@ -160,10 +160,16 @@ func TestHungDiskOccupiesABoundedNumberOfThreads(t *testing.T) {
 
 func TestReplayBypassesManyHungSlots(t *testing.T) {
 	knownbug.ExpectFailure(t, "many-hung-reads-block-replays", "has received 0 events")
+	runReplayBesideHungSlots(t, 0)
+}
+
+func TestReplayBypassesAHungLog(t *testing.T) { runReplayBesideHungSlots(t, 16) }
+
+func runReplayBesideHungSlots(t *testing.T, slotsPerLog uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		const hungSlotCount duty.Slot = 16
 		release := make(chan struct{})
-		node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
+		node := eventlogtest.NewNode(1, &eventlogtest.Archive{SlotsPerLog: slotsPerLog, BeforeRead: func(slot duty.Slot) error {
 			if slot < hungSlotCount {
 				<-release
 			}

@@ -28,8 +28,14 @@ func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 }
 
 // NeedsDisk is false if ReadSlot would read no file for slot. It performs no I/O.
-func (s *Store) NeedsDisk(slot duty.Slot) bool {
-	return len(s.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) })) > 0
+func (s *Store) NeedsDisk(slot duty.Slot) bool { return s.GetLogNumber(slot) != 0 }
+
+// GetLogNumber returns the number of the first log that ReadSlot would read for slot, or zero. It performs no I/O.
+func (s *Store) GetLogNumber(slot duty.Slot) uint64 {
+	if segments := s.catalog.selectSegments(func(candidate *segment) bool { return candidate.Slots.Contains(slot) }); len(segments) > 0 {
+		return segments[0].Number
+	}
+	return 0
 }
 
 // LoadHistory returns what earlier processes stored. A record without an outcome may not have been synced: commit it

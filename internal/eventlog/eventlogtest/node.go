@@ -21,6 +21,8 @@ const MaxDrift = 500 * time.Millisecond
 type Archive struct {
 	// BeforeRead, if set, can block or fail each read.
 	BeforeRead func(duty.Slot) error
+	// SlotsPerLog is the number of slots in each log. Zero puts all into one.
+	SlotsPerLog uint64
 
 	mutex sync.Mutex
 	slots map[duty.Slot][]record.Record
@@ -39,6 +41,14 @@ func (a *Archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 // NeedsDisk implements [eventlog.Archive].
 func (a *Archive) NeedsDisk(slot duty.Slot) bool {
 	return a.BeforeRead != nil || a.getRecords(slot) != nil
+}
+
+// GetLogNumber implements [eventlog.Archive].
+func (a *Archive) GetLogNumber(slot duty.Slot) uint64 {
+	if a.SlotsPerLog == 0 {
+		return 0
+	}
+	return uint64(slot) / a.SlotsPerLog
 }
 
 func (a *Archive) getRecords(slot duty.Slot) []record.Record {
