@@ -144,7 +144,8 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 		return c.scenario.Daemon.CommitLead > 0 && undecided.Status == duty.Unconfirmed &&
 			undecided.storedID.Incarnation == other.storedID.Incarnation && undecided.storedID.Sequence < other.storedID.Sequence
 	}
-	if !isOtherListing || earlier.storedID != later.storedID && !isRenumbered(earlier, later) && !isRenumbered(later, earlier) {
+	isSameID := earlier.storedID == later.storedID || isRenumbered(earlier, later) || isRenumbered(later, earlier)
+	if !isOtherListing || !isSameID && !c.isInterruptedCommit(earlier) {
 		return false
 	}
 	isOutcomeLost := earlier.Status != duty.Unconfirmed && later.Status == duty.Unconfirmed
@@ -152,6 +153,14 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 		return false
 	}
 	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) || isNarrowedOutcome(later, earlier, voided)
+}
+
+// isInterruptedCommit reports whether a listing between a kill and a data loss, inside the record's slot, shows it undecided. Such
+// a record can be unsynced, and the next process can then fire its duties. A second delivery is found in the stream.
+func (c *checker) isInterruptedCommit(event *observation) bool {
+	return event.Status == duty.Unconfirmed && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
+		return fault.Kind.GetTraits().LosesData && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
+	})
 }
 
 // canLoseOutcome reports whether a fault in period damages the data directory or the runtime directory.

@@ -19,6 +19,7 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 	type listing = []observation
 	fired, expired, voided := newRecord(duty.Fired, 1, 5, 1), newRecord(duty.Expired, 1, 5, 1), newRecord(duty.Missed, 1, 6, 2)
 	undecided, wider := newRecord(duty.Unconfirmed, 1, 5, 1), newRecord(duty.Unconfirmed, 1, 5, 1, 2)
+	const interruptedCommit = "commit that a restore has interrupted"
 	for _, test := range []struct {
 		name           string
 		earlier, later listing
@@ -29,6 +30,7 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 		{"same firing", listing{fired}, listing{fired}, plan.FaultKill, 0, 1},
 		{"recovered outcome", listing{undecided}, listing{fired}, plan.FaultKill, 0, 1},
 		{"firing of another process after a wipe", listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultWipe, time.Second, 2},
+		{interruptedCommit, listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultRestore, 0, 1},
 		{"renumbered record", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, time.Second, 1},
 		{"higher sequence without a commit lead", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, 0, 2},
 		{"lower sequence", listing{undecided}, listing{newRecord(duty.Fired, 1, 4, 1)}, plan.FaultKill, time.Second, 2},
@@ -48,6 +50,9 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 			operators: []operatorHistory{{faults: []appliedFault{{Fault: &plan.Fault{Start: time.Second}, endedBy: 2 * time.Second}}}},
 		}
 		c.scenario.Daemon.CommitLead, c.operators[0].faults[0].Kind = test.commitLead, test.fault
+		if test.name == interruptedCommit {
+			c.scenario.Chain.SlotDuration, c.operators[0].faults[0].Start = time.Second, 0
+		}
 		var observations []*observation
 		for index, records := range []listing{test.earlier, test.later} {
 			for _, record := range records {

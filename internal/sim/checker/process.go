@@ -85,7 +85,13 @@ func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
 		return true
 	}
 	mayLackSpec := slices.ContainsFunc(append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...), func(event loss) bool {
-		stored, _ := t.storing.intersect(t.upstreams.fit).findFirstFit(event.at, m.longSettleTime)
+		storing := t.storing.intersect(t.upstreams.fit)
+		for _, fault := range t.faults {
+			if fault.Kind == plan.FaultStandby && event.at < fault.Start && fault.End <= run.start {
+				storing = storing.subtract(intervalSet{{fault.Start, fault.End}}) // That process has stored the spec on its own disk.
+			}
+		}
+		stored, _ := storing.findFirstFit(event.at, m.longSettleTime)
 		return event.isNewDisk && event.at <= run.start && stored.start+m.longSettleTime > run.start
 	})
 	return (m.scenario.Daemon.KnowsNetwork && mayLackSpec || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})

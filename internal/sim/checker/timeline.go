@@ -112,10 +112,10 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	for _, fault := range t.faults {
 		if fault.Kind == plan.FaultRemoveValidators && isRemoved(fault.Fault) {
 			// A reload takes effect when the process has had the time to read the list.
-			reload, _ := t.responsive.findFirstFit(fault.endedBy, m.delays.start)
+			reload, _ := t.responsive.findFirstFit(m.getReloadStart(t, fault.endedBy), m.delays.start)
 			t.unlisted = mergeIntervals(t.unlisted, []interval{{fault.Start, reload.start + m.delays.start}})
 			t.losses = append(t.losses, loss{at: fault.Start, keptUntil: -infinity})
-			removal, _ := t.responsive.findFirstFit(fault.startedBy, m.delays.start+minActionTime)
+			removal, _ := t.responsive.findFirstFit(m.getReloadStart(t, fault.startedBy), m.delays.start+minActionTime)
 			if removal.start += m.delays.start + minActionTime; removal.start < fault.End && !t.running.contains(fault.Start) {
 				removal.start = fault.startedBy + m.delays.start
 			}
@@ -129,6 +129,20 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	t.storing = t.active.subtract(t.diskBlocked)
 	m.buildFences(t)
 	return t
+}
+
+// getReloadStart returns when a reload that is requested at instant is applied at the latest. Reloads are applied in order, and
+// one that removes a validator waits up to removalTimeout for a disk that does not sync.
+func (m *model) getReloadStart(t *timeline, instant time.Duration) time.Duration {
+	const removalTimeout = time.Second
+	start := instant
+	for _, fault := range t.faults {
+		wait := interval{fault.Start, fault.startedBy + m.delays.start + removalTimeout + minActionTime}
+		if fault.Kind == plan.FaultRemoveValidators && fault.startedBy < instant && t.diskBlocked.overlaps(wait) {
+			start = max(start, wait.end)
+		}
+	}
+	return start
 }
 
 // isEarlierRelease reports whether release 0.1.0 is the process of run. It runs until the first terminate fault, stores
