@@ -119,7 +119,7 @@ func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
 }
 
 func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {
-	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 70: duty.ReasonNoRecord} {
+	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 3*32 + 6: duty.ReasonNoRecord} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			isAssigned := func(v duty.Validator) bool {
 				return slices.ContainsFunc(defaultTypes, func(dutyType duty.Type) bool {
@@ -134,7 +134,7 @@ func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {
 				f.stopScheduler()
 			}
 			f.startScheduler()
-			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: expected, lastStartSlot - 1: expected} {
+			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: expected, lastStartSlot - 7: expected} {
 				subscription, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
 				require.NoError(t, err)
 				if event, err := subscription.Next(t.Context()); err != nil || event.Reason != reason {

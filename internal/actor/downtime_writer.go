@@ -82,6 +82,14 @@ func (a *Actor) getUnreportedSince() time.Time {
 	return a.publishedSlotStart
 }
 
+// getCompleteSince accompanies getUnreportedSince, which can pass a gap before the first slot event.
+func (a *Actor) getCompleteSince() time.Time {
+	if a.downtime != nil {
+		return a.downtime.completeSince
+	}
+	return a.completeSince
+}
+
 func (a *Actor) saveDowntime(now clock.Instant) {
 	w := &a.downtimeWriter
 	if a.archive.downtime.Load() == nil || w.isWriting || now < w.retryAt || !a.verifyDowntimeSets(now) {

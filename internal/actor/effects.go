@@ -105,8 +105,8 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 
 func (a *Actor) submitCommit(operation *record.Operation) {
 	operation.Commit.UnreportedSince = a.getUnreportedSince()
-	if a.completeSince.After(operation.Commit.CompleteSince) {
-		operation.Commit.CompleteSince = a.completeSince
+	if since := a.getCompleteSince(); since.After(operation.Commit.CompleteSince) {
+		operation.Commit.CompleteSince = since
 	}
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)

@@ -181,3 +181,49 @@ func TestAttestationThatMovesBeforeTheStartIsNotCalledMissed(t *testing.T) {
 	h.runUntil((slotsPerEpoch + 1) * slotDuration)
 	h.assertEvents(duty.Attester, "1 fired [1 2]")
 }
+
+func TestRebootHasACostAfterAReorgOfALockedEpoch(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(slotDuration)
+	h.offerLock(2, 0)
+	h.script.attesterSlot = 6
+	if h.runUntil(3 * slotDuration); !strings.Contains(h.actor.GetStatus().Store.RebootCost, "reorg") {
+		t.Errorf("RebootCost is %q, expected it to name the reorg", h.actor.GetStatus().Store.RebootCost)
+	}
+	h.rebootHost()
+	h.runUntil(7 * slotDuration)
+	h.assertEvents(duty.Attester, "6 missed epoch_locked [1 2]")
+}
+
+func TestMissOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "disk-fault-repeats-misses", "the miss is replayed under ID")
+	h := newHost(t, enableProposals)
+	h.runUntil(slotDuration - tick/2)
+	h.fillDataDisk()
+	h.runUntil(3 * slotDuration)
+	cursor := h.lastID
+	h.stopProcess()
+	h.runUntil(4 * slotDuration)
+	records, err := h.actor.archive.ReadSlot(cursor.Slot)
+	require.NoError(t, err)
+	if id := records[0].Header.ID; id != cursor {
+		t.Errorf("the miss is replayed under ID %s, expected the delivered %s", id, cursor)
+	}
+}
+
+func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
+	h := newStoppedHost(t)
+	h.advanceTo(3 * slotsPerEpoch * slotDuration)
+	h.epoch, h.now, h.bootedAt = h.epoch+3, 0, h.bootedAt-h.now
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * slotDuration)
+	h.script.attesterSlot = 6 // This save drops the sets of the downtime.
+	h.wakeProcess()
+	h.killProcess()
+	h.startProcess(0)
+	h.killProcess()
+	if start := h.loadStart(); start.CompleteSince.Before(h.spec.EpochStart(h.epoch)) {
+		t.Errorf("the records count as complete from %s to %s, expected no slot of the gap", start.CompleteSince, start.UnreportedSince)
+	}
+}
