@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -87,13 +88,25 @@ func TestDowntimeReportsProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
 }
 
 // runResumeBeforeFulu restarts the scheduler after an epoch's start, and checks the proposals that its subscriber receives.
-func runResumeBeforeFulu(t *testing.T, latency time.Duration) {
-	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch, c.LatencyP50 = duty.FarFutureEpoch, latency }
+// Each request for proposers takes proposerLatency after the restart.
+func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration) {
+	configure := func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot-2, 0)
 		f.stopScheduler()
-		require.NoError(t, os.RemoveAll(f.config.RuntimeDir)) // In virtual time, only a lost marker sets a fence.
+		markerPaths, _ := filepath.Glob(filepath.Join(f.config.RuntimeDir, "*.marker"))
+		require.NoError(t, os.Remove(markerPaths[0])) // In virtual time, only a lost marker sets a fence.
+		transport := f.config.HTTPClient.Transport
+		f.config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.Contains(request.URL.Path, "/proposer/") {
+				select {
+				case <-time.After(proposerLatency):
+				case <-request.Context().Done():
+				}
+			}
+			return transport.RoundTrip(request)
+		})}
 		f.sleepUntil(boundarySlot+3, 0)
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+7, 0)
@@ -110,12 +123,12 @@ func runResumeBeforeFulu(t *testing.T, latency time.Duration) {
 }
 
 func TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
-	runResumeBeforeFulu(t, 200*time.Millisecond)
+	runResumeBeforeFulu(t, 500*time.Millisecond)
 }
 
 func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
 	knownbug.ExpectFailure(t, "resumed-stream-precedes-the-vote", `has the proposer events \[\]`)
-	runResumeBeforeFulu(t, 1500*time.Millisecond)
+	runResumeBeforeFulu(t, 1700*time.Millisecond)
 }
 
 func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {

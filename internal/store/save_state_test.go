@@ -53,6 +53,7 @@ func TestSetThatIsLoadedAfterARemovalAndThenLockedGetsACopy(t *testing.T) {
 	n, state := newMemoryNode(t, 1), newState(t, 4)
 	state.List = newState(t, 3).List
 	digest := n.commitState(state).Sets[0].Digest
+	require.NoError(t, n.disk.RemoveFile(filepath.Join(testDataDir, getSetCopyName(digest)))) // Earlier releases write none.
 	n.reopenStore()
 	state = n.loadStart().State
 	require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: record.LockID{Set: digest}}}}))
