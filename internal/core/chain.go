@@ -53,6 +53,7 @@ func (m *Machine) updateChain() {
 	}
 	if m.views == nil {
 		m.views = chainview.New(m.spec, len(m.upstreams), m.random)
+		m.views.RestoreStalledBranches(m.savedState.StalledBranches)
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
 	if m.now.Confirmed {
@@ -157,8 +158,9 @@ func (m *Machine) saveState() {
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed
 	// The clock check of a start uses only the head's epoch.
 	hasNewHeadEpoch := m.spec.EpochOf(next.HeadSlot) != m.spec.EpochOf(m.savedState.HeadSlot)
-	if hasNewSpec || hasNewHeadEpoch || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
-		next.Sets = append([]stored.Set(nil), sets...)
+	hasNewStall := !slices.Equal(m.views.GetStalledBranches(), m.savedState.StalledBranches)
+	if hasNewSpec || hasNewHeadEpoch || hasNewStall || next.LookupDate != m.savedState.LookupDate || !slices.Equal(sets, m.savedState.Sets) {
+		next.Sets, next.StalledBranches = append([]stored.Set(nil), sets...), slices.Clone(m.views.GetStalledBranches())
 		m.savedState, m.effects.State = next, new(next)
 	}
 }

@@ -19,9 +19,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"deep-reorg-replayed-after-a-restart":      `got \[341=a280,verified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
-		"lagging-first-upstream-keeps-an-orphan":   `346=a287`,
-		"restart-revives-a-frozen-upstream":        `got \[343=a287`,
-		"ended-stall-behind-a-silent-stream":       `got \[assigned  b287\]`,
 		"sync-committee-of-a-deep-fork":            `got \[assigned  b\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

@@ -51,6 +51,11 @@ func (m *Machine) tallyVotes() {
 		if v.choice.Root != e.Previous.Root && index == 0 {
 			m.schedule.ReopenSyncVotes()
 		}
+		rootInUse := v.choice.Root
+		if v.choice.State == quorum.Suspended {
+			rootInUse = duty.Root{}
+		}
+		m.views.UpdateStalledBranches(v.boundary, rootInUse, v.choice.State == quorum.Verified)
 	}
 }
 

@@ -96,17 +96,20 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	}
 	for index := range s.views {
 		if other := &s.views[index]; other.missedBlock.block == head.Block {
-			other.missedBlock = observedBlock{}
+			other.missedBlock = importedBlock{}
 		}
 		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool { return i.child.block == head.Block })
 	}
-	v.imports, v.probedSlot = nil, 0
+	for index := range v.imports {
+		v.imports[index].precedesReorg = true
+	}
+	v.probedSlot = 0
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
 	}), observedBlock{event.OldHead, s.now})
 	v.reorg, v.reorgShownAt, v.probeMovedHeadAt = observedBlock{head.Block, observedAt}, 0, 0
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), false)
-	v.missedBlock = observedBlock{} // The upstream has chosen this head over its children.
+	v.missedBlock = importedBlock{} // The upstream has chosen this head over its children.
 	v.setOptimistic(event.IsOptimistic, s.now, false)
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
@@ -140,6 +143,7 @@ func (s *Views) isWithinReach(boundary duty.Epoch, event *exchange.Event, former
 func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
 	v := &s.views[upstream]
 	v.isFailing, v.flagCheckedAt = false, s.now
+	v.noteHeaderLatency(sentAt, s.now)
 	if sentAt < v.headObservedAt {
 		if !header.IsOptimistic {
 			v.optimism, v.optimisticSince = min(v.optimism, Flagged), 0 // The flag of the later event has not lasted yet.
@@ -181,6 +185,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		}
 		if v.optimism != Validated && !header.IsOptimistic && !isKnown {
 			s.endLeases(v, s.now) // The validated head need not have the roots of the optimistic one.
+		}
+		if !isKnown && s.mayLeaveStalledBranch(v, head.Block) {
+			s.endLeases(v, sentAt)
 		}
 	}
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
@@ -257,29 +264,18 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 		for index := range s.views {
 			other := &s.views[index]
 			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && isKeepingUp && v.hasSameHead(other) {
-				other.missedBlock = observedBlock{head.Block, s.now}
+				other.missedBlock = importedBlock{head.Block, head.Slot, s.now}
 			}
 		}
 		if isChild && !v.head.Block.IsZero() {
-			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{v.head.Block, observedBlock{head.Block, s.now}})
+			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{parent: v.head.Block, child: importedBlock{head.Block, head.Slot, s.now}})
 		}
 		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
-		v.headMovedAt, v.missedBlock = s.now, s.findMissedChild(v, head.Block)
+		v.headMovedAt, v.missedBlock = s.now, s.findMissedBlock(v, &head)
 	}
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
-}
-
-// findMissedChild returns a child of block that another view than v has moved to, or zero.
-func (s *Views) findMissedChild(v *view, block duty.Root) observedBlock {
-	for index := range s.views {
-		other := &s.views[index]
-		if position := slices.IndexFunc(other.imports, func(i blockImport) bool { return i.parent == block }); other != v && position >= 0 {
-			return other.imports[position].child
-		}
-	}
-	return observedBlock{}
 }
 
 // hasSameHead compares the slots and the roots where the sync status has named no block: a fork has blocks in the same slots.
@@ -361,12 +357,15 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
 			}
 		}
-		e.adoptRoot(root, s.slot, observedAt)
+		if e.adoptRoot(root, s.slot, observedAt); v.missedBlock.at != 0 && isFinal {
+			v.missedBlock = s.findMissedBlock(v, &v.head)
+		}
 	}
 	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.until <= s.now || (w.boundary == e.boundary && w.root == root) })
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
+		s.compareFirstHeads(v, e)
 	}
 	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
 		v.refutedAt = s.now

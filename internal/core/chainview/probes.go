@@ -73,7 +73,16 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
-	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt)
+	finalAt := s.getFinalityTime(e)
+	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt) || (e.observedAt < finalAt && finalAt <= s.now)
+}
+
+// getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old head, or clock.Never.
+func (s *Views) getFinalityTime(e *evidence) clock.Instant {
+	if e.isFinal || e.candidateRoot != e.root || e.root.IsZero() {
+		return clock.Never
+	}
+	return e.candidateSince.Add(s.GetLeaseDuration())
 }
 
 // isRootAwaited reports whether a probe is at its one-index request. One that keeps failing starts again at the header.

@@ -61,6 +61,8 @@ type UpstreamRoot struct {
 	HeadSlot duty.Slot
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
+	// IsOnStalledBranch is true if another root has opposed Root during that stall.
+	IsOnStalledBranch bool
 	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
 	IsStallConfirmed bool
 	Optimism         Optimism

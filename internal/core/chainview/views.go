@@ -16,6 +16,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/record/stored"
 )
 
 const (
@@ -40,6 +41,8 @@ type Views struct {
 	views []view
 	now   clock.Instant
 	slot  duty.Slot
+	// stalledBranches outlasts the views.
+	stalledBranches []stored.StalledBranch
 }
 
 type view struct {
@@ -48,6 +51,9 @@ type view struct {
 	isHeadAnnounced bool
 	// headObservedAt is the date of the evidence for head. headerReceivedAt is when the last header arrived.
 	headObservedAt, headerReceivedAt clock.Instant
+	// headerAnsweredAt is when the last header of any date arrived. isHeaderSlow is true if that took over AnswerTimeout.
+	headerAnsweredAt clock.Instant
+	isHeaderSlow     bool
 	// headMovedAt is when head last changed.
 	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
@@ -70,10 +76,13 @@ type view struct {
 	reorg observedBlock
 	// reorgShownAt is when a header first showed the head of that chain_reorg, or zero.
 	reorgShownAt clock.Instant
-	// missedBlock is a child of head that another view has moved to, or zero.
-	missedBlock observedBlock
-	// imports holds the last moves of head to a child, since the last chain_reorg.
+	// missedBlock is a block of the branch of head that the view has not imported in time, or zero.
+	missedBlock importedBlock
+	// imports holds the last moves of head to a child.
 	imports []blockImport
+	// firstHead is the first head whose root was known, and firstRoot is that root. No import shows the blocks before it.
+	firstHead importedBlock
+	firstRoot duty.Root
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
 	// regression is the last header with a lower slot than the view's head.
@@ -120,11 +129,6 @@ type observedBlock struct {
 	at    clock.Instant
 }
 
-type blockImport struct {
-	parent duty.Root
-	child  observedBlock
-}
-
 // withdrawnRoot is a root that the stream has left. The upstream's other endpoints can still serve it.
 type withdrawnRoot struct {
 	boundary duty.Epoch
@@ -167,6 +171,7 @@ func (s *Views) SetTime(now clock.Instant, slot duty.Slot) {
 
 // SetEpoch moves the boundaries forward to those of epoch and the one before. A view's head supplies its new roots.
 func (s *Views) SetEpoch(epoch duty.Epoch) {
+	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary+1 < epoch })
 	for index := range s.views {
 		v := &s.views[index]
 		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
@@ -222,36 +227,12 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsFlagUnchecked:  v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
-		IsRivalRecent:    e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
-		IsStalled:        v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime),
-		IsStallConfirmed: s.isStallConfirmed(v),
+		IsFlagUnchecked:   v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
+		IsRivalRecent:     e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
+		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
+		IsOnStalledBranch: s.isOnStalledBranch(v, e),
+		IsStallConfirmed:  s.isStallConfirmed(v),
 	}
-}
-
-// getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a third into a slot.
-func (s *Views) getImportDeadline(v *view) clock.Instant {
-	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
-}
-
-// getStallEvidenceStart returns the earliest date of a header that shows a stall. Unless the stream that named the head is still
-// open, the stall can have ended unseen, so the header must follow the end of the lease.
-func (v *view) getStallEvidenceStart() clock.Instant {
-	if v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt {
-		return max(v.missedBlock.at, v.resumedAt)
-	}
-	return max(v.missedBlock.at, v.invalidatedAt)
-}
-
-// getStallProbeTimeout returns by when a healthy upstream has sent such a header.
-func (v *view) getStallProbeTimeout() clock.Instant {
-	return v.getStallEvidenceStart().Add(propagationTime/2 + AnswerTimeout)
-}
-
-func (s *Views) isStallConfirmed(v *view) bool {
-	start := v.getStallEvidenceStart()
-	hasTimedOut := s.now >= v.getStallProbeTimeout() && v.headerReceivedAt < start
-	return v.missedBlock.at != 0 && (v.headObservedAt >= max(s.getImportDeadline(v), start) || hasTimedOut)
 }
 
 // getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.
@@ -279,14 +260,14 @@ func (s *Views) NextDeadline() clock.Instant {
 		v := &s.views[index]
 		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
 		if v.missedBlock.at != 0 {
-			next = next.GetNext(s.now, s.getImportDeadline(v), v.getStallProbeTimeout())
+			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
 		}
 		if v.optimism != Validated {
 			next = next.GetNext(s.now, v.flagCheckedAt.Add(s.GetLeaseDuration()))
 		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil)
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
 			}

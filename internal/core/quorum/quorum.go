@@ -138,11 +138,17 @@ func (e *Election) ChooseRoot() Choice {
 }
 
 // isBehindAbsentView reports whether next would replace a final root only because a view that is LagLimit slots ahead of
-// supportedSlot has stopped answering. A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
+// supportedSlot, or that has won a tie against stalled supporters, has stopped answering.
+// A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
 func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) bool {
 	isMinorityChange := e.Previous.IsFinal && next.IsFinal && next.Root != e.Previous.Root && 2*next.Supporters.countUpstreams() <= len(e.Reports)
+	isStalled := isMinorityChange
+	for index := range e.Reports {
+		isStalled = isStalled && (e.Reports[index].IsOnStalledBranch || !next.Supporters.Contains(index))
+	}
 	return isMinorityChange && slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		return r.LeaseState == chainview.Absent && r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot
+		isAhead := (r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot) || (isStalled && cmp.Or(r.Root, e.Previous.Root) == e.Previous.Root)
+		return r.LeaseState == chainview.Absent && isAhead
 	})
 }
 

@@ -1,0 +1,163 @@
+package chainview
+
+import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+// importedBlock is a block, and when a view moved to it.
+type importedBlock struct {
+	block duty.Root
+	slot  duty.Slot
+	at    clock.Instant
+}
+
+type blockImport struct {
+	parent duty.Root
+	child  importedBlock
+	// precedesReorg is true if the view has had a chain_reorg since, so that child can be an orphan.
+	precedesReorg bool
+}
+
+func (s *Views) isStalled(v *view) bool {
+	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime)
+}
+
+// getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a third into a slot.
+func (s *Views) getImportDeadline(v *view) clock.Instant {
+	return max(v.missedBlock.at, v.headMovedAt).Add(max(propagationTime, min(AnswerTimeout, s.spec.SlotDuration/3)))
+}
+
+// getStallStart returns since when the process has been able to probe the stall.
+func (v *view) getStallStart() clock.Instant { return max(v.missedBlock.at, v.resumedAt) }
+
+// getStallProbeTimeout returns by when a healthy upstream has answered a probe that has been needed since start.
+func getStallProbeTimeout(start clock.Instant) clock.Instant {
+	return start.Add(propagationTime/2 + AnswerTimeout)
+}
+
+// noteHeaderLatency records a header's arrival. A request that a hedge has overtaken or that a pause has delayed was not slow.
+func (v *view) noteHeaderLatency(sentAt, now clock.Instant) {
+	v.isHeaderSlow = now > sentAt.Add(AnswerTimeout) && (v.isHeaderSlow || sentAt >= max(v.headerAnsweredAt, v.resumedAt))
+	v.headerAnsweredAt = now
+}
+
+// isStallConfirmed requires a header from after the end of the lease, because a stall can end without an event, also on an open
+// stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
+func (s *Views) isStallConfirmed(v *view) bool {
+	isConfirmedSince := func(start clock.Instant) bool {
+		return v.headObservedAt >= max(s.getImportDeadline(v), start) || (s.now >= getStallProbeTimeout(start) && v.headerAnsweredAt < start)
+	}
+	isStreamOpen := v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt
+	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getStallStart()
+	return v.missedBlock.at != 0 && (isConfirmedSince(max(v.missedBlock.at, v.invalidatedAt)) || (isStreamOpen && isUnresponsive && isConfirmedSince(v.getStallStart())))
+}
+
+// findMissedBlock returns the block that v has missed once it has moved to head, or zero.
+func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
+	if child := s.findChild(v, head.Block, head.Slot > v.head.Slot); child.at != 0 {
+		return child
+	}
+	// An upstream that imports each block slots late reaches the last block of an orphan before it follows the reorg.
+	earliestImport := v.headObservedAt
+	if v.announcedAt == s.now {
+		earliestImport = s.now
+	}
+	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
+		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
+	if isLate && head.Block == v.missedBlock.block && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
+		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at}
+	}
+	return s.findLaterFirstHead(v, head.Slot)
+}
+
+// findChild returns a child of block that another view than v has moved to, or zero.
+func (s *Views) findChild(v *view, block duty.Root, includesOrphans bool) importedBlock {
+	for index := range s.views {
+		other := &s.views[index]
+		position := slices.IndexFunc(other.imports, func(i blockImport) bool { return i.parent == block && (includesOrphans || !i.precedesReorg) })
+		if other != v && position >= 0 {
+			return other.imports[position].child
+		}
+	}
+	return importedBlock{}
+}
+
+// findLaterFirstHead returns another view's first head that follows headSlot in the same epoch and on the root of v, or zero.
+// As with a head event, it counts as a descendant, unless v has had a chain_reorg.
+func (s *Views) findLaterFirstHead(v *view, headSlot duty.Slot) importedBlock {
+	e := v.findEvidence(s.spec.EpochOf(headSlot))
+	for index := 0; index < len(s.views) && e != nil && v.reorg.at == 0; index++ {
+		other := &s.views[index]
+		if other != v && other.firstHead.slot > headSlot && other.firstRoot == e.root && s.spec.EpochOf(other.firstHead.slot) == e.boundary {
+			return other.firstHead
+		}
+	}
+	return importedBlock{}
+}
+
+// compareFirstHeads finds the stalls that began before the views did. The head of v has the root of e.
+func (s *Views) compareFirstHeads(v *view, e *evidence) {
+	if v.firstHead.at != 0 || v.reorg.at != 0 || e.boundary != s.spec.EpochOf(v.head.Slot) {
+		return
+	}
+	v.firstHead, v.firstRoot = importedBlock{v.head.Block, v.head.Slot, s.now}, e.root
+	for index := range s.views {
+		if other := &s.views[index]; other.missedBlock.at == 0 {
+			other.missedBlock = s.findLaterFirstHead(other, other.head.Slot)
+		}
+	}
+}
+
+func (s *Views) findStalledBranch(e *evidence) int {
+	return slices.IndexFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary == e.boundary && b.Root == e.root })
+}
+
+// isOnStalledBranch reports whether the view is behind on a stalled branch, and no chain_reorg has chosen its head.
+func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
+	index := s.findStalledBranch(e)
+	return index >= 0 && v.head.Slot < s.stalledBranches[index].Slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
+}
+
+// mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.
+// A move to block ends the stall, so the root must be confirmed again before it wins a tie.
+func (s *Views) mayLeaveStalledBranch(v *view, block duty.Root) bool {
+	return slices.ContainsFunc(v.evidence, func(e evidence) bool {
+		return s.isOnStalledBranch(v, &e) && e.isFinal && s.getNamedRoot(block, e.boundary) != e.root
+	})
+}
+
+// UpdateStalledBranches records the branch of each stalled view that holds another root of boundary than rootInUse, which
+// is zero while it is suspended. The branch of rootInUse is forgotten if isVerified.
+func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
+	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
+		return isVerified && b.Boundary == boundary && b.Root == rootInUse
+	})
+	for index := range s.views {
+		v := &s.views[index]
+		e := v.findEvidence(boundary)
+		if !s.isStalled(v) || e == nil || e.root.IsZero() || e.root == rootInUse {
+			continue
+		}
+		slot := v.missedBlock.slot
+		for child := s.findChild(v, v.missedBlock.block, true); child.slot > slot; child = s.findChild(v, child.block, true) {
+			slot = child.slot
+		}
+		if position := s.findStalledBranch(e); position >= 0 {
+			s.stalledBranches[position].Slot = max(s.stalledBranches[position].Slot, slot)
+		} else {
+			s.stalledBranches = append(s.stalledBranches, stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: slot})
+		}
+	}
+}
+
+// GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change it.
+func (s *Views) GetStalledBranches() []stored.StalledBranch { return s.stalledBranches }
+
+// RestoreStalledBranches sets the stalled branches of an earlier process.
+func (s *Views) RestoreStalledBranches(branches []stored.StalledBranch) {
+	s.stalledBranches = slices.Clone(branches)
+}
