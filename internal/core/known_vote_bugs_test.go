@@ -14,11 +14,9 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"misnamed-root-without-a-reference":        `got \[assigned  a255\]`,
 		"lookup-from-a-frozen-backend":             `got \[not_assigned \]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
-		"final-orphan-beside-older-heads":          `got \[355=d351,unverified\]`,
-		"optimistic-fork-joins-a-validated-one":    `got \[assigned  b287\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
-		"deep-reorg-replayed-after-a-restart":      `got \[341=a280,verified\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
+		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"sync-committee-of-a-deep-fork":            `got \[assigned  b\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

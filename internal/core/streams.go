@@ -17,6 +17,9 @@ const silentSlotCount = 3
 // maxHeadLeadSlots caps a head's slot. The start of a later one can overflow a time.Duration.
 const maxHeadLeadSlots = 1 << 20
 
+// maxHeldInputCount bounds the inputs that await one upstream's proof of the chain. A further event closes the stream.
+const maxHeldInputCount = 256
+
 type streamState uint8
 
 const (
@@ -111,7 +114,7 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 	switch {
 	case event.Kind == exchange.StreamClosed:
 		if s.state == streamOpen {
-			m.requestProbe(event.Upstream)
+			m.requestProbe(event)
 		}
 		// Probes stand in for the stream meanwhile, so a proxy that refuses it for good gets few attempts.
 		maxDelay := chainview.AnswerTimeout
@@ -123,19 +126,30 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 	case s.state == streamClosing:
 	case event.Kind == exchange.StreamOpened:
 		if s.openedAt != 0 {
-			m.requestProbe(event.Upstream)
+			m.requestProbe(event)
 			m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
+	case m.countHeldInputs(event.Upstream) >= maxHeldInputCount:
+		m.closeStream(event.Upstream)
 	default:
 		s.observeBlock(event.Slot)
 		m.admitEvent(event, s.openedAt)
 	}
 }
 
-func (m *Machine) requestProbe(upstream int) {
+func (m *Machine) countHeldInputs(upstream int) (count int) {
+	for index := range m.heldInputs {
+		if m.heldInputs[index].upstream == upstream {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *Machine) requestProbe(event *exchange.Event) {
 	if m.views != nil {
-		m.views.NoteStreamChange(upstream)
+		m.views.NoteStreamChange(event.Upstream, event.Kind == exchange.StreamClosed)
 	}
 }
 

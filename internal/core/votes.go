@@ -47,6 +47,7 @@ func (m *Machine) tallyVotes() {
 		v.choice = e.ChooseRoot()
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
+			m.views.NoteReplacedRoot(v.boundary, e.Previous.Root)
 		}
 		if v.choice.Root != e.Previous.Root && index == 0 {
 			m.schedule.ReopenSyncVotes()

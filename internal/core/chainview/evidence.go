@@ -100,6 +100,9 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		}
 		s.views[index].imports = slices.DeleteFunc(s.views[index].imports, func(i blockImport) bool { return i.child.block == head.Block })
 	}
+	if index := s.findIndex(allUpstreams, event.OldHead); (index >= 0 || event.OldHead == v.head.Block || event.OldHead == v.formerHead.Block) && formerSlot >= v.interruptedSlot {
+		v.interruptedSlot = 0
+	}
 	for index := range v.imports {
 		v.imports[index].precedesReorg = true
 	}
@@ -193,8 +196,13 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
 	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock && s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
-	if header.IsOptimistic || !isOfOtherBackend || v.flaggedEventAt == 0 {
+	switch v.unflaggedCount++; {
+	case header.IsOptimistic, v.flaggedEventAt == 0:
 		v.setOptimistic(header.IsOptimistic, s.now, true)
+	case header.Block.IsZero() && v.unflaggedCount < minAgreeingCount && s.isSplit(v): // The sync status can be of any backend.
+		v.optimisticSince = 0
+	case !isOfOtherBackend:
+		v.setOptimistic(false, s.now, true)
 	}
 	for index := range v.evidence {
 		if e := &v.evidence[index]; e.root == header.Block && !e.root.IsZero() && header.Slot < s.spec.FirstSlot(e.boundary) {
@@ -291,6 +299,9 @@ func (v *view) setOptimistic(isOptimistic bool, now clock.Instant, isProbe bool)
 	if !isOptimistic {
 		v.optimism, v.optimisticSince, v.flaggedEventAt = Validated, 0, 0
 		return
+	}
+	if isProbe || v.optimism == Validated {
+		v.unflaggedCount = 0
 	}
 	if v.optimism == Validated {
 		v.optimism, v.flagCheckedAt = Flagged, now

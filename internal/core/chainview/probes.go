@@ -104,10 +104,19 @@ func (s *Views) NoteRefusedVariant(upstream int) {
 }
 
 // IsFlagProbed reports whether a probe has shown the optimistic flag, so that later ones must show whether it lasts,
-// or whether only events have shown it for a lease. Some servers flag every event, so events never show its start or its end.
+// or whether only events have shown it for a lease or during a split. Some servers flag every event, so events never show its start or its end.
 func (s *Views) IsFlagProbed(upstream int) bool {
 	v := &s.views[upstream]
-	return (v.optimism == Flagged && v.optimisticSince != 0) || (v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration()))
+	return (v.optimism == Flagged && (v.optimisticSince != 0 || s.isSplit(v))) || (v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration()))
+}
+
+// isSplit reports whether a view that is not absent holds another final root than v.
+func (s *Views) isSplit(v *view) bool {
+	return slices.ContainsFunc(s.views, func(other view) bool {
+		return slices.ContainsFunc(other.evidence, func(e evidence) bool {
+			return e.isFinal && e.awaitedUntil > s.now && e.root != v.findEvidence(e.boundary).root
+		})
+	})
 }
 
 // NeedsStallProbe reports whether the view is about to count as stalled, or does, although only its stream may be silent.
@@ -122,8 +131,18 @@ func (s *Views) NeedsStallProbe(upstream int) bool {
 func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt = s.now }
 
 // NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
-func (s *Views) NoteStreamChange(upstream int) {
-	s.views[upstream].streamChangedAt = s.now
+func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
+	v := &s.views[upstream]
+	v.streamChangedAt = s.now
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		if hasClosed {
+			v.interruptedSlot = max(v.interruptedSlot, e.headSlot)
+		}
+		if e.streamChangedAt < max(e.adoptedAt, v.reorg.at) {
+			e.streamChangedAt = s.now
+		}
+	}
 	s.RequestProbe(upstream)
 }
 

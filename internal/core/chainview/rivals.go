@@ -55,7 +55,7 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 		headSlot = s.slot
 	}
 	// A withdrawn root comes from an endpoint that lags, unless the stream can have missed the return to it.
-	isLagging := v.isRootWithdrawn(e.boundary, root, sentAt) && (root == e.root || v.streamChangedAt < e.adoptedAt || sentAt < v.streamChangedAt)
+	isLagging := v.isRootWithdrawn(e.boundary, root, sentAt) && (root == e.root || e.streamChangedAt < e.adoptedAt || sentAt < e.streamChangedAt)
 	if sentAt >= max(e.observedAt, e.rivalAt) && !isLagging {
 		s.setRival(v, e, root, headSlot, sentAt)
 		e.rivalReceivedAt = s.now

@@ -59,9 +59,15 @@ type UpstreamRoot struct {
 
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
+	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has left that head.
+	MayBeReplayed bool
+	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed it.
+	HasNeverPassed bool
+	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
+	IsMisnamed bool
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
-	// IsOnStalledBranch is true if another root has opposed Root during that stall.
+	// IsOnStalledBranch is true if the vote has replaced Root, or another root has opposed it during that stall.
 	IsOnStalledBranch bool
 	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
 	IsStallConfirmed bool
@@ -103,8 +109,12 @@ type evidence struct {
 	rivalReceivedAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
+	// createdAt is when the views began to hold the boundary.
+	createdAt clock.Instant
 	// adoptedAt is the date of the first evidence for root.
 	adoptedAt clock.Instant
+	// streamChangedAt is when the stream first closed or opened again since adoptedAt. It precedes adoptedAt if it has not.
+	streamChangedAt clock.Instant
 	// observedAt is the date of the newest evidence, or when the lease was ended. Older evidence confirms nothing.
 	observedAt clock.Instant
 	// leaseEnd is zero if the lease was ended, or never began.

@@ -101,7 +101,7 @@ func (s *Views) findLaterFirstHead(v *view, headSlot duty.Slot) importedBlock {
 
 // compareFirstHeads finds the stalls that began before the views did. The head of v has the root of e.
 func (s *Views) compareFirstHeads(v *view, e *evidence) {
-	if v.firstHead.at != 0 || v.reorg.at != 0 || e.boundary != s.spec.EpochOf(v.head.Slot) {
+	if v.firstHead.at != 0 || v.reorg.at != 0 || e.boundary != s.spec.EpochOf(v.head.Slot) || s.isOfOtherBranch(v, v.head.Block) {
 		return
 	}
 	v.firstHead, v.firstRoot = importedBlock{v.head.Block, v.head.Slot, s.now}, e.root
@@ -112,13 +112,13 @@ func (s *Views) compareFirstHeads(v *view, e *evidence) {
 	}
 }
 
-func (s *Views) findStalledBranch(e *evidence) int {
-	return slices.IndexFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary == e.boundary && b.Root == e.root })
+func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
+	return slices.IndexFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary == boundary && b.Root == root })
 }
 
 // isOnStalledBranch reports whether the view is behind on a stalled branch, and no chain_reorg has chosen its head.
 func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
-	index := s.findStalledBranch(e)
+	index := s.findStalledBranch(e.boundary, e.root)
 	return index >= 0 && v.head.Slot < s.stalledBranches[index].Slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
 }
 
@@ -146,11 +146,24 @@ func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, 
 		for child := s.findChild(v, v.missedBlock.block, true); child.slot > slot; child = s.findChild(v, child.block, true) {
 			slot = child.slot
 		}
-		if position := s.findStalledBranch(e); position >= 0 {
-			s.stalledBranches[position].Slot = max(s.stalledBranches[position].Slot, slot)
-		} else {
-			s.stalledBranches = append(s.stalledBranches, stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: slot})
+		s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: slot})
+	}
+}
+
+// NoteReplacedRoot records that the vote has replaced root. A view is stalled if it holds it before the last known block of its branch.
+func (s *Views) NoteReplacedRoot(boundary duty.Epoch, root duty.Root) {
+	for index := range s.heads {
+		if head := &s.heads[index]; head.Slot >= s.spec.FirstSlot(boundary) && head.getRoot(s.spec, boundary) == root {
+			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: root, Slot: head.Slot})
 		}
+	}
+}
+
+func (s *Views) addStalledBranch(branch stored.StalledBranch) {
+	if index := s.findStalledBranch(branch.Boundary, branch.Root); index >= 0 {
+		s.stalledBranches[index].Slot = max(s.stalledBranches[index].Slot, branch.Slot)
+	} else {
+		s.stalledBranches = append(s.stalledBranches, branch)
 	}
 }
 

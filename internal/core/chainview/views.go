@@ -104,6 +104,8 @@ type view struct {
 	// flaggedBlock is the last head that had the flag. flaggedEventAt is when an event last had it, or zero once it has ended.
 	flaggedBlock   duty.Root
 	flaggedEventAt clock.Instant
+	// unflaggedCount is the number of headers in a row without the flag since it appeared.
+	unflaggedCount int
 
 	evidence  []evidence
 	withdrawn []withdrawnRoot
@@ -120,6 +122,9 @@ type view struct {
 	probeRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
+	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
+	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
+	interruptedSlot duty.Slot
 	// isFailing is true if the last probe has failed.
 	isFailing bool
 }
@@ -175,7 +180,7 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 	for index := range s.views {
 		v := &s.views[index]
 		// An upstream that is absent stays absent, and evidence from before a pause stays outdated.
-		inherited := evidence{awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime)}
+		inherited := evidence{createdAt: s.now, awaitedUntil: clock.Never, isRootAwaited: s.now < v.headerReceivedAt.Add(propagationTime)}
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
 			inherited.awaitedUntil = last.awaitedUntil
@@ -231,6 +236,9 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsRivalRecent:     e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
 		IsOnStalledBranch: s.isOnStalledBranch(v, e),
+		MayBeReplayed:     e.headSlot < v.interruptedSlot,
+		HasNeverPassed:    v.firstHead.at != 0 && v.firstHead.at < e.createdAt && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		IsMisnamed:        s.isMisnamedByOtherView(v),
 		IsStallConfirmed:  s.isStallConfirmed(v),
 	}
 }

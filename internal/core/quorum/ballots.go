@@ -1,8 +1,6 @@
 package quorum
 
 import (
-	"slices"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/chainview"
 )
@@ -51,7 +49,7 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		r := &e.Reports[index]
 		isSuspect := hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)
 		switch {
-		case e.holdsReplacedAncestor(index), isSuspect && r.IsFlagUnchecked:
+		case e.holdsReplacedAncestor(index), r.IsMisnamed, isSuspect && r.IsFlagUnchecked:
 		case isPending(r) || isSuspect:
 			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed || (r.IsStalled && e.Previous.Root.IsZero())}
 		case r.LeaseState == chainview.Leased:
@@ -66,11 +64,17 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 	return ballots
 }
 
-// isValidated reports whether a leased view holds root without the optimistic flag.
+// isValidated reports whether a leased view holds root without the optimistic flag, and most views that are not absent hold it.
 func (e *Election) isValidated(root duty.Root) bool {
-	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		return r.LeaseState == chainview.Leased && r.Root == root && r.Optimism == chainview.Validated
-	})
+	balance, isValidated := 0, false
+	for index := range e.Reports {
+		if r := &e.Reports[index]; r.LeaseState == chainview.Leased && r.Root == root {
+			balance, isValidated = balance+1, isValidated || r.Optimism == chainview.Validated
+		} else if r.LeaseState != chainview.Absent {
+			balance--
+		}
+	}
+	return isValidated && balance > 0
 }
 
 // holdsReplacedAncestor reports whether the upstream holds another root of the previous boundary than the one in use. Its root
@@ -97,11 +101,13 @@ func (e *Election) getRank(upstream int) rank {
 
 // isBehind reports whether another view is LagLimit slots ahead of r. A pending view can be at the current slot,
 // but one whose lease on the same root has expired, as a fallback's does in empty slots, does not count as ahead.
+// So can a view without a stream, which counts if it has kept the root in use by a block since r left it.
 func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	for index := range e.Reports {
 		other := &e.Reports[index]
 		hasExpired := other.LeaseEnd != 0 && other.Root == r.Root && other.HeadSlot < r.HeadSlot+LagLimit
-		if isAhead(other, r) || (isPending(other) && !hasExpired && r.HeadSlot+LagLimit <= e.Slot) {
+		hasOutlasted := other.LeaseState == chainview.Leased && other.Root == e.Previous.Root && r.Root != other.Root && max(r.HeadSlot, r.AdoptedSlot) < other.HeadSlot
+		if isAhead(other, r) || (((isPending(other) && !hasExpired) || (hasOutlasted && other.Optimism == chainview.Validated)) && r.HeadSlot+LagLimit <= e.Slot) {
 			return true
 		}
 	}

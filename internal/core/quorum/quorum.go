@@ -64,6 +64,8 @@ type Choice struct {
 	Supporters, Voters UpstreamSet
 	// supportedSlot is the slot of the supporters' newest head.
 	supportedSlot duty.Slot
+	// isUndecidable is true if Root has lost to a root that can be an orphan too, and has had no supporter since.
+	isUndecidable bool
 }
 
 // UpstreamSet is a set of upstream indices.
@@ -99,11 +101,13 @@ func (e *Election) ChooseRoot() Choice {
 		next.IsFinal, next.Ancestor = e.Previous.IsFinal, e.Previous.Ancestor
 	}
 	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
-	isBehindAbsentView := e.isBehindAbsentView(&next, supportedSlot)
+	isMerelyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
+	isUndecidable := e.isBehindAbsentView(&next, supportedSlot) || e.isChangeUndecidable(&next, isMerelyBehind) ||
+		(e.Previous.isUndecidable && next.Supporters == 0)
 	switch {
-	case isBehindAbsentView, e.Previous.IsFinal && !next.IsFinal && !isReorged:
+	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
+		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
@@ -122,11 +126,12 @@ func (e *Election) ChooseRoot() Choice {
 	}
 	next.IsContested = e.isContested(ballots, &next, supportedSlot)
 	next.IsRestored = e.Previous.IsRestored && next.Root == e.Previous.Root && next.Supporters == 0
-	next.DependsOnStall = e.dependsOnStall(ballots)
+	isHeldByStalls := e.isHeldOnlyByStalledViews(&next)
+	next.DependsOnStall = isHeldByStalls || e.dependsOnStall(ballots)
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next), isBehindAbsentView, next.IsContested && next.IsRestored && e.hasValidatedRival(next.Root):
+	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, next.IsContested && next.IsRestored && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed
@@ -138,18 +143,34 @@ func (e *Election) ChooseRoot() Choice {
 }
 
 // isBehindAbsentView reports whether next would replace a final root only because a view that is LagLimit slots ahead of
-// supportedSlot, or that has won a tie against stalled supporters, has stopped answering.
-// A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
+// supportedSlot has stopped answering. A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
 func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) bool {
 	isMinorityChange := e.Previous.IsFinal && next.IsFinal && next.Root != e.Previous.Root && 2*next.Supporters.countUpstreams() <= len(e.Reports)
-	isStalled := isMinorityChange
-	for index := range e.Reports {
-		isStalled = isStalled && (e.Reports[index].IsOnStalledBranch || !next.Supporters.Contains(index))
-	}
 	return isMinorityChange && slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		isAhead := (r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot) || (isStalled && cmp.Or(r.Root, e.Previous.Root) == e.Previous.Root)
-		return r.LeaseState == chainview.Absent && isAhead
+		return r.LeaseState == chainview.Absent && r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot
 	})
+}
+
+// isChangeUndecidable reports whether next has won against a final root, and either can be an orphan. Supporters that are
+// stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely behind, but has not moved
+// back, can be frozen, or in empty slots beside a fork.
+func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
+	return e.Previous.IsFinal && next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
+		if isMerelyBehind {
+			return r.HasNeverPassed && !r.MayBeReplayed && 2*next.Supporters.countUpstreams() > len(e.Reports)
+		}
+		return r.MayBeReplayed || r.IsOnStalledBranch
+	})
+}
+
+// matchesAll reports whether the report of each of upstreams satisfies predicate.
+func (e *Election) matchesAll(upstreams UpstreamSet, predicate func(*chainview.UpstreamRoot) bool) bool {
+	for index := range e.Reports {
+		if upstreams.Contains(index) && !predicate(&e.Reports[index]) {
+			return false
+		}
+	}
+	return true
 }
 
 func (e *Election) isOrphaned(next *Choice) bool {

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"slices"
 
 	"bifrost.internal/dutyd/duty"
@@ -49,6 +50,24 @@ func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice)
 	return e.Earlier.State == Suspended || (isOpposed && next.Supporters == 0 && !isAwaiting) || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
 }
 
+// isHeldOnlyByStalledViews reports whether every view that holds the final root of next has a confirmed stall, while one that
+// keeps up holds another final root. That view is a minority or optimistic, so it can follow a fork as well as a reorg.
+func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {
+	isHeld, isOpposed := false, false
+	for index := range e.Reports {
+		switch r := &e.Reports[index]; {
+		case r.LeaseState == chainview.Absent:
+		case cmp.Or(r.Root, next.Root) != next.Root:
+			isOpposed = isOpposed || (r.IsFinal && !r.IsStalled && !r.IsMisnamed && r.HeadSlot+LagLimit > next.supportedSlot)
+		case r.IsStallConfirmed || r.IsOnStalledBranch:
+			isHeld = true
+		default:
+			return false
+		}
+	}
+	return next.IsFinal && isHeld && isOpposed
+}
+
 // isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
 // a contradiction, views that do not answer are an outage, which delays nothing.
 func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
@@ -64,11 +83,11 @@ func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot dut
 	return isContested
 }
 
-// hasValidatedRival reports whether an upstream without the optimistic flag has named another root than root, or withdrawn its own.
+// hasValidatedRival reports whether an upstream without a lasting optimistic flag has named another root than root, or withdrawn its own.
 func (e *Election) hasValidatedRival(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
 		hasOtherRoot := (!r.Root.IsZero() && r.Root != root) || (!r.Rival.Root.IsZero() && r.Rival.Root != root)
-		return r.Optimism == chainview.Validated && (hasOtherRoot || r.IsWithdrawn)
+		return r.Optimism != chainview.Optimistic && (hasOtherRoot || r.IsWithdrawn)
 	})
 }
 

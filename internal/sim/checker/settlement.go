@@ -80,6 +80,9 @@ type voter struct {
 	// opposedUntil is when it last had another root that the vote does not discard.
 	opposedUntil time.Duration
 	isOpposing   bool
+	// caughtUpSince: it is not behind a head with another final root that it had before a restart. Until then, it cannot be
+	// told from a node that replays the orphan of a reorg.
+	caughtUpSince time.Duration
 }
 
 // sweep evaluates the definition of a settled set at each instant at which one of its terms changes. Every method that
@@ -109,7 +112,7 @@ func (m *model) computeSettlement(t *timeline, key settlementKey) *settlement {
 	for _, fact := range facts {
 		fact.forget()
 	}
-	s.voters = slices.Repeat([]voter{{supportSince: infinity, finalSince: infinity, justifiedSince: infinity, opposedUntil: -infinity}}, len(t.upstreams.members))
+	s.voters = slices.Repeat([]voter{{supportSince: infinity, finalSince: infinity, justifiedSince: infinity, opposedUntil: -infinity, caughtUpSince: -infinity}}, len(t.upstreams.members))
 	end := min(m.getEpochStart(key.boundary+2), m.truth.period.end)
 	for s.now = max(m.getEpochStart(key.boundary), m.truth.period.start); s.now < end; s.now = s.next {
 		s.next = end
@@ -219,6 +222,11 @@ func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
 	return state.lowestSlot
 }
 
+func (s *sweep) mayReplayOrphan(u *upstreamTimeline, state *upstreamState) bool {
+	former := state.headBeforeRestart
+	return former.Slot >= max(s.firstSlot, 1) && s.truth.GetBoundaryRoot(former, s.key.boundary) != s.root.root && min(state.lowestSlot, s.getReportedSlot(u)) < former.Slot
+}
+
 func (s *sweep) updateVoters() {
 	// highestSlot is that of any head, and rivalSlot that of any head with another root.
 	var highestSlot, rivalSlot, supportedSlot duty.Slot
@@ -251,6 +259,7 @@ func (s *sweep) updateVoters() {
 		isSupporting := v.state.isFit && isServing && v.roots.servesOnly(s.root.root) && v.roots.imported == s.root.root &&
 			(!isLagging || reportedSlot >= s.firstSlot && s.isFinalMajority(s.key.boundary, s.root.root, true))
 		s.updateSince(&v.supportSince, isSupporting)
+		s.updateSince(&v.caughtUpSince, !s.mayReplayOrphan(u, v.state))
 		s.updateSince(&v.finalSince, isSupporting && slot >= s.firstSlot)
 		s.updateSince(&v.justifiedSince, isSupporting && u.servesFinality && !v.state.hasFaultAt(beacontest.EndpointFinality) && s.truth.GetEpoch(slot) > s.key.boundary && s.truth.GetJustifiedEpoch(v.state.ImportedHead) >= s.key.boundary)
 		if s.hasElapsed(v.supportSince, s.longSettleTime) {
@@ -308,20 +317,35 @@ func (s *sweep) countVotes() (balance, tieVote int) {
 			tieVote, first = vote, v
 		}
 	}
-	if balance == 0 && tieVote > 0 && s.hasElapsed(first.state.headSince, stallDelay) {
-		earlier := getSpan(s.truth.heads, s.now-stallDelay)
-		if s.scheduleStep(earlier.end + stallDelay); earlier.head.Root != first.state.ImportedHead.Root {
-			tieVote = -1
-		}
+	if balance == 0 && tieVote > 0 && s.isStalled(first) || s.hasOnlyStalledSupporters() {
+		return min(balance, 0), -1
 	}
 	return balance, tieVote
 }
 
+// isStalled reports whether the upstream has lacked the canonical head for stallDelay. The import of an older block does not end that.
+func (s *sweep) isStalled(v *voter) bool {
+	earlier, head := getSpan(s.truth.heads, s.now-stallDelay), v.state.ImportedHead
+	s.scheduleStep(earlier.end + stallDelay)
+	isOld := head.Slot < earlier.head.Slot && head.Root != getSpan(s.truth.heads, s.now).head.Root
+	return isOld || s.hasElapsed(v.state.headSince, stallDelay) && earlier.head.Root != head.Root
+}
+
+// hasOnlyStalledSupporters reports whether a fork has another final root, and every upstream with the canonical one is stalled.
+// None is healthy then, and they cannot be told from upstreams that froze before a reorg.
+func (s *sweep) hasOnlyStalledSupporters() bool {
+	return slices.ContainsFunc(s.voters, func(v voter) bool {
+		return v.state.isOnFork && v.state.ImportedHead.Slot >= s.firstSlot && v.roots.imported != s.root.root
+	}) && slices.ContainsFunc(s.voters, func(v voter) bool { return v.supportSince != infinity }) &&
+		!slices.ContainsFunc(s.voters, func(v voter) bool { return v.supportSince != infinity && !s.isStalled(&v) })
+}
+
 func (s *sweep) updateKnowledge() {
 	activeSince, lastSupport := s.getStart(s.active), -infinity
-	firstFinal, firstJustified := infinity, infinity
+	firstFinal, firstJustified, firstCaughtUp := infinity, infinity, infinity
 	for _, v := range s.voters {
 		lastSupport, firstFinal, firstJustified = max(lastSupport, v.supportSince), min(firstFinal, v.finalSince), min(firstJustified, v.justifiedSince)
+		firstCaughtUp = min(firstCaughtUp, max(v.supportSince, v.caughtUpSince))
 	}
 	since := max(activeSince, s.root.start, s.key.earliest, s.shortenedUntil)
 	balance, tieVote := s.countVotes()
@@ -336,7 +360,7 @@ func (s *sweep) updateKnowledge() {
 		settleTime = s.shortSettleTime
 		isDecisive = isDecisive || s.hasElapsed(max(since, lastSupport), settleTime)
 	}
-	if isDecisive && !s.isShortened {
+	if isDecisive && !s.isShortened && s.hasElapsed(firstCaughtUp, s.shortSettleTime) {
 		s.settled.isHeld, s.known.isHeld = true, true
 	} else if balance < 0 || tieVote < 0 {
 		s.settled.forget()

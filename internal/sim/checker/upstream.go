@@ -31,6 +31,8 @@ type upstreamState struct {
 	// abandonedSlot is the slot of a head that it has left, unannounced, for an older head, and zero from its next block
 	// on. Until then it cannot be told from a node that has restarted behind on that branch.
 	abandonedSlot duty.Slot
+	// headBeforeRestart is the highest head that it has left by restarting behind.
+	headBeforeRestart beacontest.Block
 	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
 	hasOtherBlocks, isForeign, isOnFork bool
 	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
@@ -79,6 +81,10 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		isSameHead := previous.ImportedHead.Root == state.ImportedHead.Root
 		if state.highestSlot < previous.highestSlot && (isSameHead || !state.AnnouncesAll) {
 			state.abandonedSlot = previous.highestSlot
+		}
+		state.headBeforeRestart = previous.headBeforeRestart
+		if state.HasFault(beacontest.FaultRestarted) && max(state.ImportedHead.Slot, state.headBeforeRestart.Slot) < previous.ImportedHead.Slot {
+			state.headBeforeRestart = previous.ImportedHead
 		}
 		switch {
 		case isSameHead:
