@@ -46,6 +46,12 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	isChild := !followsReorg && head.Slot > v.head.Slot && (v.isHeadAnnounced || !s.isOfOtherBranch(v, v.head.Block)) && !slices.ContainsFunc(v.evidence, func(e evidence) bool {
 		return e.isFinal && e.root != head.getRoot(s.spec, e.boundary)
 	})
+	if !followsReorg && s.now >= v.resumedAt.Add(BurstDuration) {
+		s.noteCatchUp(v, &head, s.now)
+	}
+	if v.headObservedAt <= v.streamChangedAt || !v.isHeadAnnounced {
+		s.openGap(v, &head, duty.Root{})
+	}
 	s.moveHead(v, head, true, max(observedAt, v.headObservedAt), isChild)
 	v.probeMovedHeadAt, v.regressedHead = 0, duty.Root{}
 	v.setOptimistic(event.IsOptimistic, s.now, false)
@@ -106,6 +112,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 	for index := range v.imports {
 		v.imports[index].precedesReorg = true
 	}
+	v.gaps, v.openGap = slices.DeleteFunc(v.gaps, func(gap headGap) bool { return gap.to.block == head.Block }), headGap{}
 	v.probedSlot = 0
 	v.replacedHeads = append(slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool {
 		return replaced.block == head.Block || replaced.at.Add(s.GetLeaseDuration()) <= s.now
@@ -193,6 +200,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 			s.endLeases(v, sentAt)
 		}
 	}
+	s.noteCatchUp(v, &head, v.headObservedAt)
+	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
 	isOfOtherBackend := !isKnown && !header.Block.IsZero() && header.Block != v.flaggedBlock && s.now < v.flaggedEventAt.Add(s.GetLeaseDuration())
@@ -271,16 +280,17 @@ func (s *Views) moveHead(v *view, head Head, isHeadAnnounced bool, observedAt cl
 	if head.Block != v.head.Block || head.Slot != v.head.Slot {
 		for index := range s.views {
 			other := &s.views[index]
-			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && isKeepingUp && v.hasSameHead(other) {
-				other.missedBlock = importedBlock{head.Block, head.Slot, s.now}
+			if isKeepingUp := other.headObservedAt != 0 && other.missedBlock.at == 0; isChild && isKeepingUp && v.hasSameHead(other) && !s.isOfOtherBranch(other, head.Block) {
+				other.missedBlock = importedBlock{block: head.Block, slot: head.Slot, at: s.now}
 			}
 		}
 		if isChild && !v.head.Block.IsZero() {
-			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{parent: v.head.Block, child: importedBlock{head.Block, head.Slot, s.now}})
+			v.imports = append(v.imports[max(len(v.imports)-maxImportCount+1, 0):], blockImport{parent: v.head.Block, child: importedBlock{block: head.Block, slot: head.Slot, at: s.now}})
 		}
 		v.formerHead, v.formerObservedAt = v.head, v.headObservedAt
 		v.headMovedAt, v.missedBlock = s.now, s.findMissedBlock(v, &head)
 	}
+	v.firstHeadAt = cmp.Or(v.firstHeadAt, s.now)
 	parity := s.spec.EpochOf(head.Slot) % 2
 	v.highestSlots[parity] = max(v.highestSlots[parity], head.Slot)
 	v.head, v.isHeadAnnounced, v.headObservedAt = head, isHeadAnnounced, observedAt
@@ -376,7 +386,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
-		s.compareFirstHeads(v, e)
+		s.completeGap(v, e)
 	}
 	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {
 		v.refutedAt = s.now

@@ -74,7 +74,8 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	finalAt := s.getFinalityTime(e)
-	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt) || (e.observedAt < finalAt && finalAt <= s.now)
+	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || (!e.isFinal && v.getCatchUpProbeTime() <= s.now)
+	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt) || hasMatured
 }
 
 // getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old head, or clock.Never.
@@ -166,7 +167,7 @@ func (v *view) restartProbe() {
 // from an outage of all would otherwise decide alone.
 func (s *Views) MarkProbeFailed(upstream int) {
 	v := &s.views[upstream]
-	v.isFailing = true
+	v.isFailing, v.probeFailedAt = true, s.now
 	v.restartProbe()
 	for index := range v.evidence {
 		if e := &v.evidence[index]; e.awaitedUntil != clock.Never {

@@ -69,6 +69,10 @@ type UpstreamRoot struct {
 	IsStalled bool
 	// IsOnStalledBranch is true if the vote has replaced Root, or another root has opposed it during that stall.
 	IsOnStalledBranch bool
+	// IsStallPresumed is true if that block is only known to have the same root, because the blocks before it were not seen.
+	IsStallPresumed bool
+	// IsCatchingUp is true if Root is provisional, and the upstream may be about to import further old blocks.
+	IsCatchingUp bool
 	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
 	IsStallConfirmed bool
 	Optimism         Optimism
@@ -89,6 +93,8 @@ type evidence struct {
 	// isUnconfirmed is true from the adoption of root until its first lease.
 	isUnconfirmed bool
 	adoptedSlot   duty.Slot
+	// wasContradicted is true if a response has named another root while root was final.
+	wasContradicted bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
@@ -130,7 +136,7 @@ type evidence struct {
 // adoptRoot replaces the root by one that is provisional and has no lease yet.
 func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.Instant) {
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
-	e.adoptedSlot, e.adoptedAt = slot, observedAt
+	e.adoptedSlot, e.adoptedAt, e.wasContradicted = slot, observedAt, false
 }
 
 func (e *evidence) getLeaseState(now clock.Instant, isFailing bool) LeaseState {

@@ -2,6 +2,7 @@ package chainview
 
 import (
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -13,6 +14,20 @@ type importedBlock struct {
 	block duty.Root
 	slot  duty.Slot
 	at    clock.Instant
+	// isPresumed is true if the move was a headGap.
+	isPresumed bool
+}
+
+// headGap is a move of a view's head over blocks that it has not shown, as at a start or without a stream. As with a head
+// event, the new head counts as a descendant of the heads between that have the same root.
+type headGap struct {
+	from Head
+	to   importedBlock
+	// parent is that of to, or zero.
+	parent duty.Root
+	// root is R(boundary) of to.
+	boundary duty.Epoch
+	root     duty.Root
 }
 
 type blockImport struct {
@@ -49,7 +64,8 @@ func (v *view) noteHeaderLatency(sentAt, now clock.Instant) {
 // stream. Only an upstream that does not answer within AnswerTimeout is judged by its stream.
 func (s *Views) isStallConfirmed(v *view) bool {
 	isConfirmedSince := func(start clock.Instant) bool {
-		return v.headObservedAt >= max(s.getImportDeadline(v), start) || (s.now >= getStallProbeTimeout(start) && v.headerAnsweredAt < start)
+		hasFailed := v.probeFailedAt >= start && s.isStalled(v)
+		return v.headObservedAt >= max(s.getImportDeadline(v), start) || ((s.now >= getStallProbeTimeout(start) || hasFailed) && v.headerAnsweredAt < start)
 	}
 	isStreamOpen := v.announcedSlot == v.head.Slot && v.streamChangedAt <= v.announcedAt
 	isUnresponsive := v.isHeaderSlow || v.headerAnsweredAt < v.getStallStart()
@@ -69,9 +85,9 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
 	if isLate && head.Block == v.missedBlock.block && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
-		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at}
+		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed}
 	}
-	return s.findLaterFirstHead(v, head.Slot)
+	return s.findGapEnd(v, head)
 }
 
 // findChild returns a child of block that another view than v has moved to, or zero.
@@ -86,30 +102,69 @@ func (s *Views) findChild(v *view, block duty.Root, includesOrphans bool) import
 	return importedBlock{}
 }
 
-// findLaterFirstHead returns another view's first head that follows headSlot in the same epoch and on the root of v, or zero.
-// As with a head event, it counts as a descendant, unless v has had a chain_reorg.
-func (s *Views) findLaterFirstHead(v *view, headSlot duty.Slot) importedBlock {
-	e := v.findEvidence(s.spec.EpochOf(headSlot))
-	for index := 0; index < len(s.views) && e != nil && v.reorg.at == 0; index++ {
-		other := &s.views[index]
-		if other != v && other.firstHead.slot > headSlot && other.firstRoot == e.root && s.spec.EpochOf(other.firstHead.slot) == e.boundary {
-			return other.firstHead
+// findGapEnd returns the end of another view's gap that can contain head, the head of v, or zero.
+func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
+	e := v.findEvidence(s.spec.EpochOf(head.Slot))
+	for index := 0; index < len(s.views) && e != nil; index++ {
+		for _, gap := range s.views[index].gaps {
+			followsStart := gap.from.Slot < head.Slot || (gap.from.Slot == head.Slot && canBeSameBlock(gap.from.Block, head.Block))
+			precedesEnd := head.Slot+1 < gap.to.slot || (head.Slot < gap.to.slot && canBeSameBlock(gap.parent, head.Block))
+			isBypassed := !canBeSameBlock(gap.parent, head.Block) && s.isKnownBefore(gap.parent, head.Slot+1)
+			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd && !isBypassed && v.reorg.at < gap.to.at {
+				return gap.to
+			}
 		}
 	}
 	return importedBlock{}
 }
 
-// compareFirstHeads finds the stalls that began before the views did. The head of v has the root of e.
-func (s *Views) compareFirstHeads(v *view, e *evidence) {
-	if v.firstHead.at != 0 || v.reorg.at != 0 || e.boundary != s.spec.EpochOf(v.head.Slot) || s.isOfOtherBranch(v, v.head.Block) {
-		return
+// canBeSameBlock treats zero as any block.
+func canBeSameBlock(a, b duty.Root) bool { return a == b || a.IsZero() || b.IsZero() }
+
+// openGap precedes the move of v to head, whose parent can be zero.
+func (s *Views) openGap(v *view, head *Head, parent duty.Root) {
+	if head.Slot > v.head.Slot && (parent != v.head.Block || parent.IsZero()) && (v.reorg.at == 0 || v.reorg.block != head.Block) {
+		v.openGap = headGap{from: v.head, to: importedBlock{head.Block, head.Slot, s.now, true}, parent: parent}
 	}
-	v.firstHead, v.firstRoot = importedBlock{v.head.Block, v.head.Slot, s.now}, e.root
+}
+
+// completeGap finds the views that have stalled inside a gap, now that the head of v is known to have the root of e.
+func (s *Views) completeGap(v *view, e *evidence) {
+	gap := v.openGap
+	gap.boundary, gap.root = e.boundary, e.root
+	isPaired := !s.isOfOtherBranch(v, v.head.Block) && !e.wasContradicted // Or the root can be another backend's.
+	if gap.to.at != 0 && gap.to.slot == v.head.Slot && gap.to.block == v.head.Block && !slices.Contains(v.gaps, gap) && isPaired {
+		v.gaps = append(v.gaps[max(len(v.gaps)-maxImportCount+1, 0):], gap)
+	}
 	for index := range s.views {
-		if other := &s.views[index]; other.missedBlock.at == 0 {
-			other.missedBlock = s.findLaterFirstHead(other, other.head.Slot)
+		if v := &s.views[index]; v.missedBlock.at == 0 {
+			v.missedBlock = s.findGapEnd(v, &v.head)
 		}
 	}
+}
+
+// noteCatchUp precedes a move of v to head, or a header that repeats head. The upstream did not have that block before earliestImport.
+// One that imports a block slots late is catching up. An old head after a start or a failure can be the beginning of that.
+func (s *Views) noteCatchUp(v *view, head *Head, earliestImport clock.Instant) {
+	if head.Slot+1 >= s.slot {
+		v.caughtUpAt = 0
+		return
+	}
+	latestSlotEnd := s.now.Add(-time.Duration(min(s.slot-head.Slot-1, maxImportCount)) * s.spec.SlotDuration)
+	switch {
+	case v.headObservedAt != 0 && head.Slot > v.head.Slot && earliestImport > latestSlotEnd.Add(AnswerTimeout):
+		v.caughtUpAt = s.now.Add(s.GetLeaseDuration())
+	case v.headObservedAt <= v.probeFailedAt && (head.Slot+LagLimit <= s.slot || v.headObservedAt < min(v.streamChangedAt, v.probeFailedAt)):
+		v.caughtUpAt = max(v.caughtUpAt, s.now.Add(AnswerTimeout))
+	}
+}
+
+// getCatchUpProbeTime returns when a header must show whether the view still catches up, or clock.Never.
+func (v *view) getCatchUpProbeTime() clock.Instant {
+	if v.headObservedAt >= v.caughtUpAt {
+		return clock.Never
+	}
+	return min(v.caughtUpAt, v.headObservedAt.Add(AnswerTimeout))
 }
 
 func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {

@@ -80,9 +80,15 @@ type view struct {
 	missedBlock importedBlock
 	// imports holds the last moves of head to a child.
 	imports []blockImport
-	// firstHead is the first head whose root was known, and firstRoot is that root. No import shows the blocks before it.
-	firstHead importedBlock
-	firstRoot duty.Root
+	// gaps holds the last moves over unseen blocks. openGap is such a move to head, or zero.
+	gaps    []headGap
+	openGap headGap
+	// firstHeadAt is when the view first had a head, or zero.
+	firstHeadAt clock.Instant
+	// caughtUpAt is the date from which a header shows that the upstream is not importing old blocks.
+	caughtUpAt clock.Instant
+	// probeFailedAt is when a probe last failed for another reason than a rate limit, or zero.
+	probeFailedAt clock.Instant
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
 	// regression is the last header with a lower slot than the view's head.
@@ -237,9 +243,10 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
 		IsOnStalledBranch: s.isOnStalledBranch(v, e),
 		MayBeReplayed:     e.headSlot < v.interruptedSlot,
-		HasNeverPassed:    v.firstHead.at != 0 && v.firstHead.at < e.createdAt && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		HasNeverPassed:    v.firstHeadAt != 0 && v.firstHeadAt < e.createdAt && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
-		IsStallConfirmed:  s.isStallConfirmed(v),
+		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: !e.isFinal && v.headObservedAt < v.caughtUpAt,
+		IsStallConfirmed: s.isStallConfirmed(v),
 	}
 }
 
@@ -266,7 +273,7 @@ func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
-		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration), v.getCatchUpProbeTime())
 		if v.missedBlock.at != 0 {
 			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
 		}

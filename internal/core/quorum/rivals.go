@@ -32,18 +32,22 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 }
 
 // isSuspended reports whether another root than winner would win if each view voted for its rival and each stall were
-// confirmed, or whether next descends from a suspended root.
-// A view that has lost its vote while it keeps naming a rival counts if no other is left.
+// confirmed, or whether next descends from a suspended root. A flagged view would be pending beside a healthy supporter, so its rival only contests the root.
+// A view that has lost its vote while it keeps naming a rival counts if no other is left. So does one that catches up, against a provisional root.
 func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
 	var buffer [32]ballot
 	assumed, isOpposed, isAwaiting := append(buffer[:0], ballots...), false, false
+	hasHealthySupporter := !e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return r.Optimism != chainview.Validated || r.IsStalled })
 	for index := range assumed {
 		assumed[index].isStalled = e.Reports[index].IsStalled
-		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() {
+		if root := getRivalRoot(&e.Reports[index], next); !root.IsZero() && (e.Reports[index].Optimism == chainview.Validated || !hasHealthySupporter) {
 			assumed[index].root = root
 			r := &e.Reports[index]
 			isNamed := (r.IsRivalRecent && root == r.Rival.Root) || (r.IsUnconfirmed && root == r.Root)
 			isOpposed = isOpposed || (r.LeaseState == chainview.Absent && !r.IsFailing && isNamed)
+		}
+		if r := &e.Reports[index]; r.IsCatchingUp && cmp.Or(r.Root, next.Root) != next.Root && !next.IsFinal && next.Supporters == 0 {
+			return true
 		}
 		isAwaiting = isAwaiting || (e.isAwaited(ballots, index) && assumed[index].root == next.Root)
 	}
@@ -59,7 +63,7 @@ func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {
 		case r.LeaseState == chainview.Absent:
 		case cmp.Or(r.Root, next.Root) != next.Root:
 			isOpposed = isOpposed || (r.IsFinal && !r.IsStalled && !r.IsMisnamed && r.HeadSlot+LagLimit > next.supportedSlot)
-		case r.IsStallConfirmed || r.IsOnStalledBranch:
+		case (r.IsStallConfirmed || r.IsOnStalledBranch) && !r.IsStallPresumed:
 			isHeld = true
 		default:
 			return false
