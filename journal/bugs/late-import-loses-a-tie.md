@@ -10,4 +10,3 @@
 - **Third regression:** Dating the missed block anew at a pause ended a real stall, so a frozen upstream's orphan returned. A model tester found it. A pause now discards only the confirmation (`pause_does_not_end_a_stall`).
 - **Cost:** A reorg that precedes the confirmation waits for it. A frozen first upstream gets a header request every 100 to 200 ms until it is 8 slots behind. A longer delay [still loses the tie](limits-of-the-vote.md).
 - **Test:** `first_upstream_that_imports_a_block_late_keeps_a_tie` and the two scripts on each side of it in `internal/core/testdata/vote.txt`. The first of these had required the replacement after 1 s.
-- **Open:** An open but silent stream is trusted to report the import (`ended-stall-behind-a-silent-stream`). Requiring a new header from every upstream was the first regression.
