@@ -16,6 +16,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
+		"fork-inside-a-gap":                        `got \[352=d351`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"sync-committee-of-a-deep-fork":            `got \[assigned  b\]`,
 	}

@@ -171,10 +171,10 @@ func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
 	return slices.IndexFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary == boundary && b.Root == root })
 }
 
-// isOnStalledBranch reports whether the view is behind on a stalled branch, and no chain_reorg has chosen its head.
+// isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen its head.
 func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 	index := s.findStalledBranch(e.boundary, e.root)
-	return index >= 0 && v.head.Slot < s.stalledBranches[index].Slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
+	return index >= 0 && (v.head.Slot < s.stalledBranches[index].Slot || v.headObservedAt < v.caughtUpAt) && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
 }
 
 // mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.
