@@ -74,7 +74,7 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	finalAt := s.getFinalityTime(e)
-	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || (!e.isFinal && v.getCatchUpProbeTime() <= s.now)
+	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
 	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt) || hasMatured
 }
 

@@ -2,7 +2,6 @@ package chainview
 
 import (
 	"slices"
-	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
@@ -141,30 +140,6 @@ func (s *Views) completeGap(v *view, e *evidence) {
 			v.missedBlock = s.findGapEnd(v, &v.head)
 		}
 	}
-}
-
-// noteCatchUp precedes a move of v to head, or a header that repeats head. The upstream did not have that block before earliestImport.
-// One that imports a block slots late is catching up. An old head after a start or a failure can be the beginning of that.
-func (s *Views) noteCatchUp(v *view, head *Head, earliestImport clock.Instant) {
-	if head.Slot+1 >= s.slot {
-		v.caughtUpAt = 0
-		return
-	}
-	latestSlotEnd := s.now.Add(-time.Duration(min(s.slot-head.Slot-1, maxImportCount)) * s.spec.SlotDuration)
-	switch {
-	case v.headObservedAt != 0 && head.Slot > v.head.Slot && earliestImport > latestSlotEnd.Add(AnswerTimeout):
-		v.caughtUpAt = s.now.Add(s.GetLeaseDuration())
-	case v.headObservedAt <= v.probeFailedAt && (head.Slot+LagLimit <= s.slot || v.headObservedAt < min(v.streamChangedAt, v.probeFailedAt)):
-		v.caughtUpAt = max(v.caughtUpAt, s.now.Add(AnswerTimeout))
-	}
-}
-
-// getCatchUpProbeTime returns when a header must show whether the view still catches up, or clock.Never.
-func (v *view) getCatchUpProbeTime() clock.Instant {
-	if v.headObservedAt >= v.caughtUpAt {
-		return clock.Never
-	}
-	return min(v.caughtUpAt, v.headObservedAt.Add(AnswerTimeout))
 }
 
 func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {

@@ -245,7 +245,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		MayBeReplayed:     e.headSlot < v.interruptedSlot,
 		HasNeverPassed:    v.firstHeadAt != 0 && v.firstHeadAt < e.createdAt && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
-		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: !e.isFinal && v.headObservedAt < v.caughtUpAt,
+		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
 	}
 }
@@ -273,7 +273,7 @@ func (s *Views) NextDeadline() clock.Instant {
 	next := clock.Never
 	for index := range s.views {
 		v := &s.views[index]
-		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration), v.getCatchUpProbeTime())
+		next = next.GetNext(s.now, v.missedBlock.at.Add(propagationTime/2), v.missedBlock.at.Add(propagationTime), v.invalidatedAt.Add(BurstDuration))
 		if v.missedBlock.at != 0 {
 			next = next.GetNext(s.now, s.getImportDeadline(v), getStallProbeTimeout(v.getStallStart()), getStallProbeTimeout(v.invalidatedAt))
 		}
@@ -282,7 +282,7 @@ func (s *Views) NextDeadline() clock.Instant {
 		}
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
-			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(e))
+			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(e), s.getCatchUpProbeTime(v, e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
 			}
