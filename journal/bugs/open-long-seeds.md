@@ -21,9 +21,9 @@ A model grouped the wrong firings and answers by their traces. Any change of the
 | Overlapping responses | 9000369 | [Fixed](overlapping-response-refutes-a-reorg.md) |
 | Most upstreams are split balancers | 9001047, 9001796, 9001869, 9001910, 9002388 | `balancers-outvote-a-healthy-upstream` |
 | A lookup beside a frozen backend | 9001256, 9100173, 9100666, 9101609 | `lookup-from-a-frozen-backend` |
-| A final root beside older heads | 9000329, 9002253 | [Suspended now](final-orphan-beside-older-heads.md) |
+| A final root beside older heads | 9000329, 9002253 | `final-orphan-beside-older-heads` |
 | Misnamed roots | 9000019, 9000743; the shrunk plan of 9000048 needs them too | `misnamed-root-without-a-reference` |
-| An optimistic and a validated fork | 9000079 | [Fixed](optimistic-fork-wins-a-vote.md) |
+| An optimistic and a validated fork | 9000079 | `optimistic-fork-joins-a-validated-one` |
 | An addition is queued behind a removal's commit, and the checker takes it for done | 9001529 | Read from the code; the checker is unchanged |
 | Upstreams with clocks 60 s slow restart behind, and predict the proposers under a root that is the provisional one | 9002740 | Open, without a test |
 | Another chain's slow response arrives after the upstream has returned | 9001536 | Open, without a test |
@@ -34,8 +34,8 @@ Three short seeds are in `testdata/limits` as shrunk plans. None is traced, and 
 | Seed | Known issue | The shrunk plan at `0cf10ea` |
 |-|-|-|
 | 7500016 | `second-switch-to-another-chain` | Fails |
-| 7400801 | [Fixed since](return-to-a-withdrawn-root-is-ignored.md) | Fails |
-| 7500018 | [Fixed since](restarted-upstream-replays-an-orphan.md) | Passes, by timing or because a later fix caused it |
+| 7400801 | `root-outlives-an-older-head` | Fails |
+| 7500018 | `root-outlives-an-older-head` | Passes, by timing or because a later fix caused it |
 
 Of the long seeds 9100001 to 9103000, 91 fail at `0cf10ea` (39 with a wrong firing or answer) and 79 at `afcd909` (32). 9100079 and 9100282 fire a wrong
 definition only at the later commit, and 9100241 an orphaned one. The first two are not traced.

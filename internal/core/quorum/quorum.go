@@ -157,7 +157,8 @@ func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) boo
 func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
 	return e.Previous.IsFinal && next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
 		if isMerelyBehind {
-			return r.HasNeverPassed && !r.MayBeReplayed && 2*next.Supporters.countUpstreams() > len(e.Reports)
+			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
+			return r.HasNeverPassed && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
 		}
 		return r.MayBeReplayed || r.IsOnStalledBranch
 	})

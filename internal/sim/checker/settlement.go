@@ -80,7 +80,8 @@ type voter struct {
 	// opposedUntil is when it last had another root that the vote does not discard.
 	opposedUntil time.Duration
 	isOpposing   bool
-	// caughtUpSince: it is not behind a head with another final root that it had before a restart. Until then, it cannot be
+	// caughtUpSince: it has passed a head with another final root that it had before a restart, or has reached it and the chain's.
+	// Until then, it cannot be
 	// told from a node that replays the orphan of a reorg.
 	caughtUpSince time.Duration
 }
@@ -224,7 +225,8 @@ func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
 
 func (s *sweep) mayReplayOrphan(u *upstreamTimeline, state *upstreamState) bool {
 	former := state.headBeforeRestart
-	return former.Slot >= max(s.firstSlot, 1) && s.truth.GetBoundaryRoot(former, s.key.boundary) != s.root.root && min(state.lowestSlot, s.getReportedSlot(u)) < former.Slot
+	return former.Slot >= max(s.firstSlot, 1) && s.truth.GetBoundaryRoot(former, s.key.boundary) != s.root.root &&
+		(min(state.lowestSlot, s.getReportedSlot(u)) < former.Slot || state.lowestSlot == former.Slot && former.Slot < getSpan(s.truth.heads, s.now).head.Slot)
 }
 
 func (s *sweep) updateVoters() {
