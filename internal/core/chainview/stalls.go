@@ -160,7 +160,7 @@ func (s *Views) mayLeaveStalledBranch(v *view, block duty.Root) bool {
 	})
 }
 
-// UpdateStalledBranches records the branch of each stalled view that holds another root of boundary than rootInUse, which
+// UpdateStalledBranches records the branch of each stalled or lagging view that holds another root of boundary than rootInUse, which
 // is zero while it is suspended. The branch of rootInUse is forgotten if isVerified.
 func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, isVerified bool) {
 	s.stalledBranches = slices.DeleteFunc(s.stalledBranches, func(b stored.StalledBranch) bool {
@@ -169,7 +169,13 @@ func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, 
 	for index := range s.views {
 		v := &s.views[index]
 		e := v.findEvidence(boundary)
-		if !s.isStalled(v) || e == nil || e.root.IsZero() || e.root == rootInUse {
+		if e == nil || e.root.IsZero() || e.root == rootInUse {
+			continue
+		}
+		if isVerified && e.isFinal && s.isBehindOtherBranch(v, v.head.Slot) {
+			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.head.Slot + 1})
+		}
+		if !s.isStalled(v) {
 			continue
 		}
 		slot := v.missedBlock.slot

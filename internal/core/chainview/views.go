@@ -243,7 +243,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
 		IsOnStalledBranch: s.isOnStalledBranch(v, e),
 		MayBeReplayed:     e.headSlot < v.interruptedSlot,
-		HasNeverPassed:    v.firstHeadAt != 0 && v.firstHeadAt < e.createdAt && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		HasNeverPassed:    v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
 		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),

@@ -107,7 +107,7 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: true, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
+		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
@@ -131,7 +131,7 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, next.IsContested && next.IsRestored && e.hasValidatedRival(next.Root):
+	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed
@@ -151,16 +151,16 @@ func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) boo
 	})
 }
 
-// isChangeUndecidable reports whether next has won against a final root, and either can be an orphan. Supporters that are
+// isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters that are
 // stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely behind, but has not moved
 // back, can be frozen, or in empty slots beside a fork.
 func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
-	return e.Previous.IsFinal && next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
+	return next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
 		if isMerelyBehind {
 			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
 			return r.HasNeverPassed && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
 		}
-		return r.MayBeReplayed || r.IsOnStalledBranch
+		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch
 	})
 }
 

@@ -87,6 +87,11 @@ func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot dut
 	return isContested
 }
 
+// hasRival reports whether unconfirmed evidence of any view contradicts next.
+func (e *Election) hasRival(next *Choice) bool {
+	return !e.matchesAll(AllUpstreams, func(r *chainview.UpstreamRoot) bool { return getRivalRoot(r, next).IsZero() })
+}
+
 // hasValidatedRival reports whether an upstream without a lasting optimistic flag has named another root than root, or withdrawn its own.
 func (e *Election) hasValidatedRival(root duty.Root) bool {
 	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
