@@ -26,6 +26,8 @@ type heldInput struct {
 	check *branchCheck
 	// isRootless is true for a lookup or a sync committee. It is dropped if its upstream loses the vote.
 	isRootless bool
+	// isEvent is true for an event of the stream.
+	isEvent bool
 	// isReady, unless nil, must also hold before apply.
 	isReady func() bool
 	apply   func()
@@ -42,6 +44,7 @@ func (m *Machine) admitInput(input heldInput) bool {
 // releaseHeldInputs applies, in order, the held inputs that are ready, and drops those of another chain or that have
 // timed out. It reports whether it has applied any.
 func (m *Machine) releaseHeldInputs() (hasApplied bool) {
+	m.updateSwitchProofs()
 	var remaining []heldInput
 	for _, h := range m.heldInputs {
 		if !h.isProven && m.identity.HasShownChain(h.upstream, h.since) {
@@ -51,7 +54,7 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 		}
 		switch {
 		case h.isReady != nil && h.attempt != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
-		case h.isRootless && m.hasLostVote(h.upstream):
+		case h.isRootless && (m.hasLostVote(h.upstream) || m.precedesSwitchProof(h.attempt)):
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true
@@ -70,9 +73,14 @@ func (m *Machine) admitEvent(event *exchange.Event, openedAt clock.Instant) {
 	if slices.ContainsFunc([]duty.Root{event.PreviousRoot, event.CurrentRoot, event.OldHead}, m.isRootKnown) {
 		m.identity.MarkShown(upstream, openedAt)
 	}
-	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
+	if !m.admitInput(heldInput{upstream: upstream, since: openedAt, isEvent: true, apply: func() { m.applyHeadEvent(event, receivedAt) }}) && m.views != nil {
 		m.views.ApplyHeldEvent(event)
 	}
+}
+
+// dropHeldEvents follows the end of their connection. A later proof can come from another node than they did.
+func (m *Machine) dropHeldEvents(upstream int) {
+	m.heldInputs = slices.DeleteFunc(m.heldInputs, func(h heldInput) bool { return h.upstream == upstream && h.isEvent })
 }
 
 // getGenesisRecheckTime returns the time from which a genesis request would release the upstream's oldest held input, or zero.

@@ -27,6 +27,14 @@ type branchCheck struct {
 	since     clock.Instant
 	questions [2]checkQuestion
 	hasFailed bool
+	// dueAt is zero unless the requests yield to those for duties.
+	dueAt clock.Instant
+	// headSlots holds the slots of the headers that have answered it.
+	headSlots []duty.Slot
+}
+
+func (c *branchCheck) hasPassed() bool {
+	return c.questions[0].unanswered|c.questions[1].unanswered == 0
 }
 
 // checkQuestion is a request that must always give the same answer.
@@ -148,17 +156,16 @@ func (m *Machine) startBranchCheck(upstream int, attempt *dispatch.Attempt, firs
 	for index := range check.questions {
 		check.questions[index].unanswered = 1<<(checkWidth*min(u.failedCheckCount+1, maxCheckRoundCount)) - 1
 	}
-	hasPassed := func() bool { return check.questions[0].unanswered|check.questions[1].unanswered == 0 }
 	m.admitInput(heldInput{
 		upstream: upstream, attempt: attempt, check: check,
-		isReady: func() bool { return hasPassed() || check.hasFailed || isRedundant() },
+		isReady: func() bool { return check.hasPassed() || check.hasFailed || isRedundant() },
 		apply: func() {
 			if check.hasFailed {
 				u.failedCheckCount++
-			} else if hasPassed() {
+			} else if check.hasPassed() {
 				u.failedCheckCount = 0
 			}
-			apply(hasPassed())
+			apply(check.hasPassed())
 		},
 	})
 }
@@ -170,7 +177,7 @@ func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, que
 		for remaining, count := question.unanswered, 0; remaining != 0 && count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
 			repetition := bits.TrailingZeros64(remaining)
 			// Each repetition has its own scope, so that the dispatcher sends them together.
-			yield(newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), 0, true), question, 1<<repetition)
+			yield(newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true), question, 1<<repetition)
 		}
 	}
 }
@@ -178,6 +185,7 @@ func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, que
 func (m *Machine) addBranchCheckNeeds() {
 	for _, h := range m.heldInputs {
 		if h.check != nil {
+			m.needs.deadline = m.needs.deadline.GetNext(m.now.Elapsed, h.check.dueAt)
 			h.check.listNeeds(h.upstream, func(need dispatch.Need, _ *checkQuestion, _ uint64) { m.addNeed(need) })
 		}
 	}
@@ -195,6 +203,7 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 			case !attempt.Satisfies(&need):
 			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected) && response.Head.Slot >= question.minHeadSlot:
 				question.unanswered, isExpected = question.unanswered&^bit, true
+				h.check.headSlots = append(h.check.headSlots, response.Head.Slot)
 			default:
 				h.check.hasFailed = true
 			}

@@ -82,6 +82,10 @@ func (m *Machine) observeEvent(event *exchange.Event) {
 	} else if event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen {
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 		m.schedule.ForgetSyncVoters(event.Upstream)
+		m.noteClosedStream(event.Upstream)
+		m.dropHeldEvents(event.Upstream)
+	} else if m.canChangeSyncCommittee(event) {
+		m.schedule.RepeatSyncVotes(event.Upstream, m.now.Elapsed)
 	}
 }
 

@@ -18,7 +18,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"fork-inside-a-gap":                        `got \[352=d351`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
-		"sync-committee-of-a-deep-fork":            `got \[assigned  b\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

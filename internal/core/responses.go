@@ -22,10 +22,15 @@ type upstreamState struct {
 	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
 	// that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
+	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt is when
+	// the upstream next showed this chain, or clock.Never until then.
+	streamClosedAt, switchedAt, switchProvenAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
+	// doubtedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is behind.
+	doubtedLookupCount int
 }
 
 type failure struct {
@@ -146,6 +151,9 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 	}
 	if errors.Is(response.Err, dutyset.ErrKeyMismatch) && attempt.Registry.HasSameMembers(m.schedule.GetRegistry()) {
 		m.schedule.RecordKeyMismatch(attempt.Upstream)
+	}
+	if attempt.Kind == exchange.FetchHead && advice != exchange.Continue {
+		m.endBackendChecks(attempt.Upstream)
 	}
 	switch kind := attempt.Kind; {
 	case advice == exchange.Continue && kind == exchange.FetchHead && m.views != nil:

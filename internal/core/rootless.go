@@ -1,43 +1,110 @@
 package core
 
 import (
+	"slices"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/quorum"
 	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/exchange"
 )
 
 // A lookup and a sync committee name no root. They count as being of their upstream's branch, so they follow the vote on
 // the root of the current epoch's attestations.
 
+// minOmissionCount is the number of lookups in a row that must omit a validator if a backend of their upstream is behind. All of
+// them come from the same one of two evenly used backends once in a million times.
+const minOmissionCount = 20
+
 // admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
-// upstream wins the vote.
+// upstream wins the vote. Its omissions also wait for the backend check.
 func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
-	upstream, timeoutAt := attempt.Upstream, m.now.Elapsed.Add(chainview.AnswerTimeout)
-	m.admitInput(heldInput{
-		upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true,
-		isReady: func() bool {
-			// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an answer
-			// is expected. The retries of that probe cause the step after timeoutAt.
-			isAwaited := m.getAwaitedUpstreams() != 0 && m.now.Elapsed < timeoutAt
-			isUncontested := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getSupporters() == 0 && !isAwaited)
-			return m.views.HasHead(upstream) && (isUncontested || m.getSupporters().Contains(upstream))
-		},
-		apply: func() { m.applyLookup(attempt, registry) },
-	})
+	isOutdated := attempt.Registry != m.schedule.GetRegistry() && !m.schedule.IsRenewal(attempt.Registry)
+	if isOutdated || slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
+		return h.isBackendCheck(attempt.Upstream) && h.attempt.Registry == attempt.Registry
+	}) {
+		return // The response to a hedge needs no check of its own.
+	}
+	upstream, timeoutAt, request := attempt.Upstream, m.now.Elapsed.Add(chainview.AnswerTimeout), attempt.Request
+	isAdmissible := func() bool {
+		// A probe can fail for want of a confirmed validator, so a vote without any root is waited for only while an answer
+		// is expected. The retries of that probe cause the step after timeoutAt.
+		isAwaited := m.getAwaitedUpstreams() != 0 && m.now.Elapsed < timeoutAt
+		isUncontested := len(m.upstreams) == 1 || (len(m.votes) > 0 && m.getSupporters() == 0 && !isAwaited)
+		return m.views.HasHead(upstream) && (isUncontested || m.getSupporters().Contains(upstream))
+	}
+	input := heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true, isReady: isAdmissible}
+	check := m.newBackendCheck(attempt, registry, timeoutAt)
+	if !check.hasPassed() && !m.schedule.IsRenewal(attempt.Registry) {
+		input.apply = func() {
+			if m.schedule.ApplyLookupRows(&request, registry); m.schedule.GetRegistry() == registry {
+				m.schedule.RecordLookupSource(upstream)
+				request.Registry = registry
+			}
+		}
+		m.admitInput(input)
+	}
+	input.check, input.apply = check, func() { m.applyLookup(attempt, &request, registry, check.headSlots) }
+	input.isReady = func() bool { return isAdmissible() && (check.hasPassed() || m.now.Elapsed >= timeoutAt) }
+	m.admitInput(input)
 }
 
-func (m *Machine) applyLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
-	epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(m.views.GetHead(attempt.Upstream).Slot)
+// newBackendCheck returns the requests for the head that follow a lookup which has omitted a validator. Behind a load balancer,
+// the view's head need not be that of the backend that has answered.
+func (m *Machine) newBackendCheck(attempt *dispatch.Attempt, registry *dutyset.Registry, dueAt clock.Instant) *branchCheck {
+	check, u := &branchCheck{since: m.now.Elapsed, dueAt: dueAt}, &m.upstreams[attempt.Upstream]
+	hasOmission := registry.GetValidatorCount() > len(registry.GetIndices())
+	if !hasOmission || attempt.Registry.IsLookupPending() {
+		u.doubtedLookupCount = 0
+	}
+	switch {
+	case !hasOmission, attempt.HasOvertaken, u.doubtedLookupCount > 0:
+	case m.views != nil && m.views.HasHead(attempt.Upstream) && m.isOverAnEpochBehind(m.views.GetHead(attempt.Upstream).Slot, m.getSlot()):
+		check.headSlots = []duty.Slot{m.views.GetHead(attempt.Upstream).Slot} // Such a lookup is polled, and its date is old anyway.
+	default:
+		question := checkQuestion{request: exchange.Request{Kind: exchange.FetchHead}, unanswered: 1<<checkWidth - 1}
+		check.questions = [2]checkQuestion{question, question}
+	}
+	return check
+}
+
+func (h *heldInput) isBackendCheck(upstream int) bool {
+	return h.upstream == upstream && h.isRootless && h.check != nil
+}
+
+// endBackendChecks follows a failed request for the head, so that no retries add to the load of an upstream.
+func (m *Machine) endBackendChecks(upstream int) {
+	for _, h := range m.heldInputs {
+		if h.isBackendCheck(upstream) {
+			h.check.questions = [2]checkQuestion{}
+		}
+	}
+}
+
+func (m *Machine) isOverAnEpochBehind(slot, reference duty.Slot) bool {
+	return m.spec.EpochOf(slot)+1 < m.spec.EpochOf(reference)
+}
+
+// applyLookup applies the result of request, whose upstream has shown headSlots since. Any of those heads can have answered it.
+func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Request, registry *dutyset.Registry, headSlots []duty.Slot) {
+	headSlots = append(headSlots, m.views.GetHead(attempt.Upstream).Slot)
+	epoch, sourceEpoch := m.spec.EpochOf(m.getSlot()), m.spec.EpochOf(slices.Min(headSlots))
+	u := &m.upstreams[attempt.Upstream]
+	if u.doubtedLookupCount > 0 || m.isOverAnEpochBehind(slices.Min(headSlots), slices.Max(headSlots)) {
+		u.doubtedLookupCount = (u.doubtedLookupCount + 1) % minOmissionCount
+	}
 	switch {
 	case m.schedule.IsRenewal(attempt.Registry):
 		// The firer knows a validator's attestations by its index, so under another index its key could attest twice.
 		m.firer.FenceReassignedKeys(registry.ListReassignedKeys(m.schedule.GetRegistry()))
 		m.schedule.ApplyRenewal(registry, attempt.Upstream, epoch, sourceEpoch)
-	case attempt.HasOvertaken:
-		m.schedule.ApplyOvertakingLookup(&attempt.Request, registry, epoch, sourceEpoch, m.now.Elapsed)
+	case attempt.HasOvertaken, u.doubtedLookupCount > 0:
+		m.schedule.ApplyOvertakingLookup(request, registry, epoch, sourceEpoch, m.now.Elapsed)
 	default:
-		m.schedule.ApplyLookup(&attempt.Request, registry, epoch, sourceEpoch)
+		m.schedule.ApplyLookup(request, registry, epoch, sourceEpoch)
 	}
 	if m.schedule.GetRegistry() == registry {
 		m.schedule.RecordLookupSource(attempt.Upstream)
@@ -57,8 +124,48 @@ func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	})
 }
 
+// canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its first epoch,
+// and is fetched one epoch ahead.
+func (m *Machine) canChangeSyncCommittee(event *exchange.Event) bool {
+	if event.Kind != exchange.ChainReorg || m.spec == nil {
+		return false
+	}
+	ancestorEpoch := m.spec.EpochOf(event.Slot - min(duty.Slot(event.Depth), event.Slot))
+	return uint64(ancestorEpoch)+m.spec.EpochsPerSyncCommitteePeriod <= uint64(m.spec.EpochOf(m.getSlot()))
+}
+
+// noteClosedStream voids the rootless requests that are sent to upstream until it has shown the chain again. The address can lead
+// to another chain for less time than a proof takes. A stream that keeps closing must not starve a slow response.
+func (m *Machine) noteClosedStream(upstream int) {
+	u := &m.upstreams[upstream]
+	if u.streamClosedAt == 0 || m.now.Elapsed >= u.streamClosedAt.Add(exchange.RequestTimeout) {
+		u.switchedAt, u.switchProvenAt = m.now.Elapsed, clock.Never
+	}
+	u.streamClosedAt = m.now.Elapsed
+}
+
+// precedesSwitchProof reports whether attempt was sent before its upstream showed the chain after a closed stream.
+func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
+	provenAt := m.upstreams[attempt.Upstream].switchProvenAt
+	return provenAt != clock.Never && attempt.SentAt < provenAt
+}
+
+// updateSwitchProofs records the first proof of each upstream that follows its closed stream.
+func (m *Machine) updateSwitchProofs() {
+	for upstream := range m.upstreams {
+		if u := &m.upstreams[upstream]; u.switchProvenAt == clock.Never && m.identity.HasShownChain(upstream, u.switchedAt) {
+			u.switchProvenAt = m.now.Elapsed
+		}
+	}
+}
+
 // reviewRootlessData applies the last vote to the lookup and the sync committees.
 func (m *Machine) reviewRootlessData() {
+	for upstream := 0; len(m.votes) > 0 && m.votes[0].replacedAt == m.now.Elapsed && upstream < len(m.upstreams); upstream++ {
+		if s := &m.upstreams[upstream].stream; s.state != streamOpen || s.silentSince != 0 {
+			m.schedule.RepeatSyncVotes(upstream, m.now.Elapsed) // No event tells the depth of this reorg.
+		}
+	}
 	m.schedule.ReviewSources(m.now.Elapsed, m.getSupporters(), m.getOutvotedUpstreams())
 	m.syncVoteDeadline = m.schedule.ElectSyncCommittees(m.now.Elapsed, m.getSupporters(), m.getAwaitedUpstreams())
 }

@@ -8,4 +8,4 @@
 - **Cost:** One more request per voter at the first deep reorg after a start, a reload or a reconnect. A node without a stream that is repaired in place is not noticed.
 - **Test:** `sync_committee_is_requested_again_after_its_branch_is_replaced` in `internal/core/testdata/contradictions.txt`.
 - **Later:** Another model tester kept the fork's committee with the first upstream down, so that the vote stayed open. An upstream whose stream closes now votes again in such a vote too, at one request per close.
-- **Open:** A reorg without a closed stream reopens no vote (`sync-committee-of-a-deep-fork`).
+- **Later:** [A reorg without a closed stream](sync-committee-of-a-deep-fork.md).

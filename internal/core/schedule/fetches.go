@@ -20,6 +20,9 @@ const (
 // priorityDuration is how long a missing set of the current epoch delays the request for the next epoch.
 const priorityDuration = 2 * time.Second
 
+// renewalScope is the Fetch.Upstream that tells a renewal apart from another lookup.
+const renewalScope = 1
+
 // Fetch is a request that the schedule needs.
 type Fetch struct {
 	Request exchange.Request
@@ -38,12 +41,15 @@ func (s *Schedule) AppendFetches(fetches []Fetch, now *clock.Reading, maxDrift t
 	v := &s.validators
 	lookup := Fetch{Request: exchange.Request{Kind: exchange.LookUpValidators, Registry: v.registry, Recheck: v.recheck}, Since: v.replacedAt}
 	if v.renewal.base != nil {
-		lookup.Request.Registry, lookup.Request.Recheck, lookup.Answered = v.renewal.base, nil, v.renewal.answered
+		renewal := exchange.Request{Kind: exchange.LookUpValidators, Registry: v.renewal.base}
+		fetches = append(fetches, Fetch{Request: renewal, Since: v.replacedAt, Upstream: renewalScope, Answered: v.renewal.answered})
 	}
 	// A stored lookup can be old, so a validator that it shows without an activation epoch can be active.
 	needsRefresh := v.registry.NeedsRefresh() && (!v.hasLookup || v.isRestored || s.isLookupAheadOfItsSource())
 	switch {
-	case !s.IsLookupCurrent(), len(v.recheck) > 0 && v.isRecheckUrgent, v.renewal.base != nil, needsRefresh:
+	case v.renewal.base != nil && v.renewal.answered == 0:
+		// The renewal serves as any other lookup, unless it excludes an upstream that could answer that one.
+	case !s.IsLookupCurrent(), len(v.recheck) > 0 && v.isRecheckUrgent, needsRefresh:
 		fetches = append(fetches, lookup)
 	case len(v.recheck) > 0:
 		lookup.DueAt = getInstant(now, s.getEpochTime(1)) // It yields to the duty requests, and is not hedged early.

@@ -124,6 +124,9 @@ func (s *Schedule) ElectSyncCommittees(now clock.Instant, supporters, awaited qu
 	nextDeadline = clock.Never
 	for _, duties := range s.duties {
 		v, registry := duties.syncVotes, s.validators.registry
+		if held := duties.activeSet; v.isOpen() && v.votedAt == 0 && duties.epoch >= s.epoch && held != nil && !held.CoversRegistry(registry) && v.listVoters(registry) != 0 {
+			v.votedAt = now // An earlier vote covers the list again, so its upstream is not asked.
+		}
 		if v == nil || v.votedAt == 0 {
 			continue
 		}
@@ -156,7 +159,8 @@ func (s *Schedule) addSyncWinner(v *syncVotes, winner *dutyset.Set) {
 			continue
 		}
 		if held := duties.activeSet; held != nil && len(held.ListUncovered(registry)) >= len(winner.ListUncovered(registry)) {
-			if !held.HasSameSyncCommittee(winner) || (s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
+			isMoreComplete := s.mayLackExitedMember(winner) && !s.mayLackExitedMember(held.Set) && held.AgreesOnSyncCommittee(winner)
+			if (!held.HasSameSyncCommittee(winner) && !isMoreComplete) || (s.mayLackExitedMember(held.Set) && !s.mayLackExitedMember(winner)) {
 				duties.sets = nil
 			}
 		}
@@ -196,6 +200,12 @@ func (s *Schedule) ReopenSyncVotes() {
 			v.isConfirmed = false
 		}
 	}
+}
+
+// RepeatSyncVotes has upstream vote again on each committee, because a reorg may have changed its answer.
+func (s *Schedule) RepeatSyncVotes(upstream int, now clock.Instant) {
+	s.withdrawSyncVotes(1<<upstream, now)
+	s.ReopenSyncVotes()
 }
 
 // appendSyncFetches appends the requests for a sync committee. If the first upstream can be outvoted, all that have not voted

@@ -71,8 +71,9 @@ func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Regist
 	}
 }
 
-// ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one. Its rows count, but its
-// omissions prove nothing: earlier ones keep their date, and after a new one the lookup is repeated at once.
+// ApplyOvertakingLookup is ApplyLookup for the response of another upstream than the preferred one, or of one with a backend that
+// is behind. Its rows count, but its omissions prove nothing: earlier ones keep their date, and after a new one the lookup is
+// repeated at once.
 func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch, now clock.Instant) {
 	v, previous := &s.validators, s.validators
 	s.ApplyLookup(request, result, epoch, sourceEpoch)
@@ -80,6 +81,12 @@ func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *duty
 		v.lookupEpoch, v.sourceEpoch, v.replacedAt = previous.lookupEpoch, previous.sourceEpoch, now
 		v.hasLookup, v.isRestored = previous.hasLookup && !hasNewOmission(previous.registry, result), previous.isRestored
 	}
+}
+
+// ApplyLookupRows installs the rows of a result that omits a validator. Earlier omissions keep their date, and a new one has none.
+func (s *Schedule) ApplyLookupRows(request *exchange.Request, result *dutyset.Registry) {
+	v := &s.validators
+	s.ApplyOvertakingLookup(request, result, v.lookupEpoch, v.sourceEpoch, v.replacedAt)
 }
 
 // hasNewOmission reports whether result lacks a validator that no earlier lookup of previous has omitted.

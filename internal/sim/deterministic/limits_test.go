@@ -27,7 +27,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
 	"new_store_beside_a_lagging_upstream":                  {bugName: "new-store-waits-for-a-recent-head", ruleNames: "P1/stream_ended P5/not_fired"},
-	"sole_upstream_switches_to_another_chain_twice":        {bugName: "second-switch-to-another-chain", ruleNames: "P2/orphaned_definition P3/stale_answer", isIntermittent: true},
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
