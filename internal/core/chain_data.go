@@ -11,11 +11,28 @@ import (
 	"bifrost.internal/dutyd/internal/exchange"
 )
 
+// admitParameters admits a spec. One that differs from the upstream's last can be that of another chain's node.
+func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchange.Parameters) {
+	upstream := attempt.Upstream
+	if !m.identity.ChangesMatchingSpec(upstream, parameters) {
+		m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
+		return
+	}
+	m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isReady: func() bool { return true }, apply: func() {
+		if !m.precedesSwitchProof(attempt) {
+			m.identity.ApplyParameters(upstream, parameters, attempt.SentAt)
+		}
+	}})
+}
+
 // admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
 func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
 	upstream, sentAt := attempt.Upstream, attempt.SentAt
 	if m.isRootKnown(header.Block) || m.isRootKnown(header.Parent) {
 		m.identity.MarkShown(upstream, sentAt)
+	} else if m.spec != nil && header.Slot > m.getSlot() && m.getGenesisRecheckTime(upstream) == 0 {
+		// An early head ends the probe, so no root will ask for the proof. The clock must not wait for it.
+		m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
 	}
 	m.admitInput(heldInput{upstream: upstream, attempt: attempt, apply: func() {
 		if m.reportHeadToClock(clock.HeadReport{Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date}) {

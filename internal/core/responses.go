@@ -63,7 +63,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 	case exchange.FetchGenesis:
 		m.identity.ApplyGenesis(upstream, response.Genesis, attempt.SentAt)
 	case exchange.FetchSpec:
-		m.identity.ApplyParameters(upstream, response.Parameters, attempt.SentAt)
+		m.admitParameters(attempt, response.Parameters)
 	case exchange.FetchHead:
 		m.identity.ApplyHead(upstream, response.Head.Slot, &m.now)
 		m.admitHeader(attempt, &response.Head)

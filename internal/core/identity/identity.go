@@ -164,6 +164,12 @@ func (t *Tracker) ApplyParameters(upstream int, parameters *exchange.Parameters,
 	}
 }
 
+// ChangesMatchingSpec reports whether the upstream counts as serving this chain, and parameters differ from its last spec.
+func (t *Tracker) ChangesMatchingSpec(upstream int, parameters *exchange.Parameters) bool {
+	n := &t.nodes[upstream]
+	return t.GetState(upstream) == Matching && *exchange.CombineSpec(n.genesis, parameters) != *n.spec
+}
+
 func (n *node) combineSpec() {
 	if !n.genesis.ValidatorsRoot.IsZero() && n.parameters != nil {
 		n.spec = exchange.CombineSpec(n.genesis, n.parameters)

@@ -7,6 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
+	"bifrost.internal/dutyd/internal/sim/plan"
 )
 
 // fromStore is the subscriber of an observation that a store listing made.
@@ -155,11 +156,13 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 	return slices.Equal(earlier.Validators, later.Validators) || isNarrowedOutcome(earlier, later, voided) || isNarrowedOutcome(later, earlier, voided)
 }
 
-// isInterruptedCommit reports whether a listing between a kill and a data loss, inside the record's slot, shows it undecided. Such
-// a record can be unsynced, and the next process can then fire its duties. A second delivery is found in the stream.
+// isInterruptedCommit reports whether a listing between a kill and a change of the disk, before the end of the record's slot, shows
+// it undecided. Such a record can be unsynced or saved ahead, and the next process can then fire its duties. A second delivery is
+// found in the stream.
 func (c *checker) isInterruptedCommit(event *observation) bool {
 	return event.Status == duty.Unconfirmed && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
-		return fault.Kind.GetTraits().LosesData && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
+		replacesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
+		return replacesDisk && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
 	})
 }
 
