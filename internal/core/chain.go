@@ -77,14 +77,15 @@ func (m *Machine) getFiringReading() clock.Reading {
 
 // observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or branch.
 func (m *Machine) observeEvent(event *exchange.Event) {
-	if event.Kind == exchange.Head {
+	switch {
+	case event.Kind == exchange.Head:
 		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
-	} else if event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen {
+	case event.Kind == exchange.StreamClosed && m.upstreams[event.Upstream].stream.state == streamOpen:
 		m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
 		m.schedule.ForgetSyncVoters(event.Upstream)
 		m.noteClosedStream(event.Upstream)
 		m.dropHeldEvents(event.Upstream)
-	} else if m.canChangeSyncCommittee(event) {
+	case m.canChangeSyncCommittee(event):
 		m.schedule.RepeatSyncVotes(event.Upstream, m.now.Elapsed)
 	}
 }
