@@ -123,7 +123,7 @@ func runResumeBeforeFulu(t *testing.T, proposerLatency time.Duration) {
 }
 
 func TestResumedStreamHasProposalsThatCouldNotBeFetchedAhead(t *testing.T) {
-	runResumeBeforeFulu(t, 500*time.Millisecond)
+	runResumeBeforeFulu(t, 1200*time.Millisecond) // The first slot event comes after 1 s, and its deadline after 1.5 s.
 }
 
 func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
