@@ -227,3 +227,21 @@ func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 		t.Errorf("the records count as complete from %s to %s, expected no slot of the gap", start.CompleteSince, start.UnreportedSince)
 	}
 }
+
+func TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(slotDuration + 29*tick/10)
+	proposalCommit := h.queues[CommitQueue][0]
+	h.queues[CommitQueue] = nil
+	h.stepActor(proposalCommit.Run())
+	h.runUntil(slotDuration + 7*tick/2)
+	h.isHeld[CommitQueue] = false
+	h.runUntil(2*slotDuration + 2*tick)
+	h.assertEvents(duty.Attester, "1 missed deadline voided [1 2]")
+	h.assertNotReadyReason("store_error")
+	h.runUntil(3 * slotDuration)
+	h.assertNotReadyReason("")
+}

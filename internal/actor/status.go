@@ -39,6 +39,8 @@ func describeStoreError(status *firing.Status) string {
 		return status.StoreError.Error()
 	case status.OperationAge >= stalledOperationThreshold:
 		return fmt.Sprintf("a write or sync has been stalled for more than %s", stalledOperationThreshold)
+	case status.HasMissedDeadline:
+		return "a slow sync has missed the deadline of the previous slot"
 	}
 	return ""
 }

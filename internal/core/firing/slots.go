@@ -145,6 +145,7 @@ func (f *Firer) closeSlot() {
 	if f.storage.lastError != nil {
 		reason = duty.ReasonStoreError
 	}
+	f.storage.hasMissedDeadline = f.awaitsSlowSync()
 	f.voidRecords(f.cursor.slot, reason)
 	if s := &f.storage; s.inFlight != nil && s.hasBlockedWrite && f.now.Elapsed.Sub(s.submittedAt) > duty.LateThreshold {
 		reason = duty.ReasonStoreError

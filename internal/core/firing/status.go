@@ -24,6 +24,8 @@ type Status struct {
 	IsLocked, IsLockConfirmed, IsLockUnusable bool
 	// BarsMovedAttestations is true while a remaining attestation is fenced because another root put it in a downtime.
 	BarsMovedAttestations bool
+	// HasMissedDeadline is true if a slow sync has cost duties of the previous slot.
+	HasMissedDeadline bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
 	// Uptime is the time since the first step.
@@ -42,7 +44,7 @@ type FenceStatus struct {
 // GetStatus returns the status as of the last step.
 func (f *Firer) GetStatus() Status {
 	status := Status{StoreError: f.storage.lastError, HasCommitted: f.storage.hasCommitted, HasStarted: f.cursor.state != cursorUnset}
-	status.Uptime = f.now.Counter.Sub(f.startedAt)
+	status.Uptime, status.HasMissedDeadline = f.now.Counter.Sub(f.startedAt), f.storage.hasMissedDeadline
 	if f.storage.inFlight != nil {
 		status.OperationAge = f.now.Elapsed.Sub(f.storage.submittedAt)
 	}

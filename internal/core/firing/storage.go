@@ -50,6 +50,8 @@ type storageState struct {
 	pauseEndedAt clock.Instant
 	// hasBlockedWrite is true if due duties have waited for the operation in flight.
 	hasBlockedWrite bool
+	// hasMissedDeadline is true if a slow sync has cost duties of the slot before the cursor's.
+	hasMissedDeadline bool
 	// hasCommitted is true once a commit has stored the start's fences and advanced the marker.
 	hasCommitted bool
 	// needsRebind is true from ReplaceChain until a commit has bound the store to the new chain.
@@ -68,6 +70,17 @@ func (s *storageState) requestCommit() commitNumber {
 }
 
 func (f *Firer) isDurable(commit commitNumber) bool { return commit <= f.storage.durable }
+
+// awaitsSlowSync reports whether duties of the cursor's slot wait for a sync that is slow, or that has followed a slow one.
+func (f *Firer) awaitsSlowSync() bool {
+	s := &f.storage
+	if s.inFlight == nil || s.submittedAt < s.pauseEndedAt || max(f.now.Elapsed.Sub(s.submittedAt), s.lastDuration) <= duty.LateThreshold {
+		return false
+	}
+	isUnsaved := func(p pendingRecord) bool { return p.Header.Slot == f.cursor.slot && !f.isDurable(p.commit) }
+	// With a lead, the blocked write can be of the next slot.
+	return slices.ContainsFunc(f.pending, isUnsaved) || s.hasBlockedWrite && f.config.CommitLead == 0
+}
 
 // submitCommit starts the next operation of the commit queue, if that is idle.
 func (f *Firer) submitCommit() {
