@@ -95,6 +95,8 @@ func TestFrozenUpstreamLosesItsVote(t *testing.T) {
 			f.sleepUntil(test.reorgSlot, time.Millisecond)
 			f.injectReorg()
 			f.sleepUntil(test.reorgSlot, 2*time.Millisecond)
+			f.assertQueryReason(startSlot, duty.ReasonUnverified)
+			f.sleepUntil(test.reorgSlot, 72*time.Millisecond) // The probe of the frozen upstream waits for 50 ms, and takes 20 ms.
 			f.assertQueryReason(startSlot, test.reason)
 			f.sleepUntil(startSlot+11, 0)
 			f.assertQueryReason(startSlot, "")
