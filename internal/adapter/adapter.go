@@ -24,8 +24,8 @@ type attempt struct {
 	hasRows bool
 	rowErr  error
 	// rowCount counts the rows of all batches.
-	rowCount          int
-	hasCompletedBatch bool
+	rowCount            int
+	completedBatchCount int
 }
 
 // Execute performs request. In LookUpValidators and FetchDuties it calls onStarted, which can be nil, at each batch's

@@ -19,8 +19,12 @@ const (
 // would divide the link among its repetitions.
 const progressRowCount = 512
 
+// maxReducedBatchCount is the number of accepted batches after which an attempt tries the full size again, because the server's
+// limit can have been lifted. A refusal costs one request, and the next attempt resumes.
+const maxReducedBatchCount = 32
+
 func (a *attempt) getBatchSize(maxIDCount int) int {
-	if a.request.IsLimitTentative && a.hasCompletedBatch {
+	if (a.request.IsLimitTentative && a.completedBatchCount > 0) || a.completedBatchCount >= maxReducedBatchCount {
 		return maxIDCount
 	}
 	return min(cmp.Or(a.request.MaxIDCount, maxIDCount), maxIDCount)
@@ -42,7 +46,7 @@ func (a *attempt) sendBatch(ctx context.Context, idCount int, send func() error)
 		return err
 	}
 	a.markStarted()
-	a.hasCompletedBatch = true
+	a.completedBatchCount++
 	return nil
 }
 

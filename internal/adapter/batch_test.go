@@ -126,6 +126,16 @@ func TestTentativeLimitEndsWithTheFirstAcceptedBatch(t *testing.T) {
 	}
 }
 
+func TestLongAttemptTriesTheFullSizeAgain(t *testing.T) {
+	for _, request := range []exchange.Request{newLookupRequest(t), newAttesterRequest(t)} {
+		request.MaxIDCount = 20
+		client := &stubClient{root: duty.Root{1}}
+		if count := countResults(executeRequest(t, client, request)); count != validatorCount || client.callCount != 33 {
+			t.Errorf("%s: %d results after %d calls, expected %d after 33", request.Kind, count, client.callCount, validatorCount)
+		}
+	}
+}
+
 func TestHedgesResumeFromOneProgress(t *testing.T) {
 	for _, request := range []exchange.Request{newLookupRequest(t), newAttesterRequest(t)} {
 		request.MaxIDCount = 100

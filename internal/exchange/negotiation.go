@@ -17,7 +17,7 @@ const (
 	minSplitIDCount = 16
 	// maxHeaderErrorCount is the number of server errors of the header after which one attempt uses the sync status.
 	maxHeaderErrorCount = 2
-	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails.
+	// routeFailureLifetime spaces the requests that search for a rejected validator while a route fails, or that test a limit.
 	routeFailureLifetime = 10 * time.Second
 )
 
@@ -64,9 +64,9 @@ type route struct {
 type variant struct {
 	isFallback bool
 	maxIDCount int
-	// isLimitConfirmed is true once a larger batch has been refused right after one of maxIDCount was accepted.
-	isLimitConfirmed bool
-	expiresAt        time.Duration
+	// limitConfirmedUntil is nonzero once a larger batch has been refused right after one of maxIDCount was accepted.
+	limitConfirmedUntil time.Duration
+	expiresAt           time.Duration
 }
 
 type progressKey struct {
@@ -91,7 +91,7 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	key := getProgressKey(request)
 	request.IsFallback, request.MaxIDCount = n.variants[key.route].isFallback, n.variants[key.route].maxIDCount
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
-	request.IsLimitTentative = request.MaxIDCount > 0 && !n.variants[key.route].isLimitConfirmed
+	request.IsLimitTentative = request.MaxIDCount > 0 && now >= n.variants[key.route].limitConfirmedUntil
 	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.awaitsRecheck(request)
 	request.Progress = n.findProgress(request)
 }
@@ -176,11 +176,14 @@ func (n *Negotiation) splitBatches(request *Request, failedIDCount int, now time
 		n.setVariant(request, variant{isFallback: request.IsFallback}, now)
 		return BackOff
 	}
-	next := variant{isFallback: request.IsFallback, maxIDCount: (failedIDCount + 1) / 2}
-	if request.IsLimitTentative && failedIDCount > request.MaxIDCount {
-		next.maxIDCount, next.isLimitConfirmed = request.MaxIDCount, true
+	key := getProgressKey(request).route
+	if confirmed, exists := n.variants[key]; exists && request.MaxIDCount > 0 && failedIDCount > request.MaxIDCount {
+		// The variant still expires, because the limit can have been raised to less than the full size.
+		confirmed.maxIDCount, confirmed.limitConfirmedUntil = request.MaxIDCount, now+routeFailureLifetime
+		n.variants[key] = confirmed
+	} else {
+		n.setVariant(request, variant{isFallback: request.IsFallback, maxIDCount: (failedIDCount + 1) / 2}, now)
 	}
-	n.setVariant(request, next, now)
 	return Continue
 }
 

@@ -8,7 +8,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 var errFailed = errors.New("failed")
@@ -108,12 +107,15 @@ func TestLimitIsTentativeUntilALargerBatchIsRefusedAgain(t *testing.T) {
 }
 
 func TestConfirmedLimitEndsWithinAMinute(t *testing.T) {
-	knownbug.ExpectFailure(t, "lifted-limit-keeps-small-batches", "maxIDCount:100 ")
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
 	runSteps(t, &negotiation, request, 0,
 		step{statusCode: 413, failedIDCount: 200, advice: exchange.Continue}, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
-	runSteps(t, &negotiation, request, time.Minute, step{})
+	if negotiation.PrepareRequest(&request, 10*time.Second); !request.IsLimitTentative {
+		t.Error("IsLimitTentative is false 10 s after the last refusal, expected true")
+	}
+	runSteps(t, &negotiation, request, time.Minute, step{maxIDCount: 100, statusCode: 413, failedIDCount: 39_900, advice: exchange.Continue})
+	runSteps(t, &negotiation, request, exchange.NegotiationLifetime, step{})
 }
 
 func TestProgressIsKeptOnlyForTheSameRequest(t *testing.T) {
