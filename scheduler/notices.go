@@ -24,9 +24,12 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 	}
 	for _, epoch := range status.Epochs {
 		notice := eventlog.Notice{Kind: duty.EpochNotice, Slot: spec.FirstSlot(epoch.Epoch), Type: epoch.Type, Status: duty.Unresolved, Reason: epoch.Reason}
+		// A set that lacks an added validator is still resolved for the other clusters.
+		if epoch.Resolved || epoch.Reason == duty.ReasonFetching {
+			notice.Root, notice.DutyCount, notice.ListVersion = epoch.DependentRoot, epoch.DutyCount, listVersion
+		}
 		if epoch.Resolved {
-			notice.Status, notice.Root, notice.DutyCount = duty.Resolved, epoch.DependentRoot, epoch.DutyCount
-			notice.ListVersion = listVersion
+			notice.Status = duty.Resolved
 		}
 		notices = append(notices, notice)
 	}

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -39,6 +41,51 @@ func TestRemovalOfAValidatorCausesAnEpochNotice(t *testing.T) {
 		require.NoError(t, err)
 		if moveCount := countNotices(); moveCount != 1 {
 			t.Errorf("%d notices after a move to another cluster, expected 1", moveCount)
+		}
+	})
+}
+
+// addUnresolvedValidator starts with cluster "alpha", and adds a validator to "beta" whose lookup fails.
+func (f *fixture) addUnresolvedValidator() {
+	all := slices.Clone(f.config.Validators)
+	for index := range all {
+		all[index].Cluster = "alpha"
+	}
+	all[0].Cluster, f.config.Validators = "beta", all[1:]
+	f.startScheduler()
+	f.sleepUntil(startSlot+2, 0)
+	require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Start: f.getElapsed(), Endpoint: beacontest.EndpointValidators}))
+	_, err := f.scheduler.SetValidators(all)
+	require.NoError(f.t, err)
+}
+
+func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.addUnresolvedValidator()
+		for cluster, expected := range map[string]duty.Status{"alpha": duty.Resolved, "beta": duty.Unresolved, "": duty.Unresolved} {
+			subscription := f.openSubscription(duty.SubscribeOptions{Cluster: cluster, Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice}})
+			var notice duty.Event
+			for notice.Kind != duty.EpochNotice || notice.Epoch != f.getChain().GetEpoch(startSlot) {
+				var err error
+				notice, err = subscription.Next(t.Context())
+				require.NoError(t, err)
+			}
+			if notice.Status != expected || notice.DependentRoot.IsZero() != (expected == duty.Unresolved) {
+				t.Errorf("cluster %q: the notice is %s with root %s, expected %s", cluster, notice.Status, notice.DependentRoot, expected)
+			}
+		}
+	})
+}
+
+func TestUnresolvedAdditionReportsNoMissToOtherClusters(t *testing.T) {
+	knownbug.ExpectFailure(t, "addition-reports-misses-to-other-clusters", "cluster alpha received")
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.addUnresolvedValidator()
+		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", ToSlot: new(duty.Slot(startSlot + 6))})
+		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
+			if event.Status == duty.Missed {
+				t.Fatalf("cluster alpha received a %s event that is missed as %s", event.Type, event.Reason)
+			}
 		}
 	})
 }

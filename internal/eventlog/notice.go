@@ -93,7 +93,14 @@ func (c *Cursor) buildNotice(list *noticeList, notice Notice) (event duty.Event,
 	case !c.filter.matchesType(notice.Type):
 		return event, false
 	case notice.Kind == duty.EpochNotice:
-		event.Type, event.Status, event.Reason, event.DependentRoot = notice.Type, notice.Status, notice.Reason, notice.Root
+		event.Type, event.Status, event.Reason = notice.Type, notice.Status, notice.Reason
+		if notice.Status == duty.Resolved {
+			event.DependentRoot = notice.Root
+		} else if notice.Reason == duty.ReasonFetching && c.filter.clusterID != "" {
+			if result := list.queryDuties(notice.Type, notice.Slot, c.filter.clusterID); result.Reason == "" {
+				event.Status, event.Reason, event.DependentRoot = duty.Resolved, "", result.DependentRoot
+			}
+		}
 		return event, true
 	}
 	if current := c.log.snapshot.Load(); current != nil && notice.Slot <= current.headSlot {

@@ -32,11 +32,12 @@ type Status struct {
 	Uptime time.Duration
 }
 
-// FenceStatus describes a fence. End is the start of the first slot in which it bars nothing.
+// FenceStatus describes a fence. End is the start of the first slot in which it bars nothing, and ProposalEnd that of
+// the first in which it bars only attestations.
 type FenceStatus struct {
-	End      time.Time
-	IsGlobal bool
-	Cause    string
+	End, ProposalEnd time.Time
+	IsGlobal         bool
+	Cause            string
 	// CoversValidator is safe for concurrent use.
 	CoversValidator func(duty.ValidatorIndex, duty.PublicKey) bool
 }
@@ -57,7 +58,7 @@ func (f *Firer) GetStatus() Status {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
 		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
-			status.Fences = append(status.Fences, FenceStatus{end, fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
+			status.Fences = append(status.Fences, FenceStatus{end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
 		}
 		if fence.IsGlobal() && f.getFenceEnd(fence, duty.Proposer).After(f.spec.SlotStart(f.cursor.slot)) {
 			status.IsSlotFenced = true

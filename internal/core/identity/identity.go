@@ -18,6 +18,9 @@ import (
 // specLifetimeEpochs is the age at which a spec is read again. A load balancer can hide an upgrade completely.
 const specLifetimeEpochs = 16
 
+// specCacheLifetime is how long go-eth2-client can answer from its cache after an upgrade.
+const specCacheLifetime = 5 * time.Minute
+
 // Config holds what is known about the chain before any upstream has answered.
 type Config struct {
 	UpstreamCount int
@@ -196,6 +199,9 @@ func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needs
 	if t.GetState(upstream) == Matching {
 		// No deadline is needed, because each slot has several steps.
 		expiresAt := n.specSentAt.Add(specLifetimeEpochs * time.Duration(t.spec.SlotsPerEpoch) * t.spec.SlotDuration)
+		if cacheEnd := n.specNeededSince.Add(specCacheLifetime); n.specSentAt < cacheEnd {
+			expiresAt = min(expiresAt, cacheEnd)
+		}
 		needsSpec = needsSpec || now >= expiresAt || t.IsOnOtherFork(upstream, t.epoch)
 	}
 	return needsGenesis, needsSpec

@@ -1,0 +1,8 @@
+# An addition made the other clusters' epoch notices `unresolved`
+
+- **Found by** a model tester.
+- **Symptom:** A subscriber of one cluster received `unresolved` while a validator of another was looked up, although its queries were answered.
+- **Cause:** The notice described the set for all validators.
+- **Fix:** While a set is being fetched, a cluster's notice follows that cluster's query.
+- **Cost:** One query per such notice and subscriber.
+- **Test:** `TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved` in `scheduler`.
