@@ -195,3 +195,26 @@ func TestEarlierEpochIsRequestedOnlyAfterAReorgAndMayBeRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
+	const missedSlot = startSlot + 4
+	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.injectReorg()
+		f.sleepUntil(startSlot+6, slotDuration/2)
+		f.startScheduler()
+		f.sleepUntil(startSlot+8, 0)
+		for dutyType, isUnchanged := range map[duty.Type]bool{duty.SyncMessage: true, duty.Attester: false} {
+			var storedID duty.EventID
+			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: &dutyType}) {
+				require.NoError(t, err)
+				storedID = event.ID
+			}
+			if firstSequence := uint32(dutyType) + 1; storedID.IsZero() || (storedID.Sequence == firstSequence) != isUnchanged {
+				t.Errorf("the %s miss is stored as %s, expected sequence %d only if it is unchanged", dutyType, storedID, firstSequence)
+			}
+		}
+	})
+}

@@ -35,6 +35,8 @@ type downtimeReport struct {
 	// With this report, each duty from completeSince until before coveredEndSlot has a record.
 	completeSince  time.Time
 	coveredEndSlot duty.Slot
+	// correctedSets holds the elements of sets that have replaced an orphaned one.
+	correctedSets []*dutyset.Set
 	// firstID has the incarnation of the records, and the sequence number of the first type.
 	firstID  duty.EventID
 	maxDrift time.Duration
@@ -106,6 +108,9 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		ofType := slices.DeleteFunc(slices.Clone(recorded), func(other record.Record) bool { return other.Header.Type != dutyType })
 		if rows := r.selectUnrecordedRows(set, slot, ofType); rows != nil {
 			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
+			if slices.Contains(r.correctedSets, set) { // A subscriber may have received the orphaned duties, and an ID has only one content.
+				header.ID.Sequence += uint32(duty.TypeCount)
+			}
 			header.Type, header.DependentRoot = dutyType, set.DependentRoot
 			header.Status, header.Reason = duty.Missed, reason
 			header.Deadline, header.DueAt = deadline, header.SlotStart.Add(r.spec.Offset(dutyType, epoch))

@@ -161,16 +161,15 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 				verified.sets = append(verified.sets, current)
 			} else if isInUse && set != nil && current.Duties.DependentRoot != set.DependentRoot {
 				verified.sets[slices.IndexFunc(report.sets, func(other stored.Set) bool { return other.Duties == set && other.Epoch == current.Epoch })] = current
-				// A subscriber may have received the orphaned duties, and an ID has only one content.
-				verified.firstID.Sequence = report.firstID.Sequence + uint32(duty.TypeCount)
+				verified.correctedSets = append(verified.correctedSets, current.Duties)
 			}
 		}
 	}
 	for _, past := range w.pastSets {
 		verified.sets[slices.IndexFunc(report.sets, func(set stored.Set) bool { return set.Endpoint == past.Endpoint && set.Epoch == past.Epoch })] = past
-		verified.firstID.Sequence = report.firstID.Sequence + uint32(duty.TypeCount)
+		verified.correctedSets = append(verified.correctedSets, past.Duties)
 	}
-	if w.verificationDeadline, w.pastSets = 0, nil; verified.firstID != report.firstID || len(verified.sets) > len(report.sets) {
+	if w.verificationDeadline, w.pastSets = 0, nil; len(verified.correctedSets) > 0 || len(verified.sets) > len(report.sets) {
 		a.archive.downtime.Store(&verified)
 		a.log.DropCachedSlots()
 	}

@@ -3,7 +3,7 @@
 - **Found by** the model that wrote the report.
 - **Symptom:** After a reorg during the downtime, the wrong validators were recorded as missed.
 - **Cause:** The report used the stored sets.
-- **Fix:** It is stored once the sets of the current epoch are verified, or after one slot, from the sets then in use. Corrected records get other IDs.
+- **Fix:** It is stored once the sets of the current epoch are verified, or after one slot, from the sets then in use. Corrected records get other IDs. At first all did, so a subscriber that was inside a slot received its unchanged misses twice.
 - **Second fix:** For the two previous epochs, a start checks the stored roots. If a later stored root is the verified one, that takes no request. Otherwise it asks that root's supporters with one index, and fetches a set whose root differs. A refusal ends the check without reaching the negotiation, where status 400 would start a search for a rejected validator.
 - **Still open:** Older epochs, for which a beacon node would have to rebuild a finalized state while it serves live duties (`TestDowntimeOfAFinalizedEpochIsRecordedUnderTheCanonicalRoot`), upstreams that refuse or take over a slot, and [a subscriber whose wait ends before the verification](resumed-stream-precedes-the-vote.md).
 - **Tried:** Fetching the earlier epochs from the first upstream. With the first of three on a fork, that replaced right records with wrong ones.
