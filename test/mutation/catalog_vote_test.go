@@ -41,7 +41,7 @@ func listVoteMutants() []mutant {
 		newMutant("lagging view votes", seeds, ballots, "return rankLagging", "return rankCurrent"),
 		newMutant("final majority is demoted", "TestPlans/dense_fork_beside_a_sparse_chain", ballots, "2*count > len(reports)", "false"),
 		newMutant("optimistic view votes", cases, ballots, "return rankOptimistic", "return rankCurrent"),
-		newMutant("provisional root replaces a final one", "TestPlans/only_upstream_restarts_behind", quorum, "!next.IsFinal && !isReorged\n", "!next.IsFinal && !isReorged && false\n"),
+		newMutant("provisional root replaces a final one", scriptsTest, quorum, "!next.IsFinal && !isReorged\n", "!next.IsFinal && !isReorged && false\n"),
 		newMutant("pending view does not vote", seeds, ballots, "case isPending(r) ||", "case false ||"),
 		newMutant("split ends no other lease", cases, evidence, "other != v && held.root == e.root", "false && held.root == e.root"),
 		newMutant("root is never disputed", cases, quorum, "case e.isDisputed(", "case false && e.isDisputed("),
