@@ -218,3 +218,31 @@ func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
 		}
 	})
 }
+
+func TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
+	const missedSlot = startSlot + 5
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		validators := f.config.Validators
+		f.config.Validators = validators[:1]
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError}))
+		_, err := f.scheduler.SetValidators(validators)
+		require.NoError(t, err)
+		f.sleepUntil(startSlot+3, 0)
+		f.stopScheduler()
+		f.nodes[0].ClearFaults()
+		f.config.Validators = validators
+		f.sleepUntil(startSlot+7, 0)
+		f.startScheduler()
+		f.sleepUntil(startSlot+9, 0)
+		var recorded []duty.ValidatorIndex
+		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: new(duty.Proposer)}) {
+			require.NoError(t, err)
+			recorded = append(recorded, event.Validators...)
+		}
+		if expected := f.listAssigned(duty.Proposer, missedSlot, f.getElapsed()); !slices.Equal(recorded, expected) {
+			t.Errorf("the downtime's record has the proposers %v, expected %v", recorded, expected)
+		}
+	})
+}

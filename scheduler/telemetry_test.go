@@ -178,3 +178,21 @@ func TestProposalThatWasLostBeforeARestartIsNamedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestProposerThatIsAddedAfterAnUnresolvedSlotHasLostNothing(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder, validators, proposer := f.recordTelemetry(), f.config.Validators, f.listAssigned(duty.Proposer, startSlot+1, f.getElapsed())[0]
+		f.config.Validators = slices.DeleteFunc(slices.Clone(validators), func(v duty.Validator) bool { return v.Index == proposer })
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3)}))
+		for _, slot := range []duty.Slot{startSlot + 8, startSlot + 10} {
+			f.startScheduler()
+			f.sleepUntil(slot, 0)
+			f.stopScheduler()
+			f.config.Validators = validators
+		}
+		f.assertMissed(duty.Proposer, startSlot+1, duty.ReasonUnresolved, false)
+		if logs := recorder.readLogs(); strings.Contains(logs, fmt.Sprintf(`"proposal missed" slot=%d `, startSlot+1)) {
+			t.Errorf("a line names the proposal, expected none:\n%s", logs)
+		}
+	})
+}

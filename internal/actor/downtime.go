@@ -73,15 +73,24 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	if r.completeSince = start.Spec.SlotStart(r.firstSlot); continuesRange {
 		r.completeSince = start.CompleteSince
 	}
+	if r.isHistoryUnknown { // A lost process can have had other validators.
+		r.completeSince = now.Wall
+		return r
+	}
 	for r.coveredEndSlot = r.firstSlot; r.hasAllSets(r.coveredEndSlot); {
 		r.coveredEndSlot++
 	}
 	return r
 }
 
+// coversList reports whether set, which can be nil, determines the duties of every listed validator.
+func (r *downtimeReport) coversList(set *dutyset.Set) bool {
+	return set != nil && !r.registry.IsLookupPending() && set.CoversRegistry(r.registry)
+}
+
 func (r *downtimeReport) hasAllSets(slot duty.Slot) bool {
 	for dutyType := range duty.TypeCount {
-		if dutytable.GetDependency(r.spec, dutytable.GetEndpoint(dutyType), r.spec.EpochOf(slot)).Exists && r.findSet(dutyType, slot) == nil {
+		if dutytable.GetDependency(r.spec, dutytable.GetEndpoint(dutyType), r.spec.EpochOf(slot)).Exists && !r.coversList(r.findSet(dutyType, slot)) {
 			return false
 		}
 	}

@@ -133,7 +133,7 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
 	return err
 }
 
-// verifyDowntimeSets replaces the report's sets that a reorg has orphaned, and adds those that were not stored. It returns
+// verifyDowntimeSets replaces the report's sets that are orphaned or incomplete, and adds those that were not stored. It returns
 // false while the machine is still verifying or fetching one.
 func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	w, report := &a.downtimeWriter, a.archive.downtime.Load()
@@ -144,9 +144,14 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	}
 	verified, slot := *report, report.endSlot-1
 	verified.sets = slices.Clone(report.sets)
+	hasStoredList := a.stateWriter.generation == 0
+	if hasStoredList { // It has the lookups that the stop has interrupted.
+		verified.registry = a.GetSnapshot().Registry
+	}
 	for dutyType := range duty.TypeCount {
 		set := report.findSet(dutyType, slot)
-		if set != nil && set.DependentRoot.IsZero() {
+		isIncomplete := hasStoredList && !report.coversList(set)
+		if set != nil && set.DependentRoot.IsZero() && !isIncomplete {
 			continue
 		}
 		result := a.GetSnapshot().QueryDuties(now, dutyType, slot, "")
@@ -159,7 +164,7 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 			isInUse := current.Endpoint == endpoint && current.Epoch == dutytable.GetSetEpoch(report.spec, endpoint, slot) && !current.IsOrphaned
 			if isInUse && verified.findSet(dutyType, slot) == nil {
 				verified.sets = append(verified.sets, current)
-			} else if isInUse && set != nil && current.Duties.DependentRoot != set.DependentRoot {
+			} else if isInUse && set != nil && current.Duties != set && (isIncomplete || current.Duties.DependentRoot != set.DependentRoot) {
 				verified.sets[slices.IndexFunc(report.sets, func(other stored.Set) bool { return other.Duties == set && other.Epoch == current.Epoch })] = current
 				verified.correctedSets = append(verified.correctedSets, current.Duties)
 			}

@@ -42,7 +42,7 @@ func (a *Actor) observeUnknownProposers() {
 			continue
 		}
 		if a.downtime != nil {
-			if set := a.downtime.findSet(duty.Proposer, r.Header.Slot); set != nil && set.HasDuties(r.Header.Slot) {
+			if set := a.downtime.findSet(duty.Proposer, r.Header.Slot); a.downtime.coversList(set) || set != nil && set.HasDuties(r.Header.Slot) {
 				continue
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
@@ -244,4 +245,34 @@ func TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord(t *testing.T) {
 	h.assertNotReadyReason("store_error")
 	h.runUntil(3 * slotDuration)
 	h.assertNotReadyReason("")
+}
+
+func TestMoveDuringASlowSyncCostsNoOtherDuty(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(slotDuration + tick)
+	h.stepActor(Reload{Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) {}})
+	for h.now < 2*slotDuration {
+		if h.runUntil(h.now + 400*time.Millisecond); len(h.queues[CommitQueue]) > 0 {
+			commit := h.queues[CommitQueue][0]
+			h.queues[CommitQueue] = nil
+			h.stepActor(commit.Run())
+		}
+	}
+	h.assertEvents(duty.Attester, "1 fired [1 2]")
+}
+
+func TestRestoreEndsTheRangeOfCompleteRecords(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(slotDuration)
+	backup := h.takeBackup()
+	h.runUntil(4 * slotDuration)
+	h.restoreBackup(backup)
+	h.runUntil(7 * slotDuration)
+	h.killProcess()
+	if since, expected := h.loadStart().CompleteSince, h.spec.SlotStart(h.getSlot(4)); !since.Equal(expected) {
+		t.Errorf("the records count as complete since %s, expected %s", since, expected)
+	}
 }

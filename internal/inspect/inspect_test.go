@@ -243,3 +243,27 @@ func TestUnresolvedAdditionIsNoLostBatch(t *testing.T) {
 		t.Errorf("the duties without a quorum are %+v, expected none", quorum.DutiesWithoutQuorum)
 	}
 }
+
+func TestAttestationThatFiredBeforeTheWindowHasItsQuorum(t *testing.T) {
+	url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "text/event-stream")
+		if request.URL.Query().Get("from_slot") == "4" {
+			fmt.Fprint(writer, "event: slot\ndata: {\"slot\":\"4\",\"id\":\"4-1-0\",\"status\":\"missed\"}\n\n")
+			fmt.Fprint(writer, "event: duty\ndata: {\"slot\":\"4\",\"epoch\":\"2\",\"id\":\"4-1-1\",\"type\":\"attester\",\"status\":\"expired\",\"validators\":[\"7\"]}\n\n")
+		}
+		fmt.Fprint(writer, "event: slot\ndata: {\"slot\":\"5\",\"id\":\"5-1-0\",\"status\":\"missed\"}\n\n: end\n")
+	}))
+	quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+	for _, node := range nodes[:3] {
+		var err error
+		node.client, err = client.New(url, client.Options{})
+		require.NoError(t, err)
+		node.status.Chain = &duty.ChainSpec{SlotsPerEpoch: 2}
+		require.NoError(t, node.fetchWindow(t.Context(), "", 5, 5))
+		node.status.Chain = nodes[3].status.Chain
+	}
+	nodes[3].events = []duty.Event{{Type: duty.Attester, Status: duty.Missed, Reason: duty.ReasonReorg, Epoch: 2, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
+	if quorum.summarizeNodes(nodes); len(quorum.DutiesWithoutQuorum) > 0 {
+		t.Errorf("the duties without a quorum are %+v, expected none", quorum.DutiesWithoutQuorum)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/client"
@@ -110,4 +111,13 @@ func (n *nodeState) getGenesisRoot() duty.Root {
 		return duty.Root{}
 	}
 	return n.status.Chain.GenesisValidatorsRoot
+}
+
+// fetchWindow is fetchEvents with the earlier attestations of firstSlot's epoch. One operator can report a moved attestation
+// as missed after the others have fired it.
+func (n *nodeState) fetchWindow(ctx context.Context, cluster string, firstSlot, lastSlot duty.Slot) error {
+	spec := n.status.Chain
+	err := n.fetchEvents(ctx, cluster, spec.FirstSlot(spec.EpochOf(firstSlot)), lastSlot)
+	n.events = slices.DeleteFunc(n.events, func(event duty.Event) bool { return event.Slot < firstSlot && event.Type != duty.Attester })
+	return err
 }

@@ -89,15 +89,17 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 		median := &started[(len(started)-1)/2].status
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
-	if slotCount := min(duty.Slot(options.SlotCount), quorum.Slot); slotCount > 0 {
+	firstSlot := quorum.Slot - min(duty.Slot(options.SlotCount), quorum.Slot)
+	if firstSlot < quorum.Slot {
 		fetchConcurrently(ctx, started, func(ctx context.Context, node *nodeState) error {
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
-			return node.fetchEvents(ctx, options.Cluster, quorum.Slot-slotCount, quorum.Slot-1)
+			return node.fetchWindow(ctx, options.Cluster, firstSlot, quorum.Slot-1)
 		})
 	}
 	quorum.summarizeNodes(nodes)
+	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
 	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(started) == len(nodes) {
 		return Quorum{}, NewUnknownClusterError(options.Cluster)
 	}

@@ -21,7 +21,7 @@ func (l *lostProposals) observeDuty(event *record.Record) {
 	switch header := &event.Header; {
 	case header.Type != duty.Proposer:
 	case event.Rows != nil:
-		l.nextUnreportedSlot = header.Slot + 1
+		l.nextUnreportedSlot = max(l.nextUnreportedSlot, header.Slot+1)
 	case header.Slot >= l.nextUnreportedSlot:
 		l.unresolvedSlots[header.Slot] = struct{}{}
 	}

@@ -39,3 +39,16 @@ func TestFencedProposalFromBeforeTheStartIsUnconfirmed(t *testing.T) {
 		f.assertSamples(`dutyd_duties_missed_total{reason="history_unknown",type="proposer"} 1`, `dutyd_duties_unconfirmed_total{type="proposer"} 2`)
 	})
 }
+
+func TestDowntimeRecordDoesNotReopenAFiredProposal(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		rows := &record.Rows{Validators: []duty.ValidatorIndex{7}}
+		f.ObserveEvent(record.Record{Header: duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Slot: 5, Status: duty.Fired}, Rows: rows})
+		f.ObserveEvent(record.Record{Header: duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Slot: 2, Status: duty.Missed, Reason: duty.ReasonDowntime}, Rows: rows})
+		f.ObserveEvent(record.Record{Header: duty.Event{Kind: duty.DutyEvent, Type: duty.Proposer, Slot: 5, Status: duty.Missed, Reason: duty.ReasonUnresolved}})
+		f.ReportLostProposals(func(_ duty.Type, slot duty.Slot) duty.SetResult {
+			t.Errorf("slot %d awaits its proposer, expected none", slot)
+			return duty.SetResult{}
+		})
+	})
+}

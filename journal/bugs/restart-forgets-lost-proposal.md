@@ -3,7 +3,7 @@
 - **Found by** a model tester.
 - **Symptom:** A proposal was missed as `unresolved`, and its epoch resolved after a restart. It had no log line and raised no alert.
 - **Cause:** The slots that awaited their proposer were only in memory.
-- **Fix:** A start takes them from the records of its epoch. It skips a proposal that the stored set has, which the earlier process has reported.
+- **Fix:** A start takes them from the records of its epoch. It skips a slot that the stored set resolves. At first it reopened those without a managed proposer, and blamed a validator that the start added (`TestProposerThatIsAddedAfterAnUnresolvedSlotHasLostNothing`).
 - **Limit:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch.
 - **Cost:** None.
 - **Test:** `TestProposalThatWasLostBeforeARestartIsNamedOnce` in `scheduler`.

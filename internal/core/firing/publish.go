@@ -202,11 +202,27 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 func (f *Firer) recommitMovedRecords() {
 	for index := range f.pending {
 		p := &f.pending[index]
-		hasTime := f.getDeadlineDelay(p.Header.Slot) > f.storage.lastDuration+voteWaitMargin
-		if !p.IsAhead && !p.isRecovered && f.isDurable(p.commit) && hasTime && f.applyClusterMoves(p) {
+		if !p.IsAhead && !p.isRecovered && f.isDurable(p.commit) && p.key.registry != f.schedule.GetRegistry() && f.hasTimeForExtraCommit() && f.applyClusterMoves(p) {
 			p.commit = f.storage.getNextCommit()
 		}
 	}
+}
+
+// hasTimeForExtraCommit reports whether one more commit, as slow as the last, leaves every duty of the cursor's slot its own.
+func (f *Firer) hasTimeForExtraCommit() bool {
+	slot, duration := f.cursor.slot, f.storage.lastDuration
+	remaining := f.getDeadlineDelay(slot) - voteWaitMargin
+	delaysOthers, lastDueDelay := false, time.Duration(0)
+	for dutyType := range duty.TypeCount {
+		if f.hasDuties(dutyType, slot) && f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
+			delay := f.getCommitDelay(dutyType, slot)
+			delaysOthers, lastDueDelay = delaysOthers || delay < duration, max(lastDueDelay, delay)
+		}
+	}
+	if delaysOthers { // The last duty can then wait for a whole commit before its own.
+		return remaining > lastDueDelay+2*duration
+	}
+	return remaining > duration
 }
 
 // moveAheadRecord returns the rows of a record that was saved ahead if applyClusterMoves changes them, or nil. Such a
