@@ -36,7 +36,7 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 	leadTime := status.Clock.Estimate.Add(min(maxUpcomingLead, spec.SlotDuration/4))
 	slot := spec.SlotAt(leadTime)
 	if leadTime.Before(spec.GenesisTime) {
-		d.log.SetNotices(spec, notices, nil)
+		d.log.SetNotices(spec, notices, d.QueryClusterDuties)
 		return time.After(spec.GenesisTime.Sub(leadTime))
 	}
 	for dutyType := range duty.TypeCount {

@@ -77,11 +77,26 @@ func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
 	})
 }
 
+func TestClusterReceivesEpochNoticesBeforeGenesis(t *testing.T) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GenesisTime = time.Now().Add(time.Minute) }, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: beacontest.EndpointSync}))
+		f.config.Validators[0].Cluster = "alpha"
+		f.startScheduler()
+		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", Types: []duty.Type{duty.SyncMessage}, Notices: []duty.EventKind{duty.EpochNotice}})
+		for event := (duty.Event{}); event.Reason != duty.ReasonFetching; {
+			var err error
+			if event, err = subscription.Next(t.Context()); err != nil || event.Kind != duty.EpochNotice {
+				t.Fatalf("Next() = %+v, %v; expected an epoch notice before genesis", event, err)
+			}
+		}
+	})
+}
+
 func TestUnresolvedAdditionReportsNoMissToOtherClusters(t *testing.T) {
 	knownbug.ExpectFailure(t, "addition-reports-misses-to-other-clusters", "cluster alpha received")
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.addUnresolvedValidator()
-		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", ToSlot: new(duty.Slot(startSlot + 6))})
+		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", ToSlot: new(startSlot + 6)})
 		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
 			if event.Status == duty.Missed {
 				t.Fatalf("cluster alpha received a %s event that is missed as %s", event.Type, event.Reason)
