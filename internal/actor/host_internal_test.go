@@ -118,7 +118,7 @@ func (h *host) readClock() clock.Reading {
 	earliest, latest := sample.Wall.Add(-maxDrift), sample.Wall.Add(maxDrift)
 	return clock.Reading{
 		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: true,
-		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, HeadSlot: h.script.headSlot},
+		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }
 

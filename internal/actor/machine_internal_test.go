@@ -31,7 +31,7 @@ type script struct {
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
 	isProposerContested bool
-	headSlot            duty.Slot
+	dateLead            time.Duration
 	// indexOffset is added to the index of each validator. It requires a list of public keys.
 	indexOffset duty.ValidatorIndex
 }

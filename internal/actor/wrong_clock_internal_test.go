@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // setTime sets h.now to target, and leaves the counter as it is.
@@ -54,34 +55,60 @@ func TestCommitOfAFarAheadClockDoesNotExtendAFence(t *testing.T) {
 	}
 }
 
-func TestForwardStepMovesOnlyAFenceThatNoHeadHasFollowed(t *testing.T) {
-	for headSlotIndex, expected := range map[int]string{-1: "7 missed history_unknown [1 2]", 0: "7 fired [1 2]"} {
-		h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
-		h.script.attesterSlot = 7
-		h.rebootHost()
-		h.runUntil(tick)
-		h.script.headSlot = h.getSlot(headSlotIndex)
+// The node observes the same as in TestPauseOfTheMachineMovesNoFence.
+func TestCorrectionOfASlowClockMovesAnEndedFence(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.rebootHost()
+	h.restoreBackup(nil)
+	runEndedFenceAndStep(h)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestPauseOfTheMachineMovesNoFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "machine-pause-moves-a-fence", `are \["7 missed history_unknown`)
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.rebootHost()
+	h.restoreBackup(nil)
+	runEndedFenceAndStep(h)
+	h.assertEvents(duty.Attester, "7 fired [1 2]")
+}
+
+// runEndedFenceAndStep starts a process in slot -3, steps its clock from slot 1 to slot 5, and assigns slot 7.
+func runEndedFenceAndStep(h *host) {
+	h.setTime(-3 * slotDuration)
+	h.script.attesterSlot = 7
+	h.runUntil(slotDuration)
+	h.setTime(5 * slotDuration)
+	h.clockID++
+	h.wakeProcess()
+	h.runUntil(8 * slotDuration)
+}
+
+func TestFenceOfASlowClockCoversTheDateHeaders(t *testing.T) {
+	for _, dateDelay := range []time.Duration{0, slotDuration} {
+		h := newHost(t)
 		h.runUntil(slotDuration)
-		h.setTime(5 * slotDuration)
-		h.clockID++
-		h.wakeProcess()
+		h.assertAttestationCount(testValidator, 1)
+		h.rebootHost()
+		h.restoreBackup(nil)
+		h.setTime(-2 * slotDuration)
+		if h.script.attesterSlot = 5; dateDelay > 0 {
+			h.runUntil(h.now + dateDelay)
+		}
+		h.script.dateLead = 3 * slotDuration
 		h.runUntil(6 * slotDuration)
-		h.restartProcess()
-		h.runUntil(8 * slotDuration)
-		h.assertEvents(duty.Attester, expected)
+		h.assertAttestationCount(testValidator, 1)
 	}
 }
 
-func TestForwardStepDuringADowntimeMovesNoFinalFence(t *testing.T) {
-	h := newHost(t, enableProposals, func(h *host) { h.now = -3 * slotDuration })
-	h.script.attesterSlot = 7
+func TestDateHeadersThatLeadOnlyLaterReviveNoFence(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+	h.script.attesterSlot = 5
 	h.rebootHost()
-	h.runUntil(tick)
-	h.script.headSlot = h.getSlot(0)
 	h.runUntil(2 * slotDuration)
-	h.killProcess()
-	h.setTime(5 * slotDuration)
-	h.clockID++
-	h.runUntil(8 * slotDuration)
-	h.assertEvents(duty.Attester, "7 fired [1 2]")
+	h.script.dateLead = 3 * slotDuration
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }

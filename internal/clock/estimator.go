@@ -246,8 +246,8 @@ func (e *Estimator) updateReading() {
 	e.clockBounds = clockBounds
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper), 0}, record
-	if e.state == accepted && e.heads.spec != nil {
-		r.Accepted.HeadSlot = e.heads.getAgreedHeadSlot(clockBounds, r.Counter)
+	if e.heads.spec != nil {
+		r.Accepted.DateLead = e.heads.getDateLead(clockBounds, r.Counter)
 	}
 	r.Ambiguous = e.isAmbiguous()
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.

@@ -211,16 +211,17 @@ func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter
 	return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
 }
 
-// getAgreedHeadSlot returns the newest head among the upstreams that are not ahead of the clock, if they are a majority.
-func (s *headSet) getAgreedHeadSlot(clockBounds interval, now Counter) (slot duty.Slot) {
-	agreeingCount := 0
+// getDateLead returns AcceptedClock.DateLead. A clock that is slow by more than a head's greatest age has no current head of a
+// synced upstream, so a Date with such a lead counts as wrong.
+func (s *headSet) getDateLead(clockBounds interval, now Counter) (lead time.Duration) {
+	aheadCount := 0
 	for index := range s.upstreams {
-		if u := &s.upstreams[index]; u.isAnswering && !s.isEarly(u, clockBounds) && !s.isDateAhead(u, clockBounds, now) {
-			slot, agreeingCount = max(slot, u.slot), agreeingCount+1
+		if u := &s.upstreams[index]; s.isDateAhead(u, clockBounds, now) && !s.isDateAhead(u, clockBounds.widen(s.getMaxHeadAge()), now) {
+			lead, aheadCount = max(lead, u.date.widenByAge(now).upper+s.upstreamDrift-clockBounds.upper), aheadCount+1
 		}
 	}
-	if !isMajority(agreeingCount, s.countAnswering()) {
+	if aheadCount == 0 || !isMajority(aheadCount, s.countDates()) {
 		return 0
 	}
-	return slot
+	return min(lead, s.getMaxHeadAge())
 }

@@ -62,17 +62,22 @@ func TestOneEarlyBlockOfAFastUpstreamDoesNotStopAnAcceptedClock(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestReadingHasNoHeadSlotWhileMostUpstreamsAreAhead(t *testing.T) {
-	for name, showLead := range map[string]func(*fixture, int){
-		"an early head": func(f *fixture, upstream int) { f.sendEarlyHeads(upstream, 1) },
-		"a later Date":  func(f *fixture, upstream int) { f.probe(upstream, 0, 5*time.Second) },
-	} {
-		f := newAcceptedFixture(t, mainnetSlot, 3, 0)
-		for upstream, expected := range []duty.Slot{startSlot, 0} {
-			if showLead(f, upstream); f.reading.Accepted.HeadSlot != expected {
-				t.Errorf("HeadSlot is %d after %s of %d upstreams, expected %d", f.reading.Accepted.HeadSlot, name, upstream+1, expected)
-			}
-		}
+func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
+	const headDelay = mainnetSlot
+	f := newFixture(t, mainnetSlot, 3, -5*time.Second)
+	f.probe(0, headDelay, -5*time.Second)
+	f.probe(1, headDelay, 0)
+	f.assertNear("DateLead after one of two headers", f.reading.Accepted.DateLead, 0, 0)
+	f.probe(2, headDelay, 0)
+	f.assertState("accepted", true)
+	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
+}
+
+func TestDateThatFitsOrLeadsByOverAHeadAgeHasNoLead(t *testing.T) {
+	for _, dateError := range []time.Duration{-time.Minute, maxDrift, time.Minute} {
+		f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift)
+		f.probe(0, 0, dateError)
+		f.assertNear("DateLead", f.reading.Accepted.DateLead, 0, 0)
 	}
 }
 

@@ -1,11 +1,7 @@
 // Package clock turns raw clock samples into an interval that contains true time. It performs no I/O.
 package clock
 
-import (
-	"time"
-
-	"bifrost.internal/dutyd/duty"
-)
+import "time"
 
 // minStep separates steps from sampling noise.
 const minStep = time.Millisecond
@@ -50,9 +46,9 @@ type Reading struct {
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
-	// HeadSlot is the newest head that is not early. It is zero unless the wall clock is accepted, and most upstreams'
-	// heads and Date headers are not ahead of it.
-	HeadSlot duty.Slot
+	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless most of
+	// them show that the clock is slow.
+	DateLead time.Duration
 }
 
 // Advance extrapolates the reading to a later sample without the estimator's state, for goroutines other than

@@ -70,20 +70,20 @@ func (f *Firer) appendUnsavedKeyFence(fences []record.Fence, r *record.Record) [
 }
 
 // assignFenceTimes dates each fence of this boot that the clock in use has not dated yet, never earlier than before. After
-// a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected.
+// a reboot the clock can be hours slow, and a fence that it has dated bars nothing once it is corrected. No date is final,
+// because the upstreams can share that error.
 func (f *Firer) assignFenceTimes() {
 	for index := range f.fences {
 		fence, clockID := &f.fences[index], int64(f.now.Accepted.ID)
-		if fence.hasTimes() && (fence.Clock.BootID != f.config.Start.BootID || fence.Clock.ClockID == 0) {
+		if fence.hasTimes() && fence.Clock.BootID != f.config.Start.BootID {
 			continue
 		}
-		if fence.hasTimes() && fence.Clock.ClockID == clockID {
-			f.finalizeEndedFence(fence)
+		if fence.hasTimes() && fence.Clock.ClockID == clockID && !f.endsBeforeDates(fence) {
 			continue
 		}
-		if dueBefore := f.getDueBefore(clock.Counter(fence.Clock.Counter)); dueBefore.After(fence.DueBefore) {
-			latest := f.getLatestAt(clock.Counter(fence.Clock.Counter))
-			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.spec.EpochOf(f.spec.SlotAt(latest)), f.storage.requestCommit()
+		requestedAt := clock.Counter(fence.Clock.Counter)
+		if dueBefore := f.getDueBefore(requestedAt); dueBefore.After(fence.DueBefore) {
+			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.getLastEpoch(requestedAt), f.storage.requestCommit()
 			fence.checkedSets = nil
 			f.restrictionVersion++
 		}
@@ -94,16 +94,24 @@ func (f *Firer) assignFenceTimes() {
 	})
 }
 
-// finalizeEndedFence makes the date final once a head has followed the fence's end. The counter stops while a virtual
-// machine is paused, so the next clock would move the fence into a later epoch.
-func (f *Firer) finalizeEndedFence(fence *fence) {
-	if f.now.Accepted.HeadSlot < max(f.spec.SlotAt(f.getFenceEnd(fence, duty.Attester)), 1) {
-		return
+// endsBeforeDates reports whether the Date headers move the fence into a later slot or epoch. A smaller change needs no commit.
+func (f *Firer) endsBeforeDates(fence *fence) bool {
+	requestedAt := clock.Counter(fence.Clock.Counter)
+	return f.getDateLead(requestedAt) > 0 &&
+		(f.spec.SlotAt(f.getDueBefore(requestedAt)) > f.spec.SlotAt(fence.DueBefore) || f.getLastEpoch(requestedAt) > fence.LastEpoch)
+}
+
+// getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt. It is zero after a
+// head's greatest age, so that an upstream whose clock jumps ahead later does not revive the fence.
+func (f *Firer) getDateLead(requestedAt clock.Counter) time.Duration {
+	if f.now.Counter.Sub(requestedAt) > clock.GetMaxHeadAge(f.spec) {
+		return 0
 	}
-	fence.Clock.ClockID, fence.commit = 0, f.storage.getNextCommit()
-	if !f.hasAnyDuties(f.cursor.slot + 1) {
-		f.storage.requestCommit()
-	}
+	return f.now.Accepted.DateLead
+}
+
+func (f *Firer) getLastEpoch(requestedAt clock.Counter) duty.Epoch {
+	return f.spec.EpochOf(f.spec.SlotAt(f.getLatestAt(requestedAt)))
 }
 
 // getDueBefore returns the end of a fence that was requested at requestedAt. The margin covers another process whose time
@@ -113,15 +121,27 @@ func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
 	return f.getLatestAt(requestedAt).Add(margin + time.Nanosecond)
 }
 
-// getLatestAt returns the latest time at requestedAt. After a history loss that is not before the last commit, because an
-// old head can have accepted a slow clock. A commit that leads by more than a head's age counts as that of a fast clock,
-// which would otherwise bar duties for as long as it was ahead.
+// getLatestAt returns the latest time at requestedAt. An old head can have accepted a slow clock, so that is not before the
+// time of most Date headers, nor, after a history loss, before a time in the store. One that leads by more than a head's age
+// counts as that of a fast clock, which would otherwise bar duties for as long as it was ahead.
 func (f *Firer) getLatestAt(requestedAt clock.Counter) time.Time {
-	start, latest := &f.config.Start, f.now.GetLatestAt(requestedAt)
-	if lead := start.LastEarliest.Sub(latest); start.HistoryLoss != "" && requestedAt == f.startedAt && lead > 0 && lead <= clock.GetMaxHeadAge(f.spec) {
-		return start.LastEarliest
+	start, latest, lead := &f.config.Start, f.now.GetLatestAt(requestedAt), f.getDateLead(requestedAt)
+	if start.HistoryLoss == "" || requestedAt != f.startedAt {
+		return latest.Add(lead)
 	}
-	return latest
+	coverTime := func(stored time.Time) {
+		if storedLead := stored.Sub(latest); storedLead <= clock.GetMaxHeadAge(f.spec) {
+			lead = max(lead, storedLead)
+		}
+	}
+	coverTime(start.LastEarliest)
+	// A process on the slow clock has lowered LastEarliest. Its fence has kept the epoch, but can be exempt from it by a lock.
+	for index := range start.Fences {
+		if stored := &start.Fences[index]; stored.IsGlobal() {
+			coverTime(f.spec.EpochStart(stored.LastEpoch))
+		}
+	}
+	return latest.Add(lead)
 }
 
 func (f *Firer) hasFenceWithoutTimes() bool {
