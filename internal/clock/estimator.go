@@ -93,8 +93,6 @@ type Estimator struct {
 type usedClock struct {
 	FormerClock
 	id ID
-	// newestSlot is the newest head at the time of use.
-	newestSlot duty.Slot
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
@@ -140,7 +138,7 @@ func (e *Estimator) startReading(sample Sample) {
 	e.reading, e.startedAt = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}, sample.Counter
 	e.heads.pendingUntil = e.reading.Elapsed.Add(answerTimeout)
 	if e.wall.IsAccepted {
-		e.used = usedClock{FormerClock{e.wall.getKeptBounds(sample.Counter, e.config.MaxDrift).upper, sample.Counter}, e.wall.ID, 0}
+		e.used = usedClock{FormerClock{e.wall.getKeptBounds(sample.Counter, e.config.MaxDrift).upper, sample.Counter}, e.wall.ID}
 	}
 }
 
@@ -291,7 +289,10 @@ func (e *Estimator) updateUsedClock(id ID) {
 	if !r.Confirmed {
 		return
 	}
-	e.hasBeenConfirmed, e.used = true, usedClock{FormerClock{e.clockBounds.upper, r.Counter}, id, e.heads.newestSlot}
+	e.hasBeenConfirmed, e.used = true, usedClock{FormerClock{e.clockBounds.upper, r.Counter}, id}
+	if e.state == provisional {
+		e.wall.IsAdmitted, r.Record.IsAdmitted = true, true
+	}
 	if r.Ambiguous {
 		e.used.LatestOffset = e.getKeptBounds().upper // No duty is due on a later wall clock yet.
 	}
@@ -351,7 +352,7 @@ func (e *Estimator) getWindowSlack() time.Duration {
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
 	s := &e.heads
 	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
-		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected = 0, false, false
+		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected, e.wall.IsAdmitted = 0, false, false, false
 		e.ResetUpstreams(len(s.upstreams))
 	}
 	if s.spec == nil {
@@ -363,7 +364,9 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 // AddHead records a head of an upstream of this chain, and reports whether it first arrived too long before its slot.
 // Such a head must not be stored.
 func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
+	newestSlot := e.heads.newestSlot
 	isEarly = e.heads.addReport(report, &e.reading, e.clockBounds)
+	e.wall.IsAdmitted = e.wall.IsAdmitted && e.heads.newestSlot == newestSlot
 	e.selectClock()
 	// An event has no Date, and the kept clock needs one to be selected or refuted.
 	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected) {

@@ -56,14 +56,14 @@ func (e *Estimator) getVoteDeadline() Instant {
 }
 
 // isPlausible reports whether the wall clock can be used before a head has accepted it. A chain that waits for this node's
-// proposal shows no current head. While no newer head arrives, the bound at the clock's last use stands: its error does
-// not grow with time.
+// proposal shows no current head. While no newer head arrives, the bound at the clock's last use stands, also in the
+// next process: its error does not grow with time.
 func (e *Estimator) isPlausible() bool {
 	s, now, bounds := &e.heads, e.reading.Counter, e.getWallBounds()
-	if e.wall.IsRejected || e.isWallInUse() && s.newestSlot == e.used.newestSlot {
+	hasEvidence := s.newestSlot > 0 || !s.lastCommitEarliest.IsZero() || s.countAnswering() > 0
+	if e.wall.IsRejected || e.wall.IsAdmitted && (hasEvidence || e.isWallInUse()) {
 		return !e.wall.IsRejected
 	}
-	hasEvidence := s.newestSlot > 0 || !s.lastCommitEarliest.IsZero() || s.countAnswering() > 0
 	return hasEvidence && interval{computeOffset(s.lastCommitEarliest, now), computeOffset(e.getProvisionalEnd(), now) - 1}.contains(bounds.upper)
 }
 

@@ -126,12 +126,23 @@ func TestClockThatIsASlotFastAtARebootIsNotAccepted(t *testing.T) {
 }
 
 func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-drops-a-provisional-clock", `unconfirmed after the restart`)
-	f := newRebootedFixture(t, 1, 0, time.Second)
-	f.run(3 * 32 * mainnetSlot)
-	f.assertState("provisional", true)
-	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
-	if f.run(time.Minute); !f.reading.Confirmed {
-		t.Error("the clock is unconfirmed after the restart, expected it to stay in use")
+	const outage = 3 * 32 * mainnetSlot
+	for name, test := range map[string]struct {
+		beforeRestart func(*fixture)
+		isConfirmed   bool
+	}{
+		"without evidence":            {func(*fixture) {}, true},
+		"not after a step":            {func(f *fixture) { f.sample.Wall = f.sample.Wall.Add(time.Hour) }, false},
+		"not after a newer, old head": {func(f *fixture) { f.probe(0, outage-2*mainnetSlot, 0) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRebootedFixture(t, 1, 0, time.Second)
+			f.run(outage)
+			f.assertState("provisional", true)
+			test.beforeRestart(f)
+			f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+			f.run(time.Minute)
+			f.assertState("provisional", test.isConfirmed)
+		})
 	}
 }

@@ -18,6 +18,8 @@ type Record struct {
 	IsAccepted bool
 	// IsRejected is true from when most Date headers contradict an unaccepted clock until most support it.
 	IsRejected bool
+	// IsAdmitted is true from each use of an unaccepted clock until a newer head arrives.
+	IsAdmitted bool
 	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
 	WallLead time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
@@ -41,7 +43,7 @@ func (c FormerClock) getLatestAt(at Counter) time.Time {
 
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
-	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.Former != written.Former ||
+	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.IsAdmitted != written.IsAdmitted || r.Former != written.Former ||
 		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
