@@ -44,6 +44,24 @@ func TestFenceOfASlowClockCoversTheLastCommit(t *testing.T) {
 	h.assertAttestationCount(testValidator, 1)
 }
 
+func TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	beforeAttestation := h.takeBackup()
+	h.runUntil(slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.offerLock(5, 0)
+	h.rebootHost()
+	h.setTime(-2 * slotDuration)
+	h.runUntil(-slotDuration)
+	truncated := h.takeBackup()
+	const attestationLog = "0000000003.log"
+	truncated[attestationLog] = beforeAttestation[attestationLog]
+	h.restoreBackup(truncated)
+	h.runUntil(6 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
 func TestCommitOfAFarAheadClockDoesNotExtendAFence(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.runUntil(slotsPerEpoch * slotDuration)

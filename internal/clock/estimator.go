@@ -34,7 +34,7 @@ const (
 	accepted state = "accepted"
 	// spanning uses the span of the wall clock and the kept clock, which is the accepted one from before a step.
 	spanning state = "spanning"
-	// wallSelected uses the wall clock until the selection is final.
+	// wallSelected uses the wall clock until the selection is final, and the span of both while the Date headers leave a doubt.
 	wallSelected state = "wall_selected"
 	// keptSelected uses the kept clock, and the span of both until heads have refuted the wall clock.
 	keptSelected state = "kept_selected"
@@ -216,18 +216,18 @@ func (e *Estimator) getKeptBounds() interval {
 
 // isAmbiguous reports whether either clock can be the right one.
 func (e *Estimator) isAmbiguous() bool {
-	return e.state == spanning || e.state == keptSelected && !e.isWallRefuted
+	return e.state == spanning || e.state == keptSelected && !e.isWallRefuted || e.state == wallSelected && e.isSelectionDoubtful()
 }
 
 func (e *Estimator) getWallBounds() interval { return newInterval(e.wallOffset, e.config.MaxDrift) }
 
 // getClockInUse returns the bounds and the identity of the clock in use, and the record for the next process.
 func (e *Estimator) getClockInUse() (interval, ID, Record) {
+	if e.isAmbiguous() {
+		return e.getKeptBounds().span(e.getWallBounds()), e.kept.ID, e.kept
+	}
 	switch e.state {
-	case spanning, keptSelected:
-		if e.isAmbiguous() {
-			return e.getKeptBounds().span(e.getWallBounds()), e.kept.ID, e.kept
-		}
+	case keptSelected:
 		return e.getKeptBounds(), e.kept.ID, e.kept
 	case wallReturned:
 		return e.getWallBounds(), e.kept.ID, e.kept
@@ -366,6 +366,13 @@ func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCom
 func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 	newestSlot := e.heads.newestSlot
 	isEarly = e.heads.addReport(report, &e.reading, e.clockBounds)
+	if !report.Date.IsZero() {
+		testedBounds := e.clockBounds
+		if e.state == spanning || e.state == wallSelected {
+			testedBounds = e.getWallBounds()
+		}
+		e.heads.addDate(&e.heads.upstreams[report.Upstream], report, &e.reading, testedBounds)
+	}
 	e.wall.IsAdmitted = e.wall.IsAdmitted && e.heads.newestSlot == newestSlot
 	e.selectClock()
 	// An event has no Date, and the kept clock needs one to be selected or refuted.

@@ -48,6 +48,8 @@ type upstreamHead struct {
 	// date bounds the clock that writes the Date headers. It is empty if no response since the last large step had one.
 	date           timedBounds
 	dateProbeCount int
+	// isDateUndecided is true if a further probe can show that date does not fit the clock.
+	isDateUndecided bool
 	// probedAt is when the last answered probe was sent, and probeAt when the next one is needed.
 	probedAt, probeAt Instant
 }
@@ -73,7 +75,7 @@ func (s *headSet) requestProbes(steppedAt Instant, keepsDates bool) {
 	s.steppedAt, s.pendingUntil = steppedAt, steppedAt.Add(answerTimeout)
 	for index := range s.upstreams {
 		if s.upstreams[index].probeAt = steppedAt; !keepsDates {
-			s.upstreams[index].date = timedBounds{}
+			s.upstreams[index].date, s.upstreams[index].dateProbeCount = timedBounds{}, 0
 		}
 	}
 }
@@ -111,9 +113,6 @@ func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interva
 	if report.SentAt != 0 && report.SentAt >= u.probeAt {
 		u.probeAt = Never
 	}
-	if !report.Date.IsZero() {
-		s.addDate(u, report, now, clockBounds)
-	}
 	if isEarly = s.isEarly(u, clockBounds); !isEarly {
 		s.newestSlot = max(s.newestSlot, slot)
 	}
@@ -136,7 +135,8 @@ func (s *headSet) addDate(u *upstreamHead, report HeadReport, now *Reading, cloc
 	if outside.isEmpty() {
 		outside = interval{bounds.lower, min(bounds.upper, allowed.lower)}
 	}
-	if u.probeAt != Never || (allowed.overlaps(bounds) && outside.getWidth() < dateResolution+latency) {
+	u.isDateUndecided = outside.getWidth() >= dateResolution+latency
+	if u.probeAt != Never || allowed.overlaps(bounds) && !u.isDateUndecided {
 		return
 	}
 	delay := time.Second - (time.Duration(now.Counter)+outside.getMidpoint()+latency/2)%time.Second

@@ -55,6 +55,17 @@ func (e *Estimator) selectClock() {
 	e.selectionEnd = min(e.selectionEnd, e.reading.Elapsed.Add(answerTimeout))
 }
 
+// isSelectionDoubtful reports whether most Date headers fit the kept clock, and exclude the wall clock or await a probe that
+// can. One header hides a wrong step of 1.2 s four times in five, and what fires on that clock cannot be undone.
+func (e *Estimator) isSelectionDoubtful() bool {
+	s, wallBounds, keptBounds := &e.heads, e.getWallBounds(), e.getKeptBounds()
+	doubtCount := s.countUpstreams(func(u *upstreamHead) bool {
+		mayExcludeWall := !s.fitsDate(u, wallBounds, u.reportedAt) || u.isDateUndecided
+		return mayExcludeWall && s.fitsDate(u, keptBounds, u.reportedAt) && s.isCurrent(u, keptBounds)
+	})
+	return isMajority(doubtCount, s.countDates())
+}
+
 // canReviseSelection reports whether a final selection of the kept clock ends. It stands even if its heads grow old. It ends
 // if the heads are early on that clock, or if the newest head and the Date headers fit the wall clock: the kept clock may have
 // been wrong together with upstreams that have been corrected since. A slewing wall clock may only be passing true time, so

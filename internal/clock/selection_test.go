@@ -172,13 +172,46 @@ func TestCorrectionOfOver8SecondsThatMostUpstreamsLackStaysInTheInterval(t *test
 	f.assertExcludesNoTrueTime()
 }
 
+func TestSmallWrongStepIsNotUsedWhileAProbeCanExcludeIt(t *testing.T) {
+	for _, step := range []time.Duration{-1200 * millisecond, 1200 * millisecond} {
+		for phase := time.Duration(0); phase < time.Second; phase += 10 * millisecond {
+			f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+			f.run(phase)
+			for range 3 { // Each step has its own burst of probes.
+				f.stepWall(step)
+				f.answerProbes(2*answerTimeout, 0, f.assertContainsTrueTime)
+				f.stepWall(-step)
+			}
+		}
+	}
+}
+
+func TestCorrectionThatTheFirstDateConfirmsIsUsedAtOnce(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 10 * millisecond {
+		f := newAcceptedFixture(t, mainnetSlot, 1, -1200*millisecond)
+		f.run(phase)
+		f.setWallError(0)
+		f.probe(0, 0, 0)
+		f.assertNear("the interval's width", f.reading.Latest.Sub(f.reading.Earliest), 2*maxDrift, 0)
+	}
+}
+
+// The node observes the same as after the correction of a clock that was 1.2 s fast, beside an upstream that is 0.7 s fast.
 func TestSmallWrongStepThatNoDateShowsIsNotAccepted(t *testing.T) {
 	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[-1\.7s, -700ms\] around true time`)
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
-	f.run(500 * millisecond)
 	f.stepWall(-1200 * millisecond)
-	f.probe(0, 0, 0)
-	f.assertExcludesNoTrueTime()
+	f.answerProbes(2*answerTimeout, -maxDrift, f.assertExcludesNoTrueTime)
+}
+
+// answerProbes answers each probe of upstream 0 that the clock requests within duration, and calls check every 5 ms.
+func (f *fixture) answerProbes(duration, dateError time.Duration, check func()) {
+	f.t.Helper()
+	for end := f.trueTime.Add(duration); f.trueTime.Before(end); f.run(5*millisecond, check) {
+		if f.NeedsProbe(0) {
+			f.probe(0, 0, dateError)
+		}
+	}
 }
 
 func TestFrozenUpstreamDoesNotSelectABackwardStep(t *testing.T) {

@@ -60,7 +60,7 @@ func (e *Estimator) describeSuspicion(clockBounds interval) string {
 	switch {
 	case e.heads.spec != nil && e.isProvenSlow():
 		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; nothing fires until that ends"
-	case e.state == spanning:
+	case e.state == spanning || e.state == wallSelected && e.isAmbiguous():
 		return "the wall clock moved by over twice max-drift; the interval spans both clocks until a beacon node's current head selects one"
 	case e.isAmbiguous():
 		return "the Date headers contradict a step of the wall clock, but no head does; the interval spans both clocks, and duties outside the window of either are missed, until the wall clock or the beacon nodes' clocks are corrected"

@@ -1,6 +1,10 @@
 package mutation
 
-import "testing"
+import (
+	"maps"
+	"slices"
+	"testing"
+)
 
 // restartMutant changes one rule of the fence or of the epoch lock. Its test, in internal/actor, runs a trace that then
 // attests twice.
@@ -25,7 +29,13 @@ func listRestartMutants() []restartMutant {
 		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
 			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
 		}},
-		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "return start.LastEarliest", "return latest"}}},
+		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "coverTime(f.config.Start.LastEarliest)", ""}}},
+		{"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst", []replacement{{fences, "stored.IsGlobal()", "stored == nil"}}},
+		{"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, "return f.now.Accepted.DateLead", "return 0"}}},
+		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, " && !f.endsBeforeDates(fence)", ""}}},
+		{"ended fence keeps its date", "TestCorrectionOfASlowClockMovesAnEndedFence", []replacement{
+			{fences, "fence.Clock.ClockID == clockID", "(fence.Clock.ClockID == clockID || fence.LastEpoch < f.getEpoch())"},
+		}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
 		}},
@@ -80,21 +90,21 @@ func listRestartMutants() []restartMutant {
 }
 
 // listEventMutants returns the mutants whose second attestation has the same ID or another index, so that only the list of
-// events shows it.
-func listEventMutants() []restartMutant {
-	return []restartMutant{
-		{"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
+// events shows it. The key is that list.
+func listEventMutants() map[string]restartMutant {
+	return map[string]restartMutant{
+		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
 			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
 		}},
-		{"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}}},
-		{"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
+		`["0 fired [11]" "3 fired [1]"]`: {"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}}},
+		`["0 fired [2]" "0 fired [3]" "0 missed unknown_validator voided [1]"]`: {"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{
 			{"internal/core/firing/firing.go", "count := len(f.pending); count > 0", "count := len(f.pending); false"},
 		}},
 	}
 }
 
 func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
-	for _, defect := range append(listRestartMutants(), listEventMutants()...) {
+	for _, defect := range slices.AppendSeq(listRestartMutants(), maps.Values(listEventMutants())) {
 		if _, err := applyReplacements(defect.replacements); err != nil {
 			t.Errorf("mutant %q: %v", defect.name, err)
 		}
@@ -103,12 +113,16 @@ func TestEveryRestartMutantMatchesItsSource(t *testing.T) {
 
 func TestSimulationCatchesRestartMutants(t *testing.T) {
 	skipWithoutMutantsFlag(t)
-	for expectedOutput, defects := range map[string][]restartMutant{"has 2 attestations": listRestartMutants(), "the attester events are": listEventMutants()} {
-		for _, defect := range defects {
-			t.Run(defect.name, func(t *testing.T) {
-				t.Parallel()
-				requireTestOutput(t, defect.replacements, "./internal/actor", defect.test, expectedOutput)
-			})
-		}
+	runMutant := func(defect restartMutant, expectedOutput string) {
+		t.Run(defect.name, func(t *testing.T) {
+			t.Parallel()
+			requireTestOutput(t, defect.replacements, "./internal/actor", defect.test, expectedOutput)
+		})
+	}
+	for _, defect := range listRestartMutants() {
+		runMutant(defect, "has 2 attestations")
+	}
+	for events, defect := range listEventMutants() {
+		runMutant(defect, "the attester events are "+events+", expected")
 	}
 }

@@ -125,8 +125,8 @@ func (f *Firer) getDueBefore(requestedAt clock.Counter) time.Time {
 // time of most Date headers, nor, after a history loss, before a time in the store. One that leads by more than a head's age
 // counts as that of a fast clock, which would otherwise bar duties for as long as it was ahead.
 func (f *Firer) getLatestAt(requestedAt clock.Counter) time.Time {
-	start, latest, lead := &f.config.Start, f.now.GetLatestAt(requestedAt), f.getDateLead(requestedAt)
-	if start.HistoryLoss == "" || requestedAt != f.startedAt {
+	latest, lead := f.now.GetLatestAt(requestedAt), f.getDateLead(requestedAt)
+	if requestedAt != f.startedAt || !f.hasLostHistory() {
 		return latest.Add(lead)
 	}
 	coverTime := func(stored time.Time) {
@@ -134,14 +134,21 @@ func (f *Firer) getLatestAt(requestedAt clock.Counter) time.Time {
 			lead = max(lead, storedLead)
 		}
 	}
-	coverTime(start.LastEarliest)
+	coverTime(f.config.Start.LastEarliest)
 	// A process on the slow clock has lowered LastEarliest. Its fence has kept the epoch, but can be exempt from it by a lock.
-	for index := range start.Fences {
-		if stored := &start.Fences[index]; stored.IsGlobal() {
+	for index := range f.config.Start.Fences {
+		if stored := &f.config.Start.Fences[index]; stored.IsGlobal() {
 			coverTime(f.spec.EpochStart(stored.LastEpoch))
 		}
 	}
 	return latest.Add(lead)
+}
+
+// hasLostHistory reports whether this start has requested the fence of a history loss.
+func (f *Firer) hasLostHistory() bool {
+	return slices.ContainsFunc(f.fences, func(fence fence) bool {
+		return fence.IsGlobal() && !fence.IsDueOnly && clock.Counter(fence.Clock.Counter) == f.startedAt
+	})
 }
 
 func (f *Firer) hasFenceWithoutTimes() bool {
