@@ -245,7 +245,7 @@ func (e *Estimator) updateReading() {
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper), 0}, record
 	if e.heads.spec != nil {
-		r.Accepted.DateLead = e.heads.getDateLead(clockBounds, r.Counter)
+		r.Accepted.DateLead = e.heads.getDateLead(clockBounds, r.Counter, r.Elapsed)
 	}
 	r.Ambiguous = e.isAmbiguous()
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.

@@ -212,15 +212,17 @@ func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter
 }
 
 // getDateLead returns AcceptedClock.DateLead. A clock that is slow by more than a head's greatest age has no current head of a
-// synced upstream, so a Date with such a lead counts as wrong.
-func (s *headSet) getDateLead(clockBounds interval, now Counter) (lead time.Duration) {
+// synced upstream, so a Date with such a lead counts as wrong. Half of the upstreams can accept a clock while the others are
+// pending, so they also suffice here.
+func (s *headSet) getDateLead(clockBounds interval, now Counter, elapsed Instant) (lead time.Duration) {
 	aheadCount := 0
 	for index := range s.upstreams {
 		if u := &s.upstreams[index]; s.isDateAhead(u, clockBounds, now) && !s.isDateAhead(u, clockBounds.widen(s.getMaxHeadAge()), now) {
 			lead, aheadCount = max(lead, u.date.widenByAge(now).upper+s.upstreamDrift-clockBounds.upper), aheadCount+1
 		}
 	}
-	if aheadCount == 0 || !isMajority(aheadCount, s.countDates()) {
+	voterCount := s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() || s.isPending(u, elapsed) })
+	if !isMajority(aheadCount, s.countDates()) || isMajority(voterCount-aheadCount, voterCount) {
 		return 0
 	}
 	return min(lead, s.getMaxHeadAge())

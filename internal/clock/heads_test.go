@@ -73,6 +73,15 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
 }
 
+func TestFirstDateHasALeadUnlessMostUpstreamsArePending(t *testing.T) {
+	for upstreamCount, hasLead := range map[int]bool{1: true, 2: true, 3: false} {
+		f := newFixture(t, mainnetSlot, upstreamCount, 0)
+		if f.probe(0, 0, 5*time.Second); (f.reading.Accepted.DateLead > 0) != hasLead {
+			t.Errorf("DateLead is %s with %d upstreams, expected a lead: %t", f.reading.Accepted.DateLead, upstreamCount, hasLead)
+		}
+	}
+}
+
 func TestDateThatFitsOrLeadsByOverAHeadAgeHasNoLead(t *testing.T) {
 	for _, dateError := range []time.Duration{-time.Minute, maxDrift, time.Minute} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift)

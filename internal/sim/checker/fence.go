@@ -115,11 +115,39 @@ func (m *model) addFence(t *timeline, added fence) {
 	if added.end >= infinity {
 		return
 	}
+	datedEnd := added.end + m.getDateLead(t, added.interval)
 	for _, period := range t.clock.wrong.selectOverlapping(added.interval) {
 		lead := min(m.plan.GetClockError(t.operator, added.end), m.getEpochStart(maxCursorLead))
 		added.end = max(added.end+lead, min(period.end, m.truth.period.end))
 	}
+	added.end = max(added.end, datedEnd)
 	t.fences = append(t.fences, added)
+}
+
+// getDateLead returns by how much Date headers can postpone a fence that is requested in period. Unless most upstreams
+// contradict them, no operator can tell their fast clocks from a slow one of its own, on which it would repeat duties.
+func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
+	maxHeadAge := 2*m.scenario.Chain.SlotDuration + 3*time.Second
+	ownError := m.plan.GetClockError(t.operator, period.end)
+	period.end += maxHeadAge
+	isAhead := func(state *upstreamState) bool { return state.ClockError > max(m.scenario.Daemon.MaxDrift, ownError) }
+	contradicting := t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit && !isAhead(state) })
+	for index, u := range t.upstreams.members {
+		if !u.sendsDate {
+			contradicting[index] = nil
+			continue
+		}
+		for _, state := range selectSpans(u.states, period) {
+			if isAhead(state) {
+				// A Date is truncated to seconds, and is as old as its request.
+				lead = max(lead, state.ClockError-ownError+time.Second+m.plan.RequestBound)
+			}
+		}
+	}
+	if findMajority(contradicting).covers(period) {
+		return 0
+	}
+	return min(lead, maxHeadAge)
 }
 
 // getFenceMargin returns how far a fence reaches past the latest time of its request.
