@@ -130,7 +130,11 @@ func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
 	maxHeadAge := 2*m.scenario.Chain.SlotDuration + 3*time.Second
 	ownError := m.plan.GetClockError(t.operator, period.end)
 	period.end += maxHeadAge
-	isAhead := func(state *upstreamState) bool { return state.ClockError > max(m.scenario.Daemon.MaxDrift, ownError) }
+	// A Date is truncated to seconds, and is as old as its request. One that certainly leads by over maxHeadAge is ignored.
+	maxDrift, dateWidth := m.scenario.Daemon.MaxDrift, time.Second+m.plan.RequestBound
+	isAhead := func(state *upstreamState) bool {
+		return state.ClockError > max(maxDrift, ownError) && state.ClockError-ownError <= maxHeadAge+dateWidth+maxDrift+m.getFenceMargin()
+	}
 	contradicting := t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit && !isAhead(state) })
 	for index, u := range t.upstreams.members {
 		if !u.sendsDate {
@@ -139,8 +143,7 @@ func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
 		}
 		for _, state := range selectSpans(u.states, period) {
 			if isAhead(state) {
-				// A Date is truncated to seconds, and is as old as its request.
-				lead = max(lead, state.ClockError-ownError+time.Second+m.plan.RequestBound)
+				lead = max(lead, state.ClockError-ownError+dateWidth)
 			}
 		}
 	}
