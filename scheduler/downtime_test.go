@@ -220,6 +220,15 @@ func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
 }
 
 func TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
+	runStopWithUnresolvedAdditions(t, startSlot+7)
+}
+
+func TestDowntimeOfAnEarlierEpochIncludesUnresolvedValidators(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposers \[\]`)
+	runStopWithUnresolvedAdditions(t, boundarySlot+2)
+}
+
+func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot) {
 	const missedSlot = startSlot + 5
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		validators := f.config.Validators
@@ -233,9 +242,9 @@ func TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
 		f.stopScheduler()
 		f.nodes[0].ClearFaults()
 		f.config.Validators = validators
-		f.sleepUntil(startSlot+7, 0)
+		f.sleepUntil(restartSlot, 0)
 		f.startScheduler()
-		f.sleepUntil(startSlot+9, 0)
+		f.sleepUntil(restartSlot+2, 0)
 		var recorded []duty.ValidatorIndex
 		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: new(duty.Proposer)}) {
 			require.NoError(t, err)

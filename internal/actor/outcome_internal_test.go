@@ -248,6 +248,20 @@ func TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord(t *testing.T) {
 }
 
 func TestMoveDuringASlowSyncCostsNoOtherDuty(t *testing.T) {
+	runMoveDuringSlowSyncs(t).assertEvents(duty.Attester, "1 fired [1 2]")
+}
+
+func TestMoveWithoutTimeForASecondSyncFiresInTheNewCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-sync-keeps-old-cluster", "the proposal has cluster 0")
+	for _, p := range runMoveDuringSlowSyncs(t).published {
+		if p.Header.Type == duty.Proposer && p.Rows != nil && p.at > slotDuration && p.Rows.Clusters[0] != record.NewClusterKey("new") {
+			t.Errorf("the proposal has cluster %d, expected the new one", p.Rows.Clusters[0])
+		}
+	}
+}
+
+// runMoveDuringSlowSyncs changes the proposer's cluster during its commit in slot 1. Each commit takes 400 ms.
+func runMoveDuringSlowSyncs(t *testing.T) *host {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration)
@@ -261,7 +275,7 @@ func TestMoveDuringASlowSyncCostsNoOtherDuty(t *testing.T) {
 			h.stepActor(commit.Run())
 		}
 	}
-	h.assertEvents(duty.Attester, "1 fired [1 2]")
+	return h
 }
 
 func TestRestoreEndsTheRangeOfCompleteRecords(t *testing.T) {
