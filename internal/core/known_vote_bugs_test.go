@@ -18,6 +18,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"fork-inside-a-gap":                        `got \[352=d351`,
+		"late-first-upstream-beside-a-fork":        `got \[344=b287`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
