@@ -1,4 +1,4 @@
-# Open: the failures of 3,000 long seeds
+# Open: the failures of long seeds
 
 - **Found by** seeds 9000001 to 9003000 with 1,000 slots, at `eccfcdf`. 113 fail. A model traced these five:
 
@@ -20,22 +20,48 @@ A model grouped the wrong firings and answers by their traces. Any change of the
 | A lagging backend's proposers | 9002476, 9002485 | [Fixed](old-header-passes-a-branch-check.md) |
 | Overlapping responses | 9000369 | [Fixed](overlapping-response-refutes-a-reorg.md) |
 | Most upstreams are split balancers | 9001047, 9001796, 9001869, 9001910, 9002388 | `balancers-outvote-a-healthy-upstream` |
-| A lookup beside a frozen backend | 9001256, 9100173, 9100666, 9101609 | `lookup-from-a-frozen-backend` |
-| A final root beside older heads | 9000329, 9002253 | `final-orphan-beside-older-heads` |
+| A lookup beside a frozen backend | 9001256, 9100173, 9100666, 9101609 | [Mostly fixed](lookup-from-a-frozen-backend.md) |
+| A final root beside older heads | 9000329, 9002253 | [Suspended now](final-orphan-beside-older-heads.md) |
 | Misnamed roots | 9000019, 9000743; the shrunk plan of 9000048 needs them too | `misnamed-root-without-a-reference` |
-| An optimistic and a validated fork | 9000079 | `optimistic-fork-joins-a-validated-one` |
-| An addition is queued behind a removal's commit, and the checker takes it for done | 9001529 | Read from the code; the checker is unchanged |
+| An optimistic and a validated fork | 9000079 | [Fixed](optimistic-fork-wins-a-vote.md) |
+| An addition is queued behind a removal's commit, and the checker takes it for done | 9001529 | [The checker is corrected](checker-ignores-queued-reloads-and-a-standbys-disk.md) |
 | Upstreams with clocks 60 s slow restart behind, and predict the proposers under a root that is the provisional one | 9002740 | Open, without a test |
 | Another chain's slow response arrives after the upstream has returned | 9001536 | Open, without a test |
 | Not traced to a cause | 9000517, 9000668, 9000739, 9000902, 9001043, 9002251, 9002818, 9002991 | Open |
 
-Three short seeds are in `testdata/limits` as shrunk plans. None is traced, and no fix was tried.
+Three short seeds were kept as shrunk plans.
 
 | Seed | Known issue | The shrunk plan at `0cf10ea` |
 |-|-|-|
-| 7500016 | `second-switch-to-another-chain` | Fails |
-| 7400801 | `root-outlives-an-older-head` | Fails |
-| 7500018 | `root-outlives-an-older-head` | Passes, by timing or because a later fix caused it |
+| 7500016 | [Fixed since](brief-switch-to-another-chain.md) | Fails |
+| 7400801 | [Fixed since](return-to-a-withdrawn-root-is-ignored.md) | Fails |
+| 7500018 | [Fixed since](restarted-upstream-replays-an-orphan.md) | Passes, by timing or because a later fix caused it |
 
 Of the long seeds 9100001 to 9103000, 91 fail at `0cf10ea` (39 with a wrong firing or answer) and 79 at `afcd909` (32). 9100079 and 9100282 fire a wrong
 definition only at the later commit, and 9100241 an orphaned one. The first two are not traced.
+
+## The 7,500 seeds from 9100001
+
+At `afcd909`, 95 had a wrong firing, a wrong answer or an exit. At `4fc8859`, 35 of those 95 do. That overstates the gain, because a change of the requests'
+timing also makes other seeds fail. A model shrank 76 and grouped them. It traced the seeds in bold, and placed the others by their shrunk faults and messages.
+
+| Cause | Seeds | State |
+|-|-|-|
+| A lookup from a frozen backend | 9100666, 9101609 and six more | [Mostly fixed](lookup-from-a-frozen-backend.md) |
+| A brief switch to another chain | **9106805**, 9105027, 9105902; the shrunk plan of 9100282 needs one too | [Fixed](brief-switch-to-another-chain.md) |
+| The checker | **9101386**, **9104865**, 9107278 | [Corrected](checker-ignores-queued-reloads-and-a-standbys-disk.md) |
+| A balancer's backends are on two branches | **9106088**, **9107920**, 9100191, 9100269, 9100426, 9103111, 9104068, 9104803, 9105575, 9107157, 9107364, 9107429 | `balancers-outvote-a-healthy-upstream` |
+| The canonical upstreams catch up, fail their probes or seem early, and a fork does not | **9100582**, **9105651**, **9106787**, **9107638**, 9102589, 9105029, 9106509, 9106981, 9107508, 9107623 | `fork-wins-beside-impaired-upstreams` |
+| Misnamed roots | 9100509, 9102851, 9105746, 9106833, 9107554 | `misnamed-root-without-a-reference` |
+| Every head is before the boundary, without a `chain_reorg` that explains it | **9100241**, **9104247**, **9105622**, 9105739, 9106433 | `final-root-outlives-an-unseen-reorg` |
+| A flagged reorg beside a fork | **9106132** | `flagged-reorg-beside-a-fork` |
+| An event for a future slot is discarded, and the other leases go on | **9106023** | `future-head-hides-a-reorg` |
+| A wrong clock | 9101582, 9107274 | `upstreams-share-a-wrong-step`, `small-clock-error-is-accepted` |
+| A new store is unbound beside a frozen upstream, which then switches | **9105985** | `first-start-binds-a-wrong-chain` |
+| Not shrunk | 9101767, 9102716, 9105509 | Open, without a test |
+
+No fix was built for the four new issues. The first two give the node the input of another situation. A fork beside upstreams that fail or are behind
+equals a reorg that only the healthy upstream shows. Heads before the boundary without an event equal a restart behind, in which the final root is right.
+
+**Were 9100079, 9100282 and 9100241 regressions?** No commit was identified. Each shrinks to faults of a group above, 9100079 to forked backends of three
+balancers, and all three pass at `4fc8859`. The shrunk plan of 9100241 passes or fails with the order of requests.

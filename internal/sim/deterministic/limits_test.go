@@ -19,6 +19,9 @@ type knownFailure struct {
 	isIntermittent bool
 }
 
+// wrongRootRules matches the rules that the use of another root than the canonical one breaks.
+const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
+
 var knownFailuresByPlan = map[string]knownFailure{
 	"standby_has_a_fast_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
 	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
@@ -29,6 +32,20 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
+
+	"all_upstreams_misname_their_roots":                  {bugName: "misnamed-root-without-a-reference", ruleNames: wrongRootRules, isIntermittent: true},
+	"misnamed_root_becomes_the_root_of_an_empty_epoch":   {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
+	"most_balancers_have_a_backend_on_a_reverted_reorg":  {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
+	"first_balancer_has_a_backend_on_an_optimistic_fork": {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
+	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"fork_begins_while_an_upstream_catches_up":           {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
+	"only_a_fork_has_blocks_while_probes_fail":           {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
+	"slow_clock_rejects_all_heads_but_those_of_a_fork":   {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
+	"majority_flags_a_reorg_beside_a_fork":               {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
+	"future_head_announces_a_reorg":                      {bugName: "future-head-hides-a-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"lagging_upstreams_share_a_backward_step":            {bugName: "upstreams-share-a-wrong-step", ruleNames: wrongRootRules, isIntermittent: true},
+	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
 }
 
 func TestLimits(t *testing.T) {
