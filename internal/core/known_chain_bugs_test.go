@@ -26,3 +26,14 @@ func TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration(t *testing.T) {
 	h.nodes[0].spec.SlotDurationChangeEpoch = 11
 	h.runLines("start", "import 351 0:a", "reset", "import 352 0:a", "expect-fired proposer 352=a319")
 }
+
+// The sync request reaches a node of another chain, and the request for the genesis the right one again.
+func TestBriefSwitchWithoutAStreamSuppliesNoSyncCommittee(t *testing.T) {
+	knownbug.ExpectFailure(t, "switch-without-a-stream", `got \[assigned  b\]`)
+	(&host{}).runLines("nodes 1 stream=refuse", "hold sync", "start", "advance 1s", "answer sync other-committee", "release", "advance 1s", "expect sync_message 10 unresolved|a")
+}
+
+func TestSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
+	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
+	(&host{}).runLines("init 1 stream=refuse", "delay 300ms genesis probe", "set 0 genesis=2 head=x340", "expect-no-status chain-head=x until 342+0s")
+}

@@ -43,7 +43,7 @@ definition only at the later commit, and 9100241 an orphaned one. The first two 
 ## The 7,500 seeds from 9100001
 
 At `afcd909`, 95 had a wrong firing, a wrong answer or an exit. At `4fc8859`, 35 of those 95 do. That overstates the gain, because a change of the requests'
-timing also makes other seeds fail. A model shrank 76 and grouped them. It traced the seeds in bold, and placed the others by their shrunk faults and messages.
+timing also makes other seeds fail. Of the first 500 seeds, 21 failed before and 20 do afterwards; 11 and 5 of them are wrong. A model shrank 76 and grouped them. It traced the seeds in bold, and placed the others by their shrunk faults and messages.
 
 | Cause | Seeds | State |
 |-|-|-|
