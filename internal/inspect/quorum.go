@@ -44,8 +44,6 @@ type Quorum struct {
 	Clusters  []Cluster  `json:"clusters"`
 	// DutiesWithoutQuorum is ordered by slot.
 	DutiesWithoutQuorum []Shortfall `json:"duties_without_quorum"`
-	// firstSlot is the first slot whose duties are listed.
-	firstSlot duty.Slot
 }
 
 // ClusterState says whether a cluster can sign.

@@ -19,17 +19,3 @@ func TestAttestationThatAReorgHasVoidedIsListed(t *testing.T) {
 		t.Errorf("%+v, expected %+v", quorum.DutiesWithoutQuorum, expected)
 	}
 }
-
-func TestFiringBeforeTheFirstSlotCountsForALaterMiss(t *testing.T) {
-	quorum, nodes := Quorum{Threshold: 3, firstSlot: 10}, newNodes("aaaa", duty.ValidatorActive)
-	for _, node := range nodes {
-		node.events = []duty.Event{
-			{Slot: 5, Type: duty.Attester, Status: duty.Expired, Validators: []duty.ValidatorIndex{7}},
-			{Slot: 9, Type: duty.Proposer, Status: duty.Missed, Validators: []duty.ValidatorIndex{7}},
-		}
-	}
-	nodes[0].events[0].Slot, nodes[0].events[0].Status = 31, duty.Missed
-	if quorum.summarizeNodes(nodes); len(quorum.DutiesWithoutQuorum) > 0 {
-		t.Errorf("%+v, expected no duty", quorum.DutiesWithoutQuorum)
-	}
-}
