@@ -47,7 +47,7 @@ All are outside the assumptions. Without its clock steps and slews, no seed belo
 
 | Seeds | Violation | Wall clock at the firing | Cause | Plan |
 |-|-|-|-|-|
-| 1009762, 1009790 | `fired_twice` | 2 to 5 s slow at the second | A standby dates its fence by a slow clock, and repeats the primary's last slot | `standby_has_a_slow_clock` |
+| 1009762, 1009790 | `fired_twice` | 2 to 5 s slow at the second | A standby dates its fence by a slow clock, and repeats the primary's last slot ([fixed](bugs/slow-standby-ignores-date-headers.md)) | `standby_has_a_slow_clock` |
 | 1006696, 1004908, 1006633 | `fired_twice` | 5 s, 48 s and 576 s fast at the first | A duty fires early. A move to another disk or a corruption hides its record, and the fence ends before the duty is due. | `standby_has_a_clock_that_is_slots_fast` |
 | 1000928 | `fired_and_missed` | Fast: the duty fired 3.4 s early | As above, but the duty was then reported as missed | |
 | 1007620, 1000218 | `fired_after_deadline` | **Within `max-drift`** | The kept clock has an earlier error | `kept_clock_has_the_error_of_an_earlier_slew` |
@@ -92,3 +92,6 @@ The seeds that fire twice were run again with the confirmation above, and their 
 
 Three seeds with `delivered_not_stored` (2005364, 2005574, 2007809) and one with `slot_repeated` (2000579) still fail, and were not traced. Their plans have a
 majority with a wrong spec or chain, or a clock that is 48 s slow at a reboot.
+
+Long seed 1009790 still fails by `fired_before_due`: 3.6 ms, inside the slot. A primary returns from a standby during a rejected step, and runs on the kept clock,
+whose estimate moves ahead as its interval widens. The checker counts that widening from the step. The clock record is older, which is the probable cause.

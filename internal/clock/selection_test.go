@@ -196,7 +196,7 @@ func TestCorrectionThatTheFirstDateConfirmsIsUsedAtOnce(t *testing.T) {
 	}
 }
 
-// The node observes the same as after the correction of a clock that was 1.2 s fast, beside an upstream that is 0.7 s fast.
+// The node observes the same as after the correction of a clock that was 1 s fast, beside an upstream that is 0.5 s fast.
 func TestSmallWrongStepThatNoDateShowsIsNotAccepted(t *testing.T) {
 	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[-1\.7s, -700ms\] around true time`)
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
@@ -242,7 +242,7 @@ func TestLaggingUpstreamDoesNotSelectABackwardStep(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-// The node observes the same as after a right correction of both hosts' clocks, after which it must fire.
+// Only the heads from before the step, which the node does not keep, tell this from a right correction of both hosts' clocks.
 func TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-1m0\.5s, -59\.5s\] around true time`)
 	const lag = 5 * mainnetSlot

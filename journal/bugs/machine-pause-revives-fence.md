@@ -1,11 +1,10 @@
-# A virtual machine's pause revived a fence that had ended
+# Open: a virtual machine's pause moves a fence
 
 - **Found by** a model tester.
-- **Symptom:** A downtime of 2 s, a reboot or an addition in one epoch, and a pause of 12 s in the next: the rest of that epoch's attestations were `history_unknown`.
-- **Cause:** Each new clock dates the fences of this boot again from their counter values, in case the old one was slow. The counter stops during a pause, so that moved them later by its length.
-- **Fix:** A fence is final once a head follows its end, while most upstreams' heads and `Date` headers are not ahead of the clock. The next commit stores that. The node already fires unfenced on that clock, so a later date could not have prevented a repeat.
-- **Tried:** Finality only in memory, and only if no upstream is ahead. A model tester revived the fence by a restart, and by one fast upstream of three.
-- **Rejected:** Any head after the request. A reboot can leave a host and its upstream with the same slow clock, and a fence that still bars attestations has prevented every repeat so far.
-- **Limit:** A pause while a fence still bars duties moves it, also into the next epoch. That equals the correction of such a slow clock.
-- **Cost:** If most upstreams share a slow clock until after the fence's end, its correction no longer fences the rest of the true epoch: `standby-with-a-wrong-clock`.
-- **Test:** `TestForwardStepMovesOnlyAFenceThatNoHeadHasFollowed` in `internal/actor`, and `TestReadingHasNoHeadSlotWhileMostUpstreamsAreAhead` in `internal/clock`.
+- **Symptom:** A downtime of 2 s, a reboot or an addition in one epoch, and a pause of 12 s in the next: the rest of that epoch's attestations were `history_unknown`. A fence that still bars duties moves likewise.
+- **Cause:** Each new clock dates the fences of this boot again from their counter values, in case the old one was slow. The counter stops during a pause, so that moves them later by its length. A fence that is over an epoch old on the counter bars nothing, wherever it moves.
+- **Tried, and undone:** A fence's date was final once a head had followed its end, while most answering upstreams' heads and `Date` headers were not ahead of the clock.
+- **Wrong guess:** That a later date could prevent no repeat, because the node already fires unfenced on that clock. A model reviewer doubted the majority, and [the search](open-fence-limits.md#the-search) found this trace. A validator attests in slot 0. The host loses its store and reboots a slot slow, as does the one upstream of three that answers. The fence ends with the previous epoch and becomes final. The clocks are corrected, a reorg moves the attestation to slot 1, and it fires again.
+- **Rejected:** A majority of the configured upstreams. That is safe in 6.4 million states if one of three shares the error, and has the same trace if two do. A sole upstream on the same host always shares it.
+- **No fix exists:** The correction of a slow clock that the upstreams share gives the same counter, wall clock, heads and headers as a pause. The two tests below run the same inputs. A second attestation is worse than one operator's loss of an epoch, so the fence moves.
+- **Test:** `TestCorrectionOfASlowClockMovesAnEndedFence`, and the expected failure `TestPauseOfTheMachineMovesNoFence` (`machine-pause-moves-a-fence`), in `internal/actor`.

@@ -6,14 +6,14 @@ A model reviewed each claimed limit of the fences. In each row the node has the 
 
 | First situation | Second situation | Result |
 |-|-|-|
-| A standby starts with a clock that is 5 s slow, during empty slots. | Its clock is right, and the upstreams' `Date` headers are 5 s fast. | Its fence ends too early, and it repeats the primary's last slots. |
+| A standby starts with a slow clock, which its upstreams share. | It starts earlier, with right clocks. | Its fence ends too early, and it repeats the primary's last slots. |
+| A slow clock has dated a fence, and a reboot corrects it in a locked epoch. | The fence is right, and the downtime was longer. | An attestation whose record was lost can fire again. |
 | A standby, or a process whose store is then lost, fired slots early on a fast clock. | The host was down, and nothing fired. | The next process fires those slots again. |
 | A virtual machine is restored with its memory, and so with its marker. | The process was paused. | Duties since the snapshot can fire again. |
 | Another node runs with the same keys at the same time. | There is none. | Both fire. |
 
-The first two need a clock beyond `max-drift`. In their plans in `internal/sim/deterministic/testdata/limits`, the newest head is 8 slots
-old for the slow standby, and the fast one is 5 s ahead of a head that can be followed by empty slots. Dating fences by `Date` headers would
-let one wrong upstream silence a node that meets every assumption. A return to an earlier host or `data-dir` is no longer such a limit,
+The first three need a clock beyond `max-drift`; [the clock's limits](open-clock-limits.md) have the attempts.
+A return to an earlier host or `data-dir` is no longer such a limit,
 because it is a downtime. In 300 seeds of 1,000 slots with standbys, reorgs and lost stores or removals, nothing fired twice and no
 delivered record was lost. Each of the seeds that are known to repeat a duty has a clock that is 2 s wrong or more.
 
@@ -49,7 +49,7 @@ and the next slot in one case of eight. In about one case of 100 it spans an epo
 ## The search
 
 A breadth-first search over the rules, for one validator and one epoch, with a clock error of -1, 0 or +1 times `max-drift` at each reading
-and any assignment at each use. It models no corruption, and `--commit-lead` only for lookups. `go test ./internal/actor -traces 40000` draws the same
+and any assignment at each use. It models corruption only with an accepted slow clock, and `--commit-lead` only for lookups. `go test ./internal/actor -traces 40000` draws the same
 steps at random on the real code.
 
 | Faults | States without a repeat |
@@ -61,9 +61,13 @@ steps at random on the real code.
 | Two hosts and a proposal | 0.4 million |
 | Exact clocks, a backup, and [lookups that return any index](key-attests-under-two-indices.md) | 3.1 million |
 | Exact clocks, two processes at once, and [two directories that replace each other](adoption-ignores-another-writer.md) once each process has tried the lock | 5.9 million |
+| An accepted clock that is up to four whole slots slow on all hosts, pauses, wipes and corruption; only a repeat after its correction counts | 1.8 million |
+| Such a clock up to two slots slow, with corruption, but with the last commit | 0.7 million |
+| The same with wipes, and with most `Date` headers right and in time | 0.3 million |
 
 Each of these changes has a counterexample: no delay of firing or of the lock after a takeover; an interrupted takeover that counts as a
 run; a downtime that bars no epoch, or that omits a pause of the counter; a marker that is refreshed before its fence is durable; a lock that permits an earlier slot, or a later
 one after a fenced slot; a record of removals that any commit deletes; a reassigned key's fence that is not stored, or that a lock lifts; a lock before its
-lookup is saved; an adoption that ignores a held lock or found records; a commit that does not check the path. The first version of the two-host search missed the first, because
+lookup is saved; an adoption that ignores a held lock or found records; a commit that does not check the path; a fence that keeps its date, always or once it has ended;
+a fence that ignores the last commit, its epoch, the stored fences or the `Date` headers. The first version of the two-host search missed the first, because
 it started processes only at multiples of `max-drift`.
