@@ -451,9 +451,13 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
-  # Operator d disables a duty type that the others fire, and all four disable another.
+  # Operator d disables a duty type that the others fire, and all four disable one that only another cluster fires.
   - interval: 1m
     input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="e"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="e",cluster_id="y"}', values: "8x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="e",type="payload_attester"}', values: "0x10"}
+      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="e",type="sync_message"}', values: "0x10"}
       - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
       - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
       - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="a",type="payload_attester"}', values: "1x10"}

@@ -213,15 +213,15 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 }
 
 // listUnresolvedReasons names the sets of the current epoch for which firing lacks a duty. A set that is only unverified
-// fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once it can lose a duty,
-// and each upstream has failed a request since, or once its fence has ended.
+// fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once its fence has ended,
+// or has barred only attestations for the time of a lease.
 func (m *Machine) listUnresolvedReasons() (reasons []string) {
 	if len(m.votes) == 0 {
 		return nil
 	}
 	status, epoch := m.firer.GetStatus(), m.getEpoch()
 	hasAddedValidators := slices.ContainsFunc(status.Fences, func(fence firing.FenceStatus) bool {
-		return !fence.IsGlobal && !m.haveAllUpstreamsFailedSince(m.now.GetInstant(m.now.Estimate, fence.ProposalEnd))
+		return !fence.IsGlobal && m.now.Estimate.Before(fence.ProposalEnd.Add(m.views.GetLeaseDuration()))
 	})
 	for endpoint := range dutyset.EndpointCount {
 		// A set that depends on the epoch's own boundary cannot be fetched before the epoch, and is not due until then.
@@ -236,13 +236,4 @@ func (m *Machine) listUnresolvedReasons() (reasons []string) {
 		}
 	}
 	return reasons
-}
-
-func (m *Machine) haveAllUpstreamsFailedSince(instant clock.Instant) bool {
-	for index := range m.upstreams {
-		if failure := &m.upstreams[index].lastFailure; failure.err == nil || failure.at < instant {
-			return false
-		}
-	}
-	return true
 }

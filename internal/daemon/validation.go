@@ -18,8 +18,9 @@ func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err err
 		return "", nil, fmt.Errorf("--auth-token-file: %w", err)
 	}
 	if address, err = net.ResolveTCPAddr("tcp", o.ListenAddress); err != nil {
-		if _, isLookupError := errors.AsType[*net.DNSError](err); isLookupError {
-			err = markTransient(err) // The name can resolve later in the boot.
+		host, _, _ := net.SplitHostPort(o.ListenAddress)
+		if lookupErr, isLookupError := errors.AsType[*net.DNSError](err); isLookupError && lookupErr.Name == host {
+			err = markTransient(err) // A host, unlike a port, can resolve later in the boot.
 		}
 		return "", nil, fmt.Errorf("--listen: %w", err)
 	}

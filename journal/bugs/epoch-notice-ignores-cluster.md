@@ -6,3 +6,4 @@
 - **Fix:** While a set is being fetched, a cluster's notice follows that cluster's query.
 - **Cost:** One query per such notice and subscriber.
 - **Test:** `TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved` in `scheduler`.
+- **Regression:** A second model tester crashed the daemon with such a subscription before genesis, where the notices had no query function (`TestClusterReceivesEpochNoticesBeforeGenesis`).

@@ -7,3 +7,4 @@
 - **Tried:** Making the node not ready was rejected: a short slot can disable a type on every operator, and no node of that chain would ever be ready.
 - **Cost:** None.
 - **Test:** `TestMarginCountsNoOperatorThatDisablesATypeWhichAnotherFires` in `internal/inspect`, and a case in `deploy/prometheus/alerts_test.yaml`.
+- **Regression:** A second model tester showed that the rule compared the operators of different clusters. Prometheus now compares the number of disabled types inside a cluster, with [the limits of such counts](margin-ignores-fenced-validators.md).

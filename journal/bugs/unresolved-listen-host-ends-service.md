@@ -6,3 +6,4 @@
 - **Fix:** A failed lookup has status 1.
 - **Cost:** A misspelled host name causes a restart loop, whose log names it.
 - **Test:** `TestUnresolvedListenHostPermitsARestart` in `internal/daemon`.
+- **Regression:** A second model tester showed that a mistyped port is a lookup error too. Only that of the host counts now.
