@@ -17,8 +17,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
-		"fork-inside-a-gap":                        `got \[352=d351`,
-		"late-first-upstream-beside-a-fork":        `got \[344=b287`,
+		"stall-inside-a-gap":                       `at 352\+5s: got \[\]`,
+		"late-import-of-a-last-block":              `got \[343=b287,verified 344=b287,verified\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

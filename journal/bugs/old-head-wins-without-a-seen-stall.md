@@ -4,5 +4,6 @@
 - **Symptom:** Before Fulu, the first upstream froze two blocks before an epoch. After a restart, a reload or a gap in the second's events, 5 to 7 wrong proposals fired.
 - **Cause:** Only a move from that very head to its child showed a stall.
 - **Fix:** A move over unseen blocks is a *gap*. A view whose head lies inside it and has the same root is stalled, unless the new head's parent rules that out. A gap counts only if its upstream has served no other root, and never against a majority (seeds 7300283, 7400527).
-- **Cost:** A fork that begins inside the gap, beside two empty slots, wins the tie until the next block (`fork-inside-a-gap`; seed 7300283 after its restart). Without the header route, one empty slot suffices (7500083). That takes three faults instead of two. Only requests for the ancestors could tell them apart.
+- **Regression:** At first such a stall decided the tie for a provisional root. A fork that begins inside the gap, beside empty slots, gives the same input, and its proposals fired (seeds 7300283, 7500083). Both roots are suspended now, unless the parent shows the stall.
+- **Cost:** Those proposals are still lost, until the first upstream moves or is 8 slots behind (`stall-inside-a-gap`). The testers' scripts require them, which takes requests for the blocks' ancestors; dutyd sends none. They show no wrong firing.
 - **Test:** `stall_inside_a_gap_*` and `stall_that_precedes_a_restart_or_reload_loses_a_later_tie` in `internal/core/testdata/stalls.txt`.

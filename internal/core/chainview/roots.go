@@ -71,6 +71,8 @@ type UpstreamRoot struct {
 	IsOnStalledBranch bool
 	// IsStallPresumed is true if that block is only known to have the same root, because the blocks before it were not seen.
 	IsStallPresumed bool
+	// IsStallAmbiguous is true if a healthy upstream in empty slots beside a fork would show the same stall.
+	IsStallAmbiguous bool
 	// IsCatchingUp is true if Root is provisional, and the upstream may be about to import further old blocks.
 	IsCatchingUp bool
 	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.

@@ -13,7 +13,7 @@ type importedBlock struct {
 	block duty.Root
 	slot  duty.Slot
 	at    clock.Instant
-	// isPresumed is true if the move was a headGap.
+	// isPresumed is true if the move was a headGap, and no parent link shows the block as a descendant.
 	isPresumed bool
 }
 
@@ -83,7 +83,7 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	}
 	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
-	if isLate && head.Block == v.missedBlock.block && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
+	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
 		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed}
 	}
 	return s.findGapEnd(v, head)
@@ -110,6 +110,7 @@ func (s *Views) findGapEnd(v *view, head *Head) importedBlock {
 			precedesEnd := head.Slot+1 < gap.to.slot || (head.Slot < gap.to.slot && canBeSameBlock(gap.parent, head.Block))
 			isBypassed := !canBeSameBlock(gap.parent, head.Block) && s.isKnownBefore(gap.parent, head.Slot+1)
 			if &s.views[index] != v && gap.boundary == e.boundary && gap.root == e.root && followsStart && precedesEnd && !isBypassed && v.reorg.at < gap.to.at {
+				gap.to.isPresumed = gap.parent != head.Block || gap.parent.IsZero()
 				return gap.to
 			}
 		}
@@ -150,6 +151,15 @@ func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
 func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 	index := s.findStalledBranch(e.boundary, e.root)
 	return index >= 0 && (v.head.Slot < s.stalledBranches[index].Slot || v.headObservedAt < v.caughtUpAt) && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
+}
+
+// isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known one
+// late, or its provisional root lies in a gap, where a fork can have begun.
+func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
+	if v.missedBlock.at != 0 {
+		return (v.missedBlock.isPresumed && !e.isFinal) || (v.missedBlock.block == v.head.Block && !v.head.Block.IsZero())
+	}
+	return s.isOnStalledBranch(v, e) && v.head.Slot >= s.stalledBranches[s.findStalledBranch(e.boundary, e.root)].Slot
 }
 
 // mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.

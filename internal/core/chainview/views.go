@@ -246,6 +246,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		HasNeverPassed:    v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
 		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
+		IsStallAmbiguous: s.isStallAmbiguous(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
 	}
 }

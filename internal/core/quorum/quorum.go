@@ -131,7 +131,8 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
-	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
+	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
+		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed

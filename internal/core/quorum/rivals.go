@@ -54,6 +54,18 @@ func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice)
 	return e.Earlier.State == Suspended || (isOpposed && next.Supporters == 0 && !isAwaiting) || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
 }
 
+// dependsOnAmbiguousStall reports whether winner would lose to the root of a view that may not be stalled at all.
+func (e *Election) dependsOnAmbiguousStall(ballots []ballot, winner duty.Root) bool {
+	var buffer [32]ballot
+	assumed, isAmbiguous := append(buffer[:0], ballots...), false
+	for index := range assumed {
+		if r := &e.Reports[index]; r.IsStalled && r.IsStallAmbiguous && !r.Root.IsZero() && r.Root != winner && (r.IsFinal || !e.Previous.IsFinal || e.Previous.State == Suspended) {
+			assumed[index].root, assumed[index].isStalled, isAmbiguous = r.Root, false, true
+		}
+	}
+	return isAmbiguous && e.selectWinner(assumed) != winner
+}
+
 // isHeldOnlyByStalledViews reports whether every view that holds the final root of next has a confirmed stall, while one that
 // keeps up holds another final root. That view is a minority or optimistic, so it can follow a fork as well as a reorg.
 func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {
