@@ -10,10 +10,11 @@
 //     queries can be stale, and duties of the orphaned branch can fire, until the next head event or for one lease:
 //     a slot plus 3 s. The status shows the stream as open until probes find it silent.
 //   - Its head and chain_reorg events lack execution_optimistic, so an optimistic node keeps its vote while it sends them.
-//   - It applies the service's timeout, 2 s by default, to attester and sync committee requests. A slower one is sent again
-//     without it. Create the service with http.WithTimeout(2*time.Minute) to save that attempt.
+//   - It refuses every request once its health check has exceeded the service's timeout, 2 s by default, so create the service
+//     with http.WithTimeout(2*time.Minute). The adapter repeats a duty request that this timeout has ended.
 //   - It caches the genesis and the spec for five minutes, so the adapter identifies the chain by the genesis block, or else by a
-//     finalized one. A node that loses both, as in a checkpoint sync, is refused until the cache expires.
+//     finalized one. A node that loses both, as in a checkpoint sync, is refused until the cache expires. If it never
+//     serves either and its address starts to serve another chain, that chain's duties can fire.
 //   - It returns no rows for an envelope without data, so two such responses in a row mean that there are no duties.
 //   - A stream that is cancelled during an outage leaves a goroutine for up to 15 minutes.
 //   - It exposes neither Date nor Retry-After.

@@ -29,6 +29,10 @@ import (
 
 // newProxiedClient returns an adapter of a default service. Requests whose path contains route go to handle.
 func (f *fixture) newProxiedClient(t *testing.T, route string, handle http.HandlerFunc) upstream.Client {
+	return eth2client.New(f.newProxiedService(t, route, handle))
+}
+
+func (f *fixture) newProxiedService(t *testing.T, route string, handle http.HandlerFunc) *eth2http.Service {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if writer.Header().Set("Content-Type", "application/json"); strings.Contains(request.URL.Path, route) {
 			handle(writer, request)
@@ -39,7 +43,7 @@ func (f *fixture) newProxiedClient(t *testing.T, route string, handle http.Handl
 	t.Cleanup(server.Close)
 	service, err := eth2http.New(f.ctx, eth2http.WithAddress(server.URL), eth2http.WithLogLevel(zerolog.Disabled))
 	require.NoError(t, err)
-	return eth2client.New(service.(eth2client.Provider))
+	return service.(*eth2http.Service)
 }
 
 func newBodyHandler(body string) http.HandlerFunc {
@@ -215,12 +219,60 @@ func TestNodeThatLosesTheGenesisBlockIsAcceptedOnceTheCacheIsFilledAgain(t *test
 	}
 }
 
-func TestUnavailableHeadersBlockNoNodeThatHasNeverServedThem(t *testing.T) {
-	f := newFixture(t, time.Hour)
-	client := eth2client.New(&cachingProvider{f.service, &apiv1.Genesis{}, http.StatusServiceUnavailable})
-	for range 2 {
-		require.NoError(t, sendRequest(f.ctx, client, "beacon/genesis"))
+// headerStatusProvider fails the header requests for the block IDs in statusCodes, or never answers those with code 0.
+// It answers the others with the genesis block.
+type headerStatusProvider struct {
+	*eth2http.Service
+	statusCodes map[string]int
+}
+
+func (p headerStatusProvider) BeaconBlockHeader(ctx context.Context, options *api.BeaconBlockHeaderOpts) (*api.Response[*apiv1.BeaconBlockHeader], error) {
+	if statusCode, isFaulty := p.statusCodes[options.Block]; statusCode != 0 {
+		return nil, &api.Error{StatusCode: statusCode}
+	} else if isFaulty {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
+	return p.Service.BeaconBlockHeader(ctx, &api.BeaconBlockHeaderOpts{Block: "genesis"})
+}
+
+func TestOneBlockIdentifiesTheChainAndATemporaryErrorIsRetried(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	for _, test := range []struct {
+		statusCodes map[string]int
+		isAccepted  bool
+	}{
+		{map[string]int{"genesis": 503}, true},
+		{map[string]int{"finalized": 0}, true},
+		{map[string]int{"genesis": 404, "finalized": 404}, true},
+		{map[string]int{"genesis": 503, "finalized": 503}, false},
+		{map[string]int{"genesis": 404, "finalized": 503}, false},
+	} {
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		err := sendRequest(ctx, eth2client.New(headerStatusProvider{f.service, test.statusCodes}), "beacon/genesis")
+		if (err == nil) != test.isAccepted || ctx.Err() != nil {
+			t.Errorf("status codes %v: error %v and context error %v, expected isAccepted %t", test.statusCodes, err, ctx.Err(), test.isAccepted)
+		}
+		cancel()
+	}
+}
+
+func TestSlowHealthCheckLeavesTheServiceUsable(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-service-timeout", "client is not active")
+	f := newFixture(t, time.Hour)
+	var delay atomic.Int64
+	service := f.newProxiedService(t, "node/syncing", func(writer http.ResponseWriter, request *http.Request) {
+		time.Sleep(time.Duration(delay.Load()))
+		f.node.ServeHTTP(writer, request)
+	})
+	delay.Store(int64(3 * time.Second))
+	service.CheckConnectionState(f.ctx)
+	require.NoError(t, sendRequest(f.ctx, eth2client.New(service), "duties/attester"))
+}
+
+func TestAnotherChainIsNoticedWithoutAnyOldBlock(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-cached-genesis", "previous chain's genesis")
+	checkChainChange(t, "beacon/headers/")
 }
 
 func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {

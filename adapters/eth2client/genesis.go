@@ -26,7 +26,7 @@ type genesisPin struct {
 	mutex sync.Mutex
 	// cached is compared by value, because the host's own request can fill the cache again before the chain changes.
 	cached *apiv1.Genesis
-	// genesisRoot and finalizedRoot are zero if the node lacks that block. One that synced from a checkpoint can lack the first.
+	// finalizedRoot is set only if genesisRoot is zero. A node that synced from a checkpoint can lack the genesis block.
 	genesisRoot, finalizedRoot duty.Root
 	// disputed is what the service had cached when the node stopped serving those blocks, or nil. It is compared by address: another
 	// one was fetched since, and replaces the pin.
@@ -51,20 +51,7 @@ func (r blockResult) getTemporaryError() error {
 // GetGenesis checks the service's cached genesis against block headers, which the service does not cache.
 // The scheduler calls it to learn whether the address now serves another chain.
 func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
-	var requests sync.WaitGroup
-	requestBlock := func(blockID string, result *blockResult) {
-		requests.Go(func() {
-			header, err := c.getHeader(ctx, blockID)
-			*result = blockResult{header.Root, err}
-		})
-	}
-	var genesis, finalized, pinned blockResult
-	requestBlock("genesis", &genesis)
-	requestBlock("finalized", &finalized)
-	if root := c.pin.getFinalizedRoot(); !root.IsZero() {
-		requestBlock(root.String(), &pinned)
-	}
-	requests.Wait()
+	genesis, finalized, pinned := c.fetchBlocks(ctx)
 	response, err := requireData(fetchCachedResponse(ctx, c.provider.Genesis, &api.GenesisOpts{Common: commonOptions}))
 	if err != nil {
 		return upstream.Genesis{}, err
@@ -73,6 +60,28 @@ func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
 		return upstream.Genesis{}, err
 	}
 	return upstream.Genesis{Time: response.Data.GenesisTime, ValidatorsRoot: duty.Root(response.Data.GenesisValidatorsRoot)}, nil
+}
+
+// fetchBlocks sends its requests concurrently. It returns no finalized block beside the genesis block, which suffices.
+func (c client) fetchBlocks(ctx context.Context) (genesis, finalized, pinned blockResult) {
+	fetchBlock := func(ctx context.Context, blockID string) blockResult {
+		header, err := c.getHeader(ctx, blockID)
+		return blockResult{header.Root, err}
+	}
+	var requests sync.WaitGroup
+	finalizedCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	requests.Go(func() { finalized = fetchBlock(finalizedCtx, "finalized") })
+	if root := c.pin.getFinalizedRoot(); !root.IsZero() {
+		requests.Go(func() { pinned = fetchBlock(ctx, root.String()) })
+	}
+	if genesis = fetchBlock(ctx, "genesis"); genesis.err == nil {
+		cancel()
+	}
+	if requests.Wait(); genesis.err == nil {
+		finalized = blockResult{}
+	}
+	return genesis, finalized, pinned
 }
 
 func (p *genesisPin) getFinalizedRoot() duty.Root {
@@ -87,11 +96,11 @@ func (p *genesisPin) checkBlocks(cached *apiv1.Genesis, genesis, finalized, pinn
 	defer p.mutex.Unlock()
 	isComparable := !genesis.root.IsZero() && !p.genesisRoot.IsZero()
 	if !isComparable && pinned.root.IsZero() {
-		// An error status matters only for a block that the node has served.
-		if _, hasStatus := errors.AsType[*upstream.StatusError](genesis.err); hasStatus && p.genesisRoot.IsZero() {
+		// A finalized block replaces a genesis block that the node has never served.
+		if p.genesisRoot.IsZero() && !finalized.root.IsZero() {
 			genesis.err = nil
 		}
-		if err := cmp.Or(genesis.getTemporaryError(), pinned.getTemporaryError()); err != nil {
+		if err := cmp.Or(genesis.getTemporaryError(), finalized.getTemporaryError(), pinned.getTemporaryError()); err != nil {
 			return err
 		}
 	}

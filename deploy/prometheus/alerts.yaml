@@ -12,9 +12,11 @@ groups:
         expr: |
           max by (instance) (dutyd_ready{job="dutyd"})
           or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
-      # The targets that have been ready, so that their clusters are known.
+      # The targets whose clusters are known: when they were last ready, none of their validators awaited its activation.
       - record: dutyd:operator:known
-        expr: dutyd:operator:ready == 1 or (dutyd:operator:known and dutyd:operator:ready)
+        expr: |
+          dutyd:operator:ready == 1 unless on (instance) dutyd_validators{job="dutyd",state=~"pending|unknown"} > 0
+          or (dutyd:operator:known and dutyd:operator:ready == 0)
       # 1 for each operator of a cluster with an active validator. One that is down keeps a cluster until no other has an active
       # validator of it, and either one still lists it, as after an exit, or the threshold has dropped it. Without the
       # scrape parameter clusters=true, all operators form one cluster without an ID.
@@ -76,7 +78,7 @@ groups:
             sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators)))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
-      # operator monitors only its own node. A target that has never been ready can belong to any cluster.
+      # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster.
       - record: dutyd:cluster:margin
         expr: |
           (

@@ -559,6 +559,24 @@ tests:
       - expr: min_over_time(dutyd:cluster:margin[4m])
         eval_time: 10m
         exp_samples: []
+  # Operators c and d stop before the cluster's first validator activates.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "0x4 1x5"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "0x4 1x5"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
+      - {series: 'dutyd_validators{job="dutyd",instance="c",state="pending"}', values: "1 1 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_validators{job="dutyd",instance="d",state="pending"}', values: "1 1 stale"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}
   # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
   - interval: 1m
     input_series:

@@ -1,4 +1,4 @@
-# Through the adapter, another chain's duties fired
+# Through the adapter, another chain's duties fired (partly open)
 
 - **Found by** a model tester.
 - **Symptom:** After the node's address began to serve another genesis, its proposals fired as verified.
@@ -9,3 +9,4 @@
 - **Cost:** Three concurrent requests per genesis check.
 - **Test:** `TestStreamOpensAgainBeforeTheFirstHeadOfAnotherChain`, `TestAnotherChainIsNoticed` and `TestAnotherChainIsNoticedWithoutTheGenesisBlock` in `adapters/eth2client`.
 - **Later:** The cached genesis was compared by address. A model tester showed that a host's own request after five minutes then let another chain's block be pinned to it, and 10 of 10 proposals were that chain's. It is compared by value (`TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain`).
+- **Open** for a node that serves neither header. `TestAnotherChainIsNoticedWithoutAnyOldBlock` is expected to fail.

@@ -3,6 +3,7 @@
 - **Found by** a model tester.
 - **Symptom:** 0 of 20 slots fired behind a gateway that failed that one route.
 - **Cause:** A temporary status failed the check of the chain, also when no block was [pinned](adapter-fires-other-chain.md).
-- **Fix:** An error status counts only for a block that the node has served.
-- **Cost:** Until a later check gets a header, another chain at that address goes unnoticed.
-- **Test:** `TestUnavailableHeadersBlockNoNodeThatHasNeverServedThem` in `adapters/eth2client`.
+- **Fix:** A finalized block replaces it. Either block suffices, so a hung request for the finalized one blocks nothing either.
+- **Tried:** Ignoring every error status while nothing was pinned. A second model tester failed both routes for 0.3 s at a start, and another chain's proposals fired later. That is undone.
+- **Cost:** A node that serves neither block is not used while it gives a temporary status for one.
+- **Test:** `TestOneBlockIdentifiesTheChainAndATemporaryErrorIsRetried` in `adapters/eth2client`.

@@ -6,3 +6,4 @@
 - **Fix:** Only a target that has never been ready can belong to any cluster. A stopped one loses a cluster that a ready one lists without active validators, or that the threshold has dropped, if no other target has any.
 - **Cost:** One series per target.
 - **Test:** Two cases in `deploy/prometheus/alerts_test.yaml`.
+- **Regression:** A second model tester stopped two operators before their first validator activated, and no alert fired. A target with pending or unknown validators can belong to any cluster too.
