@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -142,7 +143,17 @@ func TestAttesterRequestOutlastsTheServiceTimeout(t *testing.T) {
 // checkChainChange requires that GetGenesis does not repeat its answer once the node serves another chain.
 func checkChainChange(t *testing.T, missingRoute string) {
 	f := newFixture(t, time.Hour)
-	client := f.newProxiedClient(t, missingRoute, http.NotFound)
+	client := f.newProxiedClient(t, "beacon/headers/", func(writer http.ResponseWriter, request *http.Request) {
+		// The node's genesis block stands for its finalized one.
+		header, blockID := httptest.NewRecorder(), path.Base(request.URL.Path)
+		f.node.ServeHTTP(header, httptest.NewRequestWithContext(f.ctx, http.MethodGet, "/eth/v1/beacon/headers/genesis", nil))
+		isKnown := blockID == "genesis" || blockID == "finalized" || strings.Contains(header.Body.String(), blockID)
+		if !isKnown || strings.Contains(request.URL.Path, missingRoute) {
+			http.NotFound(writer, request)
+			return
+		}
+		newBodyHandler(header.Body.String())(writer, request)
+	})
 	first, err := client.GetGenesis(f.ctx)
 	require.NoError(t, err)
 	require.NoError(t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultOtherChain, Start: f.node.Now(), End: f.node.Now() + time.Hour}))
@@ -268,6 +279,11 @@ func TestSlowHealthCheckLeavesTheServiceUsable(t *testing.T) {
 	delay.Store(int64(3 * time.Second))
 	service.CheckConnectionState(f.ctx)
 	require.NoError(t, sendRequest(f.ctx, eth2client.New(service), "duties/attester"))
+}
+
+func TestAnotherChainIsNamedWithoutTheGenesisBlock(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-unknown-chain", "the node no longer serves block")
+	checkChainChange(t, "headers/genesis")
 }
 
 func TestAnotherChainIsNoticedWithoutAnyOldBlock(t *testing.T) {

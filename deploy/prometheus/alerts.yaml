@@ -18,7 +18,7 @@ groups:
           dutyd:operator:ready == 1 unless on (instance) dutyd_validators{job="dutyd",state=~"pending|unknown"} > 0
           or (dutyd:operator:known and dutyd:operator:ready == 0)
       # 1 for each operator of a cluster with an active validator. One that is down keeps a cluster until no other has an active
-      # validator of it, and either one still lists it, as after an exit, or the threshold has dropped it. Without the
+      # validator of it, and either a former member still lists it, as after an exit, or the threshold has dropped it. Without the
       # scrape parameter clusters=true, all operators form one cluster without an ID.
       - record: dutyd:cluster_operator:member
         expr: |
@@ -26,6 +26,7 @@ groups:
           or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
           or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0 unless on (cluster_id) ((
             dutyd_cluster_active_validators{job="dutyd"} == 0 and on (instance) dutyd:operator:ready == 1
+              and on (cluster_id, instance) dutyd:cluster_operator:known
             or count by (cluster_id) (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready == 1
               unless dutyd:cluster_operator:member) >= scalar(dutyd:threshold)
           ) unless on (cluster_id) dutyd_cluster_active_validators{job="dutyd"} > 0))

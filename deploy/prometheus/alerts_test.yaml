@@ -577,6 +577,25 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}
+  # Three operators are down, and the fourth adds their cluster and looks it up.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "_x4 0 0 1x4"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "1 1 stale"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1 1 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "1 1 stale"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -2}
   # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
   - interval: 1m
     input_series:

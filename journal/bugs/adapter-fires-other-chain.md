@@ -10,3 +10,4 @@
 - **Test:** `TestStreamOpensAgainBeforeTheFirstHeadOfAnotherChain`, `TestAnotherChainIsNoticed` and `TestAnotherChainIsNoticedWithoutTheGenesisBlock` in `adapters/eth2client`.
 - **Later:** The cached genesis was compared by address. A model tester showed that a host's own request after five minutes then let another chain's block be pinned to it, and 10 of 10 proposals were that chain's. It is compared by value (`TestAnotherChainIsNoticedAfterTheCacheWasFilledAgain`).
 - **Open** for a node that serves neither header. `TestAnotherChainIsNoticedWithoutAnyOldBlock` is expected to fail.
+  A missing finalized block looks the same after a checkpoint sync, so it proves no other chain, and the stored duties stay suspended (`TestAnotherChainIsNamedWithoutTheGenesisBlock`).

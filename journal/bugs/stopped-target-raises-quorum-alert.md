@@ -7,3 +7,4 @@
 - **Cost:** One series per target.
 - **Test:** Two cases in `deploy/prometheus/alerts_test.yaml`.
 - **Regression:** A second model tester stopped two operators before their first validator activated, and no alert fired. A target with pending or unknown validators can belong to any cluster too.
+  An operator that had just added the cluster also cleared the alert during its lookup, so only a former member shows an exit.
