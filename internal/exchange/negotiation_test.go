@@ -106,7 +106,7 @@ func TestLimitIsTentativeUntilALargerBatchIsRefusedAgain(t *testing.T) {
 	runSteps(t, &negotiation, request, 0, step{maxIDCount: 100, progressCount: 100})
 }
 
-func TestConfirmedLimitEndsWithinAMinute(t *testing.T) {
+func TestConfirmedLimitBecomesTentativeAgain(t *testing.T) {
 	var negotiation exchange.Negotiation
 	request := newDutyRequest(dutyset.AttesterEndpoint, 6)
 	runSteps(t, &negotiation, request, 0,

@@ -6,6 +6,6 @@
 - **Fix:** It merges them in either order, if the removed validators are listed as voided beside the firing.
 - **Too loose twice:** A model tester showed that the first rule hid a real second record. The second guarded only a `fired` record with other validators, and needed neither a fault nor the same ID.
 - **Now:** Two listings show one record only under one ID, or with `--commit-lead` under a higher sequence of the same process. Each listing repeats a record at most once. An outcome may vanish only across a fault that loses the data directory's or the runtime directory's contents.
-- **Too strict once:** Seed 7400390 kills a process inside a commit and then restores its disk. The listing in between shows a record that was never delivered, and the duty fires under a new ID. So does a standby with a record that `--commit-lead` saved ahead (seed 5174). Only such a record may change its process.
+- **Too strict once:** Seed 7400390 kills a process inside a commit and then restores its disk. The listing in between shows a record that was never delivered, and the duty fires under a new ID. So does a standby with a record that `--commit-lead` saved ahead (seed 5174). Only such a record may change its process; a model reviewer found that a wipe was excused too, which it no longer is without `--commit-lead`.
 - **Cost:** History files hold the stored ID, so `dutysim` does not read those of an earlier release.
 - **Test:** `TestTwoListingsAreMergedOnlyForOneRecord` in `internal/sim/checker`.

@@ -6,4 +6,4 @@
 - **Fix:** After the first accepted batch, the rest is sent at full size. Only a refusal of that confirms the limit.
 - **Cost:** One more refused request per 5 minutes and route, at a server with a real limit.
 - **Test:** `TestTentativeLimitEndsWithTheFirstAcceptedBatch` in `internal/adapter`, and `TestLimitIsTentativeUntilALargerBatchIsRefusedAgain` in `internal/exchange`.
-- **Second fix:** Another model tester showed that a real limit of 1 KiB is confirmed, and outlasted its repair by 5 minutes. A confirmation now lasts 10 s, and an attempt tries the full size after 32 batches. That costs one refusal in 33 requests under a real limit. A limit that is raised to less than the full size is still found only after 5 minutes. Tests: `TestConfirmedLimitEndsWithinAMinute` and `TestLongAttemptTriesTheFullSizeAgain`.
+- **Second fix:** Another model tester showed that a real limit of 1 KiB is confirmed, and outlasted its repair by 5 minutes. A confirmation now lasts 10 s, and an attempt tries the full size after 32 batches. That costs one refusal in 33 requests under a real limit. A limit that is raised to less than the full size is still found only after 5 minutes. Tests: `TestConfirmedLimitBecomesTentativeAgain` and `TestLongAttemptTriesTheFullSizeAgain`.

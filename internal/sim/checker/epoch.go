@@ -162,7 +162,9 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 func (c *checker) isInterruptedCommit(event *observation) bool {
 	return event.Status == duty.Unconfirmed && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
 		replacesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
-		return replacesDisk && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
+		// A fence follows any other loss than that of the interrupted commit, and bars each duty that was due.
+		isUnfenced := fault.Kind == plan.FaultRestore || replacesDisk && c.scenario.Daemon.CommitLead > 0
+		return isUnfenced && fault.Start <= event.at && event.at <= fault.endedBy && fault.Start < c.scenario.GetSlotStart(event.Slot+1)
 	})
 }
 

@@ -19,7 +19,7 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 	type listing = []observation
 	fired, expired, voided := newRecord(duty.Fired, 1, 5, 1), newRecord(duty.Expired, 1, 5, 1), newRecord(duty.Missed, 1, 6, 2)
 	undecided, wider := newRecord(duty.Unconfirmed, 1, 5, 1), newRecord(duty.Unconfirmed, 1, 5, 1, 2)
-	const interruptedCommit = "commit that a restore has interrupted"
+	const interruptedCommit = "interrupted commit"
 	for _, test := range []struct {
 		name           string
 		earlier, later listing
@@ -31,6 +31,9 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 		{"recovered outcome", listing{undecided}, listing{fired}, plan.FaultKill, 0, 1},
 		{"firing of another process after a wipe", listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultWipe, time.Second, 2},
 		{interruptedCommit, listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultRestore, 0, 1},
+		{interruptedCommit, listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultStandby, time.Second, 1},
+		{interruptedCommit, listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultWipe, 0, 2},
+		{interruptedCommit, listing{undecided}, listing{newRecord(duty.Fired, 2, 5, 1)}, plan.FaultKill, time.Second, 2},
 		{"renumbered record", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, time.Second, 1},
 		{"higher sequence without a commit lead", listing{undecided}, listing{newRecord(duty.Fired, 1, 7, 1)}, plan.FaultKill, 0, 2},
 		{"lower sequence", listing{undecided}, listing{newRecord(duty.Fired, 1, 4, 1)}, plan.FaultKill, time.Second, 2},
@@ -61,7 +64,7 @@ func TestTwoListingsAreMergedOnlyForOneRecord(t *testing.T) {
 			}
 		}
 		if kept := c.removeRepeatedReads(observations); len(kept) != test.expectedCount {
-			t.Errorf("%s: %d observations remain, expected %d", test.name, len(kept), test.expectedCount)
+			t.Errorf("%s, with fault %s: %d observations remain, expected %d", test.name, test.fault, len(kept), test.expectedCount)
 		}
 	}
 }
