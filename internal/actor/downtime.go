@@ -67,8 +67,7 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	for _, set := range sets {
 		firstEpoch, r.endSlot = min(firstEpoch, set.Epoch), max(r.endSlot, start.Spec.FirstSlot(set.Epoch+1))
 	}
-	// A node with few duties can have made its last commit in the epoch before its sets.
-	continuesRange := !start.CompleteSince.IsZero() && start.Spec.EpochOf(r.firstSlot)+1 >= firstEpoch
+	continuesRange := !start.CompleteSince.IsZero() && start.Spec.EpochOf(r.firstSlot) >= firstEpoch
 	r.firstSlot = max(r.firstSlot, start.Spec.FirstSlot(firstEpoch))
 	if r.completeSince = start.Spec.SlotStart(r.firstSlot); continuesRange {
 		r.completeSince = start.CompleteSince
@@ -205,12 +204,5 @@ func (r *downtimeReport) findNextSlot(slot duty.Slot) duty.Slot {
 
 // appendSets returns saved with the sets of the earlier epochs that the report needs from slot on.
 func (r *downtimeReport) appendSets(saved []stored.Set, slot duty.Slot) []stored.Set {
-	sets := slices.Clip(saved)
-	for _, set := range r.sets {
-		isSaved := slices.ContainsFunc(saved, func(other stored.Set) bool { return other.Endpoint == set.Endpoint && other.Epoch == set.Epoch })
-		if !isSaved && slot < r.spec.FirstSlot(set.Epoch+1) {
-			sets = append(sets, set)
-		}
-	}
-	return sets
+	return appendMissingSets(saved, slices.DeleteFunc(slices.Clone(r.sets), func(set stored.Set) bool { return slot >= r.spec.FirstSlot(set.Epoch+1) }))
 }

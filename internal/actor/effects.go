@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -43,7 +44,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	}
 	a.applyUpstreamEffects(effects)
 	if effects.State != nil {
-		a.stateWriter.setState(*effects.State)
+		a.stateWriter.setState(*effects.State, effects.Reading.Latest)
 	}
 	if a.downtimeWriter.awaitsPastSets = effects.AwaitsPastSets; effects.PastSet != nil {
 		a.downtimeWriter.pastSets = append(a.downtimeWriter.pastSets, *effects.PastSet)
@@ -116,6 +117,7 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 		return continuation(func() error {
 			if a.releaseStoredEvents(operation.Commit.Outcomes, result.Err); result.Err == nil {
 				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
+				a.stateWriter.unreportedSince = cmp.Or(operation.Commit.UnreportedSince, a.stateWriter.unreportedSince, operation.Commit.Earliest)
 			}
 			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(result)

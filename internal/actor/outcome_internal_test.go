@@ -215,13 +215,17 @@ func TestMissOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
 
 func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	h := newStoppedHost(t)
+	earlierFiles := h.takeBackup()
 	h.advanceTo(3 * slotsPerEpoch * slotDuration)
 	h.epoch, h.now, h.bootedAt = h.epoch+3, 0, h.bootedAt-h.now
 	h.isHeld[CommitQueue] = true
 	h.runUntil(2 * slotDuration)
-	h.script.attesterSlot = 6 // This save drops the sets of the downtime.
-	h.wakeProcess()
 	h.killProcess()
+	for name := range earlierFiles {
+		if strings.HasSuffix(name, ".set") || strings.HasSuffix(name, ".copy") {
+			require.NoError(t, h.fileSystem.RemoveFile(dataDirectory+"/"+name))
+		}
+	}
 	h.startProcess(0)
 	h.killProcess()
 	if start := h.loadStart(); start.CompleteSince.Before(h.spec.EpochStart(h.epoch)) {
@@ -289,4 +293,17 @@ func TestRestoreEndsTheRangeOfCompleteRecords(t *testing.T) {
 	if since, expected := h.loadStart().CompleteSince, h.spec.SlotStart(h.getSlot(4)); !since.Equal(expected) {
 		t.Errorf("the records count as complete since %s, expected %s", since, expected)
 	}
+}
+
+func TestStopAfterAPauseAcrossAnEpochStartKeepsItsMisses(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(6 * slotDuration)
+	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = true, true
+	h.epoch, h.now, h.bootedAt, h.script.attesterSlot = h.epoch+1, slotDuration, h.bootedAt-slotsPerEpoch*slotDuration, 5
+	h.wakeProcess()
+	h.killProcess()
+	h.runUntil(4 * slotDuration)
+	h.epoch--
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]", "3 fired [1]", "4 fired [1]", "5 fired [1]",
+		"6 missed downtime [1]", "7 missed downtime [1]")
 }
