@@ -212,8 +212,7 @@ func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter
 }
 
 // getDateLead returns AcceptedClock.DateLead. A clock that is slow by more than a head's greatest age has no current head of a
-// synced upstream, so a Date with such a lead counts as wrong. Half of the upstreams can accept a clock while the others are
-// pending, so they also suffice here.
+// synced upstream, so a Date with such a lead counts as wrong. A pending upstream counts against a lead, because no fence shrinks.
 func (s *headSet) getDateLead(clockBounds interval, now Counter, elapsed Instant) (lead time.Duration) {
 	aheadCount := 0
 	for index := range s.upstreams {
@@ -222,7 +221,7 @@ func (s *headSet) getDateLead(clockBounds interval, now Counter, elapsed Instant
 		}
 	}
 	voterCount := s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() || s.isPending(u, elapsed) })
-	if !isMajority(aheadCount, s.countDates()) || isMajority(voterCount-aheadCount, voterCount) {
+	if !isMajority(aheadCount, voterCount) {
 		return 0
 	}
 	return min(lead, s.getMaxHeadAge())

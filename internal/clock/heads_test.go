@@ -73,12 +73,27 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
 }
 
-func TestFirstDateHasALeadUnlessMostUpstreamsArePending(t *testing.T) {
-	for upstreamCount, hasLead := range map[int]bool{1: true, 2: true, 3: false} {
-		f := newFixture(t, mainnetSlot, upstreamCount, 0)
-		if f.probe(0, 0, 5*time.Second); (f.reading.Accepted.DateLead > 0) != hasLead {
-			t.Errorf("DateLead is %s with %d upstreams, expected a lead: %t", f.reading.Accepted.DateLead, upstreamCount, hasLead)
-		}
+func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
+	const lead = 5 * time.Second
+	for name, test := range map[string]struct {
+		endWait func(*fixture)
+		hasLead bool
+	}{
+		"a contradiction": {func(f *fixture) { f.probe(0, 0, 0) }, false},
+		"a confirmation":  {func(f *fixture) { f.probe(0, 0, lead) }, true},
+		"a timeout":       {func(f *fixture) { f.run(answerTimeout) }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, mainnetSlot, 2, 0)
+			f.probe(1, 0, lead)
+			f.assertNear("DateLead", f.reading.Accepted.DateLead, 0, 0)
+			f.assertState("provisional", false)
+			test.endWait(f)
+			f.assertState("accepted", true)
+			if actual := f.reading.Accepted.DateLead; (actual > 0) != test.hasLead {
+				t.Errorf("DateLead is %s, expected a lead: %t", actual, test.hasLead)
+			}
+		})
 	}
 }
 

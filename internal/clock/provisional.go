@@ -12,11 +12,14 @@ func (e *Estimator) judgeProvisionalClock() {
 	if s.spec == nil {
 		return
 	}
-	var currentCount, supporterCount, objectorCount, pendingCount, outdatedCount int
+	var currentCount, supporterCount, objectorCount, pendingCount, outdatedCount, leadingCount int
 	for index := range s.upstreams {
 		switch u := &s.upstreams[index]; {
 		case s.isCurrent(u, bounds):
 			currentCount, supporterCount = currentCount+1, supporterCount+1
+			if s.isDateAhead(u, bounds, now) {
+				leadingCount++
+			}
 		case s.isPending(u, e.reading.Elapsed):
 			pendingCount++
 		case u.date.isEmpty():
@@ -32,7 +35,8 @@ func (e *Estimator) judgeProvisionalClock() {
 	if objectorCount == 1 {
 		objectorCount -= outdatedCount
 	}
-	isSupported := objectorCount+pendingCount <= supporterCount
+	// The pending upstreams decide whether a Date that is ahead postpones the fences, so nothing may fire on its support alone.
+	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
 	switch {
 	case isSupported && currentCount > 0:
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
