@@ -19,6 +19,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"forked-second-costs-duties-after-restart": `at 343\+0s: got \[\]`,
 		"stall-inside-a-gap":                       `at 352\+5s: got \[\]`,
 		"late-import-of-a-last-block":              `got \[343=b287,verified 344=b287,verified\]`,
+		"last-block-of-a-dead-second":              `at 353\+2s: got \[\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

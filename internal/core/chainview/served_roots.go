@@ -192,11 +192,20 @@ func (s *Views) isMisnamed(v *view, e *evidence) bool {
 	return hasOtherEarlierRoot || (e == later && s.spec.EpochOf(v.head.Slot) == earlier.boundary)
 }
 
-// isMisnamedByOtherView reports whether another view holds the later root of v as final for the earlier boundary. A block before
-// both boundaries is the root of both or of only the earlier one, so v then fits no chain unless its roots are equal.
+// isMisnamedByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and are no fewer
+// than those that agree with v. A block before both boundaries is the root of both or of only the earlier one, so v then fits no chain unless its roots are equal.
 func (s *Views) isMisnamedByOtherView(v *view) bool {
 	earlier, later := &v.evidence[0], &v.evidence[len(v.evidence)-1]
-	return !v.isHeadAnnounced && earlier.leaseEnd != 0 && earlier.root != later.servedRoot && slices.ContainsFunc(s.views, func(other view) bool {
-		return other.evidence[0].isFinal && other.evidence[0].root == later.servedRoot
-	})
+	if v.isHeadAnnounced || earlier.leaseEnd == 0 || earlier.root == later.servedRoot {
+		return false
+	}
+	balance := 0
+	for index := range s.views {
+		if other := &s.views[index].evidence[0]; other.isFinal && other.root == later.servedRoot && other.servedRoot == other.root {
+			balance++
+		} else if other.root == earlier.root {
+			balance--
+		}
+	}
+	return balance >= 0
 }

@@ -33,7 +33,7 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 
 // isSuspended reports whether another root than winner would win if each view voted for its rival and each stall were
 // confirmed, or whether next descends from a suspended root. A flagged view would be pending beside a healthy supporter, so its rival only contests the root.
-// A view that has lost its vote while it keeps naming a rival counts if no other is left. So does one that catches up, against a provisional root.
+// A view that has lost its vote while it keeps naming a rival counts if no other is left. So does one that catches up, against a provisional root that it has passed.
 func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice) bool {
 	var buffer [32]ballot
 	assumed, isOpposed, isAwaiting := append(buffer[:0], ballots...), false, false
@@ -46,12 +46,17 @@ func (e *Election) isSuspended(ballots []ballot, winner duty.Root, next *Choice)
 			isNamed := (r.IsRivalRecent && root == r.Rival.Root) || (r.IsUnconfirmed && root == r.Root)
 			isOpposed = isOpposed || (r.LeaseState == chainview.Absent && !r.IsFailing && isNamed)
 		}
-		if r := &e.Reports[index]; r.IsCatchingUp && cmp.Or(r.Root, next.Root) != next.Root && !next.IsFinal && next.Supporters == 0 {
+		if r := &e.Reports[index]; r.IsCatchingUp && cmp.Or(r.Root, next.Root) != next.Root && !next.IsFinal && next.Supporters == 0 && !e.isHeldFrom(next.Root, r.HeadSlot) {
 			return true
 		}
 		isAwaiting = isAwaiting || (e.isAwaited(ballots, index) && assumed[index].root == next.Root)
 	}
 	return e.Earlier.State == Suspended || (isOpposed && next.Supporters == 0 && !isAwaiting) || !slices.Contains([]duty.Root{winner, next.Root}, e.selectWinner(assumed))
+}
+
+// isHeldFrom reports whether a view's last root is root, by a head from headSlot on.
+func (e *Election) isHeldFrom(root duty.Root, headSlot duty.Slot) bool {
+	return !e.matchesAll(AllUpstreams, func(r *chainview.UpstreamRoot) bool { return r.Root != root || r.HeadSlot < headSlot })
 }
 
 // dependsOnAmbiguousStall reports whether winner would lose to the root of a view that may not be stalled at all.
