@@ -226,7 +226,10 @@ func (s *sweep) getReportedSlot(u *upstreamTimeline) duty.Slot {
 func (s *sweep) mayReplayOrphan(u *upstreamTimeline, state *upstreamState) bool {
 	former := state.headBeforeRestart
 	return former.Slot >= max(s.firstSlot, 1) && s.truth.GetBoundaryRoot(former, s.key.boundary) != s.root.root &&
-		(min(state.lowestSlot, s.getReportedSlot(u)) < former.Slot || state.lowestSlot == former.Slot && former.Slot < getSpan(s.truth.heads, s.now).head.Slot)
+		(min(state.lowestSlot, s.getReportedSlot(u)) < former.Slot || state.lowestSlot == former.Slot && former.Slot < getSpan(s.truth.heads, s.now).head.Slot) &&
+		len(s.listOtherRoots(s.key.boundary, s.root.root, interval{s.getEpochStart(s.key.boundary), s.now}, func(served *upstreamState, _ duty.Root, _ interval) bool {
+			return served.highestSlot >= s.firstSlot
+		})) > 0
 }
 
 func (s *sweep) updateVoters() {
@@ -329,7 +332,8 @@ func (s *sweep) countVotes() (balance, tieVote int) {
 func (s *sweep) isStalled(v *voter) bool {
 	earlier, head := getSpan(s.truth.heads, s.now-stallDelay), v.state.ImportedHead
 	s.scheduleStep(earlier.end + stallDelay)
-	isOld := head.Slot < earlier.head.Slot && head.Root != getSpan(s.truth.heads, s.now).head.Root
+	isOld := head.Slot < earlier.head.Slot && head.Root != getSpan(s.truth.heads, s.now).head.Root &&
+		slices.ContainsFunc(s.voters, func(other voter) bool { return !other.state.hasOtherBlocks && other.state.highestSlot > head.Slot })
 	return isOld || s.hasElapsed(v.state.headSince, stallDelay) && earlier.head.Root != head.Root
 }
 
@@ -337,7 +341,8 @@ func (s *sweep) isStalled(v *voter) bool {
 // None is healthy then, and they cannot be told from upstreams that froze before a reorg.
 func (s *sweep) hasOnlyStalledSupporters() bool {
 	return slices.ContainsFunc(s.voters, func(v voter) bool {
-		return v.state.isOnFork && v.state.ImportedHead.Slot >= s.firstSlot && v.roots.imported != s.root.root
+		return v.state.isOnFork && v.state.ImportedHead.Slot >= s.firstSlot && v.roots.imported != s.root.root &&
+			(v.isOpposing || !s.hasElapsed(v.opposedUntil, s.longSettleTime))
 	}) && slices.ContainsFunc(s.voters, func(v voter) bool { return v.supportSince != infinity }) &&
 		!slices.ContainsFunc(s.voters, func(v voter) bool { return v.supportSince != infinity && !s.isStalled(&v) })
 }
@@ -362,8 +367,9 @@ func (s *sweep) updateKnowledge() {
 		settleTime = s.shortSettleTime
 		isDecisive = isDecisive || s.hasElapsed(max(since, lastSupport), settleTime)
 	}
+	s.known.isHeld = s.known.isHeld || isDecisive && !s.isShortened
 	if isDecisive && !s.isShortened && s.hasElapsed(firstCaughtUp, s.shortSettleTime) {
-		s.settled.isHeld, s.known.isHeld = true, true
+		s.settled.isHeld = true
 	} else if balance < 0 || tieVote < 0 {
 		s.settled.forget()
 		s.final.forget()
