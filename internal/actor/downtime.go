@@ -57,9 +57,9 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	bootTime := now.Wall.Add(-time.Duration(now.Counter))
 	r.blockedFrom, r.blockedUntil = bootTime.Add(cmp.Or(marker.BlockedSince, marker.Uptime)), bootTime.Add(ranUntil)
 	for _, fence := range start.Fences {
-		if !fence.IsGlobal() {
+		if !fence.IsGlobal() && fence.Clock != (record.FenceClock{}) { // A fence of attestations has no clock.
 			r.validatorFences = append(r.validatorFences, fence)
-		} else if fence.DueBefore.After(r.fencedUntil) {
+		} else if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
 			r.fencedUntil = fence.DueBefore
 		}
 	}
@@ -132,9 +132,6 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 // stores the fenced duties and the others separately, and can stop in between. A record under another root, or one without
 // validators, stands for all duties of its type. The result can be nil.
 func (r *downtimeReport) selectUnrecordedRows(set *dutyset.Set, slot duty.Slot, recorded []record.Record) *record.Rows {
-	if len(recorded) == 0 {
-		return set.GetView(r.registry, slot).BuildRows(r.registry)
-	}
 	var validators []duty.ValidatorIndex
 	for _, other := range recorded {
 		if other.Rows == nil || other.Header.DependentRoot != set.DependentRoot {

@@ -230,3 +230,13 @@ func (h *host) describeRecords(records []record.Record) (descriptions []string) 
 	}
 	return descriptions
 }
+
+func TestValidatorThatIsAddedAfterADeadlineHasNoMissInThatSlot(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot, h.script.proposer = 7, 3
+	h.runUntil(2 * slotDuration)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.restartProcess()
+	h.runUntil(5 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2)
+}
