@@ -50,8 +50,6 @@ func (e *Election) castBallots(ballots []ballot) []ballot {
 		isSuspect := hasUnsuspected && HasLeftRootOptimistically(r, e.Previous.Root) && !e.isValidated(r.Root)
 		switch {
 		case e.holdsReplacedAncestor(index), r.IsMisnamed, isSuspect && r.IsFlagUnchecked:
-		case r.IsCatchingUp && r.Root != e.Previous.Root && r.LeaseState == chainview.Leased:
-			topRank = max(topRank, e.getRank(index)) // It has no vote, and neither has a view that is far behind it.
 		case isPending(r) || isSuspect:
 			b = ballot{root: e.Previous.Root, rank: rankCurrent, isStalled: r.IsStallConfirmed || (r.IsStalled && e.Previous.Root.IsZero())}
 		case r.LeaseState == chainview.Leased:

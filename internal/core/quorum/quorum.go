@@ -161,7 +161,7 @@ func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
 			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
 			return r.HasNeverPassed && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
 		}
-		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch
+		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch || r.IsCatchingUp
 	})
 }
 
