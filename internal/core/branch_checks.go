@@ -177,7 +177,11 @@ func (c *branchCheck) listNeeds(upstream int, yield func(need dispatch.Need, que
 		for remaining, count := question.unanswered, 0; remaining != 0 && count < checkWidth; remaining, count = remaining&(remaining-1), count+1 {
 			repetition := bits.TrailingZeros64(remaining)
 			// Each repetition has its own scope, so that the dispatcher sends them together.
-			yield(newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true), question, 1<<repetition)
+			need := newUpstreamNeed(upstream, question.request, c.since+clock.Instant(2*repetition+index), c.dueAt, true)
+			if c.dueAt != 0 {
+				need.YieldsUntil = c.since.Add(c.dueAt.Sub(c.since) / 2)
+			}
+			yield(need, question, 1<<repetition)
 		}
 	}
 }

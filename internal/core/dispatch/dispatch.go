@@ -20,6 +20,8 @@ import (
 
 const (
 	maxAttemptsPerNeed = 4
+	// yieldingConcurrency is the number of attempts in flight at an upstream from which a yielding need waits.
+	yieldingConcurrency = 3
 	// hedgeHorizon is how long before its due time a need is hedged. A request with more time left can wait for its answer.
 	hedgeHorizon = minTimeout / 2
 )
@@ -34,6 +36,8 @@ type Need struct {
 	// Sources holds the upstreams that can be asked now, in order of preference. It can be empty.
 	Sources []int
 	DueAt   clock.Instant
+	// YieldsUntil is when the need stops waiting for other attempts at its upstream, which can limit concurrent requests.
+	YieldsUntil clock.Instant
 	// IsPolled is true if the answer is expected to change within seconds. The delay after a success then does not grow.
 	IsPolled bool
 	// IsOrdered is true if a source is asked only once each earlier one has failed or timed out.
@@ -173,7 +177,10 @@ func (d *Dispatcher) findLastAttempt(j *job) *Attempt {
 // getAttemptTime returns when the need's next attempt can go to upstream, and whether the retry budget pays for it.
 func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstream int) (dueAt clock.Instant, isHedge bool) {
 	c := &d.controllers[upstream]
-	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream, need.DueAt))
+	dueAt = max(j.backoffs[upstream].retryAt, c.retryAfter[j.key.kind][j.key.endpoint], d.getConcurrencyWaitEnd(now, upstream, need.DueAt, c.concurrencyLimit))
+	if now < need.YieldsUntil {
+		dueAt = max(dueAt, min(need.YieldsUntil, d.getConcurrencyWaitEnd(now, upstream, clock.Never, yieldingConcurrency)))
+	}
 	if need.IsOrdered {
 		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
 	}
@@ -222,10 +229,10 @@ func (d *Dispatcher) getPrecedenceEnd(need *Need, j *job, upstream int) (end clo
 	return end
 }
 
-// getConcurrencyWaitEnd returns zero if the upstream is below its concurrency limit, or else when its next attempt is lost.
+// getConcurrencyWaitEnd returns zero if the upstream has fewer than limit attempts, or else when its next attempt is lost.
 // Under a reduced limit, a duty request that is due after dueAt does not count, or the next epoch would hold up the current one.
-func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int, dueAt clock.Instant) clock.Instant {
-	count, nextTimeoutAt, limit := 0, clock.Never, d.controllers[upstream].concurrencyLimit
+func (d *Dispatcher) getConcurrencyWaitEnd(now clock.Instant, upstream int, dueAt clock.Instant, limit int) clock.Instant {
+	count, nextTimeoutAt := 0, clock.Never
 	for _, a := range d.attempts {
 		yields := limit < maxConcurrency && a.Kind == exchange.FetchDuties && a.job.dueAt > dueAt
 		if a.Upstream == upstream && a.timeoutAt > now && !yields {
