@@ -30,6 +30,8 @@ func (d *driver) updateNotices(status *duty.NodeStatus, listVersion int) <-chan 
 		}
 		if epoch.Resolved {
 			notice.Status = duty.Resolved
+		} else if epoch.Reason == duty.ReasonFetching && !status.Store.FencedUntil.IsZero() {
+			notice.SnapshotVersion = status.SnapshotVersion
 		}
 		notices = append(notices, notice)
 	}

@@ -77,6 +77,26 @@ func TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved(t *testing.T) {
 	})
 }
 
+func TestMoveOfAnUnresolvedValidatorCausesAnEpochNotice(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.addUnresolvedValidator()
+		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", Types: []duty.Type{duty.Attester}, Notices: []duty.EventKind{duty.EpochNotice}})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		waitForNotice := func(status duty.Status) {
+			for event := (duty.Event{}); event.Status != status || event.Epoch != f.getChain().GetEpoch(startSlot); {
+				var err error
+				event, err = subscription.Next(ctx)
+				require.NoError(t, err)
+			}
+		}
+		waitForNotice(duty.Resolved)
+		_, err := f.scheduler.SetValidators(append(f.config.Validators, duty.Validator{Index: 0, Cluster: "alpha"}))
+		require.NoError(t, err)
+		waitForNotice(duty.Unresolved)
+	})
+}
+
 func TestClusterReceivesEpochNoticesBeforeGenesis(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GenesisTime = time.Now().Add(time.Minute) }, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: beacontest.EndpointSync}))

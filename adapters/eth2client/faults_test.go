@@ -291,6 +291,29 @@ func TestAnotherChainIsNoticedWithoutAnyOldBlock(t *testing.T) {
 	checkChainChange(t, "beacon/headers/")
 }
 
+func TestChangedSpecIsRead(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-cached-spec", "expected the new fork epoch")
+	f := newFixture(t, time.Hour)
+	var body atomic.Value
+	client := f.newProxiedClient(t, "config/spec", func(writer http.ResponseWriter, request *http.Request) {
+		newBodyHandler(body.Load().(string))(writer, request)
+	})
+	for _, forkEpoch := range []string{"100", "200"} {
+		body.Store(`{"data":{"GLOAS_FORK_EPOCH":"` + forkEpoch + `"}}`)
+		values, err := client.GetSpec(f.ctx)
+		require.NoError(t, err)
+		if values["GLOAS_FORK_EPOCH"] != forkEpoch {
+			t.Errorf("GetSpec() = %v, expected the new fork epoch %s", values, forkEpoch)
+		}
+	}
+}
+
+func TestDutiesResolveWhileTheSpecFails(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-needs-the-spec", "HTTP 404")
+	f := newFixture(t, time.Hour)
+	require.NoError(t, sendRequest(f.ctx, f.newProxiedClient(t, "config/spec", http.NotFound), "duties/attester"))
+}
+
 func TestSpecRequestDoesNotWaitForALostOne(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	var requestCount atomic.Int64

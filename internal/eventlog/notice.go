@@ -17,6 +17,8 @@ type Notice struct {
 	Root duty.Root
 	// DutyCount and ListVersion are not delivered. They change when a validator joins or leaves a resolved set or a cluster.
 	DutyCount, ListVersion int
+	// SnapshotVersion is not delivered either. It is set during an addition's fence, when clusters resolve at different times.
+	SnapshotVersion uint64
 }
 
 // QueryFunc returns the present duties of a slot, for one cluster or for all.

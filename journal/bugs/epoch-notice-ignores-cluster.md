@@ -7,4 +7,4 @@
 - **Cost:** One query per such notice and subscriber.
 - **Test:** `TestAdditionLeavesTheEpochNoticesOfOtherClustersResolved` in `scheduler`.
 - **Regression:** A second model tester crashed the daemon with such a subscription before genesis, where the notices had no query function (`TestClusterReceivesEpochNoticesBeforeGenesis`).
-- **Open:** If two clusters have additions, the first to resolve can keep its `unresolved` notice until the second has. A subscriber has no state of its own to compare with. It has no test of its own.
+  That tester also showed that a cluster got no new notice when its own addition resolved first, or an unresolved validator moved to it. While a fence lasts, each change of an answer now repeats such notices (`TestMoveOfAnUnresolvedValidatorCausesAnEpochNotice`).
