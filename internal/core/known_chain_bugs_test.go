@@ -37,3 +37,16 @@ func TestSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
 	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
 	(&host{}).runLines("init 1 stream=refuse", "delay 300ms genesis probe", "set 0 genesis=2 head=x340", "expect-no-status chain-head=x until 342+0s")
 }
+
+// Each reload adds another index while the lookup of the last list is in flight.
+func TestAddedValidatorIsResolvedDuringFurtherAdditions(t *testing.T) {
+	knownbug.ExpectFailure(t, "frequent-additions-starve-the-lookup", `got \[unknown,0\], expected active,7`)
+	h := &host{}
+	h.runLines("init 1", "delay 1500ms validators")
+	list := "1,2,3,4,5,6"
+	for _, index := range []string{"7", "8", "10", "11", "12", "13"} {
+		list += "," + index
+		h.runLines("validators "+list+":main", "advance 1s")
+	}
+	h.runLines("expect-lookup 7 active,7")
+}
