@@ -150,7 +150,14 @@ func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
 // isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen its head.
 func (s *Views) isOnStalledBranch(v *view, e *evidence) bool {
 	index := s.findStalledBranch(e.boundary, e.root)
-	return index >= 0 && (v.head.Slot < s.stalledBranches[index].Slot || v.headObservedAt < v.caughtUpAt) && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
+	if index < 0 {
+		return false
+	}
+	slot := s.stalledBranches[index].Slot
+	if v.headObservedAt < v.caughtUpAt { // The blocks of the branch's last lease duration can have been unseen.
+		slot += duty.Slot(s.GetLeaseDuration()/s.spec.SlotDuration) + 2
+	}
+	return v.head.Slot < slot && (v.reorg.at == 0 || v.reorg.block != v.head.Block)
 }
 
 // isStallAmbiguous reports whether the view's head can be the last block of its branch: it has imported the last known one
