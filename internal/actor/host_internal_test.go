@@ -115,9 +115,9 @@ func (h *host) NowWithKernel() clock.Sample { return h.Now() }
 
 func (h *host) readClock() clock.Reading {
 	sample := h.Now()
-	earliest, latest := sample.Wall.Add(-maxDrift), sample.Wall.Add(maxDrift)
+	earliest, latest := sample.Wall.Add(-maxDrift-h.script.keptLag), sample.Wall.Add(maxDrift)
 	return clock.Reading{
-		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: true,
+		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed, Ambiguous: h.script.keptLag > 0,
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }

@@ -31,7 +31,10 @@ type script struct {
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
 	isProposerContested bool
-	dateLead            time.Duration
+	// keptLag is how far a kept clock is behind the wall clock. If it is positive, the interval spans both.
+	keptLag            time.Duration
+	isClockUnconfirmed bool
+	dateLead           time.Duration
 	// indexOffset is added to the index of each validator. It requires a list of public keys.
 	indexOffset duty.ValidatorIndex
 }

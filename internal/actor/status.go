@@ -25,7 +25,12 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	if spec := status.Chain; spec != nil {
 		epochEnd := spec.EpochStart(firingStatus.Epoch + 1)
 		if status.Store.RebootCost == "" {
-			status.Store.RebootSafeUntil = a.reading.Load().GetDeadline(epochEnd)
+			reading := a.reading.Load()
+			lead := reading.Accepted.DateLead
+			if lead > 0 {
+				lead += time.Second // The reboot's fence is dated by one Date, which is truncated to seconds.
+			}
+			status.Store.RebootSafeUntil = reading.GetDeadline(epochEnd.Add(-lead))
 		}
 		status.NotReadyReasons = append(status.NotReadyReasons, listNotReadyReasons(&firingStatus, epochEnd)...)
 	}

@@ -130,3 +130,45 @@ func TestDateHeadersThatLeadOnlyLaterReviveNoFence(t *testing.T) {
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "5 fired [1 2]")
 }
+
+func TestRestartAfterAPauseIsFencedWhileTheClockIsAmbiguous(t *testing.T) {
+	const pause = 1250 * time.Millisecond
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(2 * slotDuration)
+	h.killProcess()
+	h.setTime(h.now + pause)
+	h.script.keptLag = pause
+	h.runUntil(h.now + time.Millisecond)
+	h.script.keptLag = 0
+	h.clockID++
+	h.wakeProcess()
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "2 missed history_unknown [1 2]")
+}
+
+func TestDateHeadersDateAFenceAfterALongOutage(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.rebootHost()
+	h.restoreBackup(nil)
+	h.setTime(-2 * slotDuration)
+	h.script.attesterSlot, h.script.isClockUnconfirmed = 5, true
+	h.runUntil(3 * slotDuration)
+	h.script.dateLead, h.script.isClockUnconfirmed = 3*slotDuration, false
+	h.wakeProcess()
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 missed history_unknown [1 2]")
+}
+
+func TestRebootAdviceAllowsForTheDateHeaders(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 4
+	h.runUntil(slotDuration)
+	h.script.dateLead = slotDuration
+	h.offerLock(4, 0)
+	expected := h.spec.SlotStart(h.getSlot(slotsPerEpoch - 1)).Add(-maxDrift - time.Second)
+	if actual := h.actor.GetStatus().Store.RebootSafeUntil; !actual.Equal(expected) {
+		t.Errorf("RebootSafeUntil is %s, expected %s", actual, expected)
+	}
+}

@@ -50,10 +50,13 @@ func (e *Estimator) judgeProvisionalClock() {
 
 // getVoteDeadline returns until when a provisional clock waits for pending upstreams. One on which the last commit is as
 // recent as a current head is no further ahead than a head would accept. It waits only for the 2 × MaxDrift that the fence
-// of a reboot bars anyway.
+// of a reboot bars anyway, and not at all if the previous process has used it.
 func (e *Estimator) getVoteDeadline() Instant {
 	s := &e.heads
 	if s.spec != nil && e.wallOffset-computeOffset(s.lastCommitEarliest, e.startedAt) <= s.getMaxHeadAge() {
+		if e.wall.IsAdmitted {
+			return 0
+		}
 		return s.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
 	}
 	return s.pendingUntil

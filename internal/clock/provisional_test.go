@@ -146,3 +146,20 @@ func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
 		})
 	}
 }
+
+func TestQuickRestartUsesAnAdmittedClockAtOnce(t *testing.T) {
+	f := newRebootedFixture(t, 1, 0, time.Second)
+	f.run(time.Minute)
+	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	f.assertContainsTrueTime()
+}
+
+// The node observes the same as with a clock that is epochs fast on both hosts, beside a synced upstream.
+func TestOldHeadOfASyncingUpstreamDoesNotStopAnAdmittedClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "syncing-upstream-stops-a-provisional-clock", `confirmed false`)
+	const outage = 3 * 32 * mainnetSlot
+	f := newRebootedFixture(t, 1, 0, time.Second)
+	f.run(outage)
+	f.probe(0, outage-2*mainnetSlot, 0)
+	f.assertContainsTrueTime()
+}

@@ -30,6 +30,7 @@ func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 
 // loadFences takes over the stored fences, and requests that of this start.
 func (f *Firer) loadFences() {
+	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
 	for _, stored := range start.Fences {
 		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
@@ -42,7 +43,7 @@ func (f *Firer) loadFences() {
 		f.requestFence(record.Fence{}, f.startedAt, start.HistoryLoss)
 	case start.HistoryLoss != "":
 		f.requestFence(record.Fence{Exemption: f.findExemption()}, f.startedAt, start.HistoryLoss)
-	case !f.marker.isContinuous || f.getUncountedDowntime() > 0:
+	case !f.marker.isContinuous || f.getUncountedDowntime() > 0 || f.mayFollowAPause():
 		f.requestStandbyFence()
 	}
 }
@@ -101,10 +102,14 @@ func (f *Firer) endsBeforeDates(fence *fence) bool {
 		(f.spec.SlotAt(f.getDueBefore(requestedAt)) > f.spec.SlotAt(fence.DueBefore) || f.getLastEpoch(requestedAt) > fence.LastEpoch)
 }
 
-// getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt. It is zero after a
-// head's greatest age, so that an upstream whose clock jumps ahead later does not revive the fence.
+// getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt. It is zero from a
+// head's greatest age after the fence's first date, so that an upstream whose clock jumps ahead later does not revive the fence.
 func (f *Firer) getDateLead(requestedAt clock.Counter) time.Duration {
-	if f.now.Counter.Sub(requestedAt) > clock.GetMaxHeadAge(f.spec) {
+	datedAt := requestedAt
+	if requestedAt >= f.startedAt {
+		datedAt = max(requestedAt, f.fencesLoadedAt)
+	}
+	if f.now.Counter.Sub(datedAt) > clock.GetMaxHeadAge(f.spec) {
 		return 0
 	}
 	return f.now.Accepted.DateLead

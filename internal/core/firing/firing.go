@@ -147,6 +147,8 @@ type chainState struct {
 	pending []pendingRecord
 	fences  []fence
 	locks   []lock
+	// fencesLoadedAt is when a clock first dated the fences.
+	fencesLoadedAt clock.Counter
 	// savedSets holds the durable attester sets.
 	savedSets []stored.Set
 	// restrictionVersion changes whenever a fence or a lock bars other duties.
