@@ -117,7 +117,8 @@ func (h *host) readClock() clock.Reading {
 	sample := h.Now()
 	earliest, latest := sample.Wall.Add(-maxDrift-h.script.keptLag), sample.Wall.Add(maxDrift)
 	return clock.Reading{
-		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed, Ambiguous: h.script.keptLag > 0,
+		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed,
+		Ambiguous: h.script.keptLag > 0, IsSelecting: h.script.keptLag > 0,
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }

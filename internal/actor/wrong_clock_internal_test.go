@@ -172,3 +172,19 @@ func TestRebootAdviceAllowsForTheDateHeaders(t *testing.T) {
 		t.Errorf("RebootSafeUntil is %s, expected %s", actual, expected)
 	}
 }
+
+func TestCorrectionMovesANewFenceBeforeItIsSelected(t *testing.T) {
+	const step = 1250 * time.Millisecond
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.rebootHost()
+	h.restoreBackup(nil)
+	h.setTime(-step)
+	h.runUntil(0)
+	h.setTime(step)
+	h.script.keptLag = step
+	h.wakeProcess()
+	if fences := h.actor.ListFences(); len(fences) == 0 || !fences[0].End.Equal(h.spec.EpochStart(h.epoch+1)) {
+		t.Errorf("the fences are %+v, expected them to last until the epoch's end", fences)
+	}
+}

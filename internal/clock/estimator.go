@@ -248,6 +248,7 @@ func (e *Estimator) updateReading() {
 		r.Accepted.DateLead = e.heads.getDateLead(clockBounds, r.Counter, r.Elapsed)
 	}
 	r.Ambiguous = e.isAmbiguous()
+	r.IsSelecting = r.Ambiguous && e.state != keptSelected
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
 	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()
 	e.updateUsedClock(id)

@@ -37,7 +37,9 @@ type Reading struct {
 	Confirmed bool
 	// Ambiguous is true while the interval spans two clocks. Latest moves back when the earlier one is selected.
 	Ambiguous bool
-	Accepted  AcceptedClock
+	// IsSelecting is true if Ambiguous is, and the probes have not selected the kept clock.
+	IsSelecting bool
+	Accepted    AcceptedClock
 	// Record is what the next process of this boot needs.
 	Record Record
 }

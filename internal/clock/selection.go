@@ -56,14 +56,16 @@ func (e *Estimator) selectClock() {
 }
 
 // isSelectionDoubtful reports whether most Date headers fit the kept clock, and exclude the wall clock or await a probe that
-// can. One header hides a wrong step of 1.2 s four times in five, and what fires on that clock cannot be undone.
+// can. One header hides a wrong step of 1.2 s four times in five, and what fires on that clock cannot be undone. Pending
+// upstreams count toward a doubt that another has raised.
 func (e *Estimator) isSelectionDoubtful() bool {
 	s, wallBounds, keptBounds := &e.heads, e.getWallBounds(), e.getKeptBounds()
 	doubtCount := s.countUpstreams(func(u *upstreamHead) bool {
 		mayExcludeWall := !s.fitsDate(u, wallBounds, u.reportedAt) || u.isDateUndecided
 		return mayExcludeWall && s.fitsDate(u, keptBounds, u.reportedAt) && s.isCurrent(u, keptBounds)
 	})
-	return isMajority(doubtCount, s.countDates())
+	pendingCount := e.countVotes().pendingCount
+	return doubtCount > 0 && isMajority(doubtCount+pendingCount, s.countDates()+pendingCount)
 }
 
 // canReviseSelection reports whether a final selection of the kept clock ends. It stands even if its heads grow old. It ends

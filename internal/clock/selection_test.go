@@ -252,3 +252,15 @@ func TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt(t *testing.T) {
 	f.probe(0, lag, -lag)
 	f.assertExcludesNoTrueTime()
 }
+
+func TestSmallWrongStepThatOneOfThreeSharesWaitsForThePendingUpstream(t *testing.T) {
+	const step = 1200 * millisecond
+	for phase := time.Duration(0); phase < time.Second; phase += 10 * millisecond {
+		f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+		f.run(phase)
+		f.stepWall(step)
+		f.probe(0, 0, step)
+		f.probe(1, 0, 0)
+		f.assertContainsTrueTime()
+	}
+}

@@ -7,4 +7,4 @@
 - **Rejected:** The wall clock's time in the marker. A wrong step that the clock check rejects would then cost an epoch.
 - **Cost:** A restart across an accepted forward correction is fenced as a downtime of that length. A pause below 2 × `max-drift` still goes unnoticed, and so does one before any head has accepted a clock.
 - **Test:** `TestDowntimeIncludesAPauseOfTheCounter` in `internal/core`.
-- **Second find:** A model tester repeated a proposal after a pause of 1.5 s. The downtime was measured once, while the interval still spanned both clocks, which [the wait for a probe](small-step-is-used-at-the-first-answer.md) had made more frequent. A start beside a later wall clock that is still possible is now fenced at once, also if that step proves wrong. `TestRestartAfterAPauseIsFencedWhileTheClockIsAmbiguous` shows it.
+- **Second find:** A model tester repeated a proposal after a pause of 1.5 s. The downtime was measured once, while the interval still spanned both clocks, which [the wait for a probe](small-step-is-used-at-the-first-answer.md) had made more frequent. A start beside a later wall clock is now fenced at once, also if that step proves wrong, unless the probes have selected the kept clock. Fencing then too cost a proposal in `TestClockStepAcrossRestartsFiresInsideTheTrueSlot`, so upstreams that were paused too and keep the error still hide the downtime. `TestRestartAfterAPauseIsFencedWhileTheClockIsAmbiguous` shows it.

@@ -6,3 +6,4 @@
 - **Fix:** The record keeps the latest time that any replaced clock of this boot has shown while in use, and `GetLatestAt`, which dates fences, never returns less.
 - **Cost:** A fence after a backward correction lasts until the new clock reaches that time.
 - **Test:** `TestFenceTimeCoversTheClockThatABackwardStepReplaced`.
+- **Second find:** A model tester repeated a proposal on a standby that was 3 s slow, and was corrected while its upstream was down. A fence of the last two slots plus 3 s now moves before the wall clock is selected: `TestCorrectionMovesANewFenceBeforeItIsSelected`.

@@ -7,3 +7,4 @@
 - **Cost:** Beside upstreams whose clocks are not exact, a right correction of 1 to 2 s delays duties by its size for up to 3 s. At 2 s slots it loses them. No seed of 1,000 short and 300 long ones fails by that.
 - **Not explained:** [The soaks' three early commits](../soak.md#release-020). They were inside their slots, and the first had no clock step within 200 s.
 - **Test:** `TestSmallWrongStepIsNotUsedWhileAProbeCanExcludeIt` and `TestCorrectionThatTheFirstDateConfirmsIsUsedAtOnce` in `internal/clock`, and the plan `wrong_step_lasts_57_milliseconds`.
+- **Second find:** A model tester fired a proposal 0.57 s early with a step that one of three upstreams shared, while the third was pending. That one now counts toward a doubt: `TestSmallWrongStepThatOneOfThreeSharesWaitsForThePendingUpstream`.

@@ -95,21 +95,27 @@ func (f *Firer) assignFenceTimes() {
 	})
 }
 
-// endsBeforeDates reports whether the Date headers move the fence into a later slot or epoch. A smaller change needs no commit.
+// endsBeforeDates reports whether the Date headers, or a later wall clock that awaits its selection, move the fence into a later
+// slot or epoch. A smaller change needs no commit.
 func (f *Firer) endsBeforeDates(fence *fence) bool {
 	requestedAt := clock.Counter(fence.Clock.Counter)
-	return f.getDateLead(requestedAt) > 0 &&
+	return (f.now.Accepted.DateLead > 0 || f.mayFollowAPause()) && f.isRecentRequest(requestedAt) &&
 		(f.spec.SlotAt(f.getDueBefore(requestedAt)) > f.spec.SlotAt(fence.DueBefore) || f.getLastEpoch(requestedAt) > fence.LastEpoch)
 }
 
-// getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt. It is zero from a
-// head's greatest age after the fence's first date, so that an upstream whose clock jumps ahead later does not revive the fence.
-func (f *Firer) getDateLead(requestedAt clock.Counter) time.Duration {
+// isRecentRequest is true for a head's greatest age after a fence's first date. A clock that jumps ahead later, on this host
+// or an upstream's, must not revive the fence unless it is selected.
+func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
 	datedAt := requestedAt
 	if requestedAt >= f.startedAt {
 		datedAt = max(requestedAt, f.fencesLoadedAt)
 	}
-	if f.now.Counter.Sub(datedAt) > clock.GetMaxHeadAge(f.spec) {
+	return f.now.Counter.Sub(datedAt) <= clock.GetMaxHeadAge(f.spec)
+}
+
+// getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt.
+func (f *Firer) getDateLead(requestedAt clock.Counter) time.Duration {
+	if !f.isRecentRequest(requestedAt) {
 		return 0
 	}
 	return f.now.Accepted.DateLead

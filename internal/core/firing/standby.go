@@ -96,7 +96,7 @@ func (f *Firer) getUncountedDowntime() time.Duration {
 // until that is selected, but duties can fire before then.
 func (f *Firer) mayFollowAPause() bool {
 	accepted := &f.now.Accepted
-	return f.now.Ambiguous && f.now.Wall.Sub(accepted.Earliest) > accepted.Latest.Sub(f.now.Wall)
+	return f.now.IsSelecting && f.now.Wall.Sub(accepted.Earliest) > accepted.Latest.Sub(f.now.Wall)
 }
 
 // requestStandbyFence bars what a standby can have fired since the previous process stopped.
