@@ -44,12 +44,9 @@ groups:
       # The slot of each ready member.
       - record: dutyd:cluster_operator:slot
         expr: dutyd:cluster_operator:member * on (instance) group_left () (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
-      # The number of duty types that each ready member disables. It is absent if no target disables any.
-      - record: dutyd:cluster_operator:disabled_types
-        expr: |
-          dutyd:cluster_operator:member * on (instance) group_left ()
-          (sum by (instance) (dutyd_duty_type_disabled{job="dutyd"}) and dutyd:operator:ready == 1)
-          and on () dutyd_duty_type_disabled{job="dutyd"} == 1
+      # The number of duty types that each ready target disables.
+      - record: dutyd:operator:disabled_types
+        expr: sum by (instance) (dutyd_duty_type_disabled{job="dutyd"}) and dutyd:operator:ready == 1
       # The ready members, without those that are over an epoch from the others, as on another chain, disable more duty types
       # or can fire for fewer validators than another ready one. The range covers the time between the
       # scrapes, in which an activation or an exit can fall.
@@ -57,7 +54,9 @@ groups:
         expr: |
           (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
           unless abs(dutyd:cluster_operator:slot - on (cluster_id) group_left quantile by (cluster_id) (0.5, dutyd:cluster_operator:slot)) > 32
-          unless (dutyd:cluster_operator:disabled_types > on (cluster_id) group_left min by (cluster_id) (dutyd:cluster_operator:disabled_types))
+          unless (
+            dutyd:cluster_operator:member * on (instance) group_left () dutyd:operator:disabled_types
+            > on (cluster_id) group_left min by (cluster_id) (dutyd:cluster_operator:member * on (instance) group_left () dutyd:operator:disabled_types))
           unless (
             max_over_time(dutyd:cluster_operator:validators[15s])
             < on (cluster_id) group_left max by (cluster_id) (
