@@ -217,7 +217,9 @@ func (s *headSet) getDateLead(clockBounds interval, now Counter, elapsed Instant
 	aheadCount := 0
 	for index := range s.upstreams {
 		if u := &s.upstreams[index]; s.isDateAhead(u, clockBounds, now) && !s.isDateAhead(u, clockBounds.widen(s.getMaxHeadAge()), now) {
-			lead, aheadCount = max(lead, u.date.widenByAge(now).upper+s.upstreamDrift-clockBounds.upper), aheadCount+1
+			// A server writes its Date when it answers, so the latency of a hung probe is no lead.
+			date := u.date.widenByAge(now)
+			lead, aheadCount = max(lead, min(date.upper, date.lower+time.Second+answerTimeout)+s.upstreamDrift-clockBounds.upper), aheadCount+1
 		}
 	}
 	voterCount := s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() || s.isPending(u, elapsed) })

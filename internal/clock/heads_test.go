@@ -239,3 +239,12 @@ func TestDisagreeingDateIsCheckedAgainHoweverNarrowItsBoundsAre(t *testing.T) {
 	f.serveProbes(2*time.Minute, 0)
 	f.assertSuspect("")
 }
+
+func TestLatencyOfAHungProbeDoesNotCountAsDateLead(t *testing.T) {
+	const lead = 3 * time.Second
+	f := newFixture(t, mainnetSlot, 1, 0)
+	sentAt := f.reading.Elapsed
+	f.run(18 * time.Second)
+	f.addHead(clock.HeadReport{SentAt: sentAt, Slot: f.getHead(0), Date: f.trueTime.Add(lead)})
+	f.assertNear("DateLead", f.reading.Accepted.DateLead, lead+time.Second+answerTimeout, millisecond)
+}
