@@ -10,3 +10,4 @@
 - **Cost:** A right clock beside fast upstreams is fenced longer by their lead and 1 to 4 s, and for an epoch's attestations if that crosses its start. The first version lost duties by that in 6 of 300 long seeds and 1 of 1,000 short ones. The checker's fence has the same extension.
 - **Limit:** Upstreams that share the error or send no `Date`, and a firing before most of them answer.
 - **Test:** `TestFenceOfASlowClockCoversTheDateHeaders` and `TestDateHeadersThatLeadOnlyLaterReviveNoFence` in `internal/actor`, `TestDateLeadCoversTrueTimeOnceMostDatesAreAhead` in `internal/clock`, and the plan `standby_has_a_slow_clock`.
+- **Open:** A model reviewer showed that one right `Date` of two gives no lead while the other upstream hangs. That lasts 3 s, but a firing waits only 1 s, so a restored node with a slow clock attests twice, as before this fix. The plan `slow_restore_beside_a_hung_upstream` is expected to fail. Left to try: hold the firings until that count is decided.
