@@ -98,12 +98,27 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 			return node.fetchWindow(ctx, options.Cluster, firstSlot, quorum.Slot-1)
 		})
 	}
+	if err := checkNodesAreDistinct(nodes); err != nil {
+		return Quorum{}, err
+	}
 	quorum.summarizeNodes(nodes)
 	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
 	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(started) == len(nodes) {
 		return Quorum{}, NewUnknownClusterError(options.Cluster)
 	}
 	return quorum, nil
+}
+
+// checkNodesAreDistinct returns an error if two URLs serve the same event. An event's ID identifies the process that created it.
+func checkNodesAreDistinct(nodes []*nodeState) error {
+	indices := map[duty.EventID]int{}
+	for index, node := range nodes {
+		if previous, isRepeated := indices[node.lastEventID]; isRepeated && !node.lastEventID.IsZero() {
+			return fmt.Errorf("URLs %d and %d both serve event %s, which would count one operator twice", previous+1, index+1, node.lastEventID)
+		}
+		indices[node.lastEventID] = index
+	}
+	return nil
 }
 
 // fetchConcurrently calls fetch for all nodes at once, and stores each error in its node.

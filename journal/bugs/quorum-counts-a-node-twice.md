@@ -1,0 +1,8 @@
+# `dutyd quorum` counted one node twice
+
+- **Found by** a model tester.
+- **Symptom:** With one node listed as `localhost` and as `127.0.0.1`, the margin was one too high.
+- **Cause:** Only equal URLs were refused.
+- **Fix:** Two URLs that serve the same event ID are refused.
+- **Cost:** None. A node whose events cannot be read, as with `--slot-count 0`, is not compared.
+- **Test:** `TestQuorumRefusesTwoURLsOfOneNode` in `cmd/dutyd`.
