@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -123,6 +124,34 @@ func TestDutyOffsetsOverrideAndDisableTypes(t *testing.T) {
 		}
 		if disabled := f.scheduler.GetStatus().DisabledTypes; !slices.Equal(disabled, []duty.Type{duty.SyncContribution}) || len(f.listDutyEvents(duty.SyncContribution, startSlot)) > 0 {
 			t.Errorf("disabled types %v, expected sync_contribution without events", disabled)
+		}
+	})
+}
+
+func TestNodeIsNotReadyIfItsOffsetDisablesAType(t *testing.T) {
+	for offset, expected := range map[time.Duration][]string{
+		400 * time.Millisecond: nil,
+		4 * time.Second:        {"disabled: the configured offset 4s and max-drift 500ms leave sync_message duties no window"},
+	} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			// The fork has no payload attestations, so their offset costs no duty.
+			f.config.DutyOffsets = map[duty.Type]time.Duration{duty.SyncMessage: offset, duty.PayloadAttester: time.Minute}
+			f.startScheduler()
+			f.sleepUntil(startSlot+3, 0)
+			if actual := f.scheduler.GetStatus().NotReadyReasons; !slices.Equal(actual, expected) {
+				t.Errorf("offset %s: reasons %q, expected %q", offset, actual, expected)
+			}
+		})
+	}
+}
+
+func TestNodeIsNotReadyIfMaxDriftDisablesAType(t *testing.T) {
+	knownbug.ExpectFailure(t, "ready-with-a-disabled-type", "ready with the disabled types \\[payload_attester\\]")
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+3, 0)
+		if status := f.scheduler.GetStatus(); status.Ready {
+			t.Errorf("the node is ready with the disabled types %v", status.DisabledTypes)
 		}
 	})
 }

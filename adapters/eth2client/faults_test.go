@@ -268,6 +268,12 @@ func TestOneBlockIdentifiesTheChainAndATemporaryErrorIsRetried(t *testing.T) {
 	}
 }
 
+func TestNodeWhoseOldHeadersStayUnavailableIsUsed(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-needs-an-old-header", "503")
+	f := newFixture(t, time.Hour)
+	require.NoError(t, sendRequest(f.ctx, eth2client.New(headerStatusProvider{f.service, map[string]int{"genesis": 503, "finalized": 503}}), "beacon/genesis"))
+}
+
 func TestSlowHealthCheckLeavesTheServiceUsable(t *testing.T) {
 	knownbug.ExpectFailure(t, "adapter-service-timeout", "client is not active")
 	f := newFixture(t, time.Hour)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,6 +47,24 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	}
 }
 
+func TestClusterChecksumDependsOnlyOnTheSetOfValidators(t *testing.T) {
+	t.Parallel()
+	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
+	var samples []string
+	for _, list := range []string{"0,alpha\n3,alpha\n", "3,alpha\n1,beta\n0,alpha\n", "1,alpha\n2,alpha\n"} {
+		n := newNode(t, beaconURL)
+		n.writeFile("validators.txt", list)
+		n.runCommand("init")
+		_, url := n.startDaemon("")
+		harness.WaitForOK(t, url+"/readyz")
+		_, metrics := harness.FetchURL(url + "/metrics?clusters=true")
+		samples = append(samples, regexp.MustCompile(`dutyd_cluster_validators_checksum\{cluster_id="alpha"\} .*`).FindString(metrics))
+	}
+	if samples[0] != samples[1] || samples[0] == samples[2] {
+		t.Errorf("samples are %q, expected only the first two to be equal", samples)
+	}
+}
+
 func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	t.Parallel()
 	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
@@ -67,6 +86,16 @@ func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {
 	harness.AssertContains(t, observer.runFailingCommand(quorum), "alpha    no_margin  0       #1 ", "connection refused", "2 have no margin")
 	daemons[0].Stop(syscall.SIGTERM)
 	harness.AssertContains(t, observer.runFailingCommand(quorum+" --json"), `"up":false`, "none of the 2 operators")
+}
+
+func TestQuorumRefusesTwoURLsOfOneNode(t *testing.T) {
+	t.Parallel()
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	_, url := n.startDaemon("")
+	harness.WaitForOK(t, url+"/readyz")
+	output := n.runFailingCommand("quorum --threshold 1 " + url + " " + strings.Replace(url, "127.0.0.1", "localhost", 1))
+	harness.AssertContains(t, output, "URLs 1 and 2 both serve event")
 }
 
 // serveTokenEcho returns the URL of a server that answers 401 with the request's Authorization header in its message.

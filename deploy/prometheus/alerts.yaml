@@ -77,13 +77,21 @@ groups:
           max by (cluster_id) (sum by (cluster_id, type) (
             sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators)))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
+      # Available operators that can fire for as many validators as most of the others, but not for the same ones.
+      - record: dutyd:cluster:mismatched_operators
+        expr: |
+          count by (cluster_id) (dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available)
+          - max by (cluster_id) (count_values by (cluster_id) (
+            "checksum", dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available))
+          unless on (cluster_id) changes(dutyd_cluster_validators_checksum{job="dutyd"}[15s]) > 0
+          or 0 * dutyd:cluster:dissenting_operators
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
       # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster.
       - record: dutyd:cluster:margin
         expr: |
           (
             sum by (cluster_id) (dutyd:cluster_operator:available or 0 * dutyd:cluster_operator:member)
-            - dutyd:cluster:dissenting_operators - scalar(dutyd:threshold)
+            - dutyd:cluster:dissenting_operators - dutyd:cluster:mismatched_operators - scalar(dutyd:threshold)
           ) and (
             count by (cluster_id) (dutyd:cluster_operator:known)
             + scalar(count(dutyd:operator:ready == 0 unless dutyd:operator:known unless on (instance) dutyd:cluster_operator:known) or vector(0))

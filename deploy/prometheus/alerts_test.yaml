@@ -427,6 +427,50 @@ tests:
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
             exp_annotations: *DutydQuorumLost
+  # Operator d lists a wrong index instead of a right one. From minute 5 on, so does c.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "71x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "71x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "71x4 93x5"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="d",cluster_id="x"}', values: "93x10"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 4m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
+  # One validator exits as another is activated, between the scrapes of operators b and c.
+  - interval: 6s
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x20"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x20"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "71x9 93x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x20"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x20"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "71x9 93x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x20"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x20"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "71x10 93x9"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x20"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x20"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="d",cluster_id="x"}', values: "71x10 93x9"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 1m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 1}]
+      - expr: dutyd:cluster:margin
+        eval_time: 2m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 1}]
   # Operator d is on another chain.
   - interval: 1m
     input_series:

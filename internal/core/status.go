@@ -43,6 +43,12 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 	} else {
 		status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}
 	}
+	for _, dutyType := range status.DisabledTypes {
+		if offset, isSet := m.config.DutyOffsets[dutyType]; isSet {
+			status.NotReadyReasons = append(status.NotReadyReasons,
+				fmt.Sprintf("disabled: the configured offset %s and max-drift %s leave %s duties no window", offset, m.config.MaxDrift, dutyType))
+		}
+	}
 	status.Ready = len(status.NotReadyReasons) == 0
 	return status
 }

@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,20 +12,27 @@ import (
 
 // clusterCollector tells the quorum rules which clusters this node serves.
 type clusterCollector struct {
-	scheduler                    *startingScheduler
-	descriptor, fencedDescriptor *prometheus.Desc
+	scheduler                                        *startingScheduler
+	descriptor, fencedDescriptor, checksumDescriptor *prometheus.Desc
 }
 
 func newClusterCollector(scheduler *startingScheduler) clusterCollector {
-	return clusterCollector{scheduler, prometheus.NewDesc("dutyd_cluster_active_validators",
-		"Active validators of each listed cluster. Only with the parameter clusters=true.", []string{"cluster_id"}, nil),
-		prometheus.NewDesc("dutyd_cluster_fenced_validators", "Active validators of each listed cluster that a fence bars. Only with the parameter clusters=true.", []string{"cluster_id"}, nil)}
+	newDescriptor := func(name, help string) *prometheus.Desc {
+		return prometheus.NewDesc(name, help+" Only with the parameter clusters=true.", []string{"cluster_id"}, nil)
+	}
+	return clusterCollector{
+		scheduler,
+		newDescriptor("dutyd_cluster_active_validators", "Active validators of each listed cluster."),
+		newDescriptor("dutyd_cluster_fenced_validators", "Active validators of each listed cluster that a fence bars."),
+		newDescriptor("dutyd_cluster_validators_checksum", "Checksum of the indices of each listed cluster's active validators that no fence bars."),
+	}
 }
 
 // Describe implements prometheus.Collector.
 func (c clusterCollector) Describe(descriptors chan<- *prometheus.Desc) {
 	descriptors <- c.descriptor
 	descriptors <- c.fencedDescriptor
+	descriptors <- c.checksumDescriptor
 }
 
 // Collect implements prometheus.Collector.
@@ -32,13 +41,15 @@ func (c clusterCollector) Collect(samples chan<- prometheus.Metric) {
 	if current == nil {
 		return
 	}
-	activeCounts, fencedCounts := map[string]int{}, map[string]int{}
+	activeCounts, fencedCounts, checksums := map[string]int{}, map[string]int{}, map[string]uint32{}
 	for validator := range current.ListValidators() {
 		id := strings.ToValidUTF8(validator.Cluster, "\uFFFD")
 		count := activeCounts[id]
 		if validator.State == duty.ValidatorActive {
 			if count++; validator.Fenced {
 				fencedCounts[id]++
+			} else {
+				checksums[id] += hashIndex(*validator.Index)
 			}
 		}
 		activeCounts[id] = count
@@ -46,5 +57,12 @@ func (c clusterCollector) Collect(samples chan<- prometheus.Metric) {
 	for id, count := range activeCounts {
 		samples <- prometheus.MustNewConstMetric(c.descriptor, prometheus.GaugeValue, float64(count), id)
 		samples <- prometheus.MustNewConstMetric(c.fencedDescriptor, prometheus.GaugeValue, float64(fencedCounts[id]), id)
+		samples <- prometheus.MustNewConstMetric(c.checksumDescriptor, prometheus.GaugeValue, float64(checksums[id]), id)
 	}
+}
+
+// hashIndex returns a value whose sum over a list does not depend on the list's order.
+func hashIndex(index duty.ValidatorIndex) uint32 {
+	digest := sha256.Sum256(binary.LittleEndian.AppendUint64(nil, uint64(index)))
+	return binary.LittleEndian.Uint32(digest[:])
 }

@@ -6,4 +6,4 @@
 - **Fix:** A finalized block replaces it. Either block suffices, so a hung request for the finalized one blocks nothing either.
 - **Tried:** Ignoring every error status while nothing was pinned. A second model tester failed both routes for 0.3 s at a start, and another chain's proposals fired later. That is undone.
 - **Cost:** A node that serves neither block is not used while it gives a temporary status for one.
-- **Test:** `TestOneBlockIdentifiesTheChainAndATemporaryErrorIsRetried` in `adapters/eth2client`.
+- **Test:** `TestOneBlockIdentifiesTheChainAndATemporaryErrorIsRetried` in `adapters/eth2client`. `TestNodeWhoseOldHeadersStayUnavailableIsUsed` shows the cost, and is expected to fail.
