@@ -85,7 +85,7 @@ func (m *Machine) admitV1ProposerSet(attempt *dispatch.Attempt, set *dutyset.Set
 
 // isBlockElected reports whether block, which upstream has named as R(boundary), wins the vote. A balancer that routes by
 // request passes every branch check, so only other upstreams can contradict it. Before the boundary, the heads of the
-// supporters of the previous root vote, and a tie goes to the earliest.
+// voters that hold the previous root vote, also while a rival has ended their leases, and a tie goes to the earliest.
 func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.Root) bool {
 	if v := m.findVote(boundary); v != nil {
 		return v.choice.Root == block || (v.choice.Root.IsZero() && len(m.upstreams) == 1)
@@ -96,7 +96,7 @@ func (m *Machine) isBlockElected(upstream int, boundary duty.Epoch, block duty.R
 		vote := 0
 		if head := m.views.GetHead(index).Block; index == upstream || head == block {
 			vote = 1
-		} else if previous.choice.Supporters.Contains(index) && !head.IsZero() {
+		} else if previous.choice.Voters.Contains(index) && previous.election.Reports[index].Root == previous.choice.Root && !head.IsZero() {
 			vote = -1
 		}
 		balance, firstVote = balance+vote, cmp.Or(firstVote, vote)

@@ -139,13 +139,23 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 			continue
 		}
 		m.schedule.AddSet(set.Endpoint, set.Epoch, set.Duties, false)
-		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned {
+		if v := m.findVote(dependency.Boundary); v != nil && !set.IsOrphaned && !m.isStoredRootSuperseded(set) {
 			v.choice.Root, v.choice.IsFinal, v.choice.IsRestored = set.Root, set.IsFinal, true
 		}
 	}
 	if first, last := &m.votes[0], &m.votes[len(m.votes)-1]; first != last && !last.choice.Root.IsZero() {
 		last.choice.Ancestor = first.choice.Root
 	}
+}
+
+// isStoredRootSuperseded reports whether a stored set of a later epoch decides the root of the boundary of set. The store keeps an
+// ended epoch's sets for its missed records, and no reorg updates them.
+func (m *Machine) isStoredRootSuperseded(set stored.Set) bool {
+	boundary := dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch).Boundary
+	return slices.ContainsFunc(m.savedState.Sets, func(later stored.Set) bool {
+		dependency := dutytable.GetDependency(m.spec, later.Endpoint, later.Epoch)
+		return later.Epoch > set.Epoch && !dependency.IsRootless && dependency.Boundary == boundary && (!later.IsOrphaned || set.Epoch < m.getEpoch())
+	})
 }
 
 // saveState emits what the next start needs, if that has changed.
