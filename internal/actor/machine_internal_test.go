@@ -35,6 +35,7 @@ type script struct {
 	keptLag            time.Duration
 	isClockUnconfirmed bool
 	dateLead           time.Duration
+	datesPendingUntil  clock.Instant
 	// indexOffset is added to the index of each validator. It requires a list of public keys.
 	indexOffset duty.ValidatorIndex
 }

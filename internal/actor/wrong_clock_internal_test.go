@@ -188,3 +188,38 @@ func TestCorrectionMovesANewFenceBeforeItIsSelected(t *testing.T) {
 		t.Errorf("the fences are %+v, expected them to last until the epoch's end", fences)
 	}
 }
+
+func TestDutyThatALeadWouldFenceWaitsForTheDateHeaders(t *testing.T) {
+	for lead, expected := range map[time.Duration]string{0: "2 fired [1 2]", 3 * slotDuration: "2 missed history_unknown [1 2]"} {
+		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+		h.script.attesterSlot = 2
+		h.rebootHost()
+		h.restoreBackup(nil)
+		h.runUntil(slotDuration)
+		// The fence is recent at the start of the wait, but not at its end.
+		const wait = slotDuration + slotDuration*5/8
+		h.script.datesPendingUntil = h.readClock().Elapsed.Add(wait)
+		h.runUntil(h.now + wait - time.Millisecond)
+		h.assertEvents(duty.Attester)
+		h.script.dateLead = lead
+		h.runUntil(4 * slotDuration)
+		h.assertEvents(duty.Attester, expected)
+	}
+}
+
+func TestOldFenceBarsItsEpochOnTheLaterOfTwoClocksUntilThatIsRejected(t *testing.T) {
+	const step = 700 * time.Millisecond
+	for isUndone, expected := range map[bool]string{false: "6 missed history_unknown [1 2]", true: "6 fired [1 2]"} {
+		h := newHost(t, func(h *host) { h.now = -maxDrift - step/2 })
+		h.script.attesterSlot = 6
+		h.rebootHost()
+		h.restoreBackup(nil)
+		h.runUntil(4 * slotDuration)
+		h.clockError, h.script.keptLag = step, step
+		if h.runUntil(5 * slotDuration); isUndone {
+			h.clockError, h.script.keptLag = 0, 0
+		}
+		h.runUntil(8 * slotDuration)
+		h.assertEvents(duty.Attester, expected)
+	}
+}

@@ -84,6 +84,8 @@ type Estimator struct {
 	hasBeenConfirmed bool
 	former           FormerClock
 	startedAt        Counter
+	// inheritedLeadEnd is the first confirmed reading, or Never before it, if Config.Record has an undecided lead.
+	inheritedLeadEnd Instant
 
 	reading Reading
 	// clockBounds is the reading's Accepted.
@@ -102,6 +104,9 @@ func NewEstimator(config Config) *Estimator {
 	e.ResetUpstreams(config.UpstreamCount)
 	if config.Record.IsAccepted {
 		e.state = accepted
+	}
+	if config.Record.HasUndecidedLead {
+		e.inheritedLeadEnd = Never
 	}
 	return e
 }
@@ -244,15 +249,15 @@ func (e *Estimator) updateReading() {
 	e.clockBounds = clockBounds
 	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
 	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper), 0}, record
-	if e.heads.spec != nil {
-		r.Accepted.DateLead = e.heads.getDateLead(clockBounds, r.Counter, r.Elapsed)
-	}
 	r.Ambiguous = e.isAmbiguous()
 	r.IsSelecting = r.Ambiguous && e.state != keptSelected
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
 	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()
 	e.updateUsedClock(id)
-	r.Record.Former = e.former
+	r.Record.Former, r.Record.HasUndecidedLead = e.former, e.inheritedLeadEnd == Never
+	if e.heads.spec != nil {
+		e.updateDateLead()
+	}
 }
 
 // isUsable reports whether the evidence permits the use of clockBounds. It requires a spec.
@@ -261,7 +266,7 @@ func (e *Estimator) isUsable() bool {
 	case e.isProvenSlow():
 		return false
 	case e.state == provisional:
-		return e.isPlausible() && (!e.isAwaitingVotes || e.isWallInUse())
+		return e.isPlausible() && (!e.isAwaitingVotes || e.isWallInUse() || e.isAdmittedAtOnce())
 	case e.state == spanning && !e.hasBeenConfirmed:
 		// The slot cursor starts at Latest, which a selection can move back.
 		return e.countVotes().pendingCount == 0

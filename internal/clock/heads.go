@@ -30,6 +30,8 @@ type HeadReport struct {
 	SentAt Instant
 	// Date is the response's Date header, or zero.
 	Date time.Time
+	// HoldDuration is how long before the last Read the process received Date, by the counter.
+	HoldDuration time.Duration
 }
 
 // upstreamHead is the last report of one upstream.
@@ -50,6 +52,8 @@ type upstreamHead struct {
 	dateProbeCount int
 	// isDateUndecided is true if a further probe can show that date does not fit the clock.
 	isDateUndecided bool
+	// dateImpreciseUntil ends the wait for a second Date, if the request for the first took over answerTimeout.
+	dateImpreciseUntil Instant
 	// probedAt is when the last answered probe was sent, and probeAt when the next one is needed.
 	probedAt, probeAt Instant
 }
@@ -123,7 +127,12 @@ func (s *headSet) addReport(report HeadReport, now *Reading, clockBounds interva
 // 1.2 s four times in five. While the bounds leave such an error open, the next probe is timed to reach the upstream
 // when a clock with that error starts a second.
 func (s *headSet) addDate(u *upstreamHead, report HeadReport, now *Reading, clockBounds interval) {
-	latency, offset := now.Elapsed.Sub(report.SentAt), computeOffset(report.Date, now.Counter)
+	latency, offset := now.Elapsed.Sub(report.SentAt)-report.HoldDuration, computeOffset(report.Date, now.Counter.Add(-report.HoldDuration))
+	if latency <= answerTimeout {
+		u.dateImpreciseUntil = 0
+	} else if u.date.isEmpty() {
+		u.dateImpreciseUntil = now.Elapsed.Add(answerTimeout)
+	}
 	bounds := interval{offset, offset + time.Second + latency}
 	if earlier := u.date.widenByAge(now.Counter); earlier.overlaps(bounds) {
 		bounds = bounds.intersect(earlier)
@@ -209,22 +218,4 @@ func (s *headSet) areMostDatesOff(clockBounds interval, now Counter) bool {
 
 func (s *headSet) isDateAhead(u *upstreamHead, clockBounds interval, now Counter) bool {
 	return !u.date.isEmpty() && u.date.widenByAge(now).lower > clockBounds.upper+s.upstreamDrift
-}
-
-// getDateLead returns AcceptedClock.DateLead. A clock that is slow by more than a head's greatest age has no current head of a
-// synced upstream, so a Date with such a lead counts as wrong. A pending upstream counts against a lead, because no fence shrinks.
-func (s *headSet) getDateLead(clockBounds interval, now Counter, elapsed Instant) (lead time.Duration) {
-	aheadCount := 0
-	for index := range s.upstreams {
-		if u := &s.upstreams[index]; s.isDateAhead(u, clockBounds, now) && !s.isDateAhead(u, clockBounds.widen(s.getMaxHeadAge()), now) {
-			// A server writes its Date when it answers, so the latency of a hung probe is no lead.
-			date := u.date.widenByAge(now)
-			lead, aheadCount = max(lead, min(date.upper, date.lower+time.Second+answerTimeout)+s.upstreamDrift-clockBounds.upper), aheadCount+1
-		}
-	}
-	voterCount := s.countUpstreams(func(u *upstreamHead) bool { return !u.date.isEmpty() || s.isPending(u, elapsed) })
-	if !isMajority(aheadCount, voterCount) {
-		return 0
-	}
-	return min(lead, s.getMaxHeadAge())
 }

@@ -73,30 +73,6 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
 }
 
-func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
-	const lead = 5 * time.Second
-	for name, test := range map[string]struct {
-		endWait func(*fixture)
-		hasLead bool
-	}{
-		"a contradiction": {func(f *fixture) { f.probe(0, 0, 0) }, false},
-		"a confirmation":  {func(f *fixture) { f.probe(0, 0, lead) }, true},
-		"a timeout":       {func(f *fixture) { f.run(answerTimeout) }, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, mainnetSlot, 2, 0)
-			f.probe(1, 0, lead)
-			f.assertNear("DateLead", f.reading.Accepted.DateLead, 0, 0)
-			f.assertState("provisional", false)
-			test.endWait(f)
-			f.assertState("accepted", true)
-			if actual := f.reading.Accepted.DateLead; (actual > 0) != test.hasLead {
-				t.Errorf("DateLead is %s, expected a lead: %t", actual, test.hasLead)
-			}
-		})
-	}
-}
-
 func TestDateThatFitsOrLeadsByOverAHeadAgeHasNoLead(t *testing.T) {
 	for _, dateError := range []time.Duration{-time.Minute, maxDrift, time.Minute} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, -maxDrift)
@@ -238,13 +214,4 @@ func TestDisagreeingDateIsCheckedAgainHoweverNarrowItsBoundsAre(t *testing.T) {
 	f.serveProbes(time.Hour, time.Minute)
 	f.serveProbes(2*time.Minute, 0)
 	f.assertSuspect("")
-}
-
-func TestLatencyOfAHungProbeDoesNotCountAsDateLead(t *testing.T) {
-	const lead = 3 * time.Second
-	f := newFixture(t, mainnetSlot, 1, 0)
-	sentAt := f.reading.Elapsed
-	f.run(18 * time.Second)
-	f.addHead(clock.HeadReport{SentAt: sentAt, Slot: f.getHead(0), Date: f.trueTime.Add(lead)})
-	f.assertNear("DateLead", f.reading.Accepted.DateLead, lead+time.Second+answerTimeout, millisecond)
 }

@@ -50,17 +50,22 @@ func (e *Estimator) judgeProvisionalClock() {
 
 // getVoteDeadline returns until when a provisional clock waits for pending upstreams. One on which the last commit is as
 // recent as a current head is no further ahead than a head would accept. It waits only for the 2 × MaxDrift that the fence
-// of a reboot bars anyway, and not at all if the previous process has used it.
+// of a reboot bars anyway.
 func (e *Estimator) getVoteDeadline() Instant {
-	s := &e.heads
-	if s.spec != nil && e.wallOffset-computeOffset(s.lastCommitEarliest, e.startedAt) <= s.getMaxHeadAge() {
-		if e.wall.IsAdmitted {
-			return 0
-		}
-		return s.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
+	if e.hasRecentCommit() {
+		return e.heads.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
 	}
-	return s.pendingUntil
+	return e.heads.pendingUntil
 }
+
+func (e *Estimator) hasRecentCommit() bool {
+	s := &e.heads
+	return s.spec != nil && e.wallOffset-computeOffset(s.lastCommitEarliest, e.startedAt) <= s.getMaxHeadAge()
+}
+
+// isAdmittedAtOnce reports whether the previous process has just used the provisional clock. Only the duties that a Date can
+// still fence then wait for the vote.
+func (e *Estimator) isAdmittedAtOnce() bool { return e.wall.IsAdmitted && e.hasRecentCommit() }
 
 // isPlausible reports whether the wall clock can be used before a head has accepted it. A chain that waits for this node's
 // proposal shows no current head. While no newer head arrives, the bound at the clock's last use stands, also in the

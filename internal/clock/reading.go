@@ -40,6 +40,8 @@ type Reading struct {
 	// IsSelecting is true if Ambiguous is, and the probes have not selected the kept clock.
 	IsSelecting bool
 	Accepted    AcceptedClock
+	// DatesPendingUntil is after Elapsed while the duties that a DateLead would fence must wait for outstanding answers.
+	DatesPendingUntil Instant
 	// Record is what the next process of this boot needs.
 	Record Record
 }

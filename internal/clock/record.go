@@ -20,6 +20,8 @@ type Record struct {
 	IsRejected bool
 	// IsAdmitted is true from each use of an unaccepted clock until a newer head arrives.
 	IsAdmitted bool
+	// HasUndecidedLead is true while a Date is ahead of the clock, and the fences await the other upstreams' answers.
+	HasUndecidedLead bool
 	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
 	WallLead time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
@@ -44,7 +46,7 @@ func (c FormerClock) getLatestAt(at Counter) time.Time {
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
 	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.IsAdmitted != written.IsAdmitted || r.Former != written.Former ||
-		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
+		r.HasUndecidedLead != written.HasUndecidedLead || (r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

@@ -27,7 +27,7 @@ func (m *Machine) admitParameters(attempt *dispatch.Attempt, parameters *exchang
 
 // admitHeader admits a probe's first response. Its block is used as a root only if it is known, so any proof will do.
 func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHeader) {
-	upstream, sentAt := attempt.Upstream, attempt.SentAt
+	upstream, sentAt, receivedAt := attempt.Upstream, attempt.SentAt, m.now.Counter
 	if m.isRootKnown(header.Block) || m.isRootKnown(header.Parent) {
 		m.identity.MarkShown(upstream, sentAt)
 	} else if m.spec != nil && header.Slot > m.getSlot() && m.getGenesisRecheckTime(upstream) == 0 {
@@ -35,7 +35,7 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 		m.admitInput(heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {}})
 	}
 	m.admitInput(heldInput{upstream: upstream, attempt: attempt, apply: func() {
-		if m.reportHeadToClock(clock.HeadReport{Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date}) {
+		if m.reportHeadToClock(clock.HeadReport{Upstream: upstream, Slot: header.Slot, SentAt: sentAt, Date: header.Date, HoldDuration: m.now.Counter.Sub(receivedAt)}) {
 			m.views.MarkProbeFailed(upstream)
 			return
 		}

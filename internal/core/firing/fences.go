@@ -23,6 +23,10 @@ type fence struct {
 	cause string
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
+	// awaitsDates is true from a step in which the fence is recent and the Date headers are pending, until they no longer are.
+	awaitsDates bool
+	// tentativeEnds holds each type's end on the later of two clocks, while either can be the right one. It is not stored.
+	tentativeEnds [duty.TypeCount]time.Time
 }
 
 // hasTimes is true for a fence of format 1, which has times but no clock.
@@ -79,16 +83,16 @@ func (f *Firer) assignFenceTimes() {
 		if fence.hasTimes() && fence.Clock.BootID != f.config.Start.BootID {
 			continue
 		}
-		if fence.hasTimes() && fence.Clock.ClockID == clockID && !f.endsBeforeDates(fence) {
-			continue
-		}
 		requestedAt := clock.Counter(fence.Clock.Counter)
-		if dueBefore := f.getDueBefore(requestedAt); dueBefore.After(fence.DueBefore) {
-			fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.getLastEpoch(requestedAt), f.storage.requestCommit()
-			fence.checkedSets = nil
-			f.restrictionVersion++
+		if !fence.hasTimes() || fence.Clock.ClockID != clockID || f.endsBeforeDates(fence) {
+			if dueBefore := f.getDueBefore(requestedAt); dueBefore.After(fence.DueBefore) {
+				fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.getLastEpoch(requestedAt), f.storage.requestCommit()
+				fence.checkedSets = nil
+				f.restrictionVersion++
+			}
 		}
-		fence.Clock.ClockID = clockID
+		fence.Clock.ClockID, fence.awaitsDates = clockID, f.mustAwaitDates(requestedAt)
+		f.updateTentativeEnds(fence)
 	}
 	f.fences = slices.DeleteFunc(f.fences, func(fence fence) bool {
 		return f.isDurable(fence.commit) && fence.LastEpoch+fenceRetentionEpochs < f.getEpoch()
@@ -103,14 +107,61 @@ func (f *Firer) endsBeforeDates(fence *fence) bool {
 		(f.spec.SlotAt(f.getDueBefore(requestedAt)) > f.spec.SlotAt(fence.DueBefore) || f.getLastEpoch(requestedAt) > fence.LastEpoch)
 }
 
-// isRecentRequest is true for a head's greatest age after a fence's first date. A clock that jumps ahead later, on this host
-// or an upstream's, must not revive the fence unless it is selected.
+// isRecentRequest is true for a head's greatest age after a fence's first date in this process, and until a vote of the Date
+// headers that began by then has ended. A clock that jumps ahead later, on this host or an upstream's, must not revive the
+// fence for good unless it is selected.
 func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
-	datedAt := requestedAt
-	if requestedAt >= f.startedAt {
-		datedAt = max(requestedAt, f.fencesLoadedAt)
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.awaitsDates && clock.Counter(fence.Clock.Counter) == requestedAt {
+			return true
+		}
 	}
-	return f.now.Counter.Sub(datedAt) <= clock.GetMaxHeadAge(f.spec)
+	return f.now.Counter.Sub(max(requestedAt, f.fencesLoadedAt)) <= clock.GetMaxHeadAge(f.spec)
+}
+
+// mustAwaitDates is false for an old fence while no Date is ahead: the previous process has fired without one too.
+func (f *Firer) mustAwaitDates(requestedAt clock.Counter) bool {
+	isOld := f.now.Counter.Sub(requestedAt) > clock.GetMaxHeadAge(f.spec)
+	return f.now.Elapsed < f.now.DatesPendingUntil && (!isOld || f.now.Record.HasUndecidedLead && f.isRecentRequest(requestedAt))
+}
+
+// updateTentativeEnds makes a fence of any age bar what it would if the later of two clocks were selected. A slot whose
+// deadline passes in the wait for the Date headers counts as fenced too, because another process can have fired in it.
+func (f *Firer) updateTentativeEnds(fence *fence) {
+	for dutyType := range duty.TypeCount {
+		var end time.Time
+		if f.now.Ambiguous {
+			end = f.getPostponedEnd(fence.Fence, 0, dutyType)
+		}
+		if slot := f.cursor.slot; f.mayBePostponedOver(fence, dutyType, slot) && f.getDeadlineDelay(slot) <= 0 && !end.After(f.spec.SlotStart(slot)) {
+			end = f.spec.SlotStart(slot + 1)
+		}
+		if !end.Equal(fence.tentativeEnds[dutyType]) {
+			fence.tentativeEnds[dutyType] = end
+			f.restrictionVersion++
+		}
+	}
+}
+
+// getPostponedEnd returns the end of a fence of this boot if a clock that is lead ahead of the reading dated it.
+func (f *Firer) getPostponedEnd(stored record.Fence, lead time.Duration, dutyType duty.Type) time.Time {
+	postponed, requestedAt := fence{Fence: stored}, clock.Counter(stored.Clock.Counter)
+	postponed.DueBefore, postponed.LastEpoch = f.getDueBefore(requestedAt).Add(lead), f.spec.EpochOf(f.spec.SlotAt(f.getLatestAt(requestedAt).Add(lead)))
+	return f.getFenceEnd(&postponed, dutyType)
+}
+
+func (f *Firer) mayBePostponedOver(fence *fence, dutyType duty.Type, slot duty.Slot) bool {
+	return fence.awaitsDates && f.spec.SlotStart(slot).Before(f.getPostponedEnd(fence.Fence, clock.GetMaxHeadAge(f.spec), dutyType))
+}
+
+// getDateDelay returns how long the duties of a type and slot still wait for Date headers that can extend a fence over them.
+func (f *Firer) getDateDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	for index := range f.fences {
+		if f.mayBePostponedOver(&f.fences[index], dutyType, slot) {
+			return max(f.now.DatesPendingUntil.Sub(f.now.Elapsed), 0)
+		}
+	}
+	return 0
 }
 
 // getDateLead returns by how much the Date headers postpone a fence that was requested at requestedAt.
@@ -187,6 +238,9 @@ func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	}
 	if dutytable.IsUniquePerEpoch(dutyType) && f.barsEpoch(fence) {
 		slot = max(slot, f.spec.FirstSlot(fence.LastEpoch+1))
+	}
+	if tentative := fence.tentativeEnds[dutyType]; tentative.After(f.spec.SlotStart(slot)) {
+		return tentative
 	}
 	return f.spec.SlotStart(slot)
 }

@@ -63,12 +63,12 @@ func (f *Firer) hasSuspensionTimedOut(p *pendingRecord) bool {
 
 // getFiringDelay returns the time until the duties of a type and slot can be published.
 func (f *Firer) getFiringDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot))
+	return max(f.getDueDelay(dutyType, slot), f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot))
 }
 
 // getCommitDelay returns the time until the duties of a type and slot can be reserved.
 func (f *Firer) getCommitDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
-	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getTakeoverDelay())
+	return max(f.getDueDelay(dutyType, slot)-f.config.CommitLead, f.getVoteDelay(dutyType, slot), f.getDateDelay(dutyType, slot), f.getTakeoverDelay())
 }
 
 // reportDueExclusions publishes the excluded duties that are due as missed.

@@ -25,7 +25,6 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 var knownFailuresByPlan = map[string]knownFailure{
 	"standby_has_a_fast_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
 	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"slow_restore_beside_a_hung_upstream":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},

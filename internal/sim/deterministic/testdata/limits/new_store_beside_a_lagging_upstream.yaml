@@ -14,4 +14,4 @@ queries: {rate: 8, key_skew: 1.1, cluster_fraction: 0.1}
 faults:
     - {kind: upstream_down, slot: 184, offset: 392ms, targets: [1]}
     - {kind: upstream, slot: 840, offset: 751ms, targets: [0], mode: restarted, depth: 5}
-    - {kind: corrupt, slot: 903, offset: 1.605033426s, duration: 19.203s, targets: [2]}
+    - {kind: wipe, slot: 903, offset: 1.605033426s, duration: 19.203s, targets: [2]}
