@@ -3,11 +3,13 @@ package scheduler_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store"
 	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -113,9 +115,51 @@ func TestClusterReceivesEpochNoticesBeforeGenesis(t *testing.T) {
 }
 
 func TestUnresolvedAdditionReportsNoMissToOtherClusters(t *testing.T) {
+	runUnresolvedAddition(t, (*fixture).addUnresolvedValidator)
+}
+
+func TestUnresolvedAdditionToManyClustersReportsNoMissToOthers(t *testing.T) {
 	knownbug.ExpectFailure(t, "addition-reports-misses-to-other-clusters", "cluster alpha received")
+	runUnresolvedAddition(t, func(f *fixture) {
+		f.addUnresolvedValidator()
+		validators := slices.Clone(f.config.Validators)
+		for index := range 257 {
+			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(1000 + index), Cluster: strconv.Itoa(index)})
+		}
+		_, err := f.scheduler.SetValidators(validators)
+		require.NoError(f.t, err)
+	})
+}
+
+func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
+	const slot = startSlot + 4
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.addUnresolvedValidator()
+		f.sleepUntil(slot+2, 0)
+		for _, source := range []string{"memory", "store"} {
+			for cluster, expected := range map[string]int{"alpha": 0, "beta": len(defaultTypes), "": len(defaultTypes)} {
+				subscription, missCount := f.openSubscription(duty.SubscribeOptions{Cluster: cluster, FromSlot: new(slot), ToSlot: new(slot)}), 0
+				for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
+					if event.Reason == duty.ReasonUnresolved {
+						missCount++
+					}
+				}
+				if missCount != expected {
+					t.Errorf("cluster %q received %d unresolved events from the %s, expected %d", cluster, missCount, source, expected)
+				}
+			}
+			f.stopScheduler()
+			f.startScheduler()
+		}
+		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(slot), Cluster: "alpha", Status: new(duty.Missed)}) {
+			t.Errorf("ReadRecords yields %+v, %v for cluster alpha, expected nothing", event, err)
+		}
+	})
+}
+
+func runUnresolvedAddition(t *testing.T, addValidators func(*fixture)) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		addValidators(f)
 		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", ToSlot: new(startSlot + 6)})
 		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
 			if event.Status == duty.Missed {

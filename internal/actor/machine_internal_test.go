@@ -153,6 +153,8 @@ func (m *scriptedMachine) GetSpec() *duty.ChainSpec { return &m.spec }
 
 func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
 
+func (*scriptedMachine) IsLookupRecent() bool { return true }
+
 func (m *scriptedMachine) ListKnownSets() []stored.Set { return m.knownSets }
 
 func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.script.isJustified }

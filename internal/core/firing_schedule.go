@@ -23,6 +23,8 @@ func (m firingSchedule) GetSpec() *duty.ChainSpec {
 
 func (m firingSchedule) GetRegistry() *dutyset.Registry { return m.schedule.GetRegistry() }
 
+func (m firingSchedule) IsLookupRecent() bool { return m.schedule.IsLookupRecent() }
+
 func (m firingSchedule) ListKnownSets() []stored.Set { return m.savedState.Sets }
 
 func (m firingSchedule) IsPreviousEpochJustified(epoch duty.Epoch) bool {

@@ -1,6 +1,7 @@
 package dutyset
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,23 @@ func (s *Set) CoversRegistry(registry *Registry) bool { return len(s.ListUncover
 // CoversCluster reports whether the set determines the duties of a cluster's confirmed validators.
 func (s *Set) CoversCluster(registry *Registry, cluster record.ClusterKey) bool {
 	return !s.getBinding(registry).uncoveredClusters[cluster]
+}
+
+// ListUnresolvedClusters returns, sorted, the clusters with a validator whose duties the set does not determine. With
+// isLookupRecent, one that a lookup has not found has none. It returns nil if there are more than maxCount.
+func (s *Set) ListUnresolvedClusters(registry *Registry, isLookupRecent bool, maxCount int) []record.ClusterKey {
+	uncovered := s.getBinding(registry).uncoveredClusters
+	clusters := slices.Collect(maps.Keys(uncovered))
+	for cluster, isLookupPending := range registry.unconfirmedClusters {
+		if (isLookupPending || !isLookupRecent) && !uncovered[cluster] {
+			clusters = append(clusters, cluster)
+		}
+	}
+	if len(clusters) > maxCount {
+		return nil
+	}
+	slices.Sort(clusters)
+	return clusters
 }
 
 // ListUncovered returns the confirmed validators of registry for which CoversValidator is false, in increasing index:

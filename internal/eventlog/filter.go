@@ -37,12 +37,15 @@ func (f *filter) matchesType(dutyType duty.Type) bool {
 	return f.typeMask == 0 || f.typeMask&(1<<dutyType) != 0
 }
 
-// matchesRecord keeps an event whose validators are unknown, because it can concern any cluster.
+// matchesRecord keeps an event whose validators are unknown, unless the duties of the cluster were known.
 func (f *filter) matchesRecord(stored *record.Record) bool {
 	if !f.matchesType(stored.Header.Type) {
 		return false
 	}
-	return f.cluster == allClusters || stored.Rows.Len() == 0 || stored.Rows.GetClusterIndex().HasCluster(f.cluster)
+	if stored.Rows.Len() == 0 {
+		return f.cluster == allClusters || record.MayConcernCluster(stored.UnresolvedClusters, f.cluster)
+	}
+	return f.cluster == allClusters || stored.Rows.GetClusterIndex().HasCluster(f.cluster)
 }
 
 // selectRows sets the event's Validators and Definitions. A cluster's rows are copied to buffer.

@@ -99,7 +99,7 @@ func (s *snapshot) trimSlots(storedID duty.EventID) {
 func copyWithoutDefinitions(records []record.Record) []record.Record {
 	copies := make([]record.Record, len(records))
 	for index := range records {
-		copies[index].Header = records[index].Header
+		copies[index].Header, copies[index].UnresolvedClusters = records[index].Header, records[index].UnresolvedClusters
 		if first := findRows(records, records[index].Rows); first < index {
 			copies[index].Rows = copies[first].Rows
 		} else {

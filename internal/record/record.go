@@ -4,6 +4,7 @@ package record
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"bifrost.internal/dutyd/duty"
@@ -15,6 +16,8 @@ type Record struct {
 	Header duty.Event
 	// Rows is nil in slot events and if the validators are unknown.
 	Rows *Rows
+	// UnresolvedClusters is sorted, and holds the clusters that a record without Rows concerns. If it is empty, that can be any.
+	UnresolvedClusters []ClusterKey
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
 	// IsRepublished is true if an earlier process has decided the record. It is not stored.
@@ -37,6 +40,12 @@ func NewVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
 // IsUndecided reports whether the record has no outcome yet.
 func (r *Record) IsUndecided() bool {
 	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
+}
+
+// MayConcernCluster reports whether a record without Rows, and with unresolvedClusters, can stand for a duty of cluster.
+func MayConcernCluster(unresolvedClusters []ClusterKey, cluster ClusterKey) bool {
+	_, isListed := slices.BinarySearch(unresolvedClusters, cluster)
+	return isListed || len(unresolvedClusters) == 0
 }
 
 // Rows holds the duties of one event in parallel slices, in increasing validator index. It is immutable, and is

@@ -10,7 +10,7 @@ import (
 )
 
 // Filter selects duty events and their rows. The zero value selects everything, and each field narrows the selection.
-// An event whose validators are unknown passes Cluster and Validator only if Slot is set.
+// An event whose validators are unknown passes Cluster and Validator only if Slot is set, and Cluster only if it can concern that.
 type Filter struct {
 	// FromSlot and ToSlot are inclusive.
 	Slot, FromSlot, ToSlot *duty.Slot

@@ -139,7 +139,8 @@ func (q *query) selectEvent(located *locatedEvent) (event duty.Event, isSelected
 		return event, false, nil
 	}
 	if !located.hasRows() {
-		return event, q.filter.matchesAllRows() || q.filter.Slot != nil, nil
+		mayConcernCluster := q.filter.Cluster == "" || record.MayConcernCluster(located.UnresolvedClusters, q.cluster)
+		return event, q.filter.matchesAllRows() || q.filter.Slot != nil && mayConcernCluster, nil
 	}
 	selectRows := rowSelector(q.findCandidateRows)
 	switch {

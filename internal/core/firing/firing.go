@@ -21,6 +21,8 @@ type Schedule interface {
 	// GetSpec returns nil until the chain is known.
 	GetSpec() *duty.ChainSpec
 	GetRegistry() *dutyset.Registry
+	// IsLookupRecent reports whether the validators that the last lookup did not find certainly have no duties.
+	IsLookupRecent() bool
 	GetDuties(dutyType duty.Type, slot duty.Slot) Duties
 	// GetSet returns Duties.Set at a fraction of the cost. Each step asks for it dozens of times.
 	GetSet(dutyType duty.Type, slot duty.Slot) *dutyset.Set

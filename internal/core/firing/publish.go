@@ -7,6 +7,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 )
 
@@ -15,6 +16,8 @@ const (
 	// voteWaitMargin is the end of its window in which it no longer waits, in addition to the time that a commit takes.
 	voteWaitTimeout = time.Second
 	voteWaitMargin  = 100 * time.Millisecond
+	// maxUnresolvedClusters bounds a record without rows at 2 KiB. A failing lookup causes one per type and slot.
+	maxUnresolvedClusters = 256
 )
 
 // pendingRecord is a record that has been reserved or recovered, and not published.
@@ -326,9 +329,23 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 }
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
-	missed := record.Record{Header: f.newDutyHeader(dutyType, f.cursor.slot), Rows: rows.StripDefinitions()}
-	missed.Header.ID, missed.Header.Status, missed.Header.Reason, missed.Header.Late = f.allocateEventID(), duty.Missed, reason, false
+	missed := record.Record{Header: f.newMissedHeader(dutyType, reason), Rows: rows.StripDefinitions()}
 	f.publishOutcome(missed, missed.Rows)
+}
+
+// publishUnknownMissed reports the duties that set does not determine. If set is nil, they can be of any cluster.
+func (f *Firer) publishUnknownMissed(dutyType duty.Type, reason duty.Reason, set *dutyset.Set) {
+	missed := record.Record{Header: f.newMissedHeader(dutyType, reason)}
+	if set != nil {
+		missed.UnresolvedClusters = set.ListUnresolvedClusters(f.schedule.GetRegistry(), f.schedule.IsLookupRecent(), maxUnresolvedClusters)
+	}
+	f.publishOutcome(missed, nil)
+}
+
+func (f *Firer) newMissedHeader(dutyType duty.Type, reason duty.Reason) duty.Event {
+	header := f.newDutyHeader(dutyType, f.cursor.slot)
+	header.ID, header.Status, header.Reason, header.Late = f.allocateEventID(), duty.Missed, reason, false
+	return header
 }
 
 // newDutyHeader returns an undecided header. The caller sets its ID.

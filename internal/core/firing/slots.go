@@ -164,10 +164,13 @@ func (f *Firer) closeSlot() {
 		}
 		// An earlier process that has a record of the type knew its duties, so they are not also reported as unresolved.
 		if (awaitsVote || !duties.IsComplete) && dutytable.CanFire(f.spec, dutyType, slot, f.config.MaxDrift) && !f.hasRecoveredRecord(dutyType, slot) {
-			if awaitsVote || f.hasUnknownDuties(dutyType, duties) {
-				f.publishMissed(dutyType, duty.ReasonUnresolved, nil)
-			} else if dutyType != duty.Proposer || !f.hasDuties(dutyType, slot) { // A slot has one proposer.
-				f.publishMissed(dutyType, duty.ReasonHistoryUnknown, nil)
+			switch {
+			case awaitsVote:
+				f.publishUnknownMissed(dutyType, duty.ReasonUnresolved, nil)
+			case f.hasUnknownDuties(dutyType, duties):
+				f.publishUnknownMissed(dutyType, duty.ReasonUnresolved, duties.Set)
+			case dutyType != duty.Proposer || !f.hasDuties(dutyType, slot): // A slot has one proposer.
+				f.publishUnknownMissed(dutyType, duty.ReasonHistoryUnknown, duties.Set)
 			}
 		}
 	}

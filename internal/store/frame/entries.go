@@ -206,7 +206,14 @@ func appendEvent(buffer []byte, e *Event) []byte {
 	buffer = codec.AppendString(codec.AppendString(buffer, h.Status), h.Reason)
 	buffer = codec.AppendTimes(buffer, h.SlotStart, h.SlotEnd, h.Deadline, h.DueAt, h.FiredAt, h.ClockEarliest, h.ClockLatest)
 	buffer = append(binary.AppendVarint(buffer, int64(h.SyncDuration)), h.DependentRoot[:]...)
-	return codec.AppendUvarints(codec.AppendUint64s(buffer, uint64(e.Rows.Offset)), uint64(e.Rows.ValidatorLength), uint64(e.Rows.DetailLength))
+	buffer = codec.AppendUvarints(codec.AppendUint64s(buffer, uint64(e.Rows.Offset)), uint64(e.Rows.ValidatorLength), uint64(e.Rows.DetailLength))
+	if len(e.UnresolvedClusters) > 0 {
+		buffer = codec.AppendUvarints(buffer, uint64(len(e.UnresolvedClusters)))
+		for _, cluster := range e.UnresolvedClusters {
+			buffer = codec.AppendUint64s(buffer, uint64(cluster))
+		}
+	}
+	return buffer
 }
 
 func readEventID(d *codec.Decoder) duty.EventID {
@@ -227,5 +234,8 @@ func readEvent(d *codec.Decoder) (e Event) {
 	h.SyncDuration = time.Duration(d.ReadVarint())
 	d.ReadBytes(h.DependentRoot[:])
 	e.Rows = RowsLocation{int64(d.ReadUint64()), int64(d.ReadUvarint()), int64(d.ReadUvarint())}
+	if !d.IsAtEnd() {
+		e.UnresolvedClusters = codec.ReadList(d, 8, func(cluster *record.ClusterKey) { *cluster = record.ClusterKey(d.ReadUint64()) })
+	}
 	return e
 }

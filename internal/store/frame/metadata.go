@@ -91,20 +91,21 @@ type RowsLocation struct{ Offset, ValidatorLength, DetailLength int64 }
 // Event is a record or an outcome. Its rows are in the same file, in its own frame or in an earlier one.
 type Event struct {
 	Header duty.Event
-	// IsAhead and SavedAs are those of record.Record.
+	// IsAhead, SavedAs and UnresolvedClusters are those of record.Record.
 	IsOutcome, IsAhead bool
 	SavedAs            duty.EventID
+	UnresolvedClusters []record.ClusterKey
 	Rows               RowsLocation
 }
 
 // NewEvent returns the entry of r without its rows.
 func NewEvent(r *record.Record, isOutcome bool) Event {
-	return Event{Header: r.Header, IsOutcome: isOutcome, IsAhead: r.IsAhead, SavedAs: r.SavedAs}
+	return Event{Header: r.Header, IsOutcome: isOutcome, IsAhead: r.IsAhead, SavedAs: r.SavedAs, UnresolvedClusters: r.UnresolvedClusters}
 }
 
 // NewRecord is the inverse of NewEvent.
 func (e *Event) NewRecord(rows *record.Rows) record.Record {
-	return record.Record{Header: e.Header, Rows: rows, IsAhead: e.IsAhead, SavedAs: e.SavedAs}
+	return record.Record{Header: e.Header, Rows: rows, IsAhead: e.IsAhead, SavedAs: e.SavedAs, UnresolvedClusters: e.UnresolvedClusters}
 }
 
 // GetSavedID returns the ID that a record shares with its outcome.
