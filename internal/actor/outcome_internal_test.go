@@ -198,19 +198,40 @@ func TestRebootHasACostAfterAReorgOfALockedEpoch(t *testing.T) {
 }
 
 func TestMissOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
+	runRestartOnAFullDisk(t, (*host).stopProcess)
+	runRestartOnAFullDisk(t, (*host).killProcess)
+}
+
+func TestMissOfAnEarlierSlotOnAFullDiskKeepsItsIDAcrossARestart(t *testing.T) {
 	knownbug.ExpectFailure(t, "disk-fault-repeats-misses", "the miss is replayed under ID")
+	runRestartOnAFullDisk(t, func(h *host) {
+		h.runUntil(h.now + slotDuration)
+		h.stopProcess()
+	})
+}
+
+// runRestartOnAFullDisk calls stop at a slot's deadline, and checks the ID of that slot's miss after the next start.
+func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	h := newHost(t, enableProposals)
 	h.runUntil(slotDuration - tick/2)
 	h.fillDataDisk()
-	h.runUntil(3 * slotDuration)
+	h.runUntil(3*slotDuration - maxDrift)
 	cursor := h.lastID
-	h.stopProcess()
-	h.runUntil(4 * slotDuration)
+	stop(h)
+	h.runUntil(5 * slotDuration)
 	records, err := h.actor.archive.ReadSlot(cursor.Slot)
 	require.NoError(t, err)
 	if id := records[0].Header.ID; id != cursor {
 		t.Errorf("the miss is replayed under ID %s, expected the delivered %s", id, cursor)
 	}
+	h.fileSystem.SetHook(nil)
+	h.runUntil(7 * slotDuration)
+	for name := range h.fileSystem.TakeSnapshot(runtimeDirectory) {
+		if strings.HasSuffix(name, ".misses") {
+			t.Errorf("the runtime directory still has %s after a commit", name)
+		}
+	}
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error [1]", "2 missed store_error voided [1]")
 }
 
 func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {

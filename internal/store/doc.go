@@ -30,7 +30,8 @@
 // length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
 //
 // The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit.
-// Firings that it refuses are appended to a file of the same format beside the marker, which ends in ".outcomes".
+// Firings that it refuses are appended to a file of the same format beside the marker, which ends in ".outcomes". The
+// other outcomes of the newest slot overwrite one that ends in ".misses".
 //
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.

@@ -56,7 +56,7 @@ func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 			return err
 		}
 		if err := s.writeOutcomes(pending, storeID); err != nil {
-			return errors.Join(err, s.fallbackOutcomes.appendFirings(s, pending, storeID))
+			return errors.Join(err, s.fallbackOutcomes.appendFirings(s, pending, storeID), s.fallbackMisses.replaceMisses(s, pending, storeID))
 		}
 		return nil
 	})

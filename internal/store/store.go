@@ -51,10 +51,11 @@ type Store struct {
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
 
-	// outcomesFileMutex serializes AppendOutcomes, and guards the two files.
+	// outcomesFileMutex serializes AppendOutcomes, and guards the three files.
 	outcomesFileMutex sync.Mutex
 	outcomesFile      outcomesFile
 	fallbackOutcomes  fallbackOutcomes
+	fallbackMisses    fallbackOutcomes
 
 	// Only Load, SaveState and adoptDirectory access saver.
 	saver stateSaver
@@ -107,6 +108,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		listRecord:       baseFile.appendExtension(listRecordExtension),
 		blockedRecord:    baseFile.appendExtension(blockedRecordExtension),
 		fallbackOutcomes: fallbackOutcomes{file: baseFile.appendExtension(fallbackOutcomesExtension)},
+		fallbackMisses:   fallbackOutcomes{file: baseFile.appendExtension(fallbackMissesExtension)},
 		state:            frame.State{StoreID: fileSystem.GenerateID()},
 		saver:            newStateSaver(0),
 	}, nil
@@ -195,8 +197,9 @@ func (s *Store) recoverState() error {
 		s.inheritedFenceClocks = append(s.inheritedFenceClocks, fence.Clock)
 	}
 	firings, err := s.fallbackOutcomes.readFile(s.state.StoreID)
-	s.catalog.pending.adoptRecords(firings)
-	return err
+	misses, missesErr := s.fallbackMisses.readFile(s.state.StoreID)
+	s.catalog.pending.adoptRecords(append(firings, misses...))
+	return errors.Join(err, missesErr)
 }
 
 // runWriter runs write unless the store is closed.

@@ -326,6 +326,7 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	}
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)
+	f.background.retryAt = 0 // The runtime directory can accept what the data directory refuses.
 }
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {
