@@ -20,7 +20,8 @@ type ValidatorLoader func(storedDigest [32]byte) (validators []duty.Validator, d
 // and no duty of a slot that starts within 3 × MaxDrift, or earlier. A removed one fires nothing after the return. A
 // removal waits until it is stored, so that the validator is fenced if it returns across a restart. On a failing disk
 // it waits for about a second, and a restart before the disk recovers fences all validators. Before Run nothing is
-// stored, and the start compares the last list with the stored one.
+// stored, and the start compares the last list with the stored one. A validator that changes its cluster fires nothing
+// in the former one after the return, which can wait for a sync in progress, at most until its slot's deadline.
 func (s *Scheduler) SetValidators(validators []duty.Validator) (duty.ValidatorChanges, error) {
 	if err := checkUnsetKeys(validators); err != nil {
 		return duty.ValidatorChanges{}, err

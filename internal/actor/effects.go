@@ -58,9 +58,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 		a.saveDowntime(effects.Reading.Elapsed)
 	}
 	a.releaseSubscribers()
-	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
+	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
 	if isPreloaded && effects.Fatal == nil {
 		return a.stepMachine(history)
 	}

@@ -273,26 +273,31 @@ func TestNodeIsNotReadyInTheSlotAfterASlowSyncVoidsARecord(t *testing.T) {
 }
 
 func TestMoveDuringASlowSyncCostsNoOtherDuty(t *testing.T) {
-	runMoveDuringSlowSyncs(t).assertEvents(duty.Attester, "1 fired [1 2]")
+	runMoveDuringSlowSyncs(t, func(*host) {}).assertEvents(duty.Attester, "1 fired [1 2]")
 }
 
-func TestMoveWithoutTimeForASecondSyncFiresInTheNewCluster(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-sync-keeps-old-cluster", "the proposal has cluster 0")
-	for _, p := range runMoveDuringSlowSyncs(t).published {
-		if p.Header.Type == duty.Proposer && p.Rows != nil && p.at > slotDuration && p.Rows.Clusters[0] != record.NewClusterKey("new") {
-			t.Errorf("the proposal has cluster %d, expected the new one", p.Rows.Clusters[0])
+func TestNothingFiresInAFormerClusterAfterTheReloadReturns(t *testing.T) {
+	earlierCount := 0
+	h := runMoveDuringSlowSyncs(t, func(h *host) { earlierCount = len(h.published) })
+	h.assertEvents(duty.Proposer, "0 fired [1]", "1 fired [1]")
+	if !slices.ContainsFunc(h.published[earlierCount:], func(p publication) bool { return p.Header.Type == duty.Attester }) {
+		t.Error("the reload returned after the attestation, expected it to wait only for the proposal")
+	}
+	for _, p := range h.published[earlierCount:] {
+		if p.Rows != nil && p.Rows.Clusters[0] != record.NewClusterKey("new") {
+			t.Errorf("the %s event has cluster %d, expected the new one", p.Header.Type, p.Rows.Clusters[0])
 		}
 	}
 }
 
 // runMoveDuringSlowSyncs changes the proposer's cluster during its commit in slot 1. Each commit takes 400 ms.
-func runMoveDuringSlowSyncs(t *testing.T) *host {
+func runMoveDuringSlowSyncs(t *testing.T, observeReturn func(*host)) *host {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration)
 	h.isHeld[CommitQueue] = true
 	h.runUntil(slotDuration + tick)
-	h.stepActor(Reload{Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) {}})
+	h.stepActor(Reload{Validators: []duty.Validator{{Index: testValidator, Cluster: "new"}, {Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) { observeReturn(h) }})
 	for h.now < 2*slotDuration {
 		if h.runUntil(h.now + 400*time.Millisecond); len(h.queues[CommitQueue]) > 0 {
 			commit := h.queues[CommitQueue][0]

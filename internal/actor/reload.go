@@ -16,11 +16,13 @@ import (
 // removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory has them.
 const removalTimeout = time.Second
 
-// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored.
+// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored, or that has moved a validator
+// of a record in flight.
 type reloadAwaitingCommit struct {
 	changes    duty.ValidatorChanges
 	generation uint64
-	deadline   clock.Instant
+	// deadline ends the wait for the removals, and moveDeadline that for the record, which lasts while no clock is in use.
+	deadline, moveDeadline clock.Instant
 }
 
 // Reload is the input that replaces the validator list. Reloads are applied one at a time, in order.
@@ -28,8 +30,8 @@ type Reload struct {
 	Validators []duty.Validator
 	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
 	SourceDigest [32]byte
-	// Done is called by a later Step, once the machine uses the list and a removal is stored. After an error the old list stays in use.
-	// It must not block, and is not called after Stop.
+	// Done is called by a later Step, once the machine uses the list, a removal is stored, and nothing can fire in a former cluster.
+	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
 }
 
@@ -110,19 +112,25 @@ func (a *Actor) buildListChange() {
 			case a.GetSnapshot().Registry != base:
 				a.buildListChange()
 				return nil
-			case removed != nil:
-				a.reloadAwaitingCommit = &reloadAwaitingCommit{change.changes, generation, a.ReadClock().Elapsed.Add(removalTimeout)}
-			default:
-				defer a.finishReload(change.changes, nil)
 			}
+			now, wait := a.ReadClock().Elapsed, &reloadAwaitingCommit{changes: change.changes, generation: generation}
+			if removed != nil {
+				wait.deadline = now.Add(removalTimeout)
+			}
+			if spec := a.GetSnapshot().Spec; spec != nil {
+				wait.moveDeadline = now.Add(spec.SlotDuration)
+			}
+			a.reloadAwaitingCommit = wait
 			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, change.added)
 		}
 	})
 }
 
 // finishReloadAwaitingCommit ends the wait once the removals are stored, or at the first step after removalTimeout.
+// A record that can still fire in a former cluster prolongs it.
 func (a *Actor) finishReloadAwaitingCommit(now clock.Instant) {
-	if r := a.reloadAwaitingCommit; r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
+	r := a.reloadAwaitingCommit
+	if r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) && (now >= r.moveDeadline || !a.machine.GetFiringStatus().MayFireInFormerCluster) {
 		a.reloadAwaitingCommit = nil
 		a.finishReload(r.changes, nil)
 	}

@@ -201,7 +201,8 @@ func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
 }
 
 // recommitMovedRecords commits a record again if a validator has changed its cluster during the sync, because after a crash
-// it is delivered again as it was committed. Without time for that sync, it keeps the clusters that it was due under.
+// it is delivered again as it was committed. Without time for that sync, it keeps the clusters that it was due under,
+// and the reload waits for its decision.
 func (f *Firer) recommitMovedRecords() {
 	for index := range f.pending {
 		p := &f.pending[index]
@@ -239,21 +240,31 @@ func (f *Firer) moveAheadRecord(p *pendingRecord) *record.Rows {
 
 // applyClusterMoves gives p the clusters of the list in use, and reports whether that has changed any.
 func (f *Firer) applyClusterMoves(p *pendingRecord) bool {
-	registry := f.schedule.GetRegistry()
-	if p.key.registry == registry {
+	if !f.hasMovedValidator(p) {
 		return false
 	}
-	clusters := slices.Clone(p.Rows.Clusters)
+	registry, clusters := f.schedule.GetRegistry(), slices.Clone(p.Rows.Clusters)
 	for rowIndex, index := range p.Rows.Validators {
 		if cluster, isListed := registry.FindCluster(index); isListed {
 			clusters[rowIndex] = cluster
 		}
 	}
-	if slices.Equal(clusters, p.Rows.Clusters) {
-		return false
-	}
 	p.Rows = &record.Rows{Validators: p.Rows.Validators, Clusters: clusters, Definitions: p.Rows.Definitions}
 	return true
+}
+
+// hasMovedValidator reports whether the list in use has a validator of p in another cluster.
+func (f *Firer) hasMovedValidator(p *pendingRecord) bool {
+	registry := f.schedule.GetRegistry()
+	if p.key.registry == registry {
+		return false
+	}
+	for rowIndex, index := range p.Rows.Validators {
+		if cluster, isListed := registry.FindCluster(index); isListed && cluster != p.Rows.Clusters[rowIndex] {
+			return true
+		}
+	}
+	return false
 }
 
 // recheckRows applies the removals, fences and locks that have appeared since p was reserved.

@@ -1,6 +1,7 @@
 package firing
 
 import (
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -26,6 +27,8 @@ type Status struct {
 	BarsMovedAttestations bool
 	// HasMissedDeadline is true if a slow sync has cost duties of the previous slot.
 	HasMissedDeadline bool
+	// MayFireInFormerCluster is true while an undecided record has a validator in a cluster that it has left.
+	MayFireInFormerCluster bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
 	// Uptime is the time since the first step.
@@ -54,6 +57,7 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
+	status.MayFireInFormerCluster = slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.IsAhead && p.IsUndecided() && f.hasMovedValidator(&p) })
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
