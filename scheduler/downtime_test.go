@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -254,4 +255,32 @@ func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot) {
 			t.Errorf("the downtime's record has the proposers %v, expected %v", recorded, expected)
 		}
 	})
+}
+
+func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
+	for name, reorgSlot := range map[string]duty.Slot{"before the stop": boundarySlot + 6, "in the downtime": boundarySlot + 12, "after the start": boundarySlot + 20} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+				f.startScheduler()
+				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: f.stopScheduler, boundarySlot + 14: f.startScheduler}
+				for _, slot := range slices.Sorted(maps.Keys(actions)) {
+					f.sleepUntil(slot, 0)
+					actions[slot]()
+				}
+				f.sleepUntil(boundarySlot+33, 0)
+				reasons := map[duty.ValidatorIndex][]duty.Reason{}
+				for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Epoch: new(f.getChain().GetEpoch(boundarySlot)), Type: new(duty.Attester)}) {
+					require.NoError(t, err)
+					for _, index := range event.Validators {
+						reasons[index] = append(reasons[index], event.Reason)
+					}
+				}
+				for _, validator := range f.config.Validators {
+					if own := reasons[validator.Index]; len(own) == 0 || len(own) > 1 && slices.Contains(own, duty.ReasonReorg) {
+						t.Fatalf("validator %d has records with the reasons %q, expected at least one, and reorg only alone", validator.Index, own)
+					}
+				}
+			})
+		})
+	}
 }

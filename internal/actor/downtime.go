@@ -113,8 +113,7 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 		if set == nil || !dutytable.CanFire(r.spec, dutyType, slot, r.maxDrift) {
 			continue
 		}
-		ofType := slices.DeleteFunc(slices.Clone(recorded), func(other record.Record) bool { return other.Header.Type != dutyType })
-		if rows := r.selectUnrecordedRows(set, slot, ofType); rows != nil {
+		if rows := r.selectUnrecordedRows(set, slot, record.SelectType(recorded, dutyType)); rows != nil {
 			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
 			if slices.Contains(r.correctedSets, set) { // A subscriber may have received the orphaned duties, and an ID has only one content.
 				header.ID.Sequence += uint32(duty.TypeCount)

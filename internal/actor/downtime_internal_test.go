@@ -108,7 +108,7 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 	h.advanceTo(5*slotDuration + tick)
 	h.runUntil(7 * slotDuration)
 	const blocked = " missed store_error [1]"
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3"+blocked, "4 missed downtime [1]")
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3 missed store_error voided [1]", "4 missed downtime [1]")
 }
 
 func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {

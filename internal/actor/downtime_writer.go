@@ -26,6 +26,8 @@ type downtimeWriter struct {
 	awaitsPastSets bool
 	// holdsSubscribers is true while resuming subscribers share that wait.
 	holdsSubscribers bool
+	// attestations holds the attester records of the stored slots that are in the epoch of the start.
+	attestations []record.Record
 	// The tasks own these. The slots before observedEnd have been passed to Config.ObserveDowntime.
 	observedEnd duty.Slot
 	errorLog    errorLog
@@ -98,9 +100,12 @@ func (a *Actor) saveDowntime(now clock.Instant) {
 	w.isWriting = true
 	report, slot := a.archive.downtime.Load(), w.slot
 	a.runTask(DowntimeQueue, func() continuation {
-		err := a.saveDowntimeSlot(report, slot)
+		attestations, err := a.saveDowntimeSlot(report, slot)
 		a.logError(&w.errorLog, "duties of the downtime are not recorded as missed yet", err)
 		return func() error {
+			if err == nil && report.spec.EpochOf(slot) == report.spec.EpochOf(report.endSlot) {
+				w.attestations = append(w.attestations, attestations...)
+			}
 			now := a.reading.Load().Elapsed
 			if w.isWriting = false; err != nil && !errors.Is(err, codec.ErrCorrupt) {
 				w.retryAt = now.Add(stateRetryDelay)
@@ -114,15 +119,16 @@ func (a *Actor) saveDowntime(now clock.Instant) {
 }
 
 // saveDowntimeSlot runs in a task. It is unknown which duties of a slot with a corrupt or pruned record fired, so such a
-// slot gets no record.
-func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
+// slot gets no record. It returns the slot's attester records.
+func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) ([]record.Record, error) {
 	recorded, err := a.store.ReadSlot(slot)
 	if errors.Is(err, record.ErrNoRecord) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	missed := report.listMissed(slot, recorded)
+	attestations := record.SelectType(slices.Concat(recorded, missed), duty.Attester)
 	err = a.store.AppendOutcomes(missed)
 	// The process that a crash or a stop interrupted could not report these, and its counters are gone.
 	interrupted := slices.DeleteFunc(recorded, func(r record.Record) bool { return !r.IsUndecided() && r.Header.Reason != duty.ReasonCancelled })
@@ -130,7 +136,15 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) error {
 		a.config.ObserveDowntime(lost)
 		w.observedEnd = slot + 1
 	}
-	return err
+	return attestations, err
+}
+
+func (a *Actor) takeDowntimeAttestations() (records []record.Record, completeSince time.Time) {
+	if a.archive.downtime.Load() == nil {
+		completeSince = a.completeSince
+	}
+	records, a.downtimeWriter.attestations = a.downtimeWriter.attestations, nil
+	return records, completeSince
 }
 
 // verifyDowntimeSets replaces the report's sets that are orphaned or incomplete, and adds those that were not stored. It returns

@@ -24,7 +24,9 @@ type script struct {
 	// proposer proposes in every slot of the epoch. Validator 0 is never listed.
 	proposer duty.ValidatorIndex
 	// keepsSets leaves the sets as they are when the list changes.
-	keepsSets    bool
+	keepsSets bool
+	// orphan is nil, or an attester set that the machine lists as known.
+	orphan       *stored.Set
 	isJustified  bool
 	isIncomplete bool
 	pendingSince clock.Instant
@@ -155,7 +157,12 @@ func (m *scriptedMachine) GetRegistry() *dutyset.Registry { return m.registry }
 
 func (*scriptedMachine) IsLookupRecent() bool { return true }
 
-func (m *scriptedMachine) ListKnownSets() []stored.Set { return m.knownSets }
+func (m *scriptedMachine) ListKnownSets() []stored.Set {
+	if m.script.orphan != nil {
+		return append([]stored.Set{*m.script.orphan}, m.knownSets...)
+	}
+	return m.knownSets
+}
 
 func (m *scriptedMachine) IsPreviousEpochJustified(duty.Epoch) bool { return m.script.isJustified }
 

@@ -151,7 +151,7 @@ func runReorgIntoThePast(t *testing.T, change func(*host), expected ...string) {
 	h := newHost(t)
 	h.script.attesterSlot = 6
 	h.runUntil(3*slotDuration + tick)
-	h.script.attesterSlot = 1
+	h.script.attesterSlot, h.script.orphan = 1, &h.actor.stateWriter.state.Sets[0]
 	h.runUntil(4*slotDuration + tick)
 	change(h)
 	h.runUntil((slotsPerEpoch + 1) * slotDuration)
@@ -167,8 +167,19 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedOnce(t *testing.T) {
 }
 
 func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
 	runReorgIntoThePast(t, (*host).killProcess, "7 missed reorg [1 2]")
+	runReorgIntoThePast(t, func(h *host) {
+		h.killProcess()
+		h.reloadValidators(otherValidator, 3)
+	}, "7 missed reorg [2]")
+}
+
+func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsEnd(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
+	runReorgIntoThePast(t, func(h *host) {
+		h.killProcess()
+		h.advanceTo(slotsPerEpoch * slotDuration)
+	}, "7 missed reorg [1 2]")
 }
 
 func TestAttestationThatMovesBeforeTheStartIsNotCalledMissed(t *testing.T) {

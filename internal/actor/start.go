@@ -76,6 +76,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 	a.writtenClockRecord = a.store.ReadClockRecord()
 	config := a.config.Machine
 	config.Registry, config.Start, config.ClockRecord = list.Registry, start, a.writtenClockRecord
+	config.Firing.TakeDowntimeAttestations = a.takeDowntimeAttestations
 	a.machine = a.newMachine(config)
 	a.publishSnapshot(core.NewSnapshot(list.Registry))
 	a.isListLoaded.Store(true)

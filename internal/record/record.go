@@ -42,6 +42,11 @@ func (r *Record) IsUndecided() bool {
 	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
 }
 
+// SelectType returns a copy of records with only those of dutyType.
+func SelectType(records []Record, dutyType duty.Type) []Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return r.Header.Type != dutyType })
+}
+
 // MayConcernCluster reports whether a record without Rows, and with unresolvedClusters, can stand for a duty of cluster.
 func MayConcernCluster(unresolvedClusters []ClusterKey, cluster ClusterKey) bool {
 	_, isListed := slices.BinarySearch(unresolvedClusters, cluster)

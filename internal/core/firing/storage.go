@@ -183,7 +183,7 @@ func (f *Firer) CompleteOperation(result record.Result) {
 	operation := s.inFlight
 	s.inFlight, s.hasBlockedWrite, s.lastError = nil, false, result.Err
 	if operation.Kind == record.LoadHistory {
-		s.lastError = f.applyHistory(result)
+		s.lastError, f.earlierAttestations = f.applyHistory(result), record.SelectType(result.History.Records, duty.Attester)
 	} else {
 		f.completeCommit(&operation.Commit, result.Err)
 	}
