@@ -221,18 +221,32 @@ func TestCorrectionOfTheDowntimeKeepsTheIDsOfUnchangedMisses(t *testing.T) {
 }
 
 func TestDowntimeIncludesValidatorsThatWereUnresolvedAtTheStop(t *testing.T) {
-	runStopWithUnresolvedAdditions(t, startSlot+7)
+	runStopWithUnresolvedAdditions(t, startSlot+7, func(*fixture) {})
 }
 
 func TestDowntimeOfAnEarlierEpochIncludesUnresolvedValidators(t *testing.T) {
-	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposers \[\]`)
-	runStopWithUnresolvedAdditions(t, boundarySlot+2)
+	runStopWithUnresolvedAdditions(t, boundarySlot+2, func(*fixture) {})
+	runStopWithUnresolvedAdditions(t, boundarySlot+32+2, func(*fixture) {})
+	runStopWithUnresolvedAdditions(t, boundarySlot+2, (*fixture).injectReorg)
 }
 
-func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot) {
+func TestDowntimeOfAFinalizedEpochIncludesUnresolvedValidators(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposer duties of \[\]`)
+	runStopWithUnresolvedAdditions(t, boundarySlot+2*32+2, func(*fixture) {})
+}
+
+func TestDowntimeIncludesUnresolvedValidatorsButNotThoseThatTheStartAdds(t *testing.T) {
+	for _, restartSlot := range []duty.Slot{startSlot + 7, boundarySlot + 2} {
+		runStopWithUnresolvedAdditions(t, restartSlot, func(f *fixture) { f.config.Validators = listValidators(640) })
+	}
+}
+
+// runStopWithUnresolvedAdditions adds all validators but some attesters of the slot that it checks, and calls change in the downtime.
+func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot, change func(*fixture)) {
 	const missedSlot = startSlot + 5
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
-		validators := f.config.Validators
+	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+		unlisted := f.listAssigned(duty.Attester, missedSlot, f.getElapsed())[1:4]
+		validators := slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool { return slices.Contains(unlisted, v.Index) })
 		f.config.Validators = validators[:1]
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
@@ -243,16 +257,45 @@ func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot) {
 		f.stopScheduler()
 		f.nodes[0].ClearFaults()
 		f.config.Validators = validators
+		change(f)
 		f.sleepUntil(restartSlot, 0)
 		f.startScheduler()
 		f.sleepUntil(restartSlot+2, 0)
-		var recorded []duty.ValidatorIndex
-		for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: new(duty.Proposer)}) {
-			require.NoError(t, err)
-			recorded = append(recorded, event.Validators...)
+		for _, dutyType := range defaultTypes {
+			var recorded []duty.ValidatorIndex
+			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(missedSlot), Type: &dutyType}) {
+				require.NoError(t, err)
+				recorded = append(recorded, event.Validators...)
+			}
+			slices.Sort(recorded)
+			expected := slices.DeleteFunc(slices.Clone(f.listAssigned(dutyType, missedSlot, f.getElapsed())), func(index duty.ValidatorIndex) bool { return slices.Contains(unlisted, index) })
+			if len(expected) == 0 || !slices.Equal(recorded, expected) {
+				t.Errorf("after a start in slot %d, the downtime has the %s duties of %v, expected %v", restartSlot, dutyType, recorded, expected)
+			}
 		}
-		if expected := f.listAssigned(duty.Proposer, missedSlot, f.getElapsed()); !slices.Equal(recorded, expected) {
-			t.Errorf("the downtime's record has the proposers %v, expected %v", recorded, expected)
+	})
+}
+
+func TestSubscriberReceivesEachTypeOfACorrectedDowntimeThatIsNotStoredYet(t *testing.T) {
+	const missedSlot = startSlot + 4
+	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.injectReorg()
+		f.sleepUntil(startSlot+6, 0)
+		f.setFaults(`{"disk_full": true}`)
+		f.startScheduler()
+		f.sleepUntil(startSlot+8, 0)
+		var received []duty.Type
+		subscription := f.openSubscription(duty.SubscribeOptions{FromSlot: new(missedSlot), ToSlot: new(missedSlot)})
+		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
+			if event.Kind == duty.DutyEvent {
+				received = append(received, event.Type)
+			}
+		}
+		if slices.Sort(received); !slices.Equal(received, defaultTypes) {
+			t.Errorf("the subscriber received misses of the types %v, expected %v", received, defaultTypes)
 		}
 	})
 }

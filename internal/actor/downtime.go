@@ -37,6 +37,10 @@ type downtimeReport struct {
 	coveredEndSlot duty.Slot
 	// correctedSets holds the elements of sets that have replaced an orphaned one.
 	correctedSets []*dutyset.Set
+	// supplement is nil, or reports the duties that registry and sets leave unknown, from this process's list and sets.
+	supplement *downtimeReport
+	// storedRegistry is set in a supplement, which reports only its validators.
+	storedRegistry *dutyset.Registry
 	// firstID has the incarnation of the records, and the sequence number of the first type.
 	firstID  duty.EventID
 	maxDrift time.Duration
@@ -82,6 +86,21 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	return r
 }
 
+// addSupplement follows the corrections. newerSets are in order of preference, and replace the report's sets of the same root.
+func (r *downtimeReport) addSupplement(registry *dutyset.Registry, newerSets []stored.Set) {
+	supplement := *r
+	supplement.registry, supplement.storedRegistry, supplement.sets, supplement.correctedSets = registry, r.registry, nil, nil
+	supplement.firstID.Sequence += 2 * uint32(duty.TypeCount)
+	for _, set := range r.sets {
+		index := slices.IndexFunc(newerSets, func(newer stored.Set) bool {
+			return newer.Endpoint == set.Endpoint && newer.Epoch == set.Epoch && newer.Root == set.Root && !newer.IsOrphaned
+		})
+		if index >= 0 && !r.coversList(set.Duties) {
+			supplement.sets, r.supplement = append(supplement.sets, newerSets[index]), &supplement
+		}
+	}
+}
+
 // coversList reports whether set, which can be nil, determines the duties of every listed validator.
 func (r *downtimeReport) coversList(set *dutyset.Set) bool {
 	return set != nil && !r.registry.IsLookupPending() && set.CoversRegistry(r.registry)
@@ -124,6 +143,9 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 			missed = append(missed, record.Record{Header: header, Rows: rows.StripDefinitions()})
 		}
 	}
+	if r.supplement != nil {
+		missed = append(missed, r.supplement.listMissed(slot, slices.Concat(recorded, missed))...)
+	}
 	return missed
 }
 
@@ -149,8 +171,14 @@ func (r *downtimeReport) selectUnrecordedRows(set *dutyset.Set, slot duty.Slot, 
 	}, false)
 }
 
-// wasAddedAfter reports whether a fence that was requested after the deadline of slot names the validator of definition.
+// wasAddedAfter reports whether a fence that was requested after the deadline of slot names the validator of definition,
+// or this process has added it.
 func (r *downtimeReport) wasAddedAfter(slot duty.Slot, definition *duty.Definition) bool {
+	if list, byKey := r.storedRegistry, (duty.Validator{PublicKey: definition.PublicKey}); list != nil {
+		if _, isConfirmed := list.FindIndex(byKey); !isConfirmed && !list.IsUnconfirmed(byKey) && !list.IsUnconfirmed(duty.Validator{Index: definition.ValidatorIndex}) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(r.validatorFences, func(fence record.Fence) bool {
 		return fence.DueBefore.After(r.spec.SlotStart(slot+1).Add(r.maxDrift)) && fence.CoversValidator(definition.ValidatorIndex, definition.PublicKey)
 	})
@@ -178,6 +206,7 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	records, err := a.store.ReadSlot(slot)
 	if report != nil && err == nil {
 		records = append(records, report.listMissed(slot, records)...)
+		slices.SortFunc(records, func(a, b record.Record) int { return a.Header.ID.Compare(b.Header.ID) })
 	}
 	return records, err
 }

@@ -147,8 +147,8 @@ func (a *Actor) takeDowntimeAttestations() (records []record.Record, completeSin
 	return records, completeSince
 }
 
-// verifyDowntimeSets replaces the report's sets that are orphaned or incomplete, and adds those that were not stored. It returns
-// false while the machine is still verifying or fetching one.
+// verifyDowntimeSets replaces the report's sets that are orphaned, supplements the incomplete ones, and adds those that were
+// not stored. It returns false while the machine is still verifying or fetching one.
 func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	w, report := &a.downtimeWriter, a.archive.downtime.Load()
 	if w.verificationDeadline == 0 {
@@ -158,14 +158,9 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	}
 	verified, slot := *report, report.endSlot-1
 	verified.sets = slices.Clone(report.sets)
-	hasStoredList := a.stateWriter.generation == 0
-	if hasStoredList { // It has the lookups that the stop has interrupted.
-		verified.registry = a.GetSnapshot().Registry
-	}
 	for dutyType := range duty.TypeCount {
 		set := report.findSet(dutyType, slot)
-		isIncomplete := hasStoredList && !report.coversList(set)
-		if set != nil && set.DependentRoot.IsZero() && !isIncomplete {
+		if report.coversList(set) && set.DependentRoot.IsZero() {
 			continue
 		}
 		result := a.GetSnapshot().QueryDuties(now, dutyType, slot, "")
@@ -178,17 +173,21 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 			isInUse := current.Endpoint == endpoint && current.Epoch == dutytable.GetSetEpoch(report.spec, endpoint, slot) && !current.IsOrphaned
 			if isInUse && verified.findSet(dutyType, slot) == nil {
 				verified.sets = append(verified.sets, current)
-			} else if isInUse && set != nil && current.Duties != set && (isIncomplete || current.Duties.DependentRoot != set.DependentRoot) {
+			} else if isInUse && set != nil && current.Duties.DependentRoot != set.DependentRoot {
 				verified.sets[slices.IndexFunc(report.sets, func(other stored.Set) bool { return other.Duties == set && other.Epoch == current.Epoch })] = current
 				verified.correctedSets = append(verified.correctedSets, current.Duties)
 			}
 		}
 	}
 	for _, past := range w.pastSets {
-		verified.sets[slices.IndexFunc(report.sets, func(set stored.Set) bool { return set.Endpoint == past.Endpoint && set.Epoch == past.Epoch })] = past
-		verified.correctedSets = append(verified.correctedSets, past.Duties)
+		index := slices.IndexFunc(report.sets, func(set stored.Set) bool { return set.Endpoint == past.Endpoint && set.Epoch == past.Epoch })
+		if past.Root != report.sets[index].Root {
+			verified.sets[index], verified.correctedSets = past, append(verified.correctedSets, past.Duties)
+		}
 	}
-	if w.verificationDeadline, w.pastSets = 0, nil; len(verified.correctedSets) > 0 || len(verified.sets) > len(report.sets) {
+	slices.Reverse(w.pastSets)
+	verified.addSupplement(a.GetSnapshot().Registry, append(w.pastSets, a.stateWriter.state.Sets...))
+	if w.verificationDeadline, w.pastSets = 0, nil; len(verified.correctedSets) > 0 || len(verified.sets) > len(report.sets) || verified.supplement != nil {
 		a.archive.downtime.Store(&verified)
 		a.log.DropCachedSlots()
 	}

@@ -17,28 +17,37 @@ import (
 // maxPastSetAge is the age of the finalized epoch. A request for an older one makes a beacon node rebuild a state.
 const maxPastSetAge = 2
 
-// pastSetCheck replaces the stored sets of a downtime's ended epochs if a reorg has orphaned them. No vote covers their
-// roots, but the branch of the verified root determines them. It lasts for one slot, and only the downtime's report uses its results.
+// pastSetCheck replaces the stored sets of a downtime's ended epochs if a reorg has orphaned them, or if they lack validators
+// of the stored list. No vote covers their roots, but the branch of the verified root determines them.
+// It lasts for one slot, and only the downtime's report uses its results.
 type pastSetCheck struct {
 	// storedSets holds the sets that were in use at the stop, without their duties, and pending those that are not checked yet.
-	storedSets, pending []stored.Set
+	storedSets, pending []pastSet
 	unreportedSince     time.Time
 	// startedAt is zero until there is a vote.
 	startedAt       clock.Instant
 	rootsByBoundary map[duty.Epoch]duty.Root
 }
 
+type pastSet struct {
+	stored.Set
+	// isIncomplete is true if the set does not determine the duties of every validator of the stored list.
+	isIncomplete bool
+}
+
 func newPastSetCheck(start *stored.Start) pastSetCheck {
 	c := pastSetCheck{unreportedSince: start.UnreportedSince, rootsByBoundary: map[duty.Epoch]duty.Root{}}
 	for _, set := range start.Sets {
-		if !set.IsOrphaned && set.Endpoint != dutyset.SyncEndpoint {
-			c.storedSets = append(c.storedSets, stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root})
+		registry := start.List.Registry
+		isIncomplete := registry != nil && !set.IsOrphaned && (registry.IsLookupPending() || !set.Duties.CoversRegistry(registry))
+		if isIncomplete || !set.IsOrphaned && set.Endpoint != dutyset.SyncEndpoint {
+			c.storedSets = append(c.storedSets, pastSet{stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root}, isIncomplete})
 		}
 	}
 	return c
 }
 
-func (m *Machine) getSetBoundary(set stored.Set) duty.Epoch {
+func (m *Machine) getSetBoundary(set pastSet) duty.Epoch {
 	return dutytable.GetDependency(m.spec, set.Endpoint, set.Epoch).Boundary
 }
 
@@ -49,7 +58,7 @@ func (m *Machine) addPastSetNeeds() {
 		return
 	}
 	if c.startedAt == 0 {
-		c.startedAt, c.pending = m.now.Elapsed, slices.DeleteFunc(slices.Clone(c.storedSets), func(set stored.Set) bool {
+		c.startedAt, c.pending = m.now.Elapsed, slices.DeleteFunc(slices.Clone(c.storedSets), func(set pastSet) bool {
 			return set.Epoch >= m.getEpoch() || set.Epoch+maxPastSetAge < m.getEpoch() || !m.spec.EpochStart(set.Epoch+1).After(c.unreportedSince)
 		})
 	}
@@ -59,8 +68,11 @@ func (m *Machine) addPastSetNeeds() {
 	}
 	if v := &m.votes[0]; v.choice.State == quorum.Verified && m.schedule.FindSet(dutyset.AttesterEndpoint, m.getEpoch()) != nil {
 		c.rootsByBoundary[v.boundary] = v.choice.Root
-		c.pending = slices.DeleteFunc(c.pending, m.isPastSetCanonical)
+		c.pending = slices.DeleteFunc(c.pending, func(set pastSet) bool { return !set.isIncomplete && m.isPastSetCanonical(set) })
 		for _, set := range c.pending {
+			if m.isPastSetCanonical(set) && m.schedule.GetRegistry().IsLookupPending() {
+				continue
+			}
 			need := m.newPastSetNeed(set)
 			for upstream := range m.upstreams {
 				if v.choice.Supporters.Contains(upstream) {
@@ -74,47 +86,55 @@ func (m *Machine) addPastSetNeeds() {
 }
 
 // isPastSetCanonical is true if the root of set, or a later stored root, is on the canonical branch.
-func (m *Machine) isPastSetCanonical(set stored.Set) bool {
-	return slices.ContainsFunc(m.pastSets.storedSets, func(later stored.Set) bool {
+func (m *Machine) isPastSetCanonical(set pastSet) bool {
+	provesRoot := func(later pastSet) bool {
 		root, isKnown := m.pastSets.rootsByBoundary[m.getSetBoundary(later)]
 		return isKnown && root == later.Root && m.getSetBoundary(later) >= m.getSetBoundary(set)
-	})
+	}
+	return set.Endpoint == dutyset.SyncEndpoint || provesRoot(set) || slices.ContainsFunc(m.pastSets.storedSets, provesRoot)
 }
 
 // newPastSetNeed returns the need for the canonical root of set or, once that is known, for the duties under it.
-func (m *Machine) newPastSetNeed(set stored.Set) dispatch.Need {
+func (m *Machine) newPastSetNeed(set pastSet) dispatch.Need {
 	c, boundary := &m.pastSets, m.getSetBoundary(set)
 	request := exchange.Request{Kind: exchange.ProbeRoot, Registry: m.schedule.GetRegistry(), Epoch: boundary + 1}
-	if _, isKnown := c.rootsByBoundary[boundary]; isKnown {
+	if _, isKnown := c.rootsByBoundary[boundary]; isKnown || m.isPastSetCanonical(set) {
 		request.Kind, request.Spec, request.Endpoint, request.Epoch = exchange.FetchDuties, m.spec, set.Endpoint, set.Epoch
 	}
 	return dispatch.Need{Request: request, Scope: dispatch.Scope{Since: c.startedAt}, DueAt: clock.Never}
 }
 
-// applyPastSetResponse reports whether response belongs to the check. A failure ends the check, and does not reach the
+// applyPastSetResponse reports whether response belongs to the check. A failure is not repeated, and does not reach the
 // negotiation: a node that refuses a past epoch must not change how the current one is requested.
 func (m *Machine) applyPastSetResponse(response *exchange.Response) bool {
 	c, attempt := &m.pastSets, m.dispatcher.FindAttempt(response.RequestID)
-	index := slices.IndexFunc(c.pending, func(set stored.Set) bool { return attempt != nil && attempt.Satisfies(new(m.newPastSetNeed(set))) })
+	index := slices.IndexFunc(c.pending, func(set pastSet) bool { return attempt != nil && attempt.Satisfies(new(m.newPastSetNeed(set))) })
 	if index < 0 {
 		return false
 	}
 	m.dispatcher.PostponeAttempt(m.now.Elapsed, attempt, m.now.Elapsed)
 	set := c.pending[index]
 	switch boundary := m.getSetBoundary(set); {
+	case response.Err != nil && m.isPastSetCanonical(set):
+		c.pending = slices.Delete(c.pending, index, index+1)
 	case response.Err != nil:
 		c.pending = nil
 	case attempt.Kind == exchange.ProbeRoot:
 		c.rootsByBoundary[boundary] = response.Root
 	default:
-		set.Root, set.Duties = c.rootsByBoundary[boundary], response.Set
-		if response.ProposerV1 && boundary < set.Epoch { // That endpoint names a later block of the branch.
+		if !m.isPastSetCanonical(set) {
+			set.Root = c.rootsByBoundary[boundary]
+		}
+		if set.Duties = response.Set; response.ProposerV1 && boundary < set.Epoch { // That endpoint names a later block of the branch.
 			set.Duties = set.Duties.ReplaceDependentRoot(set.Root)
 		}
 		if set.Duties.DependentRoot == set.Root {
-			m.effects.PastSet = &set
+			m.effects.PastSet = &set.Set
 		}
-		c.pending = slices.Delete(c.pending, index, index+1)
+		// The correction of an orphaned set does not wait for the lookup, so a second fetch follows that.
+		if c.pending[index].Root = set.Root; !set.isIncomplete || !attempt.Registry.IsLookupPending() {
+			c.pending = slices.Delete(c.pending, index, index+1)
+		}
 	}
 	return true
 }
