@@ -7,7 +7,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core"
-	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // newPausedHost returns a host whose process has not run for the 2,000 slots before its epoch.
@@ -29,7 +29,6 @@ func TestNodeIsNotReadyWhileItCatchesUpAfterAPause(t *testing.T) {
 
 // A step takes 1 ms here, and about 30 µs in a real process.
 func TestDutyFiresRightAfterALongPause(t *testing.T) {
-	knownbug.ExpectFailure(t, "long-pause-delays-firing", "expected the proposal of slot 0")
 	h := newPausedHost(t)
 	for ; h.now < slotDuration; h.now += time.Millisecond {
 		if task, ok := h.takeTask(); !ok {
@@ -40,5 +39,47 @@ func TestDutyFiresRightAfterALongPause(t *testing.T) {
 	}
 	if !slices.Contains(h.listEvents(duty.Proposer), "0 fired [1]") {
 		t.Error("the slot has ended, expected the proposal of slot 0 to have fired")
+	}
+}
+
+func TestSubscriberReceivesEachSlotOfLongPauses(t *testing.T) {
+	const pausedEpochCount = 200
+	for _, isDiskFull := range []bool{false, true} {
+		h := newHost(t, enableProposals)
+		if h.runUntil(3 * slotDuration); isDiskFull {
+			h.fillDataDisk()
+		}
+		nextSlot := h.getSlot(0)
+		cursor, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{FromSlot: new(nextSlot), Types: []duty.Type{duty.Proposer}})
+		require.NoError(t, err)
+		t.Cleanup(h.actor.GetLog().Close)
+		reasons, proposalCount := map[duty.Slot]duty.Reason{}, 0
+		for range 2 {
+			h.now += pausedEpochCount * slotsPerEpoch * slotDuration
+			h.wakeProcess()
+			for event, isFound, err := cursor.Poll(); isFound || err != nil; event, isFound, err = cursor.Poll() {
+				require.NoError(t, err)
+				if event.Kind == duty.DutyEvent {
+					proposalCount++
+				} else if reasons[event.Slot], nextSlot = event.Reason, nextSlot+1; event.Slot != nextSlot-1 {
+					t.Fatalf("the subscriber received slot %d, expected %d", event.Slot, nextSlot-1)
+				}
+			}
+		}
+		if expected := h.getSlot(2*pausedEpochCount*slotsPerEpoch + 3); nextSlot != expected || proposalCount != slotsPerEpoch {
+			t.Errorf("the next slot is %d after %d proposer events, expected %d after %d", nextSlot, proposalCount, expected, slotsPerEpoch)
+		}
+		if reason := reasons[h.getSlot(100)]; reason != duty.ReasonNoRecord {
+			t.Errorf("a skipped slot has the reason %q, expected %q", reason, duty.ReasonNoRecord)
+		}
+	}
+}
+
+func TestSkippedSlotsDoNotCountAsCompleteAfterARestart(t *testing.T) {
+	h := newPausedHost(t)
+	h.runUntil(2 * slotDuration)
+	h.killProcess()
+	if since, expected := h.loadStart().CompleteSince, h.spec.EpochStart(h.epoch-2); !since.Equal(expected) {
+		t.Errorf("the records count as complete since %s, expected %s", since, expected)
 	}
 }

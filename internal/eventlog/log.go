@@ -85,7 +85,7 @@ func (l *Log) Start(spec *duty.ChainSpec, archive Archive) {
 }
 
 // Publish appends records. It stores a pointer and signals: its cost depends on neither rows nor cursors.
-// IDs must increase, slot events must be consecutive, and a duty event must belong to the last slot event's slot.
+// IDs must increase, and a duty event must belong to the last slot event's slot. Cursors deliver a skipped slot as no_record.
 // It does not retain the slice.
 func (l *Log) Publish(records []record.Record) {
 	if len(records) == 0 {

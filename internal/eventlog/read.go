@@ -121,6 +121,8 @@ func (b *batch) findEvent(ctx context.Context) error {
 func (b *batch) loadSlot(ctx context.Context) error {
 	switch slot := b.position.slot; {
 	case b.isLoaded && b.events.slot == slot:
+	case b.current.isSkipped(slot):
+		b.events = slotEvents{slot: slot}
 	case slot >= b.current.getOldestSlot():
 		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
 	case slot >= b.current.heldStart && slot < b.current.heldEnd && !b.isHistorical:

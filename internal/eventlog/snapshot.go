@@ -26,14 +26,16 @@ type snapshot struct {
 	// firstSlot and headSlot are the slots of this process's first and last slot events.
 	firstSlot, headSlot duty.Slot
 	headRecords         []record.Record
-	// endedSlots holds the slots immediately before headSlot, without definitions.
+	// endedSlots holds the slots immediately before headSlot, without definitions and without the skipped ones.
 	endedSlots [][]record.Record
 	endedBytes int
 	// [droppedStart, droppedEnd) is the last range of slots that left memory while the store was behind.
 	droppedStart, droppedEnd duty.Slot
+	// [skippedStart, skippedEnd) is the last range of slots that the publisher has skipped.
+	skippedStart, skippedEnd duty.Slot
 	// [heldStart, heldEnd) is the range of HoldSlots.
 	heldStart, heldEnd duty.Slot
-	// firstCompleteSlot is at most firstSlot. From it on, a slot without records had no duties.
+	// From firstCompleteSlot on, a slot without records had no duties.
 	firstCompleteSlot duty.Slot
 }
 
@@ -57,12 +59,24 @@ func (s *snapshot) getEnd() logEnd {
 	return logEnd{s.chain, s.headSlot, len(s.headRecords), s.heldEnd}
 }
 
-func (s *snapshot) getOldestSlot() duty.Slot { return s.headSlot - duty.Slot(len(s.endedSlots)) }
+func (s *snapshot) getOldestSlot() duty.Slot {
+	slot := s.headSlot - duty.Slot(len(s.endedSlots))
+	if slot < s.skippedEnd {
+		return slot - (s.skippedEnd - s.skippedStart)
+	}
+	return slot
+}
 
-// getRecords requires getOldestSlot() <= slot <= headSlot.
+func (s *snapshot) isSkipped(slot duty.Slot) bool {
+	return s.skippedStart <= slot && slot < s.skippedEnd
+}
+
+// getRecords requires getOldestSlot() <= slot <= headSlot, and a slot that is not skipped.
 func (s *snapshot) getRecords(slot duty.Slot) []record.Record {
 	if slot == s.headSlot {
 		return s.headRecords
+	} else if slot >= s.skippedEnd {
+		return s.endedSlots[duty.Slot(len(s.endedSlots))-(s.headSlot-slot)]
 	}
 	return s.endedSlots[slot-s.getOldestSlot()]
 }
@@ -72,10 +86,28 @@ func (s *snapshot) appendRecord(published *record.Record) {
 	case published.Header.Kind != duty.SlotEvent:
 		s.headRecords = append(s.headRecords, *published)
 	case published.Header.ID.Slot > s.headSlot:
+		if published.Header.ID.Slot > s.headSlot+1 {
+			s.skipSlots(published.Header.ID.Slot)
+		}
 		s.endedSlots = append(s.endedSlots, copyWithoutDefinitions(s.headRecords))
 		s.endedBytes += estimateBytes(s.headRecords)
 		s.headSlot, s.headRecords = published.Header.ID.Slot, nil
 	}
+}
+
+// skipSlots precedes the slot event of endSlot. Slots before an earlier skip are in memory only if the store has refused them.
+func (s *snapshot) skipSlots(endSlot duty.Slot) {
+	if oldestSlot := s.getOldestSlot(); oldestSlot < s.skippedStart {
+		s.droppedStart, s.droppedEnd = oldestSlot, s.skippedStart
+	}
+	for s.getOldestSlot() < s.skippedStart {
+		s.removeOldestSlot()
+	}
+	s.skippedStart, s.skippedEnd, s.firstCompleteSlot = s.headSlot+1, endSlot, endSlot
+}
+
+func (s *snapshot) removeOldestSlot() {
+	s.endedSlots, s.endedBytes = s.endedSlots[1:], s.endedBytes-estimateBytes(s.endedSlots[0])
 }
 
 // trimSlots removes old slots whose records have IDs up to storedID, and any slots beyond maxEndedBytes.
@@ -91,8 +123,7 @@ func (s *snapshot) trimSlots(storedID duty.EventID) {
 			}
 			s.droppedEnd = slot + 1
 		}
-		s.endedSlots = s.endedSlots[1:]
-		s.endedBytes -= estimateBytes(records)
+		s.removeOldestSlot()
 	}
 }
 

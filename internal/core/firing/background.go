@@ -26,7 +26,7 @@ type outcomeQueue struct {
 	rowCount int
 	// appendedCount and committingCount are lengths of prefixes of records.
 	appendedCount, committingCount int
-	// droppedUntil is the end of the last slot with an outcome that was not queued.
+	// droppedUntil is the end of the last slot that was skipped, or has an outcome that was not queued.
 	droppedUntil time.Time
 }
 

@@ -14,6 +14,9 @@ import (
 // bufferedEventDelay is how long the cursor waits after a pause for the events that are in the sockets' buffers.
 const bufferedEventDelay = 20 * time.Millisecond
 
+// maxCatchUpSlots is the number of slots without duty sets that the cursor still closes one by one, in about 30 ms.
+const maxCatchUpSlots = 1024
+
 type cursorState uint8
 
 const (
@@ -25,7 +28,7 @@ const (
 	cursorInSlot
 )
 
-// slotCursor is the slot whose deadline comes next. It advances by one and never moves back.
+// slotCursor is the slot whose deadline comes next. It never moves back.
 type slotCursor struct {
 	state       cursorState
 	slot        duty.Slot
@@ -182,7 +185,23 @@ func (f *Firer) closeSlot() {
 	f.cursor.sequence, f.cursor.aheadIDs = 0, slices.DeleteFunc(f.cursor.aheadIDs, func(id duty.EventID) bool { return id.Slot <= slot })
 	f.history.recovered = slices.DeleteFunc(f.history.recovered, func(r record.Record) bool { return r.Header.Slot <= slot })
 	clear(f.cursor.beforeAddition[:])
+	f.skipUnknownEpochs()
 	f.identities.pruneEntries(f.spec, f.cursor.slot)
+}
+
+// skipUnknownEpochs moves the cursor to the previous epoch of the clock, once it has passed the sets from before a long
+// pause. As after a downtime, subscribers receive the skipped slots without duty events.
+func (f *Firer) skipUnknownEpochs() {
+	endSlot := f.spec.FirstSlot(dutytable.GetPreviousEpoch(f.spec.EpochOf(f.spec.SlotAt(f.now.Earliest))))
+	if endSlot <= f.cursor.slot+maxCatchUpSlots || f.cursor.slot != f.spec.FirstSlot(f.getEpoch()) || len(f.pending) > 0 {
+		return
+	}
+	for dutyType := range duty.TypeCount {
+		if f.schedule.GetSet(dutyType, f.cursor.slot) != nil {
+			return
+		}
+	}
+	f.cursor.slot, f.storage.outcomes.droppedUntil = endSlot, f.spec.SlotStart(endSlot)
 }
 
 // keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
