@@ -327,3 +327,25 @@ func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckOfPastSetsLeavesTheFirstProbeAfterARebootToTheVote(t *testing.T) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		var durations []time.Duration
+		for _, slot := range []duty.Slot{boundarySlot - 2, boundarySlot + 6} {
+			f.sleepUntil(slot, 0)
+			f.stopScheduler()
+			require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+			f.sleepUntil(slot+5, 0)
+			f.startScheduler()
+			startedAt := time.Now()
+			for f.queryAttesters(slot+6) != "" {
+				time.Sleep(time.Millisecond)
+			}
+			durations = append(durations, time.Since(startedAt))
+		}
+		if roundTrip := 20 * time.Millisecond; durations[0] >= durations[1]+roundTrip {
+			t.Errorf("queries resolved after %s with a past epoch to check, expected %s as without", durations[0], durations[1])
+		}
+	})
+}

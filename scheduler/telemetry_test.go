@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -165,10 +167,43 @@ func TestAdditionJustBeforeADeadlineCountsOnlyARealProposal(t *testing.T) {
 }
 
 func TestProposalThatWasLostBeforeARestartIsNamedOnce(t *testing.T) {
+	runRestartsAfterALostProposal(t, startSlot+4)
+}
+
+func TestProposalThatWasLostInAnEarlierEpochIsNamedOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "0 lines name the proposal")
+	runRestartsAfterALostProposal(t, boundarySlot+4)
+}
+
+func TestProposalThatWasMissedBeforeARestartIsCountedAfterIt(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "expected a missed proposal")
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		recorder := f.recordTelemetry()
-		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 4)}))
-		for _, slot := range []duty.Slot{startSlot + 3, startSlot + 8, startSlot + 10} {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.setFaults(`{"sync_error": true}`)
+		f.sleepUntil(startSlot+3, 0)
+		f.setFaults(`{}`)
+		f.sleepUntil(startSlot+4, 0)
+		f.assertMissed(duty.Proposer, startSlot+2, duty.ReasonStoreError, true)
+		pattern := regexp.MustCompile(`missed\w*\{.*type="proposer".*\} 1`)
+		if !pattern.MatchString(recorder.readMetrics()) {
+			t.Fatalf("no metric of the first process matches %s", pattern)
+		}
+		f.stopScheduler()
+		f.startScheduler()
+		if f.sleepUntil(startSlot+6, 0); !pattern.MatchString(recorder.readMetrics()) {
+			t.Errorf("no metric matches %s, expected a missed proposal", pattern)
+		}
+	})
+}
+
+// runRestartsAfterALostProposal fails the requests for proposers until endSlot, and restarts before and after that.
+func runRestartsAfterALostProposal(t *testing.T, endSlot duty.Slot) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder := f.recordTelemetry()
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot)}))
+		for _, slot := range []duty.Slot{endSlot - 1, endSlot + 4, endSlot + 6} {
 			f.startScheduler()
 			f.sleepUntil(slot, 0)
 			f.stopScheduler()

@@ -37,8 +37,9 @@ func (a *Actor) observeUnknownProposers() {
 		return
 	}
 	var unknown []record.Record
-	for _, r := range a.preloadedHistory.result.History.Records {
-		if r.Header.Type != duty.Proposer || r.Rows != nil {
+	proposals := record.SelectType(a.preloadedHistory.result.History.Records, duty.Proposer)
+	for _, r := range proposals {
+		if slices.ContainsFunc(proposals, func(other record.Record) bool { return other.Header.Slot == r.Header.Slot && other.Rows != nil }) {
 			continue
 		}
 		if a.downtime != nil {

@@ -245,6 +245,15 @@ func runRestartOnAFullDisk(t *testing.T, stop func(*host)) {
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, "0 fired [1]", "1 missed store_error [1]", "2 missed store_error voided [1]")
 }
 
+// deleteSets deletes the duty sets among files from the data directory.
+func (h *host) deleteSets(files memfs.Snapshot) {
+	for name := range files {
+		if strings.HasSuffix(name, ".set") || strings.HasSuffix(name, ".copy") {
+			require.NoError(h.t, h.fileSystem.RemoveFile(dataDirectory+"/"+name))
+		}
+	}
+}
+
 func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	h := newStoppedHost(t)
 	earlierFiles := h.takeBackup()
@@ -253,11 +262,7 @@ func TestCommitBeforeTheFirstSlotEventDoesNotHideAGap(t *testing.T) {
 	h.isHeld[CommitQueue] = true
 	h.runUntil(2 * slotDuration)
 	h.killProcess()
-	for name := range earlierFiles {
-		if strings.HasSuffix(name, ".set") || strings.HasSuffix(name, ".copy") {
-			require.NoError(t, h.fileSystem.RemoveFile(dataDirectory+"/"+name))
-		}
-	}
+	h.deleteSets(earlierFiles)
 	h.startProcess(0)
 	h.killProcess()
 	if start := h.loadStart(); start.CompleteSince.Before(h.spec.EpochStart(h.epoch)) {
@@ -343,4 +348,81 @@ func TestStopAfterAPauseAcrossAnEpochStartKeepsItsMisses(t *testing.T) {
 	h.epoch--
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, slotsPerEpoch, "0 fired [1]", "1 fired [1]", "2 fired [1]", "3 fired [1]", "4 fired [1]", "5 fired [1]",
 		"6 missed downtime [1]", "7 missed downtime [1]")
+}
+
+func TestNodeIsNotReadyAfterASlowSyncBlocksARecordWithinTheLead(t *testing.T) {
+	h := newHost(t, enableProposals, func(h *host) { h.commitLead = 200 * time.Millisecond })
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration + 3*tick/2)
+	h.isHeld[CommitQueue] = true
+	h.reloadValidators(testValidator, otherValidator)
+	h.runUntil(slotDuration + 7*tick/2)
+	h.isHeld[CommitQueue] = false
+	h.runUntil(2*slotDuration + 2*tick)
+	h.assertEvents(duty.Attester, "1 missed store_error [1 2]")
+	h.assertNotReadyReason("store_error")
+	h.runUntil(3 * slotDuration)
+	h.assertNotReadyReason("")
+}
+
+func TestFiredProposalIsNotUnknownAtAStartWithoutItsSet(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(0)
+	h.script.isIncomplete = true
+	h.runUntil(2 * slotDuration)
+	h.assertEvents(duty.Proposer, "0 fired [1]", "0 missed unresolved", "1 fired [1]", "1 missed unresolved")
+	h.killProcess()
+	h.deleteSets(h.takeBackup())
+	if h.startProcess(0); len(h.downtime) > 0 {
+		t.Errorf("ObserveDowntime received %q, expected nothing", h.describeRecords(h.downtime))
+	}
+}
+
+func TestFiringIsStoredAsFiredAfterAStopDuringAHungWrite(t *testing.T) {
+	knownbug.ExpectFailure(t, "delivered-firing-reads-unconfirmed", "1 unconfirmed")
+	h := newHost(t)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration + tick)
+	h.isHeld[BackgroundQueue], h.isHeld[EncodeQueue] = true, true
+	h.runUntil(slotDuration + 5*tick/2)
+	h.assertEvents(duty.Attester, "1 fired [1 2]")
+	h.isHeld[CommitQueue] = true
+	h.stopProcess()
+	h.advanceTo(2 * slotDuration)
+	h.runUntil(3 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2, "1 fired [1 2]")
+}
+
+// assertSlotReason compares the reason of a replayed slot event.
+func (h *host) assertSlotReason(slot duty.Slot, expected duty.Reason) {
+	h.t.Helper()
+	cursor, err := h.actor.GetLog().Subscribe(duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
+	require.NoError(h.t, err)
+	defer cursor.Close()
+	if event, _, err := cursor.Poll(); err != nil || event.Reason != expected {
+		h.t.Errorf("the slot has the reason %q and the error %v, expected %q", event.Reason, err, expected)
+	}
+}
+
+func TestSlotWithoutDutiesIsCompleteAfterALongDowntime(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "no_record"`)
+	h := newHost(t)
+	h.runUntil(4 * slotDuration)
+	h.stopProcess()
+	h.advanceTo(3 * slotsPerEpoch * slotDuration)
+	h.runUntil(h.now + 3*slotDuration)
+	h.assertSlotReason(h.getSlot(2), duty.ReasonDeadline)
+}
+
+func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "deadline"`)
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 1
+	h.runUntil(slotDuration + 3*tick/2)
+	h.stopProcess()
+	h.deleteSets(h.takeBackup())
+	h.advanceTo(3 * slotDuration)
+	h.runUntil(6 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2)
+	h.assertSlotReason(h.getSlot(1), duty.ReasonNoRecord)
 }

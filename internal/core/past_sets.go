@@ -109,7 +109,8 @@ func (m *Machine) newPastSetNeed(set pastSet) dispatch.Need {
 func (m *Machine) applyPastSetResponse(response *exchange.Response) bool {
 	c, attempt := &m.pastSets, m.dispatcher.FindAttempt(response.RequestID)
 	index := slices.IndexFunc(c.pending, func(set pastSet) bool { return attempt != nil && attempt.Satisfies(new(m.newPastSetNeed(set))) })
-	if index < 0 {
+	// Until a root is verified the check has sent nothing, but the first probe of a view can have the key of its need.
+	if index < 0 || len(c.rootsByBoundary) == 0 {
 		return false
 	}
 	m.dispatcher.PostponeAttempt(m.now.Elapsed, attempt, m.now.Elapsed)

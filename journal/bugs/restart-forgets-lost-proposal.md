@@ -4,6 +4,7 @@
 - **Symptom:** A proposal was missed as `unresolved`, and its epoch resolved after a restart. It had no log line and raised no alert.
 - **Cause:** The slots that awaited their proposer were only in memory.
 - **Fix:** A start takes them from the records of its epoch. It skips a slot that the stored set resolves. At first it reopened those without a managed proposer, and blamed a validator that the start added (`TestProposerThatIsAddedAfterAnUnresolvedSlotHasLostNothing`).
-- **Limit:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch.
+- **Regression:** Without a stored set, a slot whose proposal had fired beside an unresolved validator was reopened too. A model tester found that in the code (`TestFiredProposalIsNotUnknownAtAStartWithoutItsSet` in `internal/actor`).
+- **Open:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch. A count that no scrape has seen ends with its process. Counting the stored misses again would raise the alert anew at each restart. The two tests after the one below are expected to fail.
 - **Cost:** None.
 - **Test:** `TestProposalThatWasLostBeforeARestartIsNamedOnce` in `scheduler`.

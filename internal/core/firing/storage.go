@@ -79,7 +79,17 @@ func (f *Firer) awaitsSlowSync() bool {
 	}
 	isUnsaved := func(p pendingRecord) bool { return p.Header.Slot == f.cursor.slot && !f.isDurable(p.commit) }
 	// With a lead, the blocked write can be of the next slot.
-	return slices.ContainsFunc(f.pending, isUnsaved) || s.hasBlockedWrite && f.config.CommitLead == 0
+	return slices.ContainsFunc(f.pending, isUnsaved) || s.hasBlockedWrite && f.hasUnreservedDuties()
+}
+
+// hasUnreservedDuties reports whether the cursor's slot has duties that can fire and have no record.
+func (f *Firer) hasUnreservedDuties() bool {
+	for dutyType := range duty.TypeCount {
+		if slot := f.cursor.slot; f.hasDuties(dutyType, slot) && !f.schedule.GetDuties(dutyType, slot).IsSuspended && f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // submitCommit starts the next operation of the commit queue, if that is idle.
