@@ -6,4 +6,5 @@
 - **Fix:** The manifest has the optional member `lookup`: the epochs of the lookup and of its upstream's head, and the ID of the list. A start uses them only with that list, and still repeats the lookup at once. The date is left out while its upstream can be outvoted.
 - **Rejected:** A date in the list's file would rewrite all keys in each epoch.
 - **Limit:** As in a running process, the absence counts for three more epochs.
+- **Cost:** A manifest write per lookup while a key is unknown to the chain.
 - **Test:** The scripts from `restart_in_an_outage_keeps_the_date_of_an_absence` on in `internal/core/testdata/lookup.txt`, and `TestLookupDateIsLoadedOnlyWithItsList`.
