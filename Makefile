@@ -1,4 +1,4 @@
-.PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-real-time-race test-scenarios test-chaos test-disk-scenario
+.PHONY: build dist demo lint test test-unit test-real-time test-race test-unit-race test-synctest-race test-real-time-race test-scenarios test-chaos test-disk-scenario
 .PHONY: test-experiments test-mutation test-simulation-mutants test-process-mutants simulate install-lodestar
 .PHONY: test-chrony test-eventsource test-signer test-lodestar test-nginx test-deploy test-upgrade test-install bench bench-smoke
 
@@ -40,9 +40,13 @@ test-real-time:
 
 # Needs a C compiler. The deterministic simulation runs on one goroutine, so it cannot race. The end-to-end test of dutysim only
 # starts binaries that it builds without the race detector.
-test-race: test-unit-race test-real-time-race
+test-race: test-unit-race test-synctest-race test-real-time-race
 test-unit-race:
-	go test -race -timeout 40m $(filter-out %/sim/deterministic %/sim/seeds,$(UNIT_PACKAGES))
+	go test -race -timeout 40m $(filter-out %/sim/deterministic %/sim/seeds $(SYNCTEST_PACKAGES),$(UNIT_PACKAGES))
+# Go 1.26's race detector crashes if two threads run timers of one synctest bubble. It also detects races on one thread.
+SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/testing\/synctest/ {print $$1}')
+test-synctest-race:
+	go test -race -cpu 1 -timeout 40m $(SYNCTEST_PACKAGES)
 test-real-time-race:
 	go test -race -p 1 -parallel 4 -skip '^TestRunReportsUpgrades' $(addprefix ./,$(REAL_TIME_PACKAGES))
 
