@@ -21,7 +21,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"late-import-of-a-last-block":              `got \[343=b287,verified 344=b287,verified\]`,
 		"last-block-of-a-dead-second":              `at 353\+2s: got \[\]`,
 		"lower-head-in-a-reconnect":                `at 341\+2s: got \[unresolved unverified\]`,
-		"flagged-events-without-headers":           `at 342\+3s: got \[unresolved unverified\]`,
+		"reorg-back-without-a-head-event":          `at 341\+4s: got \[\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

@@ -88,6 +88,11 @@ func (m *Machine) addProbeNeeds(upstream int) {
 	header := newUpstreamNeed(upstream, exchange.Request{Kind: exchange.FetchHead}, probe.InvalidatedAt, probe.DueAt, probe.IsHeaderNeeded)
 	header.IsPolled = isPolled
 	m.addNeed(header)
+	for repetition := 1; m.hasLeftRootOptimistically(upstream) && repetition < m.views.CountFlagProbes(upstream); repetition++ {
+		header = newUpstreamNeed(upstream, header.Request, probe.InvalidatedAt+clock.Instant(repetition), 0, true)
+		header.IsPolled = true
+		m.addNeed(header)
+	}
 	for _, boundary := range probe.Boundaries {
 		// An upstream refuses the request until the boundary's epoch starts on its clock.
 		startAt := m.now.GetInstant(m.now.Estimate, m.spec.EpochStart(boundary))
@@ -126,12 +131,16 @@ func (m *Machine) isStallDecisive(upstream int) bool {
 
 // needsFlagProbe reports whether the vote needs to know if the upstream's optimistic flag lasts.
 func (m *Machine) needsFlagProbe(upstream int) bool {
+	return m.hasLeftRootOptimistically(upstream) || m.views.IsFlagProbed(upstream)
+}
+
+func (m *Machine) hasLeftRootOptimistically(upstream int) bool {
 	for index := range m.votes {
 		if v := &m.votes[index]; quorum.HasLeftRootOptimistically(&v.election.Reports[upstream], v.choice.Root) {
 			return true
 		}
 	}
-	return m.views.IsFlagProbed(upstream)
+	return false
 }
 
 // addFetchNeed asks the upstreams that confirm the root of the data, or while none does, those that may.

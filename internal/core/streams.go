@@ -59,6 +59,9 @@ func (m *Machine) maintainStreams() {
 			s.topics.ObserveSilence()
 			m.closeStream(index)
 		}
+		if m.views != nil {
+			m.views.SetStreamOpen(index, m.upstreams[index].stream.state == streamOpen)
+		}
 	}
 }
 
@@ -156,7 +159,7 @@ func (m *Machine) requestProbe(event *exchange.Event) {
 // applyHeadEvent applies a head or chain_reorg event of this chain that arrived at receivedAt.
 func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant) {
 	if m.reportHeadToClock(clock.HeadReport{Upstream: event.Upstream, Slot: event.Slot}) {
-		m.views.EndLeases(event.Upstream, receivedAt)
+		m.views.ApplyEarlyEvent(event, receivedAt)
 		return
 	}
 	slotEnd := m.spec.SlotStart(event.Slot + 1)

@@ -44,6 +44,7 @@ func (m *Machine) tallyVotes() {
 		if index > 0 {
 			e.EarlierReports, e.Earlier = m.votes[index-1].election.Reports, m.votes[index-1].choice
 		}
+		e.RetainAbsentVotes()
 		v.choice = e.ChooseRoot()
 		if v.choice.Root != e.Previous.Root && !e.Previous.Root.IsZero() {
 			v.replacedAt = m.now.Elapsed
@@ -55,6 +56,9 @@ func (m *Machine) tallyVotes() {
 		rootInUse := v.choice.Root
 		if v.choice.State == quorum.Suspended {
 			rootInUse = duty.Root{}
+			if v.choice.IsFinal {
+				m.views.NoteSuspendedRoot(v.boundary, v.choice.Root)
+			}
 		}
 		m.views.UpdateStalledBranches(v.boundary, rootInUse, v.choice.State == quorum.Verified)
 	}

@@ -166,6 +166,8 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		for index := range v.evidence {
 			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
 				s.setServedRival(v, e, head.getRoot(s.spec, e.boundary), sentAt)
+			} else if e.isFinal && !e.isWithdrawn && e.rival.Root.IsZero() && e.root == head.getRoot(s.spec, e.boundary) && v.streamChangedAt < v.announcedAt {
+				s.applyRoot(v, e, e.root, true, sentAt, fromProbe) // Both branches have this root.
 			}
 		}
 		return // Neither this head nor its flag is that of the stream's branch.
@@ -201,6 +203,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		}
 	}
 	s.noteCatchUp(v, &head, v.headObservedAt)
+	s.noteMoveBack(v, head.Slot)
 	s.openGap(v, &head, header.Parent)
 	s.moveHead(v, head, isKnown, sentAt, header.Parent == v.head.Block && !header.Parent.IsZero())
 	// Behind a load balancer, the validated header of another backend says nothing about the branch that the stream flags.
@@ -400,7 +403,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	if e.isFinal || root != e.candidateRoot {
 		e.candidateRoot = duty.Root{}
 	}
-	e.isReorged, e.isWithdrawn, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, Rival{}, 0
+	e.isReorged, e.isWithdrawn, e.hasMovedBack, e.rival, e.rivalAt = e.isReorged && !e.isFinal, false, false, Rival{}, 0
 	if from == fromEvent && e.leaseEnd == 0 && s.now < v.flushEnd {
 		s.endLease(v, e, s.now) // A later event of the flush can leave the root again.
 		return

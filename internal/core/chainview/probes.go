@@ -111,6 +111,21 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 	return (v.optimism == Flagged && (v.optimisticSince != 0 || s.isSplit(v))) || (v.optimism != Validated && s.now >= v.flagCheckedAt.Add(s.GetLeaseDuration()))
 }
 
+// CountFlagProbes returns how many headers to request at once from an upstream whose flag delays a vote. The end of the flag can need
+// minAgreeingCount answers. A load balancer can keep the flag for good, so the rounds end one lease duration after its last change of a root.
+func (s *Views) CountFlagProbes(upstream int) int {
+	v := &s.views[upstream]
+	hasNewRoot := slices.ContainsFunc(v.evidence, func(e evidence) bool { return s.now < e.adoptedAt.Add(s.GetLeaseDuration()) })
+	switch {
+	case !hasNewRoot || v.unflaggedCount == 0 || v.unflaggedCount >= minAgreeingCount:
+		return 1
+	case v.unflaggedCount < minRepeatedCount:
+		return minRepeatedCount - 1
+	default:
+		return minAgreeingCount - minRepeatedCount
+	}
+}
+
 // isSplit reports whether a view that is not absent holds another final root than v.
 func (s *Views) isSplit(v *view) bool {
 	return slices.ContainsFunc(s.views, func(other view) bool {
@@ -134,7 +149,9 @@ func (s *Views) RequestProbe(upstream int) { s.views[upstream].probeRequestedAt 
 // NoteStreamChange asks for a probe, because the stream has opened or closed and has no replay.
 func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 	v := &s.views[upstream]
-	v.streamChangedAt = s.now
+	if v.streamChangedAt = s.now; hasClosed {
+		v.streamLostAt = s.now
+	}
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if hasClosed {

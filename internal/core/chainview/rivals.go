@@ -106,23 +106,46 @@ func (s *Views) ApplyHeldRoot(upstream int, boundary duty.Epoch, root duty.Root,
 	s.extendPendingVotes(v, stepHeldRoot<<(boundary%2))
 }
 
-// ApplyHeldEvent applies a head or chain_reorg event that cannot be applied yet. The block of a chain_reorg stands for
-// the unknown roots within its reach.
+// ApplyHeldEvent applies a head or chain_reorg event that cannot be applied yet.
 func (s *Views) ApplyHeldEvent(event *exchange.Event) {
-	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
+	v := &s.views[event.Upstream]
 	s.EndLeases(event.Upstream, s.now)
 	for index := range v.evidence {
 		e := &v.evidence[index]
-		root, headSlot := head.getRoot(s.spec, e.boundary), event.Slot
-		if event.Kind == exchange.ChainReorg {
-			if !s.isWithinReach(e.boundary, event, v.head.Slot) {
-				continue
-			}
-			root, headSlot = event.Block, s.slot
-		}
-		if !root.IsZero() {
+		if root, headSlot := s.getEventRoot(event, e.boundary); !root.IsZero() {
 			// A stream delivers its events in order, so the next one overrides this rival whatever its date.
 			s.setRival(v, e, root, headSlot, 0)
 		}
 	}
+}
+
+// ApplyEarlyEvent applies an event of this chain that arrived at receivedAt, and whose slot has not started. It moves no head and
+// grants no lease. Another root than the view's becomes its rival, and the other views may be about to follow.
+func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant) {
+	v := &s.views[event.Upstream]
+	s.EndLeases(event.Upstream, receivedAt)
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		switch root, _ := s.getEventRoot(event, e.boundary); {
+		case root.IsZero() || e.root.IsZero():
+		case root == e.root:
+			e.earlyEventSlot = s.slot
+		case root != e.rival.Root:
+			s.leaveRoot(v, e, fromDuties)
+			s.setRival(v, e, root, s.slot, 0)
+		}
+	}
+}
+
+// getEventRoot returns the R(boundary) that event names, or zero, and the slot of its head. The block of a chain_reorg stands for
+// the unknown roots within its reach.
+func (s *Views) getEventRoot(event *exchange.Event, boundary duty.Epoch) (root duty.Root, headSlot duty.Slot) {
+	if event.Kind != exchange.ChainReorg {
+		head := Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
+		return head.getRoot(s.spec, boundary), event.Slot
+	}
+	if s.isWithinReach(boundary, event, s.views[event.Upstream].head.Slot) {
+		root = event.Block
+	}
+	return root, s.slot
 }

@@ -59,10 +59,16 @@ type UpstreamRoot struct {
 
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
+	// EarlyEventSlot is the slot in which an event of a future slot last named Root, or zero.
+	EarlyEventSlot duty.Slot
 	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has left that head.
 	MayBeReplayed bool
 	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed it.
 	HasNeverPassed bool
+	// IsLastBlock is true if Root is provisional, and the block of the last slot before the boundary.
+	IsLastBlock bool
+	// HasRegressed is true if the upstream has left the final Root for a head before the boundary, without an event or a restart.
+	HasRegressed bool
 	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
 	IsMisnamed bool
 	// IsStalled is true if the view has missed a block of its own branch.
@@ -97,6 +103,8 @@ type evidence struct {
 	adoptedSlot   duty.Slot
 	// wasContradicted is true if a response has named another root while root was final.
 	wasContradicted bool
+	// hasMovedBack is true if a header has moved the head back before the boundary without a restart, and nothing has confirmed root since.
+	hasMovedBack bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
@@ -117,6 +125,8 @@ type evidence struct {
 	rivalReceivedAt clock.Instant
 	// headSlot is the slot of the last head that was shown to have root. A later header alone can be of another branch.
 	headSlot duty.Slot
+	// earlyEventSlot is the slot in which an event of a future slot last named root, or zero.
+	earlyEventSlot duty.Slot
 	// createdAt is when the views began to hold the boundary.
 	createdAt clock.Instant
 	// adoptedAt is the date of the first evidence for root.
@@ -138,7 +148,7 @@ type evidence struct {
 // adoptRoot replaces the root by one that is provisional and has no lease yet.
 func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.Instant) {
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
-	e.adoptedSlot, e.adoptedAt, e.wasContradicted = slot, observedAt, false
+	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }
 
 func (e *evidence) getLeaseState(now clock.Instant, isFailing bool) LeaseState {

@@ -203,6 +203,17 @@ func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, 
 	}
 }
 
+// NoteSuspendedRoot records the branch of each view that can be replaying an orphan with another final root than root.
+// A reload or a restart forgets the view's earlier head, and must not elect that branch.
+func (s *Views) NoteSuspendedRoot(boundary duty.Epoch, root duty.Root) {
+	for index := range s.views {
+		v := &s.views[index]
+		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < v.interruptedSlot {
+			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.interruptedSlot})
+		}
+	}
+}
+
 // NoteReplacedRoot records that the vote has replaced root. A view is stalled if it holds it before the last known block of its branch.
 func (s *Views) NoteReplacedRoot(boundary duty.Epoch, root duty.Root) {
 	for index := range s.heads {

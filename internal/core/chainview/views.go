@@ -128,6 +128,9 @@ type view struct {
 	probeRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
+	// streamLostAt is when the upstream last closed an open stream, or zero.
+	streamLostAt clock.Instant
+	isStreamOpen bool
 	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
 	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
 	interruptedSlot duty.Slot
@@ -244,6 +247,9 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsOnStalledBranch: s.isOnStalledBranch(v, e),
 		MayBeReplayed:     e.headSlot < v.interruptedSlot,
 		HasNeverPassed:    v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		IsLastBlock:       !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
+		EarlyEventSlot:    min(e.earlyEventSlot, s.slot),
+		HasRegressed:      e.leaseEnd <= s.now && v.hasRegressed(e),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
 		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),

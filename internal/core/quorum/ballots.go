@@ -37,6 +37,32 @@ func isPending(r *chainview.UpstreamRoot) bool {
 	return r.LeaseState == chainview.Awaited || r.LeaseState == chainview.Lapsed
 }
 
+// RetainAbsentVotes precedes ChooseRoot. It changes the reports of absent views on the final root in use to Lapsed, for LagLimit slots after their last
+// block, if that block followed every other view's departure. Their outage is no evidence for a fork that they have outvoted. They must be
+// most of the configured upstreams, or still announce that root by heads that seem early.
+func (e *Election) RetainAbsentVotes() {
+	var departureSlot duty.Slot
+	for index := range e.Reports {
+		if r := &e.Reports[index]; r.LeaseState != chainview.Absent && (r.Root != e.Previous.Root || r.IsWithdrawn) && (r.IsFinal || r.IsReorged) {
+			departureSlot = max(departureSlot, r.AdoptedSlot)
+		}
+	}
+	var holders UpstreamSet
+	for index := 0; index < len(e.Reports) && departureSlot != 0 && e.Previous.IsFinal; index++ {
+		r := &e.Reports[index]
+		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsWithdrawn && !r.HasRegressed && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
+		if slot := max(r.HeadSlot, r.EarlyEventSlot); isHolding && departureSlot < slot && e.Slot < slot+LagLimit {
+			holders |= 1 << index
+		}
+	}
+	for index := range e.Reports {
+		r := &e.Reports[index]
+		if holders.Contains(index) && r.LeaseState == chainview.Absent && (2*holders.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
+			r.LeaseState = chainview.Lapsed
+		}
+	}
+}
+
 // castBallots appends a ballot for each report.
 func (e *Election) castBallots(ballots []ballot) []ballot {
 	// If every view is suspect, the root in use loses whether or not the flags last, and waiting would fire its duties.

@@ -132,6 +132,7 @@ func (e *Election) ChooseRoot() Choice {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
 	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
+		e.isHeldOnlyByFlags(ballots, &next), e.hasLastHolderRegressed(&next),
 		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
@@ -154,12 +155,12 @@ func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) boo
 
 // isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters that are
 // stalled or replay old blocks can be on an old branch, or can have left a fork. A majority that is merely behind, but has not moved
-// back, can be frozen, or in empty slots beside a fork.
+// back, can be frozen, or in empty slots beside a fork. A block in the last slot before the boundary is no ancestor of the previous root.
 func (e *Election) isChangeUndecidable(next *Choice, isMerelyBehind bool) bool {
 	return next.Root != e.Previous.Root && e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool {
 		if isMerelyBehind {
 			isFrozen := r.IsStalled && r.HeadSlot+LagLimit <= e.Slot
-			return r.HasNeverPassed && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
+			return (r.HasNeverPassed || r.IsLastBlock) && !r.MayBeReplayed && !isFrozen && 2*next.Supporters.countUpstreams() > len(e.Reports)
 		}
 		return (r.MayBeReplayed && e.Previous.IsFinal) || r.IsOnStalledBranch || r.IsCatchingUp
 	})

@@ -89,6 +89,27 @@ func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {
 	return next.IsFinal && isHeld && isOpposed
 }
 
+// isHeldOnlyByFlags reports whether every view has left the root of next, some under the optimistic flag. Those still vote
+// for it, but it loses whether or not their flags last. A view that is merely behind has not left it, unless it lags.
+func (e *Election) isHeldOnlyByFlags(ballots []ballot, next *Choice) (isFlagged bool) {
+	for index := range e.Reports {
+		r := &e.Reports[index]
+		isMerelyBehind := !r.IsFinal && !r.IsReorged && ballots[index].rank != rankLagging
+		if r.LeaseState != chainview.Absent && (cmp.Or(r.Root, next.Root) == next.Root || isMerelyBehind) {
+			return false
+		}
+		isFlagged = isFlagged || HasLeftRootOptimistically(r, next.Root)
+	}
+	return isFlagged
+}
+
+// hasLastHolderRegressed reports whether a view has moved back before the boundary without a restart, and no other holds the root of next.
+// That is a reorg whose event is lost, or a load balancer that sends only its requests to a backend that is behind.
+func (e *Election) hasLastHolderRegressed(next *Choice) bool {
+	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.Root == next.Root }) &&
+		e.matchesAll(AllUpstreams, func(r *chainview.UpstreamRoot) bool { return r.Root != next.Root || r.HasRegressed })
+}
+
 // isContested reports whether a view contradicts next, and next would lose if the awaited views followed it. Without
 // a contradiction, views that do not answer are an outage, which delays nothing.
 func (e *Election) isContested(ballots []ballot, next *Choice, supportedSlot duty.Slot) bool {
