@@ -456,10 +456,11 @@ func (s *Views) limitPendingVotes(boundary duty.Epoch, answeredAt clock.Instant)
 	for index := range s.views {
 		v := &s.views[index]
 		if e := v.findEvidence(boundary); e.leaseEnd <= answeredAt && e.awaitedUntil == clock.Never {
-			e.awaitedUntil, e.answeredSteps = s.now.Add(AnswerTimeout), 0
 			if v.isFailing {
 				v.invalidatedAt = s.now // The vote waits for its next attempt.
 			}
+			probeSentAt := max(s.now, v.invalidatedAt.Add(BurstDuration))
+			e.awaitedUntil, e.answeredSteps = probeSentAt.Add(AnswerTimeout), 0
 		}
 	}
 }

@@ -59,6 +59,9 @@ func (s *Views) setServedRival(v *view, e *evidence, root duty.Root, sentAt cloc
 	if sentAt >= max(e.observedAt, e.rivalAt) && !isLagging {
 		s.setRival(v, e, root, headSlot, sentAt)
 		e.rivalReceivedAt = s.now
+		if e.isFinal && root != e.root && !e.rival.MayBeOldHead && s.now < v.announcedAt.Add(BurstDuration) {
+			v.flushEnd = s.now.Add(BurstDuration) // The last event can be the first of several old ones.
+		}
 	}
 }
 

@@ -42,6 +42,8 @@ type UpstreamRoot struct {
 	IsFinal bool
 	// IsReorged is true if a chain_reorg has taken the view from a final root back to before the boundary.
 	IsReorged bool
+	// IsReplacement is true if the view has left a final root for Root.
+	IsReplacement bool
 	// IsWithdrawn is true if a chain_reorg has put Root within its reach, and no evidence has confirmed a root since.
 	IsWithdrawn bool
 	// IsUnconfirmed is true if Root has never had a lease, because all evidence for it was too old.
@@ -98,6 +100,8 @@ type evidence struct {
 	isFinal     bool
 	isReorged   bool
 	isWithdrawn bool
+	// isReplacement is true if root has replaced a final one.
+	isReplacement bool
 	// isUnconfirmed is true from the adoption of root until its first lease.
 	isUnconfirmed bool
 	adoptedSlot   duty.Slot
@@ -147,6 +151,7 @@ type evidence struct {
 
 // adoptRoot replaces the root by one that is provisional and has no lease yet.
 func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.Instant) {
+	e.isReplacement = e.isFinal || e.isReorged
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }

@@ -249,6 +249,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		HasNeverPassed:    v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:       !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
 		EarlyEventSlot:    min(e.earlyEventSlot, s.slot),
+		IsReplacement:     e.isReplacement,
 		HasRegressed:      e.leaseEnd <= s.now && v.hasRegressed(e),
 		IsMisnamed:        s.isMisnamedByOtherView(v),
 		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),

@@ -37,9 +37,9 @@ func isPending(r *chainview.UpstreamRoot) bool {
 	return r.LeaseState == chainview.Awaited || r.LeaseState == chainview.Lapsed
 }
 
-// RetainAbsentVotes precedes ChooseRoot. It changes the reports of absent views on the final root in use to Lapsed, for LagLimit slots after their last
-// block, if that block followed every other view's departure. Their outage is no evidence for a fork that they have outvoted. They must be
-// most of the configured upstreams, or still announce that root by heads that seem early.
+// RetainAbsentVotes precedes ChooseRoot. An outage is no evidence for a fork that has been outvoted, so it changes the reports of absent
+// views on the final root in use to Lapsed, for LagLimit slots after their last block. That block must follow every other view's departure,
+// and they must not have come from another branch themselves. They must be most upstreams, or still announce heads that seem early.
 func (e *Election) RetainAbsentVotes() {
 	var departureSlot duty.Slot
 	for index := range e.Reports {
@@ -50,7 +50,7 @@ func (e *Election) RetainAbsentVotes() {
 	var holders UpstreamSet
 	for index := 0; index < len(e.Reports) && departureSlot != 0 && e.Previous.IsFinal; index++ {
 		r := &e.Reports[index]
-		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsWithdrawn && !r.HasRegressed && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
+		isHolding := r.Root == e.Previous.Root && r.IsFinal && !r.IsReplacement && !r.IsWithdrawn && !r.HasRegressed && r.Rival.Root.IsZero() && r.Optimism != chainview.Optimistic
 		if slot := max(r.HeadSlot, r.EarlyEventSlot); isHolding && departureSlot < slot && e.Slot < slot+LagLimit {
 			holders |= 1 << index
 		}
