@@ -204,6 +204,7 @@ func (h *host) formatStatus() string {
 	}
 	text += fmt.Sprintf("chain-head=%s\n", status.Head.Root)
 	text += fmt.Sprintf("stored head=%d confirmed=%t\n", h.state.HeadSlot, h.state.IsSpecConfirmed)
+	text += fmt.Sprintf("stalled-branches=%d\n", len(h.state.StalledBranches))
 	return rootPattern.ReplaceAllStringFunc(text, func(hex string) string {
 		var root duty.Root
 		mustSucceed(root.UnmarshalText([]byte(hex)))

@@ -228,6 +228,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 		switch e := &v.evidence[index]; {
 		case e.candidateRoot.IsZero() && (e.rival.Root.IsZero() || e.rival.Root != header.Block):
 		case header.Slot < s.spec.FirstSlot(e.boundary):
+			e.noteOldHead(header.Block)
 			e.candidateRoot, e.rival.IsProvisional = duty.Root{}, true // The upstream, or one of its backends, is behind.
 		default:
 			step <<= 1

@@ -18,12 +18,29 @@ type Rival struct {
 	MayBeOldHead bool
 	// Slot is when Root was first named, and HeadSlot is the slot of the upstream's head when it last was.
 	Slot, HeadSlot duty.Slot
+	// firstFinalSlot is when the first of the final rivals in a row was named. Their roots can differ.
+	firstFinalSlot duty.Slot
+}
+
+func (r *Rival) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && !r.MayBeOldHead }
+
+// noteOldHead precedes a change of the rival to a provisional one, for oldHead, which can be zero. If final rivals have been named
+// before and after a new block, no restart explains them, and the root is withdrawn.
+func (e *evidence) noteOldHead(oldHead duty.Root) {
+	if r := &e.rival; r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && r.Root != oldHead {
+		e.isWithdrawn = true
+	}
 }
 
 // setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
 // unless they are a majority: the rival can be of another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot}
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot}
+	if rival.IsProvisional {
+		e.noteOldHead(root)
+	} else if e.rival.isFinal() && e.rival.Root != e.root {
+		rival.firstFinalSlot = e.rival.firstFinalSlot
+	}
 	if named := s.getNamedRoot(v.head.Block, e.boundary); !v.isHeadAnnounced && !named.IsZero() && named != root {
 		rival.MayBeOldHead = true // Another upstream's event shows that the header is of another branch.
 	}

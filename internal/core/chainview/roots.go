@@ -44,7 +44,8 @@ type UpstreamRoot struct {
 	IsReorged bool
 	// IsReplacement is true if the view has left a final root for Root.
 	IsReplacement bool
-	// IsWithdrawn is true if a chain_reorg has put Root within its reach, and no evidence has confirmed a root since.
+	// IsWithdrawn is true if a chain_reorg has put Root within its reach, or the upstream has restarted behind a lasting rival,
+	// and no evidence has confirmed a root since.
 	IsWithdrawn bool
 	// IsUnconfirmed is true if Root has never had a lease, because all evidence for it was too old.
 	IsUnconfirmed bool
