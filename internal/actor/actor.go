@@ -55,6 +55,8 @@ type Actor struct {
 	log        *eventlog.Log
 	snapshot   atomic.Pointer[Snapshot]
 	reading    atomic.Pointer[clock.Reading]
+	// stepDeadline is the clock.Instant after which the next step follows a pause. It is stored after the snapshot.
+	stepDeadline atomic.Int64
 
 	// isListLoaded is false until Open has called Config.LoadValidators.
 	isListLoaded    atomic.Bool

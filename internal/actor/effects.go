@@ -21,6 +21,7 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if effects.Snapshot != nil {
 		a.installSnapshot(effects.Snapshot)
 	}
+	a.stepDeadline.Store(int64(effects.Reading.Elapsed.Add(effects.WakeAfter + core.PauseThreshold)))
 	// A processor runs the goroutine that was woken last first, so these three are in increasing urgency.
 	if effects.Background != nil {
 		a.submitBackgroundOperation(effects.Background)

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/record"
 )
@@ -33,12 +34,23 @@ func (a *Actor) IsClusterUnlisted(clusterID string) bool {
 	return a.isListLoaded.Load() && !a.GetSnapshot().Registry.HasCluster(record.NewClusterKey(clusterID))
 }
 
+// beginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is overdue:
+// after a pause, a query can run before the actor has read the events that arrived meanwhile.
+func (a *Actor) beginQuery() (snapshot *Snapshot, elapsed clock.Instant) {
+	deadline := clock.Instant(a.stepDeadline.Load()) // It must be loaded first, so that it is no newer than the snapshot.
+	if snapshot, elapsed = a.GetSnapshot(), a.ReadClock().Elapsed; elapsed > deadline {
+		elapsed = clock.Never
+	}
+	return snapshot, elapsed
+}
+
 // QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.
 func (a *Actor) QueryDuty(dutyType duty.Type, slot duty.Slot, validator duty.Validator) duty.Result {
 	if !a.isListLoaded.Load() {
 		return duty.Result{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
-	return a.GetSnapshot().QueryDuty(a.ReadClock().Elapsed, dutyType, slot, validator)
+	snapshot, elapsed := a.beginQuery()
+	return snapshot.QueryDuty(elapsed, dutyType, slot, validator)
 }
 
 // QueryDuties is QueryDuty for the validators of one cluster, or for all if clusterID is empty.
@@ -46,5 +58,6 @@ func (a *Actor) QueryDuties(dutyType duty.Type, slot duty.Slot, clusterID string
 	if !a.isListLoaded.Load() {
 		return duty.SetResult{Status: duty.Unresolved, Reason: duty.ReasonStarting}
 	}
-	return a.GetSnapshot().QueryDuties(a.ReadClock().Elapsed, dutyType, slot, clusterID)
+	snapshot, elapsed := a.beginQuery()
+	return snapshot.QueryDuties(elapsed, dutyType, slot, clusterID)
 }

@@ -25,7 +25,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -42,9 +41,9 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// pauseThreshold is the wake-up delay from which the process counts as having been paused. A step that drift explains is
+// PauseThreshold is the wake-up delay from which the process counts as having been paused. A step that drift explains is
 // not counted: if it ends a pause of the virtual machine, that equals a network delay of its length, and it ages the leases.
-const pauseThreshold = 500 * time.Millisecond
+const PauseThreshold = 500 * time.Millisecond
 
 // Config holds the settings, and the state that a process starts with.
 type Config struct {
@@ -72,9 +71,6 @@ type Machine struct {
 	// now.Elapsed increases with every step, so it also orders the inputs and the requests.
 	now    clock.Reading
 	wakeAt clock.Instant
-	// stepDeadline holds the instant after which the next step follows a pause. The snapshots share it. A pause replaces it,
-	// so that the earlier snapshots stay expired.
-	stepDeadline *atomic.Int64
 	// resumeAt is when the events that were buffered during the last pause have been read.
 	resumeAt clock.Instant
 	effects  Effects
@@ -119,7 +115,6 @@ func New(config Config) *Machine {
 	m.schedule.RestoreLookupDate(config.Start.LookupDate)
 	m.clock = clock.NewEstimator(clock.Config{MaxDrift: config.MaxDrift, SourceNames: config.TimeSourceNames, UpstreamCount: len(m.upstreams), Record: config.ClockRecord})
 	config.Firing.MaxDrift, config.Firing.Retention, config.Firing.Random = config.MaxDrift, config.Retention, m.random
-	m.stepDeadline = new(atomic.Int64)
 	m.firer = firing.New(config.Firing, firingSchedule{m})
 	return m
 }
@@ -134,7 +129,7 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	m.firer.BeginStep(m.getFiringReading())
 	if m.identity == nil {
 		m.startIdentity()
-	} else if m.now.Elapsed > m.wakeAt.Add(pauseThreshold+m.now.SmallStep) {
+	} else if m.now.Elapsed > m.wakeAt.Add(PauseThreshold+m.now.SmallStep) {
 		m.handlePause()
 	}
 	m.updateChain()
@@ -145,7 +140,6 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	m.updateSnapshot()
 	m.effects.Reading, m.effects.Effects = m.now, m.firer.GetEffects()
 	m.wakeAt = max(m.getNextDeadline(), m.now.Elapsed)
-	m.stepDeadline.Store(int64(m.wakeAt.Add(pauseThreshold)))
 	m.effects.WakeAfter = m.wakeAt.Sub(m.now.Elapsed)
 	return &m.effects
 }
@@ -166,7 +160,6 @@ func (m *Machine) handlePause() {
 	for index := range m.upstreams {
 		m.upstreams[index].chainUnverifiedUntil = m.now.Elapsed
 	}
-	m.stepDeadline = new(atomic.Int64)
 	m.firer.HandlePause()
 	if m.views != nil {
 		m.views.SetTime(m.now.Elapsed, m.getSlot())

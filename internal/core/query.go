@@ -113,8 +113,6 @@ func (s *Snapshot) findEntry(elapsed clock.Instant, dutyType duty.Type, slot dut
 		return snapshotEntry{reason: duty.ReasonPruned}
 	case entry.set != nil && elapsed >= s.leaseEnds[epoch-firstEpoch][endpoint]:
 		return snapshotEntry{reason: duty.ReasonUnverified}
-	case entry.set != nil && int64(elapsed) > s.stepDeadline.Load(): // Events can be waiting unread.
-		return snapshotEntry{reason: duty.ReasonUnverified}
 	default:
 		return entry
 	}

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"sync/atomic"
-
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/dutyset"
@@ -16,11 +14,8 @@ type Snapshot struct {
 	// Version increases when an answer changes, but not when a lease is extended.
 	Version uint64
 	content
-	// leaseEnds is parallel to entries. Each query checks it and stepDeadline, so that a process that resumes from a pause
-	// serves nothing stale before the actor has run.
+	// leaseEnds is parallel to entries. Each query checks it, so that a lease ends even if the actor has not run.
 	leaseEnds [snapshotEpochCount][dutyset.EndpointCount]clock.Instant
-	// stepDeadline is Machine.stepDeadline. It is nil in a snapshot without sets.
-	stepDeadline *atomic.Int64
 }
 
 type content struct {
@@ -52,7 +47,7 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
-	if next.stepDeadline = m.stepDeadline; next.isStarted {
+	if next.isStarted {
 		next.epoch, next.isLookupRecent, next.possibleGloasEpoch = m.getEpoch(), m.schedule.IsLookupRecent(), m.identity.GetPossibleGloasEpoch()
 	}
 	for entry := range m.schedule.ListEntries() {
@@ -70,7 +65,7 @@ func (m *Machine) updateSnapshot() {
 	}
 	if next.content != m.snapshot.content {
 		next.Version++
-	} else if next.leaseEnds == m.snapshot.leaseEnds && next.stepDeadline == m.snapshot.stepDeadline {
+	} else if next.leaseEnds == m.snapshot.leaseEnds {
 		return
 	}
 	m.snapshot = new(next)
