@@ -126,3 +126,14 @@ func TestUnannouncedReorgIsStaleForAtMostOneLease(t *testing.T) {
 		})
 	}
 }
+
+// The wall clock's step stands for a pause of the virtual machine. Nothing wakes the actor before the query.
+func TestQueryThatPrecedesTheStepAfterAPauseIsUnresolved(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot+2, time.Second)
+		f.assertQueryReason(boundarySlot+2, "")
+		f.setFaults(`{"clock_offset_ms": 1600}`)
+		f.assertQueryReason(boundarySlot+2, duty.ReasonUnverified)
+	})
+}

@@ -23,6 +23,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"lower-head-in-a-reconnect":                `at 341\+2s: got \[unresolved unverified\]`,
 		"reorg-back-without-a-head-event":          `at 341\+4s: got \[\]`,
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
+		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
+		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

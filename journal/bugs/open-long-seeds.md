@@ -51,17 +51,14 @@ timing also makes other seeds fail. Of the first 500 seeds, 21 failed before and
 | A brief switch to another chain | **9106805**, 9105027, 9105902; the shrunk plan of 9100282 needs one too | [Fixed](brief-switch-to-another-chain.md) |
 | The checker | **9101386**, **9104865**, 9107278 | [Corrected](checker-ignores-queued-reloads-and-a-standbys-disk.md) |
 | A balancer's backends are on two branches | **9106088**, **9107920**, 9100191, 9100269, 9100426, 9103111, 9104068, 9104803, 9105575, 9107157, 9107364, 9107429 | `balancers-outvote-a-healthy-upstream` |
-| The canonical upstreams catch up, fail their probes or seem early, and a fork does not | **9100582**, **9105651**, **9106787**, **9107638**, 9102589, 9105029, 9106509, 9106981, 9107508, 9107623 | `fork-wins-beside-impaired-upstreams` |
+| The canonical upstreams catch up, fail their probes or seem early, and a fork does not | **9100582**, **9105651**, **9106787**, **9107638**, 9102589, 9105029, 9106509, 9106981, 9107508, 9107623 | [Partly fixed](fork-wins-beside-impaired-upstreams.md) |
 | Misnamed roots | 9100509, 9102851, 9105746, 9106833, 9107554 | `misnamed-root-without-a-reference` |
-| Every head is before the boundary, without a `chain_reorg` that explains it | **9100241**, **9104247**, **9105622**, 9105739, 9106433 | `final-root-outlives-an-unseen-reorg` |
-| A flagged reorg beside a fork | **9106132** | `flagged-reorg-beside-a-fork` |
-| An event for a future slot is discarded, and the other leases go on | **9106023** | `future-head-hides-a-reorg` |
+| Every head is before the boundary, without a `chain_reorg` that explains it | **9100241**, **9104247**, **9105622**, 9105739, 9106433 | [Partly fixed](final-root-outlives-an-unseen-reorg.md) |
+| A flagged reorg beside a fork | **9106132** | [Fixed](flagged-reorg-beside-a-fork.md) |
+| An event for a future slot is discarded, and the other leases go on | **9106023** | [Fixed](future-head-hides-a-reorg.md) |
 | A wrong clock | 9101582, 9107274 | `upstreams-share-a-wrong-step`, `small-clock-error-is-accepted` |
 | A new store is unbound beside a frozen upstream, which then switches | **9105985** | `first-start-binds-a-wrong-chain` |
 | Not shrunk | 9101767, 9102716, 9105509 | Open, without a test |
-
-No fix was built for the four new issues. The first two give the node the input of another situation. A fork beside upstreams that fail or are behind
-equals a reorg that only the healthy upstream shows. Heads before the boundary without an event equal a restart behind, in which the final root is right.
 
 **Were 9100079, 9100282 and 9100241 regressions?** No commit was identified. Each shrinks to faults of a group above, 9100079 to forked backends of three
 balancers, and all three pass at `4fc8859`. The shrunk plan of 9100241 passes or fails with the order of requests.
