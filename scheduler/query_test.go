@@ -129,7 +129,7 @@ func TestUnannouncedReorgIsStaleForAtMostOneLease(t *testing.T) {
 
 // The wall clock's step stands for a pause of the virtual machine. Nothing wakes the actor before the query.
 func TestQueryThatPrecedesTheStepAfterAPauseIsUnresolved(t *testing.T) {
-	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+	runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(boundarySlot+2, time.Second)
 		f.assertQueryReason(boundarySlot+2, "")
