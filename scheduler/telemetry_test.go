@@ -176,7 +176,6 @@ func TestProposalThatWasLostInAnEarlierEpochIsNamedOnce(t *testing.T) {
 }
 
 func TestProposalThatWasMissedBeforeARestartIsCountedAfterIt(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "expected a missed proposal")
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		recorder := f.recordTelemetry()
 		f.startScheduler()
@@ -194,6 +193,15 @@ func TestProposalThatWasMissedBeforeARestartIsCountedAfterIt(t *testing.T) {
 		f.startScheduler()
 		if f.sleepUntil(startSlot+6, 0); !pattern.MatchString(recorder.readMetrics()) {
 			t.Errorf("no metric matches %s, expected a missed proposal", pattern)
+		}
+		if count := strings.Count(recorder.readLogs(), `"proposal missed"`); count != 1 {
+			t.Errorf("%d lines name the proposal, expected 1", count)
+		}
+		f.sleepUntil(startSlot+36, 0)
+		f.stopScheduler()
+		f.startScheduler()
+		if f.sleepUntil(startSlot+38, 0); pattern.MatchString(recorder.readMetrics()) {
+			t.Errorf("a metric matches %s after a later restart, expected none", pattern)
 		}
 	})
 }

@@ -63,7 +63,7 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	for _, fence := range start.Fences {
 		if !fence.IsGlobal() && fence.Clock != (record.FenceClock{}) { // A fence of attestations has no clock.
 			r.validatorFences = append(r.validatorFences, fence)
-		} else if fence.IsGlobal() && fence.DueBefore.After(r.fencedUntil) {
+		} else if fence.IsGlobal() && !fence.IsDueOnly && fence.DueBefore.After(r.fencedUntil) {
 			r.fencedUntil = fence.DueBefore
 		}
 	}

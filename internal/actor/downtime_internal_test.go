@@ -240,3 +240,47 @@ func TestValidatorThatIsAddedAfterADeadlineHasNoMissInThatSlot(t *testing.T) {
 	h.runUntil(5 * slotDuration)
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2)
 }
+
+// runSecondStartDuringTheReport calls change in a downtime, and restarts before the downtime's report is stored.
+func runSecondStartDuringTheReport(t *testing.T, change func(*host)) {
+	h := newHost(t)
+	h.script.attesterSlot = 2
+	h.runUntil(slotDuration)
+	h.stopProcess()
+	change(h)
+	h.advanceTo(4 * slotDuration)
+	h.isHeld[DowntimeQueue] = true
+	h.runUntil(5 * slotDuration)
+	h.killProcess()
+	h.runUntil(7 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 7, "2 missed downtime [1 2]")
+}
+
+func TestSecondStartKeepsTheReasonOfADowntime(t *testing.T) {
+	runSecondStartDuringTheReport(t, func(*host) {})
+}
+
+func TestSecondStartReportsValidatorsThatTheFirstHasRemoved(t *testing.T) {
+	knownbug.ExpectFailure(t, "second-start-omits-removed-validators", `are \["2 missed downtime \[2\]"\]`)
+	runSecondStartDuringTheReport(t, func(h *host) { h.reloadValidators(otherValidator) })
+}
+
+func TestFailingWritesOfTheDutySetsAreAStoreError(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(slotDuration)
+	h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OpenWriter && strings.HasSuffix(path, ".set") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.script.attesterSlot = 6
+	for _, isFailing := range []bool{true, false} {
+		h.runUntil(h.now + slotDuration)
+		h.assertNotReadyReason("")
+		if message := h.actor.GetStatus().Store.Error; strings.Contains(message, "no space") != isFailing {
+			t.Errorf("the store's error is %q, expected one only while writes fail: %t", message, isFailing)
+		}
+		h.fileSystem.SetHook(nil)
+	}
+}

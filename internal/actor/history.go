@@ -3,11 +3,15 @@ package actor
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
+
+// maxScrapeInterval is Prometheus's default scrape interval.
+const maxScrapeInterval = time.Minute
 
 // preloadedHistory is read with the rest of the store. The machine asks for its history only once it has a chain and a
 // clock, and publishes no slot until then, so a disk that stalls in between must not delay the answer.
@@ -51,6 +55,28 @@ func (a *Actor) observeUnknownProposers() {
 		unknown = append(unknown, r)
 	}
 	a.config.ObserveDowntime(unknown)
+}
+
+// observeLastMissedProposals passes Config.ObserveDowntime the proposals that were missed within maxScrapeInterval before the
+// last commit, because the earlier process's counters may have ended before a scrape.
+func (a *Actor) observeLastMissedProposals() {
+	spec, committedAt := a.stateWriter.state.Spec, a.stateWriter.unreportedSince
+	if spec == nil || committedAt.IsZero() || a.config.ObserveDowntime == nil {
+		return
+	}
+	// The records from the first slot on are published again.
+	endSlot := min(spec.SlotAt(committedAt)+1, spec.SlotAt(a.config.Clock.Now().Wall.Add(a.config.Machine.MaxDrift)))
+	a.runTask(DowntimeQueue, func() continuation {
+		for slot := spec.SlotAt(committedAt.Add(-maxScrapeInterval)); slot < endSlot && a.ctx.Err() == nil; slot++ {
+			records, _ := a.store.ReadSlot(slot) // A replay reports the error.
+			for _, r := range record.SelectType(records, duty.Proposer) {
+				if r.IsRepublished = true; r.Header.Status == duty.Missed && r.Header.Reason != duty.ReasonCancelled && r.Rows != nil {
+					a.config.ObserveDowntime([]record.Record{r})
+				}
+			}
+		}
+		return nil
+	})
 }
 
 // findResult returns the result of request, unless that needs another read. It is valid on a nil receiver.

@@ -45,6 +45,7 @@ func (a *Actor) Start(ctx context.Context, driver Driver) error {
 		}
 	}
 	a.driver = driver
+	a.observeLastMissedProposals()
 	change := a.firstChange
 	a.firstChange = firing.ListChange{}
 	if err := a.stepMachine(core.ReplaceValidators{Registry: a.GetSnapshot().Registry, Change: change}); err != nil {

@@ -22,6 +22,7 @@ type stateWriter struct {
 	directoryGeneration uint64
 	isDirty, isWriting  bool
 	retryAt             clock.Instant
+	lastError           error
 	// endedSets holds the last sets in use of epochs that state no longer has, and unreportedSince is the store's value.
 	endedSets       []stored.Set
 	unreportedSince time.Time
@@ -97,7 +98,7 @@ func (a *Actor) saveState(now clock.Instant) {
 		result := a.store.SaveState(state)
 		a.logError(&w.errorLog, "duty sets and validator list are not saved; a restart would fetch them again", result.Err)
 		return func() error {
-			if w.isWriting = false; result.Err != nil {
+			if w.isWriting, w.lastError = false, result.Err; result.Err != nil {
 				w.isDirty, w.retryAt = true, a.reading.Load().Elapsed.Add(stateRetryDelay)
 			}
 			if result.ListID == 0 { // A stored set covers only the validators that the stored list has confirmed.

@@ -17,6 +17,9 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 	status, firingStatus := a.machine.GetStatus(), a.machine.GetFiringStatus()
 	a.store.FillStatus(&status.Store)
 	status.Store.Error, status.Store.RebootCost = describeStoreError(&firingStatus), a.describeRebootCost(&firingStatus)
+	if err := a.stateWriter.lastError; err != nil { // The node stays ready, because duties still fire.
+		status.Store.Error = cmp.Or(status.Store.Error, err.Error())
+	}
 	for _, fence := range firingStatus.Fences {
 		if fence.End.After(status.Store.FencedUntil) {
 			status.Store.FencedUntil = fence.End

@@ -70,10 +70,13 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		event.Header.Status = duty.Unconfirmed
 	}
 	// A miss or a late firing counts again, because the earlier process may have stopped before a scrape.
-	if !event.IsRepublished || event.Header.Status != duty.Fired {
+	switch {
+	case event.IsRepublished && event.Header.Status != duty.Fired && event.Header.Slot < t.firstSlot:
+		t.metrics.observeDuty(&event)
+	case !event.IsRepublished || event.Header.Status != duty.Fired:
 		t.metrics.observeDuty(&event)
 		t.eventLogger.observeDuty(&event)
-	} else if event.Header.Late {
+	case event.Header.Late:
 		t.metrics.late.WithLabelValues(event.Header.Type.String()).Add(float64(countDuties(&event)))
 	}
 }
