@@ -169,7 +169,7 @@ groups:
       - alert: DutydStoreFailing
         expr: dutyd_store_failing == 1
         labels: {severity: critical}
-        annotations: {summary: "Writes fail or stall, so no duty fires.", runbook_url: "docs/operations.md#dutydstorefailing"}
+        annotations: {summary: "Writes fail or stall. No duty fires, or a restart would lose duties.", runbook_url: "docs/operations.md#dutydstorefailing"}
       - alert: DutydLowDiskSpace
         expr: dutyd_store_free_bytes < 2^30
         for: 1m

@@ -90,7 +90,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: critical}
-            exp_annotations: &DutydStoreFailing {summary: "Writes fail or stall, so no duty fires.", runbook_url: "docs/operations.md#dutydstorefailing"}
+            exp_annotations: &DutydStoreFailing {summary: "Writes fail or stall. No duty fires, or a restart would lose duties.", runbook_url: "docs/operations.md#dutydstorefailing"}
   - interval: 1m
     input_series:
       - {series: 'dutyd_upstream_state{job="dutyd",instance="bad",upstream="a",state="voting"}', values: "0x10"}

@@ -63,7 +63,7 @@ func (l *statusLogger) logTransitions(status *duty.NodeStatus) {
 		disabledTypes = fmt.Sprintf("%v", status.DisabledTypes)
 	}
 	l.logProblem("firing_resumes_at", fencedUntil, slog.LevelWarn, "history unknown: duties that another process could have fired are fenced", "fence ended, all duties fire")
-	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing, no duty fires", "store recovered")
+	l.logProblem("error", status.Store.Error, slog.LevelError, "store is failing", "store recovered")
 	l.logProblem("problem", status.Clock.Problem, slog.LevelError, "clock problem", "clock problem ended")
 	l.logProblem("types", disabledTypes, slog.LevelWarn, "duty types disabled: offset and max-drift leave no window", "all duty types enabled")
 	l.logWarnings(status)

@@ -5,6 +5,6 @@
 - **Cause:** The slots that awaited their proposer were only in memory.
 - **Fix:** A start takes them from the records of its epoch. It skips a slot that the stored set resolves. At first it reopened those without a managed proposer, and blamed a validator that the start added (`TestProposerThatIsAddedAfterAnUnresolvedSlotHasLostNothing`).
 - **Regression:** Without a stored set, a slot whose proposal had fired beside an unresolved validator was reopened too. A model tester found that in the code (`TestFiredProposalIsNotUnknownAtAStartWithoutItsSet` in `internal/actor`).
-- **Open:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch. A count that no scrape has seen ends with its process. Counting the stored misses again would raise the alert anew at each restart. The two tests after the one below are expected to fail.
+- **Open:** A stop between the arrival of that set and its verification still hides the proposal, and so does an outage that outlasts the epoch. `TestProposalThatWasLostInAnEarlierEpochIsNamedOnce` is expected to fail.
 - **Cost:** None.
 - **Test:** `TestProposalThatWasLostBeforeARestartIsNamedOnce` in `scheduler`.
