@@ -175,6 +175,23 @@ func TestRestoredBackupRepeatsNoFiredEvent(t *testing.T) {
 	expectNoEvent(t, cursor, nil)
 }
 
+func TestAdoptedRecordsOfALaterProcessAreReplayedOnce(t *testing.T) {
+	archive := &eventlogtest.Archive{}
+	publishSlots(eventlogtest.NewNode(1, archive), 7, 7)
+	publishSlots(eventlogtest.NewNode(2, archive), 7, 7)
+	node := eventlogtest.NewNode(1, archive)
+	node.PublishSlot(20)
+	cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(7)), ToSlot: new(duty.Slot(7))})
+	expectEvent(t, cursor, duty.SlotEvent, 7, duty.Missed, duty.ReasonDeadline)
+	expectEvent(t, cursor, duty.DutyEvent, 7, duty.Expired, "")
+	last := expectEvent(t, cursor, duty.DutyEvent, 7, duty.Expired, "")
+	if last.ID.Incarnation != 2 {
+		t.Errorf("received event %s, expected that of incarnation 2", last.ID)
+	}
+	expectNoEvent(t, cursor, io.EOF)
+	expectNoEvent(t, openCursor(t, node, duty.SubscribeOptions{Cursor: last.ID, ToSlot: new(duty.Slot(7))}), io.EOF)
+}
+
 func TestUnreadableArchiveDoesNotEndSubscription(t *testing.T) {
 	node := eventlogtest.NewNode(1, &eventlogtest.Archive{BeforeRead: func(slot duty.Slot) error {
 		if slot == 10 {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
 )
 
 // position is a cursor's progress through one slot.
@@ -43,4 +44,15 @@ func (l *Log) getSlotInProgress(current *snapshot) duty.Slot {
 // process never hides this process's events: a lost disk and a wrong clock can make an earlier incarnation higher.
 func (p *position) precedesEvent(id duty.EventID, ownIncarnation uint64) bool {
 	return p.lastID.Compare(id) < 0 || (id.Incarnation == ownIncarnation && p.lastID.Incarnation != ownIncarnation)
+}
+
+// skipPassedRecords returns the records after that of lastID, or all if they lack it. In an adopted directory a later process's records
+// follow this one's, so precedesEvent alone would return to those.
+func (p *position) skipPassedRecords(records []record.Record) []record.Record {
+	for index := len(records) - 1; index >= 0 && p.lastID.Sequence > 0; index-- {
+		if records[index].Header.ID == p.lastID {
+			return records[index+1:]
+		}
+	}
+	return records
 }

@@ -174,8 +174,9 @@ func (b *batch) generateSlotEvent() {
 
 // findRecord returns the next duty event of the slot that the filter keeps, or nil.
 func (b *batch) findRecord() *record.Record {
-	for index := range b.events.records {
-		next := &b.events.records[index]
+	records := b.position.skipPassedRecords(b.events.records)
+	for index := range records {
+		next := &records[index]
 		if b.position.precedesEvent(next.Header.ID, b.current.incarnation) && b.filter.matchesRecord(next) {
 			return next
 		}
