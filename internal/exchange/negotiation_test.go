@@ -158,6 +158,27 @@ func TestHeadTopicChangesOnRejectionOrOnSilenceWithoutAHead(t *testing.T) {
 	}
 }
 
+func TestFailingSubscriptionReturnsToTheHeadTopic(t *testing.T) {
+	for _, test := range []struct {
+		statusCode                     int
+		hasDeliveredHead, expectsReset bool
+	}{{404, false, true}, {501, false, true}, {500, false, true}, {404, true, true}, {503, true, false}, {0, false, false}} {
+		for silenceCount := 1; silenceCount <= 2; silenceCount++ {
+			var topics exchange.TopicNegotiation
+			for range silenceCount {
+				topics.ObserveSilence()
+			}
+			if test.hasDeliveredHead {
+				topics.ObserveEvent(&exchange.Event{Kind: exchange.Head})
+			}
+			topics.ObserveEvent(&exchange.Event{Kind: exchange.StreamClosed, StatusCode: test.statusCode})
+			if actual := topics.GetSubscription(0); (actual == exchange.Subscription{}) != test.expectsReset {
+				t.Errorf("%+v after %d silences: the subscription is %+v", test, silenceCount, actual)
+			}
+		}
+	}
+}
+
 func TestLookupOfExitsPrecedesTheSearchForARejectedValidator(t *testing.T) {
 	var negotiation exchange.Negotiation
 	rejection := exchange.Response{StatusCode: exchange.StatusBadRequest, Err: errors.New("exited")}

@@ -13,12 +13,17 @@ func (n *TopicNegotiation) GetSubscription(upstreamIndex int) Subscription {
 	return Subscription{Upstream: upstreamIndex, IsFallback: n.isFallback, JoinsTopics: n.joinsTopics}
 }
 
-// ObserveEvent selects the other topic if the upstream has rejected this one.
+// ObserveEvent selects the other topic if the upstream has rejected this one. After another refusal, or an error status
+// for a variant that has delivered no head, it returns to the zero value.
 func (n *TopicNegotiation) ObserveEvent(event *Event) {
-	if event.Kind == Head {
+	switch {
+	case event.Kind == Head:
 		n.hasDeliveredHead = true
-	} else if event.Kind == StreamClosed && event.StatusCode == StatusBadRequest {
+	case event.Kind != StreamClosed || event.StatusCode == 0:
+	case event.StatusCode == StatusBadRequest:
 		*n = TopicNegotiation{isFallback: !n.isFallback}
+	case !n.hasDeliveredHead || (&Response{StatusCode: event.StatusCode}).IsUnsupported():
+		*n = TopicNegotiation{}
 	}
 }
 

@@ -1,0 +1,8 @@
+# A refused `head_v2` ended the event stream for good
+
+- **Found by** a model tester.
+- **Symptom:** After a silent stream, dutyd requested `head_v2`, got 404, 500 or 501, and never returned to `head`. Later reorgs fired 5 to 10 orphaned events.
+- **Cause:** Only status 400 changed the topic.
+- **Fix:** Any refusal returns to `head`, and so does any error status of a variant that has delivered no head. Only 400 or a silence leaves `head`, because a proxy can answer 404 while its backend is down.
+- **Cost:** A server that needs both topics in one parameter is silent for three more slots after a refusal.
+- **Test:** `TestFailingSubscriptionReturnsToTheHeadTopic` in `internal/exchange`.
