@@ -60,6 +60,19 @@ func TestServiceStartsOnlyWithValidSettings(t *testing.T) {
 	daemon.Stop(syscall.SIGTERM)
 }
 
+func TestServiceIsRestartedAfterAReadErrorOfASettingsFile(t *testing.T) {
+	t.Parallel()
+	for _, flag := range []string{"--config", "--auth-token-file", "--beacon-headers-file", "--fault-file", "--validators"} {
+		n := newNodeWithUpstream(t)
+		n.listenAsServiceManager()
+		// Address 0 is not mapped, so the first read fails with EIO.
+		command := n.newCommand("run " + flag + " /proc/self/mem")
+		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), syscall.EIO.Error()) {
+			t.Errorf("%s: %v, expected exit status 1 for EIO\n%s", flag, err, output)
+		}
+	}
+}
+
 func TestServiceIsNotRestartedWithTheStoreOfAnotherNetwork(t *testing.T) {
 	t.Parallel()
 	n := newNodeWithUpstream(t)

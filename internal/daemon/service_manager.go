@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 )
 
 const (
@@ -38,10 +39,15 @@ func markTransient(err error) error {
 	return transientError{err}
 }
 
+// isFileSystemFault reports whether err is a fault of the file system, which can end, and not of the file.
+func isFileSystemFault(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ESTALE)
+}
+
 // GetExitStatus returns the exit status for an error of a command. It is 1, except that a service of Type=notify
 // tells systemd not to restart it with the same invalid settings.
 func GetExitStatus(err error) int {
-	if _, isTransient := errors.AsType[transientError](err); isTransient || os.Getenv(notifySocketVariable) == "" {
+	if _, isTransient := errors.AsType[transientError](err); isTransient || isFileSystemFault(err) || os.Getenv(notifySocketVariable) == "" {
 		return 1
 	}
 	return exitInvalidSettings

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/validatorfile"
@@ -41,8 +40,8 @@ func (l validatorLoader) loadValidators(storedDigest [32]byte) ([]duty.Validator
 		return nil, digest, nil
 	}
 	validators, digest, err := validatorfile.LoadWithDigest(path, l.release, l.logger)
-	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ESTALE) {
-		return nil, [32]byte{}, fmt.Errorf("--validators: %w", err) // The fault is the file system's, and can end.
+	if isFileSystemFault(err) {
+		return nil, [32]byte{}, fmt.Errorf("--validators: %w", err)
 	} else if err != nil {
 		return nil, [32]byte{}, fmt.Errorf("%w: %w", errInvalidList, err)
 	}
