@@ -41,6 +41,8 @@ func (c *branchCheck) hasPassed() bool {
 type checkQuestion struct {
 	request  exchange.Request
 	expected duty.Root
+	// expectedSet is the sync committee that a request for one must give, and nil for any other request.
+	expectedSet *dutyset.Set
 	// minHeadSlot is the lowest slot that a header may have.
 	minHeadSlot duty.Slot
 	// unanswered has a bit for each repetition that is outstanding.
@@ -195,9 +197,9 @@ func (m *Machine) addBranchCheckNeeds() {
 	}
 }
 
-// applyCheckResponse applies a response to the branch checks that it answers. It returns true if the response was as
-// they expected, and so is no news for the views.
-func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchange.Response) (isExpected bool) {
+// applyCheckResponse applies a response to the branch checks that it answers. It returns true if the response is a sync
+// committee, or was as they expected and so is no news for the views.
+func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchange.Response) (isConsumed bool) {
 	for _, h := range m.heldInputs {
 		if h.check == nil || attempt.SentAt < h.check.since {
 			continue
@@ -205,16 +207,18 @@ func (m *Machine) applyCheckResponse(attempt *dispatch.Attempt, response *exchan
 		h.check.listNeeds(h.upstream, func(need dispatch.Need, question *checkQuestion, bit uint64) {
 			switch {
 			case !attempt.Satisfies(&need):
+			case question.expectedSet != nil && !question.expectedSet.AgreesOnSyncCommittee(response.Set):
+				h.check.hasFailed, isConsumed = true, true // Neither response is used, and the next request backs off.
 			case slices.Contains([]duty.Root{response.Root, response.Head.Block, response.Head.Parent}, question.expected) && response.Head.Slot >= question.minHeadSlot:
-				question.unanswered, isExpected = question.unanswered&^bit, true
+				question.unanswered, isConsumed = question.unanswered&^bit, true
 				h.check.headSlots = append(h.check.headSlots, response.Head.Slot)
 			default:
 				h.check.hasFailed = true
 			}
 		})
 	}
-	if v := m.findVote(attempt.Epoch - 1); !isExpected && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
+	if v := m.findVote(attempt.Epoch - 1); !isConsumed && attempt.Kind == exchange.ProbeRoot && v != nil && v.choice.Root == response.Root {
 		m.linkRootsInUse(attempt.Upstream) // A probe has a random phase, and shows that no event has named the head.
 	}
-	return isExpected
+	return isConsumed
 }

@@ -56,6 +56,7 @@ func (m *Machine) updateChain() {
 		m.views.RestoreStalledBranches(m.savedState.StalledBranches)
 	}
 	m.views.SetTime(m.now.Elapsed, m.getSlot())
+	m.updateReportedHeads()
 	if m.now.Confirmed {
 		m.advanceEpoch(m.spec.EpochOf(m.getEpochSlot()))
 	} else if len(m.votes) > 0 {
@@ -77,6 +78,7 @@ func (m *Machine) getFiringReading() clock.Reading {
 
 // observeEvent gives the identity an event's head. The end of an open stream can be a restart with another spec or branch.
 func (m *Machine) observeEvent(event *exchange.Event) {
+	m.upstreams[event.Upstream].head.announcedRoot = event.Block
 	switch {
 	case event.Kind == exchange.Head:
 		m.identity.ApplyHead(event.Upstream, event.Slot, &m.now)
@@ -98,6 +100,7 @@ func (m *Machine) replaceChain(wasBound bool) {
 	m.views, m.votes, m.heldInputs, m.justification = nil, nil, nil, justification{}
 	for index := range m.upstreams {
 		m.closeStream(index)
+		m.upstreams[index].head = reportedHead{}
 	}
 	if wasBound {
 		m.firer.ReplaceChain()

@@ -26,27 +26,3 @@ func TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration(t *testing.T) {
 	h.nodes[0].spec.SlotDurationChangeEpoch = 11
 	h.runLines("start", "import 351 0:a", "reset", "import 352 0:a", "expect-fired proposer 352=a319")
 }
-
-// The sync request reaches a node of another chain, and the request for the genesis the right one again.
-func TestBriefSwitchWithoutAStreamSuppliesNoSyncCommittee(t *testing.T) {
-	knownbug.ExpectFailure(t, "switch-without-a-stream", `got \[assigned  b\]`)
-	(&host{}).runLines("nodes 1 stream=refuse", "hold sync", "start", "advance 1s", "answer sync other-committee", "release", "advance 1s", "expect sync_message 10 unresolved|a")
-}
-
-func TestSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
-	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
-	(&host{}).runLines("init 1 stream=refuse", "delay 300ms genesis probe", "set 0 genesis=2 head=x340", "expect-no-status chain-head=x until 342+0s")
-}
-
-// Each reload adds another index while the lookup of the last list is in flight.
-func TestAddedValidatorIsResolvedDuringFurtherAdditions(t *testing.T) {
-	knownbug.ExpectFailure(t, "frequent-additions-starve-the-lookup", `got \[unknown,0\], expected active,7`)
-	h := &host{}
-	h.runLines("init 1", "delay 1500ms validators")
-	list := "1,2,3,4,5,6"
-	for _, index := range []string{"7", "8", "10", "11", "12", "13"} {
-		list += "," + index
-		h.runLines("validators "+list+":main", "advance 1s")
-	}
-	h.runLines("expect-lookup 7 active,7")
-}

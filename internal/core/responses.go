@@ -15,6 +15,7 @@ import (
 // upstreamState is what no subpackage holds about an upstream.
 type upstreamState struct {
 	stream stream
+	head   reportedHead
 	// lastFailure is cleared by the next success of the same request kind and endpoint.
 	lastFailure failure
 	// isDisconnected is true if the last request had no response, and hasFailedHead if the last one for the head failed.
@@ -25,6 +26,8 @@ type upstreamState struct {
 	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt is when
 	// the upstream next showed this chain, or clock.Never until then.
 	streamClosedAt, switchedAt, switchProvenAt clock.Instant
+	// voidedResponses holds, for each kind of request, the last response that such a closed stream has voided.
+	voidedResponses [exchange.RequestKindCount]struct{ switchProvenAt, voidedAt clock.Instant }
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	// failedCheckCount is the number of branch checks in a row that have failed.

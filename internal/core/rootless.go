@@ -22,8 +22,8 @@ const minOmissionCount = 20
 // admitLookup admits a lookup once the head of its upstream is known, which tells how old a state has answered, and the
 // upstream wins the vote. Its omissions also wait for the backend check.
 func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Registry) {
-	isOutdated := attempt.Registry != m.schedule.GetRegistry() && !m.schedule.IsRenewal(attempt.Registry)
-	if isOutdated || slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
+	isOutdated := m.isLookupOutdated(&attempt.Request)
+	if (isOutdated && !m.schedule.AcceptsOutdatedLookup()) || slices.ContainsFunc(m.heldInputs, func(h heldInput) bool {
 		return h.isBackendCheck(attempt.Upstream) && h.attempt.Registry == attempt.Registry
 	}) {
 		return // The response to a hedge needs no check of its own.
@@ -37,9 +37,21 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		return m.views.HasHead(upstream) && (isUncontested || m.getSupporters().Contains(upstream))
 	}
 	input := heldInput{upstream: upstream, since: m.now.Elapsed, attempt: attempt, isRootless: true, isReady: isAdmissible}
+	// The list can also change while the input is held.
+	mergeIfOutdated := func() {
+		if m.isLookupOutdated(&request) && m.schedule.MergeOutdatedLookup(registry, m.now.Elapsed) {
+			m.schedule.RecordLookupSource(upstream)
+		}
+	}
+	if isOutdated {
+		input.apply = mergeIfOutdated
+		m.admitInput(input)
+		return
+	}
 	check := m.newBackendCheck(attempt, registry, timeoutAt)
 	if !check.hasPassed() && !m.schedule.IsRenewal(attempt.Registry) {
 		input.apply = func() {
+			mergeIfOutdated()
 			if m.schedule.ApplyLookupRows(&request, registry); m.schedule.GetRegistry() == registry {
 				m.schedule.RecordLookupSource(upstream)
 				request.Registry = registry
@@ -47,9 +59,16 @@ func (m *Machine) admitLookup(attempt *dispatch.Attempt, registry *dutyset.Regis
 		}
 		m.admitInput(input)
 	}
-	input.check, input.apply = check, func() { m.applyLookup(attempt, &request, registry, check.headSlots) }
+	input.check, input.apply = check, func() {
+		mergeIfOutdated()
+		m.applyLookup(attempt, &request, registry, check.headSlots)
+	}
 	input.isReady = func() bool { return isAdmissible() && (check.hasPassed() || m.now.Elapsed >= timeoutAt) }
 	m.admitInput(input)
+}
+
+func (m *Machine) isLookupOutdated(request *exchange.Request) bool {
+	return request.Registry != m.schedule.GetRegistry() && !m.schedule.IsRenewal(request.Registry)
 }
 
 // newBackendCheck returns the requests for the head that follow a lookup which has omitted a validator. Behind a load balancer,
@@ -72,7 +91,7 @@ func (m *Machine) newBackendCheck(attempt *dispatch.Attempt, registry *dutyset.R
 }
 
 func (h *heldInput) isBackendCheck(upstream int) bool {
-	return h.upstream == upstream && h.isRootless && h.check != nil
+	return h.upstream == upstream && h.isRootless && h.check != nil && h.attempt.Kind == exchange.LookUpValidators
 }
 
 // endBackendChecks follows a failed request for the head, so that no retries add to the load of an upstream.
@@ -111,17 +130,27 @@ func (m *Machine) applyLookup(attempt *dispatch.Attempt, request *exchange.Reque
 	}
 }
 
-// admitSyncSet admits a sync committee once its upstream has shown the chain and wins the vote.
+// admitSyncSet admits a sync committee once its upstream has shown the chain and wins the vote. That proof does not cover
+// one request that a proxy has sent to another chain, so the upstream must also repeat a committee that is not in use yet.
 func (m *Machine) admitSyncSet(attempt *dispatch.Attempt, set *dutyset.Set) {
 	upstream, since := attempt.Upstream, m.now.Elapsed
 	if held := m.schedule.FindSet(attempt.Endpoint, attempt.Epoch); m.coversAllValidators(held) && held != nil && held.HasSameSyncCommittee(set) {
 		since = 0 // It only confirms the committee in use.
 	}
-	m.admitInput(heldInput{
-		upstream: upstream, since: since, attempt: attempt, isRootless: true,
-		isReady: func() bool { return m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided },
-		apply:   func() { m.schedule.AddSyncVote(attempt.Epoch, set, upstream, m.now.Elapsed) },
-	})
+	check := &branchCheck{since: m.now.Elapsed, dueAt: attempt.GetDueTime()}
+	input := heldInput{upstream: upstream, since: since, attempt: attempt, isRootless: true}
+	if m.schedule.NeedsSyncRepetition(attempt.Epoch, set) {
+		input.check, check.questions[0] = check, checkQuestion{request: attempt.Request, expectedSet: set, unanswered: 1}
+	}
+	input.isReady = func() bool {
+		return check.hasFailed || (check.hasPassed() && m.getSupporters().Contains(upstream) && m.votes[0].choice.IsDecided)
+	}
+	input.apply = func() {
+		if !check.hasFailed {
+			m.schedule.AddSyncVote(attempt.Epoch, set, upstream, m.now.Elapsed)
+		}
+	}
+	m.admitInput(input)
 }
 
 // canChangeSyncCommittee reports whether event is a reorg of that depth. A committee is fixed one period before its first epoch,
@@ -148,6 +177,19 @@ func (m *Machine) noteClosedStream(upstream int) {
 func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 	provenAt := m.upstreams[attempt.Upstream].switchProvenAt
 	return provenAt != clock.Never && attempt.SentAt < provenAt
+}
+
+// voidResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The repetition
+// of a voided request is kept: a lookup in many batches can outlast every connection of the stream.
+func (m *Machine) voidResponse(attempt *dispatch.Attempt) bool {
+	u := &m.upstreams[attempt.Upstream]
+	last := &u.voidedResponses[attempt.Kind]
+	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.SentAt && attempt.SentAt < last.voidedAt.Add(exchange.RequestTimeout)
+	if isRepetition || !m.precedesSwitchProof(attempt) {
+		return false
+	}
+	last.switchProvenAt, last.voidedAt = u.switchProvenAt, m.now.Elapsed
+	return true
 }
 
 // updateSwitchProofs records the first proof of each upstream that follows its closed stream.

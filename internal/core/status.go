@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/firing"
@@ -27,7 +26,7 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 		status.Warnings = append(status.Warnings, duty.Warning{Kind: duty.WarningClockSuspect, Message: status.Clock.Suspect})
 	}
 	if len(m.votes) > 0 {
-		status.Head = m.getNewestHead(m.getSupporters() &^ m.listUnprovenHeads())
+		status.Head = m.getReportedHead()
 		status.Epochs, status.Warnings = m.listEpochStatuses(), m.appendUpstreamWarnings(status.Warnings)
 		for dutyType := range duty.TypeCount {
 			exists := dutytable.GetDependency(m.spec, dutytable.GetEndpoint(dutyType), m.getEpoch()).Exists
@@ -147,16 +146,6 @@ func (m *Machine) describeSplit() string {
 		return fmt.Sprintf("the last block before epoch %d is taken to be %s; %s", v.boundary, v.choice.Root, strings.Join(roots, ", "))
 	}
 	return ""
-}
-
-// listUnprovenHeads returns the upstreams whose head is an unknown block, and that have not shown the chain since their stream closed.
-func (m *Machine) listUnprovenHeads() (upstreams quorum.UpstreamSet) {
-	for upstream := range m.upstreams {
-		if m.upstreams[upstream].switchProvenAt == clock.Never && !m.isRootKnown(m.views.GetHead(upstream).Block) {
-			upstreams |= 1 << upstream
-		}
-	}
-	return upstreams
 }
 
 // getHeadAge returns the age in slots of the supporters' newest head, or zero if there is no supporter.

@@ -145,6 +145,11 @@ func (b *LookupBuilder) BuildRegistry(ctx context.Context) (*Registry, error) {
 
 // ApplyStoredLookups confirms the listed validators that rows has. The others still count as never looked up.
 func (r *Registry) ApplyStoredLookups(ctx context.Context, rows []LookupRow) (*Registry, error) {
+	return r.applyRows(ctx, rows, nil)
+}
+
+// applyRows confirms the listed validators that rows has. Of the others, only those in notFound count as looked up.
+func (r *Registry) applyRows(ctx context.Context, rows []LookupRow, notFound []listEntry) (*Registry, error) {
 	builder := NewLookupBuilder(r)
 	for _, row := range rows {
 		if err := cmp.Or(ctx.Err(), builder.AddRow(row)); err != nil && !errors.Is(err, errNotRequested) {
@@ -155,7 +160,19 @@ func (r *Registry) ApplyStoredLookups(ctx context.Context, rows []LookupRow) (*R
 	if err != nil {
 		return nil, err
 	}
-	next.notFound = nil
+	next.notFound = notFound
 	next.computeSummary()
 	return next, nil
+}
+
+// MergeLookups confirms the unconfirmed validators of r that other has confirmed. The others keep their lookup state.
+func (r *Registry) MergeLookups(other *Registry) (*Registry, error) {
+	var rows []LookupRow
+	for _, entry := range r.unconfirmed {
+		if position, found := other.findPosition(entry.validatorName); found {
+			lifetime := other.lifetimes[position]
+			rows = append(rows, LookupRow{other.indices[position], other.publicKeys[position], lifetime.activationEpoch, lifetime.exitEpoch})
+		}
+	}
+	return r.applyRows(context.Background(), rows, r.notFound)
 }

@@ -96,6 +96,9 @@ type Attempt struct {
 // Satisfies reports whether the attempt was sent for need.
 func (a *Attempt) Satisfies(need *Need) bool { return a.job.key == need.getKey() }
 
+// GetDueTime returns the DueAt of the attempt's need.
+func (a *Attempt) GetDueTime() clock.Instant { return a.job.dueAt }
+
 // Dispatcher holds the attempts in flight and a controller per upstream.
 type Dispatcher struct {
 	random      *rand.Rand

@@ -53,7 +53,7 @@ func (s *Schedule) ReviewSources(now clock.Instant, supporters, outvoted quorum.
 
 func (s *Schedule) startRenewal(now clock.Instant) {
 	if v := &s.validators; v.renewal.base == nil {
-		v.renewal.base, v.replacedAt = v.registry.ForgetLookups(), now
+		v.renewal.base, v.replacedAt, v.isLookupRestarted = v.registry.ForgetLookups(), now, false
 	}
 }
 

@@ -109,6 +109,17 @@ func (s *Schedule) AddSyncVote(epoch duty.Epoch, set *dutyset.Set, upstream int,
 	v.sets[upstream] = set
 }
 
+// NeedsSyncRepetition reports whether set, a sync committee of epoch, would be confirmed by no other response: the upstreams are
+// too few for a vote, and no committee in use in that period has the same rows and covers the list.
+func (s *Schedule) NeedsSyncRepetition(epoch duty.Epoch, set *dutyset.Set) bool {
+	periodLength := duty.Epoch(s.spec.EpochsPerSyncCommitteePeriod)
+	return s.upstreamCount < minSyncVoterCount && !slices.ContainsFunc(s.duties, func(duties *epochDuties) bool {
+		held := duties.activeSet
+		isOfPeriod := duties.syncVotes != nil && held != nil && duties.epoch/periodLength == epoch/periodLength
+		return isOfPeriod && held.CoversRegistry(s.validators.registry) && held.HasSameSyncCommittee(set)
+	})
+}
+
 // RestoreSyncSet adds a stored sync committee. Unless isConfirmed, the upstreams vote on it again while it is in use.
 func (s *Schedule) RestoreSyncSet(epoch duty.Epoch, set *dutyset.Set, isConfirmed bool) {
 	if duties := s.findEpochDuties(dutyset.SyncEndpoint, epoch); duties != nil {

@@ -26,7 +26,9 @@ type validatorState struct {
 	// while they are unknown, and isRestored is true while they are those of an earlier process.
 	lookupEpoch, sourceEpoch duty.Epoch
 	hasLookup, isRestored    bool
-	renewal                  lookupRenewal
+	// isLookupRestarted is true if a change of the list has cancelled the lookup of added validators, and none has been applied since.
+	isLookupRestarted bool
+	renewal           lookupRenewal
 }
 
 // GetRegistry returns the validator list with its lookup results.
@@ -49,10 +51,15 @@ func (s *Schedule) RestoreLookupDate(date stored.LookupDate) {
 	v.lookupEpoch, v.sourceEpoch, v.hasLookup, v.isRestored = date.Epoch, date.SourceEpoch, date.IsKnown, date.IsKnown
 }
 
-// ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same.
+// ReplaceRegistry installs a new validator list. A lookup in flight goes on if the list is the same. So does one of added
+// validators that an earlier change has restarted, or changes in quick succession would let none finish.
 func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant) {
 	if v := &s.validators; registry != v.registry {
-		v.registry, v.replacedAt = registry, now
+		isInterrupted := v.registry.IsLookupPending() && registry.IsLookupPending() && v.renewal.base == nil
+		if !isInterrupted || !v.isLookupRestarted {
+			v.replacedAt = now
+		}
+		v.registry, v.isLookupRestarted = registry, isInterrupted
 		if v.renewal.base != nil {
 			v.renewal.base, v.renewal.answered = registry.ForgetLookups(), 0
 		}
@@ -64,7 +71,7 @@ func (s *Schedule) ReplaceRegistry(registry *dutyset.Registry, now clock.Instant
 func (s *Schedule) ApplyLookup(request *exchange.Request, result *dutyset.Registry, epoch, sourceEpoch duty.Epoch) {
 	if v := &s.validators; request.Registry == v.registry {
 		v.registry, v.lookupEpoch, v.sourceEpoch, v.hasLookup = result, epoch, sourceEpoch, true
-		v.isRestored = false
+		v.isRestored, v.isLookupRestarted = false, false
 		if slices.Equal(request.Recheck, v.recheck) {
 			v.recheck = nil
 		}
@@ -87,6 +94,25 @@ func (s *Schedule) ApplyOvertakingLookup(request *exchange.Request, result *duty
 func (s *Schedule) ApplyLookupRows(request *exchange.Request, result *dutyset.Registry) {
 	v := &s.validators
 	s.ApplyOvertakingLookup(request, result, v.lookupEpoch, v.sourceEpoch, v.replacedAt)
+}
+
+// AcceptsOutdatedLookup reports whether a lookup in flight can be of an earlier list.
+func (s *Schedule) AcceptsOutdatedLookup() bool { return s.validators.isLookupRestarted }
+
+// MergeOutdatedLookup confirms the listed validators that result, a lookup of an earlier list, has found. Its omissions do not
+// count. The lookup of the others starts at once. It reports whether it has changed the registry.
+func (s *Schedule) MergeOutdatedLookup(result *dutyset.Registry, now clock.Instant) bool {
+	v := &s.validators
+	if !v.isLookupRestarted {
+		return false
+	}
+	v.replacedAt, v.isLookupRestarted = now, false
+	merged, err := v.registry.MergeLookups(result)
+	if err != nil { // The rows contradict the registry, and the next lookup reports that.
+		return false
+	}
+	v.registry = merged
+	return true
 }
 
 // hasNewOmission reports whether result lacks a validator that no earlier lookup of previous has omitted.
