@@ -26,3 +26,15 @@ func TestSlotsGoOnAfterAScheduledChangeOfTheSlotDuration(t *testing.T) {
 	h.nodes[0].spec.SlotDurationChangeEpoch = 11
 	h.runLines("start", "import 351 0:a", "reset", "import 352 0:a", "expect-fired proposer 352=a319")
 }
+
+// The responses equal those of a healthy first upstream beside a faulty second one.
+func TestProxyThatMisroutesEverySyncRequestSuppliesNoCommittee(t *testing.T) {
+	knownbug.ExpectFailure(t, "misrouted-sync-response", `got \[assigned  b\]`)
+	(&host{}).runLines("nodes 2", "set 0 other-committee", "start", "advance 4s", "expect sync_message 10 unresolved|a")
+}
+
+// The request for the header reaches a node of another chain, and those for the roots the right one again.
+func TestBriefSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
+	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
+	(&host{}).runLines("init 1 stream=refuse", "hold head", "advance 13s", "answer head head=x340", "expect-no-status chain-head=x until 1s")
+}

@@ -1,7 +1,10 @@
-# Open: one misrouted response decides the sync committee
+# One misrouted response decided the sync committee
 
-- **Found by** a model tester, on real processes.
+- **Found by** a model tester, on real processes, and long seed 9100330.
 - **Symptom:** A proxy of the first of two upstreams sent one sync request to another network. Sync duties were `not_assigned`, and none fired.
 - **Cause:** The response names no chain, and an empty one has no public key to compare. The genesis that follows comes from the right node.
-- **Why it stays:** Asking the second upstream gives two different committees. A healthy first and a faulty second give the same two, and one upstream must not override a healthy first. Repeating each request to the first would cover one misrouted response, but not a proxy that routes by path, and doubles these requests. That was not built.
-- **Test:** `misrouted-sync-response`, an expected failure.
+- **Fix:** With one or two upstreams, a committee counts once its upstream has given it twice. The second request runs beside that for the genesis. A committee that equals the one in use in its period needs none. Three upstreams vote instead.
+- **Rejected:** Asking the second upstream. A healthy first and a faulty second give the same two committees.
+- **Cost:** One more sync request at a first start, an addition and a new period. The committee then takes longer by as much as that request is slower than the genesis.
+- **Limit:** A proxy that misroutes both requests equals an upstream with a wrong committee, which only a majority can outvote (`misrouted-sync-response`). While the others of three fail, one response is used until they return.
+- **Test:** `misrouted_sync_response_is_not_used` and the three scripts after it. Six older scripts now count or wait for the second request.

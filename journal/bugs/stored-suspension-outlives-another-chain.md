@@ -1,7 +1,8 @@
 # Open: a stored suspension outlives the proof of another chain
 
 - **Found by** long seed 2200040.
-- **Symptom:** The only upstream switches to another chain, and the process restarts before that chain's genesis has arrived. Its known duties are `unresolved` until an upstream of its chain answers.
+- **Symptom:** The only upstream switches to another chain, and the process restarts before it has stored the effect of that chain's genesis. Its known duties are `unresolved` until an upstream of its chain answers.
 - **Cause:** Read from the trace: the other chain's probe [suspends the root, which is stored](restart-revives-withdrawn-root.md). The next process does not lift the suspension when it learns the genesis.
-- **Considered, not built:** Until the genesis arrives, that probe equals a deep reorg's. Not storing the suspension would fire an orphan's duties if the upstream then fails. So would lifting every stored suspension beside another chain, as after a restart with a wrong URL. A fix needs the manifest to name the upstream whose unconfirmed evidence caused the suspension.
-- **Test:** `TestLimits/reboot_follows_a_switch_to_another_chain` is expected to fail.
+- **Why no fix exists:** In situation A, the probe's unknown roots are another chain's. In B they are a deep reorg's, and the address switches only during the restart, as after a wrong edit of the URL. Both processes get the same responses in A and B, so no stored field can tell them apart. Lifting the suspension fires an orphan's duties in B, which is worse than the silence in A.
+- **Cost:** None; nothing has changed.
+- **Test:** `TestLimits/reboot_follows_a_switch_to_another_chain` is A, and is expected to fail. `stored_suspension_by_a_reorg_outlasts_a_switch_to_another_chain` is B.

@@ -12,6 +12,8 @@ import (
 const (
 	// latencySampleCount is the number of recent responses whose median latency is used.
 	latencySampleCount = 32
+	// recentSampleCount is the number of responses in a row that show a drained queue, if all are faster than that median.
+	recentSampleCount = 4
 	// minHedgeDelay applies to a fast upstream, and twice that to one that has not answered yet.
 	minHedgeDelay = 100 * time.Millisecond
 	// minTimeout is the least age at which an attempt counts as lost. It stays in flight, since the upstream may only be slow.
@@ -60,9 +62,17 @@ func (c *controller) addSuccess(latency time.Duration) {
 func (c *controller) addRejection() { c.concurrencyLimit = max(c.concurrencyLimit/2, 1) }
 
 // getHedgeDelay returns the age at which a request is slower than usual. It exceeds the median, so that an upstream
-// with a constant latency gets no hedge.
+// with a constant latency gets no hedge. After an overload the median still holds the time in the queue, so the last responses cap it.
 func (c *controller) getHedgeDelay(cost time.Duration) time.Duration {
-	return max(c.medianLatency*5/4, minHedgeDelay) + cost
+	latency := c.medianLatency
+	if c.successCount >= recentSampleCount {
+		var slowest time.Duration
+		for index := c.successCount - recentSampleCount; index < c.successCount; index++ {
+			slowest = max(slowest, c.latencies[index%latencySampleCount])
+		}
+		latency = min(latency, slowest)
+	}
+	return max(latency*5/4, minHedgeDelay) + cost
 }
 
 // getTimeout returns the age at which a request counts as lost.

@@ -89,8 +89,11 @@ type Attempt struct {
 	yieldsAt clock.Instant
 	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
 	hasStarted bool
-	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response.
+	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
+	// while isUnmeasured.
 	isSuperseded bool
+	// isUnmeasured is true if the upstream had never answered at SentAt, so that only a default latency has timed the attempt.
+	isUnmeasured bool
 }
 
 // Satisfies reports whether the attempt was sent for need.
@@ -287,7 +290,7 @@ func (d *Dispatcher) sendAttempt(now clock.Instant, need *Need, j *job, changes 
 	}
 	d.lastID++
 	attempt := &Attempt{Request: need.Request, Root: need.Root, SentAt: now, job: j, timeoutAt: now.Add(c.getTimeout(getSizeLatency(&need.Request)))}
-	attempt.yieldsAt = attempt.timeoutAt
+	attempt.yieldsAt, attempt.isUnmeasured = attempt.timeoutAt, c.successCount == 0
 	attempt.ID, attempt.Upstream, attempt.HasOvertaken = d.lastID, best, d.getPrecedenceEnd(need, j, best) > now
 	c.negotiation.PrepareRequest(&attempt.Request, now.Sub(0))
 	d.attempts, changes.Requests = append(d.attempts, attempt), append(changes.Requests, attempt.Request)

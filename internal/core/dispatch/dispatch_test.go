@@ -92,6 +92,31 @@ func TestHedgeFollowsTheObservedLatency(t *testing.T) {
 	}
 }
 
+func TestHedgeFollowsTheEndOfAnOverload(t *testing.T) {
+	f := newFixture(1)
+	latencies := slices.Concat(slices.Repeat([]time.Duration{2 * time.Second}, 8), slices.Repeat([]time.Duration{200 * time.Millisecond}, 4))
+	for index, latency := range latencies {
+		f.setNeeds(newNeed(duty.Epoch(index), 0))
+		f.advanceBy(latency)
+		f.completeRequest(0, 200)
+	}
+	f.setNeeds(newNeed(100, 0))
+	f.advanceBy(300 * time.Millisecond)
+	f.assertSentCount(t, 2)
+}
+
+func TestFirstHeaderCancelsItsDuplicatesAlthoughItsNeedRemains(t *testing.T) {
+	f := newFixture(1)
+	f.setNeeds(dispatch.Need{Request: exchange.Request{Kind: exchange.FetchHead}, Sources: []int{0}})
+	f.advanceBy(300 * time.Millisecond)
+	f.assertSentCount(t, 2)
+	f.dispatcher.CompleteAttempt(f.now, f.dispatcher.FindAttempt(f.inFlight[0].ID), &exchange.Response{})
+	f.inFlight, f.needs[0].Sources = f.inFlight[1:], nil
+	if f.dispatchNeeds(); len(f.inFlight) != 0 {
+		t.Errorf("%d requests are in flight, expected 0", len(f.inFlight))
+	}
+}
+
 func TestHedgeGoesToAnotherSourceAndIsCancelledByTheAnswer(t *testing.T) {
 	f := newFixture(2)
 	f.setNeeds(newNeed(1, 0, 1))

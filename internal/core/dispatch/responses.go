@@ -50,6 +50,10 @@ func (d *Dispatcher) CompleteAttempt(now clock.Instant, attempt *Attempt, respon
 	switch {
 	case response.Err == nil:
 		c.addSuccess(max(now.Sub(attempt.SentAt)-getSizeLatency(&attempt.Request), 0))
+		// The need for a header outlasts its answer. When many processes start, its duplicates would lengthen the upstream's queue.
+		for _, other := range d.attempts {
+			other.isSuperseded = other.isSuperseded || (other.isUnmeasured && other.job == attempt.job && other.Kind == exchange.FetchHead)
+		}
 	case response.StatusCode == exchange.StatusTooManyRequests, response.StatusCode == exchange.StatusServiceUnavailable:
 		c.addRejection()
 	}
