@@ -12,7 +12,6 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"balancer-routes-by-request":               "proposer duties of branch a are used under root b287",
 		"lagging-backend-names-a-first-root":       `got \[353=a346,verified\]`,
 		"misnamed-root-without-a-reference":        `got \[assigned  a255\]`,
-		"misrouted-sync-response":                  `got \[assigned  b\]`,
 		"lookup-from-a-frozen-backend":             `got \[not_assigned \]`,
 		"balancers-outvote-a-healthy-upstream":     `got \[343=b287,unverified\]`,
 		"slow-first-proposal-before-fulu":          `at 353\+0s: got \[\]`,
