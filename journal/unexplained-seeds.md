@@ -93,5 +93,4 @@ The seeds that fire twice were run again with the confirmation above, and their 
 Three seeds with `delivered_not_stored` (2005364, 2005574, 2007809) and one with `slot_repeated` (2000579) still fail, and were not traced. Their plans have a
 majority with a wrong spec or chain, or a clock that is 48 s slow at a reboot.
 
-Long seed 1009790 still fails by `fired_before_due`: 3.6 ms, inside the slot. A primary returns from a standby during a rejected step, and runs on the kept clock,
-whose estimate moves ahead as its interval widens. The checker counts that widening from the step. The clock record is older, which is the probable cause.
+Long seed 1009790 also failed by [an error of the checker](bugs/checker-omits-the-clock-records-age.md).

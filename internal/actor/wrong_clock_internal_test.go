@@ -223,3 +223,18 @@ func TestOldFenceBarsItsEpochOnTheLaterOfTwoClocksUntilThatIsRejected(t *testing
 		h.assertEvents(duty.Attester, expected)
 	}
 }
+
+func TestDateLeadOfAnUnconfirmedClockMovesTheFenceAtItsNextUse(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.rebootHost()
+	h.restoreBackup(nil)
+	h.setTime(-2 * slotDuration)
+	h.script.attesterSlot = 5
+	h.runUntil(-slotDuration)
+	h.script.dateLead, h.script.isClockUnconfirmed = 3*slotDuration, true
+	h.runUntil(4 * slotDuration)
+	h.script.isClockUnconfirmed = false
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 missed history_unknown [1 2]")
+}

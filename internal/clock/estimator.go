@@ -74,6 +74,10 @@ type Estimator struct {
 	isWallRefuted bool
 	// isAwaitingVotes is true while pending upstreams can reject a provisional clock.
 	isAwaitingVotes bool
+	// isTiePending is true while pending upstreams can reject a provisional clock by a tie. The duties after a fence wait for them.
+	isTiePending bool
+	// laggingDates is the result of countLagVotes for a provisional clock.
+	laggingDates interval
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -231,6 +235,9 @@ func (e *Estimator) getClockInUse() (interval, ID, Record) {
 	if e.isAmbiguous() {
 		return e.getKeptBounds().span(e.getWallBounds()), e.kept.ID, e.kept
 	}
+	if e.isSpanningDates() {
+		return e.laggingDates.span(e.getWallBounds()), e.wall.ID, e.wall
+	}
 	switch e.state {
 	case keptSelected:
 		return e.getKeptBounds(), e.kept.ID, e.kept
@@ -380,9 +387,12 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 		e.heads.addDate(&e.heads.upstreams[report.Upstream], report, &e.reading, testedBounds)
 	}
 	e.wall.IsAdmitted = e.wall.IsAdmitted && e.heads.newestSlot == newestSlot
+	if e.state == accepted {
+		e.heads.updateHeadFloor(&e.heads.upstreams[report.Upstream], e.clockBounds, e.reading.Counter)
+	}
 	e.selectClock()
 	// An event has no Date, and the kept clock needs one to be selected or refuted.
-	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected) {
+	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected || e.isSpanningDates()) {
 		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
 	}
 	return isEarly
@@ -419,6 +429,9 @@ func (e *Estimator) NextDeadline() Instant {
 	deadline := now.Add(maxReadInterval)
 	if e.state == provisional || e.state == spanning {
 		deadline = deadline.GetNext(now, e.heads.pendingUntil, e.getVoteDeadline())
+	}
+	if e.state == provisional && e.isTiePending {
+		deadline = deadline.GetNext(now, e.getShortVoteDeadline())
 	}
 	if e.reading.Kernel != nil {
 		deadline = deadline.GetNext(now, now.Add(time.Second-time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())))

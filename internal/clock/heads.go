@@ -52,8 +52,12 @@ type upstreamHead struct {
 	dateProbeCount int
 	// isDateUndecided is true if a further probe can show that date does not fit the clock.
 	isDateUndecided bool
+	// isDateAcrossStep is true if a large step came between the last Date's request and its response. It then fits both clocks.
+	isDateAcrossStep bool
 	// dateImpreciseUntil ends the wait for a second Date, if the request for the first took over answerTimeout.
 	dateImpreciseUntil Instant
+	// headFloor has as its lower bound the greatest offset that two consecutive heads have shown on an accepted clock.
+	headFloor timedBounds
 	// probedAt is when the last answered probe was sent, and probeAt when the next one is needed.
 	probedAt, probeAt Instant
 }
@@ -137,7 +141,7 @@ func (s *headSet) addDate(u *upstreamHead, report HeadReport, now *Reading, cloc
 	if earlier := u.date.widenByAge(now.Counter); earlier.overlaps(bounds) {
 		bounds = bounds.intersect(earlier)
 	}
-	u.date = timedBounds{bounds, now.Counter}
+	u.date, u.isDateAcrossStep = timedBounds{bounds, now.Counter}, report.SentAt < s.steppedAt
 
 	allowed := clockBounds.widen(s.upstreamDrift)
 	outside := interval{max(bounds.lower, allowed.upper), bounds.upper}
@@ -168,6 +172,22 @@ func (s *headSet) isEarly(u *upstreamHead, clockBounds interval) bool {
 // isEarlyAgain reports whether the upstream's last two heads were early.
 func (s *headSet) isEarlyAgain(u *upstreamHead, clockBounds interval) bool {
 	return s.isEarly(u, clockBounds) && u.previousSlot > 0 && s.isBeforeSlot(u.previousArrivedAt, u.previousSlot, clockBounds)
+}
+
+// updateHeadFloor takes the later-arriving of the last two heads, because one early block can be its proposer's fault.
+func (s *headSet) updateHeadFloor(u *upstreamHead, clockBounds interval, now Counter) {
+	if u.previousSlot == 0 || s.isEarly(u, clockBounds) {
+		return
+	}
+	offset := min(computeOffset(s.spec.SlotStart(u.slot), u.arrivedAt), computeOffset(s.spec.SlotStart(u.previousSlot), u.previousArrivedAt))
+	if floor := (timedBounds{interval{offset, offset}, u.previousArrivedAt}); floor.widenByAge(now).lower > u.headFloor.widenByAge(now).lower {
+		u.headFloor = floor
+	}
+}
+
+// wereHeadsEarly reports whether any two consecutive heads of the upstream were early on clockBounds.
+func (u *upstreamHead) wereHeadsEarly(clockBounds interval, now Counter) bool {
+	return !u.headFloor.isEmpty() && u.headFloor.widenByAge(now).lower-clockBounds.upper > earlyTolerance
 }
 
 // GetMaxHeadAge returns the greatest age of a current head.

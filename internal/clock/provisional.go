@@ -13,6 +13,7 @@ func (e *Estimator) judgeProvisionalClock() {
 		return
 	}
 	var currentCount, supporterCount, objectorCount, pendingCount, outdatedCount, leadingCount int
+	hasSyncedObjector := false
 	for index := range s.upstreams {
 		switch u := &s.upstreams[index]; {
 		case s.isCurrent(u, bounds):
@@ -29,23 +30,36 @@ func (e *Estimator) judgeProvisionalClock() {
 			objectorCount, outdatedCount = objectorCount+1, outdatedCount+1
 		default:
 			objectorCount++
+			hasSyncedObjector = hasSyncedObjector || s.isSyncedByDate(u, now)
 		}
 	}
 	// One upstream whose clock puts this start before the last commit contradicts the previous process's clock too.
 	if objectorCount == 1 {
 		objectorCount -= outdatedCount
 	}
+	// Without a current head, a tie goes to an objector that is synced by its own clock, and lifts no rejection.
+	mayTie := currentCount == 0 && supporterCount > 0 && supporterCount == objectorCount+pendingCount
+	hasLostTie := mayTie && pendingCount == 0 && (hasSyncedObjector || e.wall.IsRejected)
 	// The pending upstreams decide whether a Date that is ahead postpones the fences, so nothing may fire on its support alone.
 	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
+	isSupported, e.isTiePending = isSupported && !hasLostTie, mayTie && pendingCount > 0
+	var mayBeFast bool
+	e.laggingDates, mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
 	switch {
-	case isSupported && currentCount > 0:
+	case isSupported && currentCount > 0 && !mayBeFast:
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
-	case isSupported && supporterCount > 0:
+	case isSupported && supporterCount > 0 && !e.isTiePending:
 		e.wall.IsRejected = false
-	case objectorCount > supporterCount+pendingCount:
+	case objectorCount > supporterCount+pendingCount, hasLostTie:
 		e.wall.IsRejected = true
 	}
-	e.isAwaitingVotes = !isSupported && pendingCount > 0 && e.reading.Elapsed < e.getVoteDeadline()
+	e.isAwaitingVotes = !isSupported && pendingCount > 0 && e.reading.Elapsed < e.getVoteDeadline() || e.isTiePending && e.reading.Elapsed < e.getShortVoteDeadline()
+}
+
+// isSyncedByDate reports whether, by the upstream's Date headers, its head is current and the newest head is not early.
+func (s *headSet) isSyncedByDate(u *upstreamHead, now Counter) bool {
+	date := u.date.widenByAge(now).widen(s.upstreamDrift)
+	return s.isCurrent(u, date) && !s.isBeforeSlot(now, s.newestSlot, date)
 }
 
 // getVoteDeadline returns until when a provisional clock waits for pending upstreams. One on which the last commit is as
@@ -53,9 +67,13 @@ func (e *Estimator) judgeProvisionalClock() {
 // of a reboot bars anyway.
 func (e *Estimator) getVoteDeadline() Instant {
 	if e.hasRecentCommit() {
-		return e.heads.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
+		return e.getShortVoteDeadline()
 	}
 	return e.heads.pendingUntil
+}
+
+func (e *Estimator) getShortVoteDeadline() Instant {
+	return e.heads.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
 }
 
 func (e *Estimator) hasRecentCommit() bool {
@@ -73,6 +91,9 @@ func (e *Estimator) isAdmittedAtOnce() bool { return e.wall.IsAdmitted && e.hasR
 func (e *Estimator) isPlausible() bool {
 	s, now, bounds := &e.heads, e.reading.Counter, e.getWallBounds()
 	hasEvidence := s.newestSlot > 0 || !s.lastCommitEarliest.IsZero() || s.countAnswering() > 0
+	if e.isBehindFormerClock() {
+		return false
+	}
 	if e.wall.IsRejected || e.wall.IsAdmitted && (hasEvidence || e.isWallInUse()) {
 		return !e.wall.IsRejected
 	}
@@ -92,3 +113,10 @@ func (e *Estimator) getProvisionalEnd() time.Time {
 
 // isWallInUse reports whether this process has had a confirmed reading of the wall clock's current setting.
 func (e *Estimator) isWallInUse() bool { return e.hasBeenConfirmed && e.used.id == e.wall.ID }
+
+// isBehindFormerClock reports whether a provisional clock has stepped back from one in use, and most Date headers are ahead of it.
+func (e *Estimator) isBehindFormerClock() bool {
+	bounds := e.getWallBounds()
+	hasSteppedBack := e.former.LatestOffset > bounds.upper || e.used.id != e.wall.ID && e.used.LatestOffset > bounds.upper
+	return hasSteppedBack && e.heads.countDateVotes(bounds, e.reading.Counter, e.reading.Elapsed).lead > 0
+}

@@ -117,9 +117,7 @@ func TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-// The node observes the same as with a right clock beside an upstream whose clock is slow, after an empty slot.
 func TestClockThatIsASlotFastAtARebootIsNotAccepted(t *testing.T) {
-	knownbug.ExpectFailure(t, "small-clock-error-is-accepted", `interval \[11\.5s, 12\.5s\] around true time`)
 	f := newRebootedFixture(t, 1, mainnetSlot, time.Second)
 	f.probe(0, 0, 0)
 	f.assertExcludesNoTrueTime()
@@ -162,4 +160,83 @@ func TestOldHeadOfASyncingUpstreamDoesNotStopAnAdmittedClock(t *testing.T) {
 	f.run(outage)
 	f.probe(0, outage-2*mainnetSlot, 0)
 	f.assertContainsTrueTime()
+}
+
+func TestFastClockOfARebootSpansMostDateHeadersUntilEitherIsCorrected(t *testing.T) {
+	const wallError = 5 * time.Second
+	for upstreamCount := 1; upstreamCount <= 3; upstreamCount++ {
+		for _, isHostCorrected := range []bool{false, true} {
+			f := newRebootedFixture(t, upstreamCount, wallError, time.Minute)
+			for range 2 {
+				f.restart(f.reading.Record, startSlot-1, time.Time{})
+				if f.addHead(clock.HeadReport{Slot: f.getHead(0)}); upstreamCount == 3 {
+					f.probe(2, 0, wallError)
+				}
+				for upstream := range min(upstreamCount, 2) {
+					f.probe(upstream, 0, 0)
+					f.assertExcludesNoTrueTime()
+				}
+				f.run(time.Minute, f.assertContainsTrueTime)
+			}
+			f.assertSuspect("behind the wall clock since the boot")
+			if isHostCorrected {
+				f.setWallError(0)
+			}
+			for upstream := range upstreamCount {
+				if f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.getHead(0)}); f.NeedsProbe(upstream) {
+					f.probe(upstream, 0, f.sample.Wall.Sub(f.trueTime))
+				}
+			}
+			f.assertState("accepted", true)
+		}
+	}
+}
+
+func TestSlowDateOfOneUpstreamOfTwoOrOfACacheDoesNotDelayARightClock(t *testing.T) {
+	for _, dateErrors := range [][]time.Duration{{-5 * time.Second, 0}, {0, -5 * time.Second}, {-10 * time.Second}} {
+		f := newRebootedFixture(t, len(dateErrors), 0, time.Minute)
+		for upstream, dateError := range dateErrors {
+			f.probe(upstream, 0, dateError)
+		}
+		f.assertState("accepted", true)
+	}
+}
+
+func TestSyncedUpstreamRejectsAFastClockThatOneOfTwoShares(t *testing.T) {
+	for sharing := range 2 {
+		f := newRebootedFixture(t, 2, fastError, time.Second)
+		f.probe(sharing, 0, fastError)
+		f.run(900*millisecond, f.assertExcludesNoTrueTime)
+		f.run(2*time.Second, func() { f.assertDateVote("pending") })
+		for _, headDelay := range []time.Duration{0, time.Minute} {
+			f.probe(1-sharing, headDelay, 0)
+			f.run(time.Minute, f.assertExcludesNoTrueTime)
+		}
+	}
+}
+
+func TestSlowUpstreamThatLacksTheNewestHeadLosesATie(t *testing.T) {
+	const lag = 10 * mainnetSlot
+	f := newFixture(t, mainnetSlot, 2, 0)
+	f.probe(0, lag, -lag)
+	f.probe(1, lag/2, 0)
+	f.assertContainsTrueTime()
+}
+
+func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testing.T) {
+	f := newRebootedFixture(t, 1, 0, time.Second)
+	f.probe(0, time.Minute, 0)
+	f.stepWall(slowError)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
+	f.stepWall(-slowError)
+	f.probe(0, time.Minute, 0)
+	f.assertContainsTrueTime()
+}
+
+// The node observes the same as with a clock that is 5 s fast, whose firings a successor would repeat.
+func TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `the estimate's error is -4\.5\d*s`)
+	f := newRebootedFixture(t, 1, 0, time.Minute)
+	f.probe(0, -slowError, slowError)
+	f.assertNear("the estimate's error", f.getError(), 0, maxDrift)
 }

@@ -25,7 +25,7 @@ func (e *Estimator) countVotes() (t tally) {
 			t.keptHead, t.objectorCount = max(t.keptHead, u.slot+1), t.objectorCount+1
 		case s.isEarly(u, wallBounds):
 			t.objectorCount++
-		case fitsOnlyKept && wallBounds.upper < keptBounds.upper:
+		case fitsOnlyKept && wallBounds.upper < keptBounds.upper, u.wereHeadsEarly(wallBounds, e.reading.Counter):
 			// The head of a frozen or lagging upstream is current on a slow clock.
 		case s.isCurrent(u, wallBounds):
 			t.wallHead, t.supporterCount = max(t.wallHead, u.slot+1), t.supporterCount+1
@@ -90,6 +90,10 @@ func (e *Estimator) isWallFarAhead() bool {
 // error that the step has corrected on this host.
 func (e *Estimator) refuteWall() {
 	s, wallBounds, t := &e.heads, e.getWallBounds(), e.countVotes()
+	if sources := e.sources.getMajorityBounds(e.reading.Counter); e.isWallFarAhead() && sources.overlaps(wallBounds) && !sources.overlaps(e.getKeptBounds()) {
+		e.isWallRefuted = false // The upstreams can hold back each block until their slow clocks reach its slot.
+		return
+	}
 	if e.isWallFarAhead() {
 		// Until the selection is final, one newer head on the wall clock suffices: a pause may have stopped the other upstreams too.
 		e.isWallRefuted = t.wallHead <= t.keptHead || e.isWallRefuted && e.reading.Elapsed >= e.selectionEnd

@@ -242,7 +242,34 @@ func TestLaggingUpstreamDoesNotSelectABackwardStep(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-// Only the heads from before the step, which the node does not keep, tell this from a right correction of both hosts' clocks.
+func TestEarlierHeadsKeepAnUpstreamFromSelectingABackwardStepThatItShares(t *testing.T) {
+	const lag = 5 * mainnetSlot
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.run(mainnetSlot)
+	f.probe(0, 0, 0)
+	f.run(2 * lag)
+	f.stepWall(-lag)
+	for range 3 {
+		f.probe(0, lag, -lag)
+		f.run(mainnetSlot, f.assertExcludesNoTrueTime)
+	}
+	f.stepWall(lag)
+	f.assertContainsTrueTime()
+}
+
+func TestCorrectionOfOver8SecondsThatTheSourcesConfirmStaysInTheInterval(t *testing.T) {
+	f := newFixture(t, mainnetSlot, 1, -time.Minute, "ntp://a")
+	f.probe(0, time.Minute, -time.Minute)
+	f.stepWall(time.Minute)
+	f.run(time.Second)
+	f.measure()
+	f.probe(0, time.Minute, -time.Minute)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
+	f.probe(0, 0, 0)
+	f.assertContainsTrueTime()
+}
+
+// The node has seen one head before the step. It observes the same after one early block and a right correction of both hosts' clocks.
 func TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "upstreams-share-a-wrong-step", `interval \[-1m0\.5s, -59\.5s\] around true time`)
 	const lag = 5 * mainnetSlot

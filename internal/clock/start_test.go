@@ -23,7 +23,7 @@ func TestFirstProbeAfterARebootDecidesWhetherTheClockIsUsed(t *testing.T) {
 		"a current head with a cached Date":    {0, 0, -5 * time.Minute, "accepted", true, "Date headers"},
 		"a head of the previous epoch":         {0, epoch, 0, "provisional", true, ""},
 		"an older head":                        {0, 2 * epoch, 0, "provisional", false, "no head is current"},
-		"a clock that is seconds fast":         {5 * time.Second, 0, 0, "accepted", true, "Date headers"},
+		"a clock that is seconds fast":         {5 * time.Second, 0, 0, "provisional", true, "Date headers"},
 		"a clock that is minutes fast":         {5 * time.Minute, 0, 0, "provisional", false, "no head is current"},
 		"hours fast, shared with the upstream": {4 * time.Hour, 0, 4 * time.Hour, "provisional", false, "no head is current"},
 		"a slow clock":                         {-time.Minute, 0, 0, "provisional", false, "slow"},

@@ -68,6 +68,8 @@ func (e *Estimator) describeSuspicion(clockBounds interval) string {
 		return "the beacon nodes contradict a step of the wall clock; running on the clock from before it until the wall clock is corrected"
 	case e.state == provisional && e.heads.countAnswering() > 0 && !e.isPlausible():
 		return "no head is current on the wall clock, and the last commit, the newest head or the Date headers do not fit it; nothing fires until the clock is corrected or a beacon node has synced"
+	case e.isSpanningDates():
+		return "the Date headers of most beacon nodes have been behind the wall clock since the boot; the interval spans both clocks, and duties outside the window of either are missed, until the wall clock or the beacon nodes' clocks are corrected"
 	case e.heads.areMostDatesOff(clockBounds, now):
 		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: their clocks or this host's are wrong", e.config.MaxDrift+e.heads.upstreamDrift)
 	case !majority.isEmpty() && !majority.overlaps(clockBounds):

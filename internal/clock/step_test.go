@@ -140,7 +140,9 @@ func TestOnlyMostDateHeadersRejectAStepAfterWhichBothClocksHaveTheHead(t *testin
 
 func TestRejectedCorrectionIsAcceptedOnceTheUpstreamsClockIsCorrectedToo(t *testing.T) {
 	const step = 5 * time.Second
-	f := newAcceptedFixture(t, mainnetSlot, 1, step)
+	f := newFixture(t, mainnetSlot, 1, step)
+	f.probe(0, 0, step)
+	f.assertState("accepted", true)
 	f.stepWall(-step)
 	f.probe(0, 0, step)
 	f.run(time.Minute)

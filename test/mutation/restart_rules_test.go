@@ -32,9 +32,9 @@ func listRestartMutants() []restartMutant {
 		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "coverTime(f.config.Start.LastEarliest)", ""}}},
 		{"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst", []replacement{{fences, "stored.IsGlobal()", "stored == nil"}}},
 		{"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, "return f.now.Accepted.DateLead", "return 0"}}},
-		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, " && !f.endsBeforeDates(fence)", ""}}},
+		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, " || f.endsBeforeDates(fence)", ""}}},
 		{"ended fence keeps its date", "TestCorrectionOfASlowClockMovesAnEndedFence", []replacement{
-			{fences, "fence.Clock.ClockID == clockID", "(fence.Clock.ClockID == clockID || fence.LastEpoch < f.getEpoch())"},
+			{fences, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
 		}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
@@ -69,7 +69,7 @@ func listRestartMutants() []restartMutant {
 		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}}},
 		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, " && f.getTakeoverDelay() <= 0", ""}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
-			{fences, "fence.Clock.ClockID == clockID", "true"},
+			{fences, "fence.Clock.ClockID != clockID", "false"},
 		}},
 		{"removal is stored in the background", "TestRemovalIsRecordedBeforeTheReloadReturns", []replacement{
 			{"internal/actor/reload.go", "removed = change.removed;", "removed = nil;"},

@@ -23,7 +23,7 @@ type fence struct {
 	cause string
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
-	// awaitsDates is true from a step in which the fence is recent and the Date headers are pending, until they no longer are.
+	// awaitsDates is true from a step in which the fence is recent and a lead is pending or deferred, until that has been applied.
 	awaitsDates bool
 	// tentativeEnds holds each type's end on the later of two clocks, while either can be the right one. It is not stored.
 	tentativeEnds [duty.TypeCount]time.Time
@@ -117,6 +117,18 @@ func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
 		}
 	}
 	return f.now.Counter.Sub(max(requestedAt, f.fencesLoadedAt)) <= clock.GetMaxHeadAge(f.spec)
+}
+
+// deferDateLead runs while the clock is unconfirmed. It keeps a fence recent until a confirmed reading applies the lead.
+func (f *Firer) deferDateLead() {
+	if f.now.Accepted.DateLead == 0 && !f.now.Record.HasUndecidedLead {
+		return
+	}
+	for index := range f.fences {
+		if fence := &f.fences[index]; fence.Clock.BootID == f.config.Start.BootID {
+			fence.awaitsDates = f.isRecentRequest(clock.Counter(fence.Clock.Counter))
+		}
+	}
 }
 
 // mustAwaitDates is false for an old fence while no Date is ahead: the previous process has fired without one too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
@@ -15,6 +16,10 @@ const (
 	maxPollInterval = 1024 * time.Second
 	// keptClockRatePPM is the rate at which the interval of the last accepted clock widens.
 	keptClockRatePPM = 200
+	// maxClockRecordAge is the age that the record of the accepted clock can have when its process stops.
+	maxClockRecordAge = time.Minute
+	// minUpstreamDrift is the error that an upstream's clock may have even if max-drift is smaller.
+	minUpstreamDrift = 500 * time.Millisecond
 )
 
 // timeSourceModel says which clock intervals the operators can have. With faults of time servers they can have both.
@@ -181,9 +186,33 @@ func (m *model) buildClockTimeline(t *timeline) {
 	for _, boot := range boots {
 		start := t.runs[min(findSpan(t.runs, boot-1)+1, len(t.runs)):]
 		if len(start) > 0 {
-			c.unaccepted = mergeIntervals(c.unaccepted, []interval{{start[0].start, m.findSettledAt(t, evidence, start[0].start)}})
+			unaccepted := interval{start[0].start, m.findSettledAt(t, evidence, start[0].start)}
+			c.unaccepted = mergeIntervals(c.unaccepted, []interval{unaccepted})
+			for _, period := range m.findSlowDatePeriods(t, unaccepted.start).selectOverlapping(unaccepted) {
+				c.wrong = mergeIntervals(c.wrong, []interval{{max(period.start, unaccepted.start), m.findSettledAt(t, evidence, period.end)}})
+			}
 		}
 	}
+}
+
+// findSlowDatePeriods returns when more upstreams have a Date that excludes the clock of a boot as fast than are fit without
+// one. No operator can tell their slow clocks from a fast one of its own, whose early firings a successor would repeat.
+func (m *model) findSlowDatePeriods(t *timeline, bootedAt time.Duration) intervalSet {
+	limit := m.plan.GetClockError(t.operator, bootedAt) - m.scenario.Daemon.MaxDrift - max(m.scenario.Daemon.MaxDrift, minUpstreamDrift)
+	// An earlier Date rejects the clock or counts as a cache's. It is truncated to seconds, and as old as its request.
+	floor := limit - 2*m.scenario.Chain.SlotDuration - 3*time.Second - time.Second - m.plan.RequestBound
+	// A slow Date has two votes, any other fit member none, and an unfit one has one.
+	var votes []intervalSet
+	for index, slow := range t.upstreams.selectPeriods(func(state *upstreamState) bool {
+		return state.HasFault(beacontest.FaultWrongClock) && state.ClockError < limit && state.ClockError >= floor
+	}) {
+		member := t.upstreams.members[index]
+		if !member.sendsDate {
+			slow = nil
+		}
+		votes = append(votes, slow, intervalSet{{-infinity, infinity}}.subtract(member.fit.subtract(slow)))
+	}
+	return findMajority(votes)
 }
 
 // selectSegments includes a segment that ends at the start of period.
@@ -281,7 +310,11 @@ func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) in
 	}
 	for _, kept := range t.clock.kept {
 		if dueTime := m.getWallWindow(dutyType, slot).start - kept.startError; kept.overlaps(period) {
-			margin := plan.Clock{RatePPM: keptClockRatePPM}.GetErrorAfter(period.end - kept.start)
+			validAt := kept.start
+			if slices.ContainsFunc(t.runs, func(run interval) bool { return kept.start < run.start && run.start < period.end }) {
+				validAt -= maxClockRecordAge // A later process continues the clock from its record.
+			}
+			margin := plan.Clock{RatePPM: keptClockRatePPM}.GetErrorAfter(period.end - validAt)
 			bounds = interval{min(bounds.start, dueTime-margin), max(bounds.end, dueTime+margin)}
 		}
 	}

@@ -23,8 +23,7 @@ type knownFailure struct {
 const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"standby_has_a_fast_clock":                             {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
-	"standby_has_a_clock_that_is_slots_fast":               {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
@@ -44,7 +43,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"slow_clock_rejects_all_heads_but_those_of_a_fork":   {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
 	"majority_flags_a_reorg_beside_a_fork":               {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
 	"future_head_announces_a_reorg":                      {bugName: "future-head-hides-a-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"lagging_upstreams_share_a_backward_step":            {bugName: "upstreams-share-a-wrong-step", ruleNames: wrongRootRules, isIntermittent: true},
 	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
 }
 

@@ -1,4 +1,4 @@
-description: A standby's clock is 5 s fast, so it fires duties that are due after its primary's fence. The primary repeats them, which the checker exempts.
+description: A standby's clock is 5 s fast. It must not fire duties that are due after its primary's fence.
 seed: 101146
 first_slot: 107
 slot_count: 500

@@ -1,0 +1,33 @@
+package clock
+
+// countLagVotes reports whether the Date headers that are behind a provisional wall clock and the pending upstreams are a majority.
+// Then laggingBounds spans those headers' clocks, and is empty if there is none yet. A head stays current on a clock that is two
+// slots fast, and no successor's fence covers a slot that has not begun.
+//
+// A Date on which the upstream's own head is early is a cache's or a proxy's, so it does not count. One that is off by over a
+// head's greatest age is left to judgeProvisionalClock.
+func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instant) (laggingBounds interval, mayBeFast bool) {
+	var laggingCount, pendingCount, otherCount int
+	for index := range s.upstreams {
+		u := &s.upstreams[index]
+		date := u.date.widenByAge(now)
+		isBehind := !date.isEmpty() && date.upper+s.upstreamDrift < wallBounds.lower
+		switch {
+		case (date.isEmpty() || u.isDateAcrossStep && !isBehind) && s.isPending(u, elapsed):
+			pendingCount++
+		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !s.isEarly(u, date.widen(s.upstreamDrift)):
+			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
+		case u.isAnswering || !date.isEmpty():
+			otherCount++
+		}
+	}
+	if laggingCount+pendingCount <= otherCount {
+		return interval{}, false
+	}
+	return laggingBounds, true
+}
+
+// isSpanningDates reports whether the interval spans a provisional wall clock and the earlier clocks of most Date headers.
+func (e *Estimator) isSpanningDates() bool {
+	return e.state == provisional && !e.laggingDates.isEmpty()
+}
