@@ -36,8 +36,16 @@ func (s *Views) getCatchUpProbeTime(v *view, e *evidence) clock.Instant {
 	return min(v.caughtUpAt, v.headObservedAt.Add(AnswerTimeout))
 }
 
-// SetStreamOpen records whether the upstream's stream is open.
-func (s *Views) SetStreamOpen(upstream int, isOpen bool) { s.views[upstream].isStreamOpen = isOpen }
+// SetStreamOpen records whether the upstream's stream is open. A restart can hide in a reconnect that takes over propagationTime.
+func (s *Views) SetStreamOpen(upstream int, isOpen bool) {
+	v := &s.views[upstream]
+	if v.isStreamOpen {
+		v.streamOpenUntil = s.now
+	} else if s.now > v.streamOpenUntil.Add(propagationTime) {
+		v.streamLostAt = s.now
+	}
+	v.isStreamOpen = isOpen
+}
 
 // noteMoveBack precedes a move of v to a header in headSlot. A restart behind would have closed the stream or failed a probe.
 func (s *Views) noteMoveBack(v *view, headSlot duty.Slot) {

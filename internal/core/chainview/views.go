@@ -128,9 +128,11 @@ type view struct {
 	probeRequestedAt clock.Instant
 	// streamChangedAt is when the stream last closed or opened again, or zero.
 	streamChangedAt clock.Instant
-	// streamLostAt is when the upstream last closed an open stream, or zero.
+	// streamLostAt is when the upstream last closed an open stream, or when none had been open for propagationTime.
 	streamLostAt clock.Instant
-	isStreamOpen bool
+	// streamOpenUntil is when the stream was last open.
+	streamOpenUntil clock.Instant
+	isStreamOpen    bool
 	// interruptedSlot is the highest headSlot of evidence when the stream closed, or zero once a chain_reorg has left a head from that slot on.
 	// A lower head can be that of a node that has restarted behind, and replays old blocks and reorgs.
 	interruptedSlot duty.Slot
