@@ -38,11 +38,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_backend_on_an_optimistic_fork": {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
 	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"fork_begins_while_an_upstream_catches_up":           {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
-	"only_a_fork_has_blocks_while_probes_fail":           {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
-	"slow_clock_rejects_all_heads_but_those_of_a_fork":   {bugName: "fork-wins-beside-impaired-upstreams", ruleNames: wrongRootRules, isIntermittent: true},
-	"majority_flags_a_reorg_beside_a_fork":               {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
-	"future_head_announces_a_reorg":                      {bugName: "future-head-hides-a-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
 }
 

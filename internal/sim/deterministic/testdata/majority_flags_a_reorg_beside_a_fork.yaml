@@ -1,5 +1,5 @@
 name: majority_flags_a_reorg_beside_a_fork
-seed: 9106132
+seed: 10
 first_slot: 237
 slot_count: 24
 warmup: 4s
