@@ -1,10 +1,12 @@
 package inspect
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"reflect"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ import (
 // that is down.
 func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeState) {
 	for index, state := range []byte(states) {
-		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}}
+		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}, timeout: time.Minute}
 		node.hasValidators = node.Up && state != '+'
 		if node.hasEvents = node.hasValidators; node.hasValidators {
 			node.validators = []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState}}
@@ -265,5 +267,35 @@ func TestAttestationThatFiredBeforeTheWindowHasItsQuorum(t *testing.T) {
 	nodes[3].events = []duty.Event{{Type: duty.Attester, Status: duty.Missed, Reason: duty.ReasonReorg, Epoch: 2, Slot: 5, Validators: []duty.ValidatorIndex{7}}}
 	if quorum.summarizeNodes(nodes); len(quorum.DutiesWithoutQuorum) > 0 {
 		t.Errorf("the duties without a quorum are %+v, expected none", quorum.DutiesWithoutQuorum)
+	}
+}
+
+func TestOperatorThatStopsDuringTheReportIsDown(t *testing.T) {
+	// The node fails from its first event request on. With an end marker, that request still completes.
+	for _, streamBody := range []string{": end\n", ""} {
+		var isStopped atomic.Bool
+		url := harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			switch {
+			case isStopped.Load():
+				writer.WriteHeader(http.StatusBadGateway)
+			case request.URL.Path == "/v1/status":
+				chain := &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4}
+				require.NoError(t, json.NewEncoder(writer).Encode(duty.NodeStatus{Ready: true, Slot: 5, Chain: chain, Clock: duty.ClockStatus{Confirmed: true}}))
+			case request.URL.Path == "/v1/validators":
+				fmt.Fprint(writer, `[{"index":"7","cluster":"alpha","state":"active"}]`)
+			default:
+				isStopped.Store(true)
+				writer.Header().Set("Content-Type", "text/event-stream")
+				fmt.Fprint(writer, "event: slot\ndata: {\"slot\":\"4\",\"id\":\"4-1-0\",\"status\":\"missed\"}\n\n"+streamBody)
+			}
+		}))
+		daemon, err := client.New(url, client.Options{})
+		require.NoError(t, err)
+		startedAt := time.Now()
+		quorum, err := FetchQuorum(t.Context(), []Target{{url, daemon}}, QuorumOptions{Threshold: 1, SlotCount: 1, Timeout: 3 * time.Second})
+		require.NoError(t, err)
+		if duration := time.Since(startedAt); len(quorum.Clusters) != 1 || quorum.Clusters[0].State != ClusterQuorumLost || quorum.Operators[0].Up || duration >= transferTimeout {
+			t.Errorf("stream %q: %+v after %s, expected a lost quorum before %s", streamBody, quorum, duration, transferTimeout)
+		}
 	}
 }

@@ -34,6 +34,7 @@ type Operator struct {
 type nodeState struct {
 	Operator
 	client     *client.Client
+	timeout    time.Duration
 	status     duty.NodeStatus
 	validators []duty.ValidatorStatus
 	// hasValidators is false if the node is down or its list could not be read.
@@ -50,11 +51,41 @@ type nodeState struct {
 // hasHistory reports whether events holds everything that the node fired in slot.
 func (n *nodeState) hasHistory(slot duty.Slot) bool { return n.hasEvents && !n.incompleteSlots[slot] }
 
-func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
-	statusContext, cancel := context.WithTimeout(ctx, options.Timeout)
+func (n *nodeState) fetchStatus(ctx context.Context) (duty.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.timeout)
 	defer cancel()
+	return n.client.GetStatus(ctx)
+}
+
+// recheckStatus clears Up and Ready if they no longer hold. It never sets them, because the node's roots and validators are older.
+func (n *nodeState) recheckStatus(ctx context.Context) error {
+	if !n.Up {
+		return nil
+	}
+	status, err := n.fetchStatus(ctx)
+	if n.Up = err == nil; !n.Up || !status.Ready {
+		n.Ready, n.NotReadyReasons = false, status.NotReadyReasons
+	}
+	return err
+}
+
+// readEvent fails if the node is down, which the subscription hides by reconnecting.
+func (n *nodeState) readEvent(ctx context.Context, subscription *client.Subscription) (duty.Event, error) {
+	for {
+		eventContext, cancel := context.WithTimeout(ctx, n.timeout)
+		event, err := subscription.Next(eventContext)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return event, err
+		}
+		if err := n.recheckStatus(ctx); err != nil {
+			return duty.Event{}, err
+		}
+	}
+}
+
+func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
 	sentAt := time.Now()
-	status, err := n.client.GetStatus(statusContext)
+	status, err := n.fetchStatus(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,7 +113,7 @@ func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, 
 	var events []duty.Event
 	n.incompleteSlots = map[duty.Slot]bool{}
 	for {
-		event, err := subscription.Next(ctx)
+		event, err := n.readEvent(ctx, subscription)
 		if errors.Is(err, io.EOF) {
 			n.events, n.hasEvents = events, true
 			return nil

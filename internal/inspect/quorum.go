@@ -76,7 +76,7 @@ type Cluster struct {
 func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (Quorum, error) {
 	nodes := make([]*nodeState, len(targets))
 	for index, target := range targets {
-		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client}
+		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client, timeout: options.Timeout}
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
 	quorum := Quorum{Threshold: options.Threshold}
@@ -98,6 +98,7 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 			return node.fetchWindow(ctx, options.Cluster, firstSlot, quorum.Slot-1)
 		})
 	}
+	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })
 	if err := checkNodesAreDistinct(nodes); err != nil {
 		return Quorum{}, err
 	}
