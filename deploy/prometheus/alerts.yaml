@@ -2,6 +2,7 @@
 # archive: replace "docs/" with the address at which you serve that directory.
 groups:
   # The view of "dutyd quorum", for a Prometheus that scrapes the operators of each cluster in the job "dutyd".
+  # A series that ends during a restart of Prometheus stays visible for 5 minutes. The comparisons of timestamps omit those.
   - name: dutyd-quorum
     rules:
       # The number of operators that must fire a duty.
@@ -10,7 +11,7 @@ groups:
       # 0 for an operator that is not ready, cannot be scraped, or has left the list of targets in the last hour.
       - record: dutyd:operator:ready
         expr: |
-          max by (instance) (dutyd_ready{job="dutyd"})
+          max by (instance) (dutyd_ready{job="dutyd"} unless up{job="dutyd"} == 0)
           or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
       # The targets whose clusters are known: when they were last ready, none of their validators awaited its activation.
       - record: dutyd:operator:known
@@ -47,7 +48,7 @@ groups:
       # The number of duty types that each ready target disables.
       - record: dutyd:operator:disabled_types
         expr: sum by (instance) (dutyd_duty_type_disabled{job="dutyd"}) and dutyd:operator:ready == 1
-      # The ready members, without those that are over an epoch from the others, as on another chain, disable more duty types
+      # 1 for a ready member, but 0 for those that are over an epoch from the others, as on another chain, disable more duty types
       # or can fire for fewer validators than another ready one. The range covers the time between the
       # scrapes, in which an activation or an exit can fall.
       - record: dutyd:cluster_operator:available
@@ -61,28 +62,33 @@ groups:
             max_over_time(dutyd:cluster_operator:validators[15s])
             < on (cluster_id) group_left max by (cluster_id) (
               min_over_time(dutyd:cluster_operator:validators[15s]) and on (instance) dutyd:operator:ready == 1))
+          unless on (cluster_id, instance) timestamp(dutyd_cluster_active_validators{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"}))
+          or 0 * dutyd:cluster_operator:member
       # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.
       - record: dutyd:cluster_root:operators
         expr: |
           sum by (cluster_id, epoch_number, root) (
             dutyd:cluster_operator:available
-            * on (instance) group_left (epoch_number, root) dutyd_dependent_root_info{job="dutyd"})
+            * on (instance) group_left (epoch_number, root) (dutyd_dependent_root_info{job="dutyd"}
+              unless timestamp(dutyd_dependent_root_info{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"}))))
           or label_replace(sum by (cluster_id, epoch_number, root) (
             dutyd:cluster_operator:available
-            * on (instance) group_left (epoch_number, root) dutyd_proposer_root_info{job="dutyd"}), "type", "proposer", "", "")
+            * on (instance) group_left (epoch_number, root) (dutyd_proposer_root_info{job="dutyd"}
+              unless timestamp(dutyd_proposer_root_info{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"})))), "type", "proposer", "", "")
       # Available operators that are not on the root of most, for attestations or for proposals.
       - record: dutyd:cluster:dissenting_operators
         expr: |
           max by (cluster_id) (sum by (cluster_id, type) (
-            sum without (root) (dutyd:cluster_root:operators) - max without (root) (dutyd:cluster_root:operators)))
+            sum without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())
+            - max without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
       # Available operators that can fire for as many validators as most of the others, but not for the same ones.
       - record: dutyd:cluster:mismatched_operators
         expr: |
-          count by (cluster_id) (dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available)
+          count by (cluster_id) (dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1)
           - max by (cluster_id) (count_values by (cluster_id) (
-            "checksum", dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available))
+            "checksum", dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1))
           unless on (cluster_id) changes(dutyd_cluster_validators_checksum{job="dutyd"}[15s]) > 0
           or 0 * dutyd:cluster:dissenting_operators
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
@@ -90,7 +96,7 @@ groups:
       - record: dutyd:cluster:margin
         expr: |
           (
-            sum by (cluster_id) (dutyd:cluster_operator:available or 0 * dutyd:cluster_operator:member)
+            sum by (cluster_id) (dutyd:cluster_operator:available)
             - dutyd:cluster:dissenting_operators - dutyd:cluster:mismatched_operators - scalar(dutyd:threshold)
           ) and (
             count by (cluster_id) (dutyd:cluster_operator:known)

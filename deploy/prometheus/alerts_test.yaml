@@ -471,6 +471,54 @@ tests:
       - expr: dutyd:cluster:margin
         eval_time: 2m
         exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 1}]
+  # A restart of Prometheus ends series without a staleness marker. Operator c stops and d drops the cluster during one.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x4"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x4"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 0x3"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 2m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
+  # An epoch starts during such a restart, and operators c and d then follow a fork. A split before the restart no longer counts.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x4"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="1",root="0x1"}', values: "1"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="2",root="0x2"}', values: "_ 1x3"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x4"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="1",root="0x1"}', values: "1"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="2",root="0x2"}', values: "_ 1x3"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x4"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="1",root="0x1"}', values: "1"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="2",root="0x3"}', values: "_ 1x3"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x4"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="1",root="0x1"}', values: "1"}
+      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="2",root="0x3"}', values: "_ 1x3"}
+      - {series: 'dutyd:cluster_root:operators{cluster_id="x",epoch_number="0",root="0x4"}', values: "2"}
+      - {series: 'dutyd:cluster_root:operators{cluster_id="x",epoch_number="0",root="0x5"}', values: "2"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 2m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
   # Operator d is on another chain.
   - interval: 1m
     input_series:
