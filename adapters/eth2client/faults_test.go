@@ -274,6 +274,36 @@ func TestNodeWhoseOldHeadersStayUnavailableIsUsed(t *testing.T) {
 	require.NoError(t, sendRequest(f.ctx, eth2client.New(headerStatusProvider{f.service, map[string]int{"genesis": 503, "finalized": 503}}), "beacon/genesis"))
 }
 
+func TestClosedConnectionLeavesTheServiceActive(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	var hasClosed atomic.Bool
+	requestEnded, healthCheckErrors := make(chan struct{}), make(chan error, 1)
+	service := f.newProxiedService(t, "", func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Path, "duties/attester") {
+			hasClosed.Store(true)
+			panic(http.ErrAbortHandler)
+		}
+		if strings.Contains(request.URL.Path, "node/syncing") && hasClosed.Swap(false) {
+			<-requestEnded
+			time.Sleep(200 * time.Millisecond) // A cancellation must have time to arrive.
+			healthCheckErrors <- request.Context().Err()
+		}
+		f.node.ServeHTTP(writer, request)
+	})
+	ctx, cancel := context.WithCancel(f.ctx)
+	err := sendRequest(ctx, eth2client.New(service), "duties/attester")
+	cancel()
+	close(requestEnded)
+	select {
+	case healthCheckErr := <-healthCheckErrors:
+		if err == nil || healthCheckErr != nil || !service.IsActive() {
+			t.Errorf("request error %v, health check error %v, IsActive() %t; expected only the request to fail", err, healthCheckErr, service.IsActive())
+		}
+	case <-time.After(10 * time.Second):
+		t.Errorf("the health check was not sent, and IsActive() is %t", service.IsActive())
+	}
+}
+
 func TestSlowHealthCheckLeavesTheServiceUsable(t *testing.T) {
 	knownbug.ExpectFailure(t, "adapter-service-timeout", "client is not active")
 	f := newFixture(t, time.Hour)

@@ -1,6 +1,7 @@
 package eth2client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -27,11 +28,35 @@ func (c earlyDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, 
 // sendRequest repeats a request that the service's own timeout has ended, without that timeout. The first attempt
 // keeps the true deadline, which a host's transport may read.
 func sendRequest[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
-	response, err := request(ctx, options)
+	response, err := sendDetachedRequest(ctx, request, options)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		return request(earlyDeadlineContext{ctx, time.Now()}, options)
 	}
 	return response, err
+}
+
+// sendDetachedRequest passes on a cancellation of ctx only until request returns. After a connection error the service checks the
+// node's health under the request's context, and refuses the host's requests too if that check is cancelled.
+func sendDetachedRequest[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	requestCtx, cancel := detachContext(ctx)
+	defer context.AfterFunc(ctx, cancel)()
+	response, err := request(requestCtx, options)
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	cancel()
+	return response, nil
+}
+
+// detachContext returns a context with the values and the deadline of ctx, but not its cancellation.
+func detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	}
+	return context.WithCancel(context.WithoutCancel(ctx))
 }
 
 // fetchCachedResponse requests a document that the service caches. The service holds a lock during that request, so a
