@@ -87,8 +87,8 @@ type Attempt struct {
 	timeoutAt clock.Instant
 	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row postpones that.
 	yieldsAt clock.Instant
-	// hasStarted is true once rows are arriving, so that a hedge would be wasted.
-	hasStarted bool
+	// partCount is the number of parts of the response that have arrived. From the first, a hedge would be wasted.
+	partCount int
 	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
 	// while isUnmeasured.
 	isSuperseded bool
@@ -191,7 +191,7 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 		dueAt = max(dueAt, d.getPrecedenceEnd(need, j, upstream))
 	}
 	for _, a := range d.attempts {
-		if a.job == j && a.Upstream == upstream && a.hasStarted {
+		if a.job == j && a.Upstream == upstream && a.partCount > 0 {
 			dueAt = max(dueAt, a.timeoutAt)
 		}
 	}
@@ -207,7 +207,7 @@ func (d *Dispatcher) getAttemptTime(now clock.Instant, need *Need, j *job, upstr
 		requiredTokens++
 	}
 	isAffordable := c.tokens >= requiredTokens && attemptCount < maxAttemptsPerNeed
-	if !isAffordable || isBlocking || last.hasStarted {
+	if !isAffordable || isBlocking || last.partCount > 0 {
 		return last.yieldsAt, false
 	}
 	cost := getSizeLatency(&need.Request)

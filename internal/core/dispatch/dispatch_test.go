@@ -143,6 +143,26 @@ func TestLargeResponseCancelsItsHedgesAndIsNotLostWhileItArrives(t *testing.T) {
 	}
 }
 
+func TestAttemptSupersedesOnlyThoseWithFewerParts(t *testing.T) {
+	for name, test := range map[string]struct{ retryPartCount, expectedIndex int }{"slow batch": {5, 0}, "lost batch": {11, 1}} {
+		f := newFixture(1)
+		receiveParts := func(index, partCount int) {
+			for range partCount {
+				f.dispatcher.MarkStarted(f.now, f.sent[index].ID)
+				f.dispatchNeeds()
+			}
+		}
+		f.setNeeds(newNeed(1, 0))
+		receiveParts(0, 10)
+		f.advanceBy(3100 * time.Millisecond)
+		receiveParts(1, test.retryPartCount)
+		receiveParts(0, 1)
+		if len(f.inFlight) != 1 || f.inFlight[0].ID != f.sent[test.expectedIndex].ID {
+			t.Errorf("%s: the requests in flight are %+v, expected only attempt %d", name, f.inFlight, test.expectedIndex)
+		}
+	}
+}
+
 func TestSlowlyArrivingResponseDoesNotHoldUpAnotherUpstream(t *testing.T) {
 	for name, hedgeTime := range map[string]time.Duration{"asked before the first row": time.Second, "not asked yet": 0} {
 		f := newFixture(2)

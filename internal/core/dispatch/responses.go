@@ -16,19 +16,19 @@ func (d *Dispatcher) FindAttempt(requestID uint64) *Attempt {
 }
 
 // MarkStarted records that the first or further rows of a response are arriving. Further rows show a large response,
-// which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels them. Those at other
-// upstreams go on, because they can be faster.
+// which the need's other attempts at that upstream would only slow down, so the next Dispatch cancels those that are behind it.
+// One that is ahead can be waiting for a single slow batch. Those at other upstreams go on, because they can be faster.
 func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	a := d.FindAttempt(requestID)
 	if a == nil {
 		return
 	}
 	a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
-	if !a.hasStarted {
-		a.hasStarted, a.yieldsAt = true, a.timeoutAt
+	if a.partCount++; a.partCount == 1 {
+		a.yieldsAt = a.timeoutAt
 	} else if !a.isSuperseded {
 		for _, other := range d.attempts {
-			other.isSuperseded = other.isSuperseded || (other.job == a.job && other.Upstream == a.Upstream && other != a)
+			other.isSuperseded = other.isSuperseded || (other.job == a.job && other.Upstream == a.Upstream && other.partCount < a.partCount)
 		}
 	}
 }

@@ -1,0 +1,8 @@
+# One slow batch restarted a lookup from its first validator
+
+- **Found by** a model tester, on real processes. It was a regression of [another fix](slow-link-starves-fetch.md).
+- **Symptom:** The GET lookup of 40,000 validators takes 625 requests. With one in 200 taking 5 s, it started 11 times in 75 s, and nothing fired.
+- **Cause:** A stalled attempt is repeated from the start. The repetition's second batch then cancelled every other attempt at that upstream, including the one that was hundreds of batches ahead.
+- **Fix:** An attempt cancels only those of which fewer parts have arrived.
+- **Cost:** An attempt that has stalled for good stays open until its repetition passes it, or until its timeout.
+- **Test:** `TestAttemptSupersedesOnlyThoseWithFewerParts`.
