@@ -4,5 +4,5 @@
 - **Symptom:** Two operators stopped during the restart, or split after one across an epoch's start. The margin stayed 1, and in the second case a rule failed.
 - **Cause:** Prometheus writes no staleness marker for a scraped or recorded series that ends during its restart.
 - **Fix:** The quorum rules omit samples that are older than their target's last scrape or the current evaluation, and record 0 for an unavailable operator.
-- **Cost:** More operations per evaluation. The alerts of a single node can still show a state from before the restart for 5 minutes.
+- **Cost:** With [the checksum](margin-ignores-fenced-validators.md), an evaluation of 10,000 clusters of four operators takes 12 s instead of 9 s (static exporters, three samples each, on a busy host). The alerts of a single node can still show a state from before the restart for 5 minutes.
 - **Test:** Two cases in `deploy/prometheus/alerts_test.yaml`.
