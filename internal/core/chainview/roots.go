@@ -60,6 +60,8 @@ type UpstreamRoot struct {
 	// IsOfHead is true if Root is leased by evidence that is no older than that for the head.
 	IsOfHead bool
 
+	// IsFirstRootAwaited is true if Root is zero, and the upstream had reported no head when the views began to hold the boundary.
+	IsFirstRootAwaited bool
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
 	// EarlyEventSlot is the slot in which an event of a future slot last named Root, or zero.

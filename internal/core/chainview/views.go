@@ -54,6 +54,8 @@ type view struct {
 	// headerAnsweredAt is when the last header of any date arrived. isHeaderSlow is true if that took over AnswerTimeout.
 	headerAnsweredAt clock.Instant
 	isHeaderSlow     bool
+	// hasHeaderRoute is true if the last header named its block. The sync status does not.
+	hasHeaderRoute bool
 	// headMovedAt is when head last changed.
 	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
@@ -243,18 +245,19 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
 		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
-		IsFlagUnchecked:   v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
-		IsRivalRecent:     e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
-		IsStalled:         s.isStalled(v) || s.isOnStalledBranch(v, e),
-		IsOnStalledBranch: s.isOnStalledBranch(v, e),
-		MayBeReplayed:     e.headSlot < v.interruptedSlot,
-		HasNeverPassed:    v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
-		IsLastBlock:       !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
-		EarlyEventSlot:    min(e.earlyEventSlot, s.slot),
-		IsReplacement:     e.isReplacement,
-		HasRegressed:      e.leaseEnd <= s.now && v.hasRegressed(e),
-		IsMisnamed:        s.isMisnamedByOtherView(v),
-		IsStallPresumed:   v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
+		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
+		IsRivalRecent:      e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
+		IsStalled:          s.isStalled(v) || s.isOnStalledBranch(v, e),
+		IsOnStalledBranch:  s.isOnStalledBranch(v, e),
+		MayBeReplayed:      e.headSlot < v.interruptedSlot,
+		HasNeverPassed:     v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
+		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
+		EarlyEventSlot:     min(e.earlyEventSlot, s.slot),
+		IsReplacement:      e.isReplacement,
+		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
+		HasRegressed:       e.leaseEnd <= s.now && v.hasRegressed(e),
+		IsMisnamed:         s.isMisnamedByOtherView(v),
+		IsStallPresumed:    v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
 	}

@@ -110,6 +110,8 @@ func (e *Election) ChooseRoot() Choice {
 		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
+	case e.isOldHeadUndecided(&next):
+		next.State = Disputed
 	case next.Supporters != 0:
 		next.State = Verified
 	case isAwaiting:
@@ -242,6 +244,14 @@ func (e *Election) isDisputed(ballots []ballot, next *Choice, supportedSlot duty
 		}
 	}
 	return false
+}
+
+// isOldHeadUndecided reports whether the root of next is an old head of a minority, and another upstream's first root is awaited. After a start,
+// nothing has shown whether the slots since that head were empty.
+func (e *Election) isOldHeadUndecided(next *Choice) bool {
+	isOldHead := e.matchesAll(next.Supporters, func(r *chainview.UpstreamRoot) bool { return !r.IsFinal && r.HeadSlot+1 < e.Slot && !r.IsLastBlock })
+	return next.Supporters != 0 && !next.IsFinal && 2*next.Supporters.countUpstreams() <= len(e.Reports) && isOldHead &&
+		slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool { return r.LeaseState == chainview.Awaited && r.IsFirstRootAwaited })
 }
 
 // isDissenting reports whether r has left the root of next, whose supporters' newest head is in supportedSlot.
