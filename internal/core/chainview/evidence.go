@@ -38,7 +38,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	if max(latestEnd, observedAt) < v.probeMovedHeadAt && head.Block != v.head.Block && (head.Slot <= v.head.Slot || s.isOfOtherBranch(v, head.Block)) {
 		// The stream has returned to this branch, so a probe that shows it is no longer that of a lagging endpoint.
 		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool { return replaced.block == head.Block })
-		v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) })
+		s.endWithdrawals(v, &head)
 		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
 	}
@@ -180,6 +180,9 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
 		v.reorgShownAt = s.now
 	}
+	if header.Block == v.reorg.block && header.Block == v.head.Block && !header.Block.IsZero() {
+		s.endWithdrawals(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
+	}
 	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {
 		v.regressedHead = header.Block
 		v.regression.slot, v.regression.at = header.Slot, s.now
@@ -268,6 +271,10 @@ func (s *Views) isHeadWithdrawn(v *view, head *Head, sentAt clock.Instant) bool 
 	hasWithdrawnRoot := func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) && sentAt < w.until }
 	hasMoved := !head.Block.IsZero() && head.Block != v.head.Block
 	return hasMoved && (slices.ContainsFunc(v.replacedHeads, isReplaced) || slices.ContainsFunc(v.withdrawn, hasWithdrawnRoot))
+}
+
+func (s *Views) endWithdrawals(v *view, head *Head) {
+	v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.root == head.getRoot(s.spec, w.boundary) })
 }
 
 // getHeadRoot returns R(boundary) by the view's head, or zero.
