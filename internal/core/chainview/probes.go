@@ -68,8 +68,16 @@ func (s *Views) GetProbe(upstream int, isLate bool) Probe {
 		}
 	}
 	// An event of the same burst can make the probe unnecessary.
-	probe.IsHeaderNeeded = probe.IsNeeded && probe.Boundaries == nil && s.now >= v.invalidatedAt.Add(BurstDuration)
+	probe.IsHeaderNeeded = probe.IsNeeded && (probe.Boundaries == nil || v.mayHaveRestartedSinceHeader()) && s.now >= v.invalidatedAt.Add(BurstDuration)
 	return probe
+}
+
+// mayHaveRestartedSinceHeader reports whether a round of responses since the last header has named one rival for both boundaries,
+// as the old head of a node that has restarted behind is. Only a new header can show that.
+func (v *view) mayHaveRestartedSinceHeader() bool {
+	e := &v.evidence[0]
+	isOldHead := e.rival.Root == e.servedRoot && v.isNamedForBoth(e, e.servedRoot)
+	return isOldHead && !e.rival.IsProvisional && e.agreeingCount >= minRepeatedCount && v.headObservedAt < e.servedSince
 }
 
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {

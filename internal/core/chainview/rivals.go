@@ -20,6 +20,8 @@ type Rival struct {
 	Slot, HeadSlot duty.Slot
 	// firstFinalSlot is when the first of the final rivals in a row was named. Their roots can differ.
 	firstFinalSlot duty.Slot
+	// wasNamedForBoth is true if Root has been the last served root of both boundaries at once.
+	wasNamedForBoth bool
 }
 
 func (r *Rival) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && !r.MayBeOldHead }
@@ -35,7 +37,7 @@ func (e *evidence) noteOldHead(oldHead duty.Root) {
 // setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
 // unless they are a majority: the rival can be of another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot}
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root)}
 	if rival.IsProvisional {
 		e.noteOldHead(root)
 	} else if e.rival.isFinal() && e.rival.Root != e.root {

@@ -141,10 +141,15 @@ func (s *Views) isLeasedAsFinal(boundary duty.Epoch, root duty.Root) bool {
 
 // isOldHeadSuspected reports whether root can be the head of a backend that has not reached the boundary of e.
 func (s *Views) isOldHeadSuspected(v *view, e *evidence, root duty.Root) bool {
-	isNamedForBoth := len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root
-	return isNamedForBoth || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
+	return v.isNamedForBoth(e, root) || s.hasBeenBehind(v, e) || s.mayBeOldHead(e.boundary, root) || slices.ContainsFunc(s.views, func(other view) bool {
 		return other.regressedHead == root || (other.head.Block == root && other.head.Slot+1 < s.spec.FirstSlot(e.boundary))
 	})
+}
+
+// isNamedForBoth reports whether the upstream has served root for both boundaries. That holds for as long as root is the rival of e,
+// because a node that catches up names another old head in some responses.
+func (v *view) isNamedForBoth(e *evidence, root duty.Root) bool {
+	return (len(v.evidence) > 1 && v.evidence[0].servedRoot == root && v.evidence[1].servedRoot == root) || (root == e.rival.Root && e.rival.wasNamedForBoth)
 }
 
 // getRepeatedCount returns the number of responses in a row that must name a root before it replaces a final one. An upstream
