@@ -38,6 +38,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_backend_on_an_optimistic_fork": {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
 	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"slew_follows_a_corrected_clock":                     {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
 	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
 }
 
