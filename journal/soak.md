@@ -99,4 +99,4 @@ not traced either, so it is open whether dutyd or the checker has that clock wro
 A later attempt did not find the cause. Both runs' faults were replayed in virtual time, at their commits and with 1,024 validators, without a violation.
 In the first run, operator 7 had no planned clock step within 200 s of either restore. The only path found on which `fired_at` precedes `due_at` is
 [a backward step during the sync](bugs/backward-step-fires-before-due.md), now closed. By the checker's code, a planned step does not give this violation, so it would have been a step of the
-host's own clock. The other candidate is an injected clock that was ahead of the plan's. The runs' histories were not available.
+host's own clock. The other candidate is an injected clock that was ahead of the plan's. A pause delays an injected step, but neither plan has a backward step in a pause that ends inside a firing window. The runs' histories were not available.

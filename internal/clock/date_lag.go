@@ -1,22 +1,30 @@
 package clock
 
+import "time"
+
 // countLagVotes reports whether the Date headers that are behind a provisional wall clock and the pending upstreams are a majority.
 // Then laggingBounds spans those headers' clocks, and is empty if there is none yet. A head stays current on a clock that is two
 // slots fast, and no successor's fence covers a slot that has not begun.
 //
 // A Date on which the upstream's own head is early is a cache's or a proxy's, so it does not count. One that is off by over a
-// head's greatest age is left to judgeProvisionalClock.
+// head's greatest age adds no bounds, nor does one that fits only by the latency of a hung probe, or that a timed probe can still
+// exclude. Each counts like a pending upstream.
 func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instant) (laggingBounds interval, mayBeFast bool) {
 	var laggingCount, pendingCount, otherCount int
 	for index := range s.upstreams {
 		u := &s.upstreams[index]
 		date := u.date.widenByAge(now)
 		isBehind := !date.isEmpty() && date.upper+s.upstreamDrift < wallBounds.lower
+		isCached := s.isEarly(u, date.widen(s.upstreamDrift))
+		fitsByLatency := date.getWidth() > time.Second+answerTimeout && date.lower+time.Second+s.upstreamDrift < wallBounds.lower
+		awaitsTimedProbe := u.isDateUndecided && u.dateProbeCount <= dateProbeBurst && !u.hasFailed && !date.isEmpty() && date.lower+s.upstreamDrift < wallBounds.lower
 		switch {
 		case (date.isEmpty() || u.isDateAcrossStep && !isBehind) && s.isPending(u, elapsed):
 			pendingCount++
-		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !s.isEarly(u, date.widen(s.upstreamDrift)):
+		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !isCached:
 			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
+		case (isBehind || fitsByLatency || awaitsTimedProbe) && !isCached:
+			pendingCount++
 		case u.isAnswering || !date.isEmpty():
 			otherCount++
 		}

@@ -76,8 +76,9 @@ type Estimator struct {
 	isAwaitingVotes bool
 	// isTiePending is true while pending upstreams can reject a provisional clock by a tie. The duties after a fence wait for them.
 	isTiePending bool
-	// laggingDates is the result of countLagVotes for a provisional clock.
+	// laggingDates and mayBeFast are the results of countLagVotes for a provisional clock.
 	laggingDates interval
+	mayBeFast    bool
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -391,8 +392,8 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 		e.heads.updateHeadFloor(&e.heads.upstreams[report.Upstream], e.clockBounds, e.reading.Counter)
 	}
 	e.selectClock()
-	// An event has no Date, and the kept clock needs one to be selected or refuted.
-	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected || e.isSpanningDates()) {
+	// An event has no Date, and the kept clock needs one to be selected or refuted, and a provisional one to be accepted.
+	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected || e.state == provisional && e.mayBeFast) {
 		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
 	}
 	return isEarly

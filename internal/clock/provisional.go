@@ -43,10 +43,9 @@ func (e *Estimator) judgeProvisionalClock() {
 	// The pending upstreams decide whether a Date that is ahead postpones the fences, so nothing may fire on its support alone.
 	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
 	isSupported, e.isTiePending = isSupported && !hasLostTie, mayTie && pendingCount > 0
-	var mayBeFast bool
-	e.laggingDates, mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
+	e.laggingDates, e.mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
 	switch {
-	case isSupported && currentCount > 0 && !mayBeFast:
+	case isSupported && currentCount > 0 && !e.mayBeFast:
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
 	case isSupported && supporterCount > 0 && !e.isTiePending:
 		e.wall.IsRejected = false

@@ -123,7 +123,11 @@ func TestNewerHeadOfASlowerUpstreamChangesTheSelectionWhichThenOutlivesIt(t *tes
 func TestOnlyMostDateHeadersRejectAStepAfterWhichBothClocksHaveTheHead(t *testing.T) {
 	const step = 1500 * millisecond
 	for wrongDateCount, expectedState := range []string{"accepted", "accepted", "kept_selected", "kept_selected"} {
-		f := newAcceptedFixture(t, mainnetSlot, 3, step)
+		f := newFixture(t, mainnetSlot, 3, step)
+		for upstream := range 3 {
+			f.probe(upstream, 0, step)
+		}
+		f.assertState("accepted", true)
 		f.stepWall(-step)
 		for upstream := range 3 {
 			// This Date fits both clocks, so it is no vote against the wall clock.

@@ -7,4 +7,4 @@
 - **Tried:** Counting it from its next new head on left the lagging case open.
 - **Cost:** A backward correction that most upstreams' clocks lack waits for theirs. That already held wherever the head is current on both clocks.
 - **Test:** `TestFrozenUpstreamDoesNotSelectABackwardStep`, `TestLaggingUpstreamDoesNotSelectABackwardStep`.
-- **Open:** If its `Date` is absent or shares the step, it still counts. [An attempt](open-clock-limits.md#attempts) excludes a large step by the earlier heads. `TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt` is an expected failure.
+- **Open:** If its `Date` is absent or shares the step, it still counts. [A later fix](lagging-upstream-admits-a-backward-step.md) excludes a large step by the earlier heads. `TestLaggingUpstreamThatSharesABackwardStepDoesNotSelectIt` is an expected failure.
