@@ -426,3 +426,26 @@ func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
 	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 2)
 	h.assertSlotReason(h.getSlot(1), duty.ReasonNoRecord)
 }
+
+func TestBackupThatCopiesTheOutcomesFirstKeepsAFiring(t *testing.T) { runHotBackup(t, 0) }
+
+func TestBackupThatCopiesTheOutcomesLastKeepsAFiring(t *testing.T) {
+	knownbug.ExpectFailure(t, "hot-backup-unconfirms-a-firing", "1 unconfirmed")
+	runHotBackup(t, 1)
+}
+
+// runHotBackup takes two backups a slot apart. It restores the outcomes file of that at outcomesIndex, and the rest of the other.
+func runHotBackup(t *testing.T, outcomesIndex int) {
+	h := newHost(t, enableProposals)
+	h.script.attesterSlot = 7
+	var backups [2]memfs.Snapshot
+	for index := range backups {
+		h.runUntil(time.Duration(2+index) * slotDuration)
+		backups[index] = h.takeBackup()
+	}
+	backup := backups[1-outcomesIndex]
+	backup["outcomes"] = backups[outcomesIndex]["outcomes"]
+	h.restoreBackup(backup)
+	h.runUntil(5 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
+}
