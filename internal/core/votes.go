@@ -53,6 +53,7 @@ func (m *Machine) tallyVotes() {
 		if v.choice.Root != e.Previous.Root && index == 0 {
 			m.schedule.ReopenSyncVotes()
 		}
+		m.views.ResumeStalls(v.boundary, v.choice.Root)
 		rootInUse := v.choice.Root
 		if v.choice.State == quorum.Suspended {
 			rootInUse = duty.Root{}

@@ -15,6 +15,8 @@ type importedBlock struct {
 	at    clock.Instant
 	// isPresumed is true if the move was a headGap, and no parent link shows the block as a descendant.
 	isPresumed bool
+	// isRestored is true if the block was missed before a restart or a reload. Only its slot is known then.
+	isRestored bool
 }
 
 // headGap is a move of a view's head over blocks that it has not shown, as at a start or without a stream. As with a head
@@ -37,7 +39,7 @@ type blockImport struct {
 }
 
 func (s *Views) isStalled(v *view) bool {
-	return v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime)
+	return v.missedBlock.isRestored || (v.missedBlock.at != 0 && s.now >= v.missedBlock.at.Add(propagationTime))
 }
 
 // getImportDeadline returns by when a healthy upstream has imported the block that v has missed. Attestations are due a third into a slot.
@@ -84,7 +86,7 @@ func (s *Views) findMissedBlock(v *view, head *Head) importedBlock {
 	isLate := v.missedBlock.at != 0 && head.Slot == v.missedBlock.slot && head.Slot < s.slot &&
 		earliestImport >= max(s.getImportDeadline(v), v.missedBlock.at.Add(s.spec.SlotDuration-propagationTime/2))
 	if isLate && head.Block == v.missedBlock.block && !head.Block.IsZero() && slices.ContainsFunc(v.evidence, func(e evidence) bool { return e.isFinal && s.isOnStalledBranch(v, &e) }) {
-		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed}
+		return importedBlock{head.Block, head.Slot + 1, v.missedBlock.at, v.missedBlock.isPresumed, false}
 	}
 	return s.findGapEnd(v, head)
 }
@@ -124,7 +126,7 @@ func canBeSameBlock(a, b duty.Root) bool { return a == b || a.IsZero() || b.IsZe
 // openGap precedes the move of v to head, whose parent can be zero.
 func (s *Views) openGap(v *view, head *Head, parent duty.Root) {
 	if head.Slot > v.head.Slot && (parent != v.head.Block || parent.IsZero()) && (v.reorg.at == 0 || v.reorg.block != head.Block) {
-		v.openGap = headGap{from: v.head, to: importedBlock{head.Block, head.Slot, s.now, true}, parent: parent}
+		v.openGap = headGap{from: v.head, to: importedBlock{head.Block, head.Slot, s.now, true, false}, parent: parent}
 	}
 }
 
@@ -144,7 +146,11 @@ func (s *Views) completeGap(v *view, e *evidence) {
 }
 
 func (s *Views) findStalledBranch(boundary duty.Epoch, root duty.Root) int {
-	return slices.IndexFunc(s.stalledBranches, func(b stored.StalledBranch) bool { return b.Boundary == boundary && b.Root == root })
+	return findBranch(s.stalledBranches, boundary, root)
+}
+
+func findBranch(branches []stored.StalledBranch, boundary duty.Epoch, root duty.Root) int {
+	return slices.IndexFunc(branches, func(b stored.StalledBranch) bool { return b.Boundary == boundary && b.Root == root })
 }
 
 // isOnStalledBranch reports whether the view is behind or catches up on a stalled branch, and no chain_reorg has chosen its head.
@@ -192,14 +198,31 @@ func (s *Views) UpdateStalledBranches(boundary duty.Epoch, rootInUse duty.Root, 
 		if isVerified && e.isFinal && s.isBehindOtherBranch(v, v.head.Slot) {
 			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.head.Slot + 1})
 		}
-		if !s.isStalled(v) {
-			continue
+		if s.isStalled(v) {
+			s.addStalledBranch(s.getStalledBranch(v, e))
 		}
-		slot := v.missedBlock.slot
-		for child := s.findChild(v, v.missedBlock.block, true); child.slot > slot; child = s.findChild(v, child.block, true) {
-			slot = child.slot
+	}
+}
+
+// getStalledBranch returns the branch of e up to the last known block that v has missed.
+func (s *Views) getStalledBranch(v *view, e *evidence) stored.StalledBranch {
+	slot := v.missedBlock.slot
+	for child := s.findChild(v, v.missedBlock.block, true); child.slot > slot; child = s.findChild(v, child.block, true) {
+		slot = child.slot
+	}
+	return stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: slot}
+}
+
+// ResumeStalls precedes UpdateStalledBranches, which forgets the branch of root, the one that the vote has chosen. A view whose
+// first head is behind on that branch has missed its last block.
+func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
+	branchIndex := s.findStalledBranch(boundary, root)
+	for index := 0; index < len(s.views) && branchIndex >= 0; index++ {
+		v, slot := &s.views[index], s.stalledBranches[branchIndex].Slot
+		isFirstHead := v.headMovedAt == v.firstHeadAt && v.reorg.at == 0
+		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root == root && isFirstHead && v.head.Slot < slot && v.missedBlock.at == 0 {
+			v.missedBlock = importedBlock{slot: slot, at: s.now, isRestored: true}
 		}
-		s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: slot})
 	}
 }
 
@@ -232,7 +255,21 @@ func (s *Views) addStalledBranch(branch stored.StalledBranch) {
 }
 
 // GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change it.
-func (s *Views) GetStalledBranches() []stored.StalledBranch { return s.stalledBranches }
+// It includes the confirmed stalls that no other root opposes yet, because a reorg can follow during the downtime.
+func (s *Views) GetStalledBranches() []stored.StalledBranch {
+	branches := slices.Clip(s.stalledBranches)
+	for index := range s.views {
+		v := &s.views[index]
+		isConfirmed := v.missedBlock.isRestored || (s.isStalled(v) && !v.missedBlock.isPresumed && v.headObservedAt >= s.getImportDeadline(v))
+		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed && s.slot < v.head.Slot+LagLimit; evidenceIndex++ {
+			e := &v.evidence[evidenceIndex]
+			if e.isFinal && findBranch(branches, e.boundary, e.root) < 0 {
+				branches = append(branches, s.getStalledBranch(v, e))
+			}
+		}
+	}
+	return branches
+}
 
 // RestoreStalledBranches sets the stalled branches of an earlier process.
 func (s *Views) RestoreStalledBranches(branches []stored.StalledBranch) {

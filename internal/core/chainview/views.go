@@ -166,6 +166,7 @@ func New(spec *duty.ChainSpec, upstreamCount int, random *rand.Rand) *Views {
 
 // ResetViews replaces the views by upstreamCount new ones, and keeps the known blocks. SetEpoch must follow.
 func (s *Views) ResetViews(upstreamCount int, random *rand.Rand) {
+	s.stalledBranches = s.GetStalledBranches()
 	s.views = New(s.spec, upstreamCount, random).views
 	for index := range s.heads {
 		s.heads[index].upstreams = formerUpstreams

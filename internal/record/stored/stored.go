@@ -25,7 +25,7 @@ type State struct {
 	StalledBranches []StalledBranch
 }
 
-// StalledBranch is a root that the vote has replaced, or that a stalled upstream has held against another root.
+// StalledBranch is a root that the vote has replaced, or that a stalled upstream has held.
 type StalledBranch struct {
 	Boundary duty.Epoch `json:"boundary"`
 	Root     duty.Root  `json:"root"`
