@@ -180,7 +180,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
 		v.reorgShownAt = s.now
 	}
-	if header.Block == v.reorg.block && header.Block == v.head.Block && !header.Block.IsZero() {
+	if isReorgHead := v.head.Block == v.reorg.block; isReorgHead && header.Block == v.head.Block && v.hasHeaderRoute {
 		s.endWithdrawals(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
 	}
 	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {
