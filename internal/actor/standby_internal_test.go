@@ -97,3 +97,18 @@ func TestSetThatPrecedesTheVoteOnItsRootSetsNoFence(t *testing.T) {
 		t.Errorf("FencedUntil is %s, expected zero", fencedUntil)
 	}
 }
+
+func TestEpochThatAStandbyFenceBarsIsNotLocked(t *testing.T) {
+	for stoppedAt, isLocked := range map[time.Duration]bool{-slotDuration: false, slotDuration: true} {
+		h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+		h.script.attesterSlot = 7
+		h.runUntil(stoppedAt)
+		h.killProcess()
+		h.advanceTo(3 * slotDuration)
+		h.script.isJustified = true
+		h.runUntil(5 * slotDuration)
+		if cost := h.actor.GetStatus().Store.RebootCost; (cost == "") != isLocked {
+			t.Errorf("after a stop at %s, RebootCost is %q, expected a lock: %t", stoppedAt, cost, isLocked)
+		}
+	}
+}

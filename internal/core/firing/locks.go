@@ -101,6 +101,10 @@ func (f *Firer) updateLocks() {
 	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
+	// Release 0.2.0 lets no fence of a downtime bar an epoch, and the lock would exempt it from the fence of a rollback.
+	if slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.IsDueOnly && fence.LastEpoch >= epoch && f.barsEpoch(&fence) }) {
+		return
+	}
 	duties := f.schedule.GetDuties(duty.Attester, f.cursor.slot)
 	index := slices.IndexFunc(f.savedSets, func(set stored.Set) bool { return set.Duties == duties.Set })
 	if index >= 0 && duties.IsComplete && duties.IsVerified {
