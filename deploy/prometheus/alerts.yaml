@@ -8,10 +8,12 @@ groups:
       # The number of operators that must fire a duty.
       - record: dutyd:threshold
         expr: vector(3)
+      - record: dutyd:operator:scrape_time
+        expr: max by (instance) (timestamp(up{job="dutyd"}))
       # 0 for an operator that is not ready, cannot be scraped, or has left the list of targets in the last hour.
       - record: dutyd:operator:ready
         expr: |
-          max by (instance) (dutyd_ready{job="dutyd"} unless up{job="dutyd"} == 0)
+          max by (instance) (dutyd_ready{job="dutyd"} unless timestamp(dutyd_ready{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time)
           or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
       # The targets whose clusters are known: when they were last ready, none of their validators awaited its activation.
       - record: dutyd:operator:known
@@ -39,15 +41,15 @@ groups:
       # The active validators for which an operator can fire.
       - record: dutyd:cluster_operator:validators
         expr: |
-          sum by (cluster_id, instance) (
+          max by (cluster_id, instance) (
             dutyd_cluster_active_validators{job="dutyd"} - dutyd_cluster_fenced_validators{job="dutyd"}
             or dutyd_cluster_active_validators{job="dutyd"})
       # The slot of each ready member.
       - record: dutyd:cluster_operator:slot
-        expr: dutyd:cluster_operator:member * on (instance) group_left () (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
+        expr: dutyd:cluster_operator:member * on (instance) group_left () max by (instance) (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
       # The number of duty types that each ready target disables.
       - record: dutyd:operator:disabled_types
-        expr: sum by (instance) (dutyd_duty_type_disabled{job="dutyd"}) and dutyd:operator:ready == 1
+        expr: sum by (instance) (max by (instance, type) (dutyd_duty_type_disabled{job="dutyd"})) and dutyd:operator:ready == 1
       # 1 for a ready member, but 0 for those that are over an epoch from the others, as on another chain, disable more duty types
       # or can fire for fewer validators than another ready one. The range covers the time between the
       # scrapes, in which an activation or an exit can fall.
@@ -62,7 +64,8 @@ groups:
             max_over_time(dutyd:cluster_operator:validators[15s])
             < on (cluster_id) group_left max by (cluster_id) (
               min_over_time(dutyd:cluster_operator:validators[15s]) and on (instance) dutyd:operator:ready == 1))
-          unless on (cluster_id, instance) timestamp(dutyd_cluster_active_validators{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"}))
+          unless on (cluster_id, instance) max by (cluster_id, instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"}))
+            < on (instance) group_left () dutyd:operator:scrape_time
           or 0 * dutyd:cluster_operator:member
       # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.
@@ -71,11 +74,11 @@ groups:
           sum by (cluster_id, epoch_number, root) (
             dutyd:cluster_operator:available
             * on (instance) group_left (epoch_number, root) (dutyd_dependent_root_info{job="dutyd"}
-              unless timestamp(dutyd_dependent_root_info{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"}))))
+              unless timestamp(dutyd_dependent_root_info{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time))
           or label_replace(sum by (cluster_id, epoch_number, root) (
             dutyd:cluster_operator:available
             * on (instance) group_left (epoch_number, root) (dutyd_proposer_root_info{job="dutyd"}
-              unless timestamp(dutyd_proposer_root_info{job="dutyd"}) < on (instance) group_left () max by (instance) (timestamp(up{job="dutyd"})))), "type", "proposer", "", "")
+              unless timestamp(dutyd_proposer_root_info{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time)), "type", "proposer", "", "")
       # Available operators that are not on the root of most, for attestations or for proposals.
       - record: dutyd:cluster:dissenting_operators
         expr: |

@@ -519,6 +519,40 @@ tests:
       - expr: dutyd:cluster:margin
         eval_time: 2m
         exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
+  # Each target gets another label during such a restart.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1"}
+      - {series: 'dutyd_slot{job="dutyd",instance="a"}', values: "5"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="a",zone="z"}', values: "_ 1x3"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a",zone="z"}', values: "_ 1x3"}
+      - {series: 'dutyd_slot{job="dutyd",instance="a",zone="z"}', values: "_ 5x3"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "_ 8x3"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1"}
+      - {series: 'dutyd_slot{job="dutyd",instance="b"}', values: "5"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="b",zone="z"}', values: "_ 1x3"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b",zone="z"}', values: "_ 1x3"}
+      - {series: 'dutyd_slot{job="dutyd",instance="b",zone="z"}', values: "_ 5x3"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "_ 8x3"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1"}
+      - {series: 'dutyd_slot{job="dutyd",instance="c"}', values: "5"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="c",zone="z"}', values: "_ 1x3"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c",zone="z"}', values: "_ 1 1 0 0"}
+      - {series: 'dutyd_slot{job="dutyd",instance="c",zone="z"}', values: "_ 5x3"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "_ 8x3"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 2m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]
+      - expr: dutyd:cluster:margin
+        eval_time: 4m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
   # Operator d is on another chain.
   - interval: 1m
     input_series:

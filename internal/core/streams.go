@@ -113,7 +113,9 @@ func (s *stream) compareHeader(slot duty.Slot, sentAt, now clock.Instant) {
 
 func (m *Machine) applyStreamEvent(event *exchange.Event) {
 	s := &m.upstreams[event.Upstream].stream
-	s.topics.ObserveEvent(event)
+	if s.state != streamClosing { // Otherwise the next variant can already be selected.
+		s.topics.ObserveEvent(event)
+	}
 	switch {
 	case event.Kind == exchange.StreamClosed:
 		if s.state == streamOpen {

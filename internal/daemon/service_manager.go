@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 )
 
@@ -39,9 +40,15 @@ func markTransient(err error) error {
 	return transientError{err}
 }
 
-// isFileSystemFault reports whether err is a fault of the file system, which can end, and not of the file.
+// invalidPathErrors show that a setting names a wrong path.
+var invalidPathErrors = []syscall.Errno{
+	syscall.ENOENT, syscall.EEXIST, syscall.EACCES, syscall.EPERM, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP, syscall.ENAMETOOLONG, syscall.EINVAL,
+}
+
+// isFileSystemFault reports whether err is a fault of the host, which can end, and not of a path or a file's content.
 func isFileSystemFault(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ESTALE)
+	errno, hasErrno := errors.AsType[syscall.Errno](err)
+	return hasErrno && !slices.Contains(invalidPathErrors, errno)
 }
 
 // GetExitStatus returns the exit status for an error of a command. It is 1, except that a service of Type=notify

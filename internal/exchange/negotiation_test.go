@@ -162,7 +162,7 @@ func TestFailingSubscriptionReturnsToTheHeadTopic(t *testing.T) {
 	for _, test := range []struct {
 		statusCode                     int
 		hasDeliveredHead, expectsReset bool
-	}{{404, false, true}, {501, false, true}, {500, false, true}, {404, true, true}, {503, true, false}, {0, false, false}} {
+	}{{404, false, true}, {501, false, true}, {500, false, true}, {404, true, true}, {503, true, false}, {0, false, false}, {exchange.StatusInvalidResponse, false, false}} {
 		for silenceCount := 1; silenceCount <= 2; silenceCount++ {
 			var topics exchange.TopicNegotiation
 			for range silenceCount {

@@ -19,7 +19,7 @@ func (n *TopicNegotiation) ObserveEvent(event *Event) {
 	switch {
 	case event.Kind == Head:
 		n.hasDeliveredHead = true
-	case event.Kind != StreamClosed || event.StatusCode == 0:
+	case event.Kind != StreamClosed || event.StatusCode < StatusBadRequest:
 	case event.StatusCode == StatusBadRequest:
 		*n = TopicNegotiation{isFallback: !n.isFallback}
 	case !n.hasDeliveredHead || (&Response{StatusCode: event.StatusCode}).IsUnsupported():

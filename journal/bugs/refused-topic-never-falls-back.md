@@ -6,3 +6,4 @@
 - **Fix:** Any refusal returns to `head`, and so does any error status of a variant that has delivered no head. Only 400 or a silence leaves `head`, because a proxy can answer 404 while its backend is down.
 - **Cost:** A server that needs both topics in one parameter is silent for three more slots after a refusal.
 - **Test:** `TestFailingSubscriptionReturnsToTheHeadTopic` in `internal/exchange`.
+- **Regression:** dutyd's own close of a silent stream has status 200, and counted as an error status, so no variant was ever tried. Two tests of `scheduler` and a model tester showed it. The events of a connection that dutyd closes no longer count.
