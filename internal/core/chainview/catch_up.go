@@ -47,9 +47,9 @@ func (s *Views) SetStreamOpen(upstream int, isOpen bool) {
 	v.isStreamOpen = isOpen
 }
 
-// noteMoveBack precedes a move of v to a header in headSlot. A restart behind would have closed the stream or failed a probe.
+// noteMoveBack precedes a move of v to a header in headSlot. A restart behind would have closed the stream, or failed or delayed a probe.
 func (s *Views) noteMoveBack(v *view, headSlot duty.Slot) {
-	isSameProcess := v.isStreamOpen && max(v.streamLostAt, v.probeFailedAt) < v.headObservedAt
+	isSameProcess := v.isStreamOpen && max(v.streamLostAt, v.probeFailedAt, v.probeRefusedAt, s.now.Add(-s.GetLeaseDuration())) < v.headObservedAt
 	for index := range v.evidence {
 		e := &v.evidence[index]
 		if firstSlot := s.spec.FirstSlot(e.boundary); isSameProcess && e.isFinal && headSlot < firstSlot && firstSlot <= v.head.Slot {

@@ -94,7 +94,7 @@ func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant)
 		if isCurrent := v.head.Block == head.Block && !v.isHeadAnnounced && e.observedAt >= v.headObservedAt; !isCurrent && head.getRoot(s.spec, e.boundary) != e.root {
 			s.leaveRoot(v, e, fromEvent)
 			s.endLease(v, e, s.now)
-			e.isWithdrawn, e.adoptedSlot, e.agreeingCount = true, s.slot, 0
+			e.isWithdrawn, e.adoptedSlot = true, s.slot
 		}
 	}
 	if isOld {
@@ -152,7 +152,7 @@ func (s *Views) isWithinReach(boundary duty.Epoch, event *exchange.Event, former
 // ApplyHeader applies the first response of a probe that was sent at sentAt.
 func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt clock.Instant) {
 	v := &s.views[upstream]
-	v.isFailing, v.flagCheckedAt, v.hasHeaderRoute = false, s.now, !header.Block.IsZero()
+	v.isFailing, v.flagCheckedAt = false, s.now
 	v.noteHeaderLatency(sentAt, s.now)
 	if sentAt < v.headObservedAt {
 		if !header.IsOptimistic {
@@ -180,7 +180,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	if v.reorgShownAt == 0 && v.reorg.at != 0 && (head.Block == v.reorg.block || header.Parent == v.reorg.block) {
 		v.reorgShownAt = s.now
 	}
-	if isReorgHead := v.head.Block == v.reorg.block; isReorgHead && header.Block == v.head.Block && v.hasHeaderRoute {
+	if isReorgHead := v.head.Block == v.reorg.block; isReorgHead && header.Block == v.head.Block && !header.Block.IsZero() {
 		s.endWithdrawals(v, &head) // The stream has chosen this block, and its parent can have supplied the roots.
 	}
 	if v.probedSlot = max(v.probedSlot, header.Slot); header.Slot < v.head.Slot {

@@ -124,14 +124,10 @@ func (s *Views) IsFlagProbed(upstream int) bool {
 func (s *Views) CountFlagProbes(upstream int) int {
 	v := &s.views[upstream]
 	hasNewRoot := slices.ContainsFunc(v.evidence, func(e evidence) bool { return s.now < e.adoptedAt.Add(s.GetLeaseDuration()) })
-	switch {
-	case !hasNewRoot || v.unflaggedCount == 0 || v.unflaggedCount >= minAgreeingCount:
+	if !hasNewRoot || v.unflaggedCount == 0 || v.unflaggedCount >= minAgreeingCount {
 		return 1
-	case v.unflaggedCount < minRepeatedCount:
-		return minRepeatedCount - 1
-	default:
-		return minAgreeingCount - minRepeatedCount
 	}
+	return minRepeatedCount
 }
 
 // isSplit reports whether a view that is not absent holds another final root than v.
@@ -176,7 +172,7 @@ func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 // Only a retry right after the header is paired with it, because a proxy gives the same status while its node restarts.
 func (s *Views) MarkProbeRefused(upstream int) {
 	v := &s.views[upstream]
-	if v.isFailing = true; s.now >= v.headerReceivedAt.Add(propagationTime) {
+	if v.isFailing, v.probeRefusedAt = true, s.now; s.now >= v.headerReceivedAt.Add(propagationTime) {
 		v.restartProbe()
 	}
 }

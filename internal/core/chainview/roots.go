@@ -64,7 +64,7 @@ type UpstreamRoot struct {
 	IsFirstRootAwaited bool
 	// HeadSlot is the slot of the last head that was shown to have Root.
 	HeadSlot duty.Slot
-	// EarlyEventSlot is the slot in which an event of a future slot last named Root, or zero.
+	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have stopped.
 	EarlyEventSlot duty.Slot
 	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has left that head.
 	MayBeReplayed bool

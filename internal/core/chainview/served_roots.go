@@ -32,7 +32,7 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		return
 	}
 	s.requestOtherRoot(v, e)
-	if s.noteReturnToWithdrawnRoot(v, e, root, sentAt); v.isRootWithdrawn(boundary, root, sentAt) {
+	if v.isRootWithdrawn(boundary, root, sentAt) {
 		s.setServedRival(v, e, root, sentAt)
 		return
 	}
@@ -103,18 +103,6 @@ func (s *Views) ApplyServedRoot(upstream int, boundary duty.Epoch, root, finalRo
 		return
 	}
 	s.applyRoot(v, e, root, isFinal, sentAt, fromProbe)
-}
-
-// noteReturnToWithdrawnRoot ends the withdrawal of root if a later chain_reorg, whose roots no event has named, has withdrawn its successor too.
-// A header must have shown the new head before sentAt, and repeated responses must agree.
-func (s *Views) noteReturnToWithdrawnRoot(v *view, e *evidence, root duty.Root, sentAt clock.Instant) {
-	followsReorg := e.isWithdrawn && root != e.root && v.hasHeaderRoute && v.reorgShownAt != 0 && sentAt >= v.reorgShownAt
-	if !followsReorg || !v.isRootWithdrawn(e.boundary, root, sentAt) {
-		return
-	}
-	if e.isDoubted = e.agreeingCount < s.getRepeatedCount(v); !e.isDoubted {
-		v.withdrawn = slices.DeleteFunc(v.withdrawn, func(w withdrawnRoot) bool { return w.boundary == e.boundary && w.root == root })
-	}
 }
 
 // hasPersisted counts a probe that names a doubtful root. It reports whether all responses have named it for one lease.

@@ -54,8 +54,6 @@ type view struct {
 	// headerAnsweredAt is when the last header of any date arrived. isHeaderSlow is true if that took over AnswerTimeout.
 	headerAnsweredAt clock.Instant
 	isHeaderSlow     bool
-	// hasHeaderRoute is true if the last header named its block. The sync status does not.
-	hasHeaderRoute bool
 	// headMovedAt is when head last changed.
 	headMovedAt clock.Instant
 	// probeMovedHeadAt is when a probe was sent that has moved the head since the last event, or zero.
@@ -91,6 +89,8 @@ type view struct {
 	caughtUpAt clock.Instant
 	// probeFailedAt is when a probe last failed for another reason than a rate limit, or zero.
 	probeFailedAt clock.Instant
+	// probeRefusedAt is when a probe last had a failure that a rate limit can have caused, or zero.
+	probeRefusedAt clock.Instant
 	// regressedHead is an old head that a probe has returned to, as a frozen backend of a load balancer causes.
 	regressedHead duty.Root
 	// regression is the last header with a lower slot than the view's head.
@@ -253,7 +253,7 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		MayBeReplayed:      e.headSlot < v.interruptedSlot,
 		HasNeverPassed:     v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
-		EarlyEventSlot:     min(e.earlyEventSlot, s.slot),
+		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),
 		IsReplacement:      e.isReplacement,
 		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
 		HasRegressed:       e.leaseEnd <= s.now && v.hasRegressed(e),
@@ -262,6 +262,14 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
 	}
+}
+
+// getRecentEarlyEventSlot returns zero unless the stream is open, and has announced an early head since the previous slot.
+func (s *Views) getRecentEarlyEventSlot(v *view, e *evidence) duty.Slot {
+	if !v.isStreamOpen || e.earlyEventSlot+1 < s.slot {
+		return 0
+	}
+	return min(e.earlyEventSlot, s.slot)
 }
 
 // getFlagTimeout returns by when a header must show whether the optimistic flag on the root of e lasts.
