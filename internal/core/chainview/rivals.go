@@ -22,6 +22,8 @@ type Rival struct {
 	firstFinalSlot duty.Slot
 	// wasNamedForBoth is true if Root has been the last served root of both boundaries at once.
 	wasNamedForBoth bool
+	// followsLastingRival is true if such a root has replaced final rivals that were named before and after a new block.
+	followsLastingRival bool
 }
 
 func (r *Rival) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && !r.MayBeOldHead }
@@ -29,15 +31,21 @@ func (r *Rival) isFinal() bool { return !r.Root.IsZero() && !r.IsProvisional && 
 // noteOldHead precedes a change of the rival to a provisional one, for oldHead, which can be zero. If final rivals have been named
 // before and after a new block, no restart explains them, and the root is withdrawn.
 func (e *evidence) noteOldHead(oldHead duty.Root) {
-	if r := &e.rival; r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && r.Root != oldHead {
+	if e.hasLastingRival(oldHead) || e.rival.followsLastingRival {
 		e.isWithdrawn = true
 	}
+}
+
+func (e *evidence) hasLastingRival(oldHead duty.Root) bool {
+	r := &e.rival
+	return r.isFinal() && r.firstFinalSlot < r.HeadSlot && e.isFinal && r.Root != e.root && (r.Root != oldHead || r.firstFinalSlot < r.Slot)
 }
 
 // setRival records that the upstream named root at namedAt, from a head in headSlot. The other views are probed,
 // unless they are a majority: the rival can be of another chain.
 func (s *Views) setRival(v *view, e *evidence, root duty.Root, headSlot duty.Slot, namedAt clock.Instant) {
-	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root)}
+	rival := Rival{root, headSlot < s.spec.FirstSlot(e.boundary), s.isOldHeadSuspected(v, e, root), s.slot, headSlot, s.slot, v.isNamedForBoth(e, root), false}
+	rival.followsLastingRival = !rival.IsProvisional && (e.rival.followsLastingRival || (rival.wasNamedForBoth && e.hasLastingRival(root)))
 	if rival.IsProvisional {
 		e.noteOldHead(root)
 	} else if e.rival.isFinal() && e.rival.Root != e.root {
