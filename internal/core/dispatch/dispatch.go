@@ -88,7 +88,8 @@ type Attempt struct {
 	// yieldsAt is when other upstreams stop waiting for the attempt. Unlike timeoutAt, only its first row postpones that.
 	yieldsAt clock.Instant
 	// partCount is the number of parts of the response that have arrived. From the first, a hedge would be wasted.
-	partCount int
+	partCount   int
+	firstPartAt clock.Instant
 	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
 	// while isUnmeasured.
 	isSuperseded bool

@@ -143,8 +143,8 @@ func TestLargeResponseCancelsItsHedgesAndIsNotLostWhileItArrives(t *testing.T) {
 	}
 }
 
-func TestAttemptSupersedesOnlyThoseWithFewerParts(t *testing.T) {
-	for name, test := range map[string]struct{ retryPartCount, expectedIndex int }{"slow batch": {5, 0}, "lost batch": {11, 1}} {
+func TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead(t *testing.T) {
+	for name, test := range map[string]struct{ retryPartCount, cancelledCount int }{"slow batch": {5, 0}, "lost batch": {11, 1}} {
 		f := newFixture(1)
 		receiveParts := func(index, partCount int) {
 			for range partCount {
@@ -157,8 +157,8 @@ func TestAttemptSupersedesOnlyThoseWithFewerParts(t *testing.T) {
 		f.advanceBy(3100 * time.Millisecond)
 		receiveParts(1, test.retryPartCount)
 		receiveParts(0, 1)
-		if len(f.inFlight) != 1 || f.inFlight[0].ID != f.sent[test.expectedIndex].ID {
-			t.Errorf("%s: the requests in flight are %+v, expected only attempt %d", name, f.inFlight, test.expectedIndex)
+		if len(f.inFlight) != 2-test.cancelledCount || f.inFlight[len(f.inFlight)-1].ID != f.sent[1].ID {
+			t.Errorf("%s: the requests in flight are %+v, expected all but the first %d", name, f.inFlight, test.cancelledCount)
 		}
 	}
 }

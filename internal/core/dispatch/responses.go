@@ -25,10 +25,12 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	}
 	a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
 	if a.partCount++; a.partCount == 1 {
-		a.yieldsAt = a.timeoutAt
+		a.firstPartAt, a.yieldsAt = now, a.timeoutAt
 	} else if !a.isSuperseded {
 		for _, other := range d.attempts {
-			other.isSuperseded = other.isSuperseded || (other.job == a.job && other.Upstream == a.Upstream && other.partCount < a.partCount)
+			// An attempt that followed the first part was sent because this one had stalled, and its connection can be faster.
+			isBehind := other.partCount < a.partCount && other.SentAt < a.firstPartAt
+			other.isSuperseded = other.isSuperseded || (other.job == a.job && other.Upstream == a.Upstream && isBehind)
 		}
 	}
 }
