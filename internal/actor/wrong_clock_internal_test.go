@@ -238,3 +238,36 @@ func TestDateLeadOfAnUnconfirmedClockMovesTheFenceAtItsNextUse(t *testing.T) {
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 missed history_unknown [1 2]")
 }
+
+func TestQuickRestartLetsNoDateReviveAFence(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+	h.script.attesterSlot = 5
+	h.rebootHost()
+	h.runUntil(2 * slotDuration)
+	h.script.dateLead = 3 * slotDuration
+	h.restartProcess()
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 fired [1 2]")
+}
+
+func TestRestartDuringTheVoteOnALeadMovesAnOldFence(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+	h.script.attesterSlot = 5
+	h.rebootHost()
+	h.runUntil(2 * slotDuration)
+	h.killProcess()
+	h.script.dateLead, h.script.datesPendingUntil = 3*slotDuration, h.readClock().Elapsed.Add(tick)
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 missed history_unknown [1 2]")
+}
+
+func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.script.attesterSlot = 1
+	h.runUntil(-slotDuration)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.runUntil(slotDuration / 2)
+	h.script.datesPendingUntil = h.readClock().Elapsed.Add(3 * time.Second)
+	h.runUntil(3 * slotDuration)
+	h.assertEvents(duty.Attester, "1 missed history_unknown [3]", "1 fired [1 2]")
+}

@@ -21,6 +21,8 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 		switch {
 		case (date.isEmpty() || u.isDateAcrossStep && !isBehind) && s.isPending(u, elapsed):
 			pendingCount++
+		case !u.isAnswering && s.countAnswering() > 0:
+			// The Date of an upstream that is down counts only until another one answers.
 		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !isCached:
 			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
 		case (isBehind || fitsByLatency || awaitsTimedProbe) && !isCached:

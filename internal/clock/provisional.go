@@ -45,7 +45,7 @@ func (e *Estimator) judgeProvisionalClock() {
 	isSupported, e.isTiePending = isSupported && !hasLostTie, mayTie && pendingCount > 0
 	e.laggingDates, e.mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
 	switch {
-	case isSupported && currentCount > 0 && !e.mayBeFast:
+	case isSupported && currentCount > 0 && !e.mayBeFast && !e.isBehindFormerClock():
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
 	case isSupported && supporterCount > 0 && !e.isTiePending:
 		e.wall.IsRejected = false

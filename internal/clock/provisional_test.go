@@ -228,6 +228,8 @@ func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testin
 	f.probe(0, time.Minute, 0)
 	f.stepWall(slowError)
 	f.run(time.Minute, f.assertExcludesNoTrueTime)
+	f.probe(0, mainnetSlot, 0)
+	f.assertExcludesNoTrueTime()
 	f.stepWall(-slowError)
 	f.probe(0, time.Minute, 0)
 	f.assertContainsTrueTime()
@@ -239,4 +241,34 @@ func TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot(t *testing
 	f := newRebootedFixture(t, 1, 0, time.Minute)
 	f.probe(0, -slowError, slowError)
 	f.assertNear("the estimate's error", f.getError(), 0, maxDrift)
+}
+
+func TestSlowDatesOfUpstreamsThatAreDownYieldToOneThatAnswers(t *testing.T) {
+	f := newRebootedFixture(t, 3, 0, time.Minute)
+	for upstream := 1; upstream < 3; upstream++ {
+		f.probe(upstream, 0, slowError)
+		f.MarkUpstreamFailed(upstream)
+	}
+	f.run(time.Minute)
+	f.assertSuspect("behind the wall clock since the boot")
+	f.probe(0, 0, 0)
+	f.assertState("accepted", true)
+}
+
+// The node observes the same as in TestSyncedUpstreamRejectsAFastClockThatOneOfTwoShares.
+func TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "second-upstream-ties-a-reboots-clock", `confirmed false`)
+	const lag = 4 * mainnetSlot
+	f := newFixture(t, mainnetSlot, 2, 0)
+	f.probe(0, lag, 0)
+	f.probe(1, lag, -lag)
+	f.assertContainsTrueTime()
+}
+
+func TestHungSecondUpstreamHoldsNoDutyAfterARebootInEmptySlots(t *testing.T) {
+	knownbug.ExpectFailure(t, "second-upstream-ties-a-reboots-clock", `the fences are pending`)
+	f := newFixture(t, mainnetSlot, 2, 0)
+	f.probe(0, 4*mainnetSlot, 0)
+	f.run(2 * time.Second)
+	f.assertDateVote("unchanged")
 }

@@ -9,6 +9,7 @@ one's firing also applies to the second.
 | `small-clock-error-is-accepted` | An error of up to 1.5 s, beside upstreams that are 500 ms off the same way | A clock and upstreams at opposite ends of `max-drift` | Every duty of such a node, for good |
 | The same, and `standby-with-a-wrong-clock` | A boot with a fast clock, beside upstreams without `Date` headers (long seed 2000833) or half of which share the error | A right clock, beside a lagging upstream, empty slots or one slow upstream of two | Every duty of a node with a right clock and at most one faulty upstream |
 | `standby-with-a-wrong-clock` | A slow clock that the upstreams share, and no stored commit | An earlier start, with right clocks | Every duty after any history loss, for good: no wait bounds the error |
+| `second-upstream-ties-a-reboots-clock` | A boot with a clock that is slots fast, and that the first of two upstreams shares | A right clock in empty slots, beside a second upstream that is slow, or has not answered | Every duty until the next block, or for up to 3 s. Safety wins here. |
 | `upstreams-keep-a-large-clock-error` | A correction of over 8 s that the upstreams lack | A wrong forward step | Every duty until that step is undone, which the kept clock exists to prevent. The first was already firing late before its correction, with no evidence of it. |
 | `upstreams-share-a-wrong-step` | A wrong backward step that the upstream shares, by less than its heads' least age plus 1.5 s, or before this process has seen two timely heads | A right correction of both | Every duty that the span of both clocks excludes, for good, although all clocks are right |
 

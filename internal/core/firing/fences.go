@@ -36,10 +36,12 @@ func (f *fence) hasTimes() bool { return !f.DueBefore.IsZero() }
 func (f *Firer) loadFences() {
 	f.fencesLoadedAt = f.now.Counter
 	start := &f.config.Start
+	// A reading has both only if the previous process stopped while a fence awaited the vote on a lead.
+	inheritsLead := f.now.Record.HasUndecidedLead && f.now.Accepted.DateLead > 0
 	for _, stored := range start.Fences {
 		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
 		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
-		f.fences = append(f.fences, fence{Fence: stored})
+		f.fences = append(f.fences, fence{Fence: stored, awaitsDates: inheritsLead && stored.Clock.BootID == start.BootID})
 	}
 	switch {
 	case start.Marker.IsEmptied:
@@ -107,7 +109,7 @@ func (f *Firer) endsBeforeDates(fence *fence) bool {
 		(f.spec.SlotAt(f.getDueBefore(requestedAt)) > f.spec.SlotAt(fence.DueBefore) || f.getLastEpoch(requestedAt) > fence.LastEpoch)
 }
 
-// isRecentRequest is true for a head's greatest age after a fence's first date in this process, and until a vote of the Date
+// isRecentRequest is true for a head's greatest age after a fence's first date, or its request by an earlier process, and until a vote of the Date
 // headers that began by then has ended. A clock that jumps ahead later, on this host or an upstream's, must not revive the
 // fence for good unless it is selected.
 func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
@@ -116,7 +118,16 @@ func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
 			return true
 		}
 	}
-	return f.now.Counter.Sub(max(requestedAt, f.fencesLoadedAt)) <= clock.GetMaxHeadAge(f.spec)
+	datedAt := requestedAt
+	if requestedAt >= f.startedAt {
+		datedAt = max(requestedAt, f.fencesLoadedAt)
+	}
+	return f.now.Counter.Sub(datedAt) <= clock.GetMaxHeadAge(f.spec)
+}
+
+// MayAwaitDates reports whether a fence awaits the Date headers, or the fences are not loaded yet.
+func (f *Firer) MayAwaitDates() bool {
+	return f.cursor.state == cursorUnset || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsDates })
 }
 
 // deferDateLead runs while the clock is unconfirmed. It keeps a fence recent until a confirmed reading applies the lead.
@@ -145,6 +156,9 @@ func (f *Firer) updateTentativeEnds(fence *fence) {
 		if f.now.Ambiguous {
 			end = f.getPostponedEnd(fence.Fence, 0, dutyType)
 		}
+		if fence.awaitsDates && !fence.IsGlobal() {
+			end = f.getPostponedEnd(fence.Fence, clock.GetMaxHeadAge(f.spec), dutyType) // A wait would delay the other validators too.
+		}
 		if slot := f.cursor.slot; f.mayBePostponedOver(fence, dutyType, slot) && f.getDeadlineDelay(slot) <= 0 && !end.After(f.spec.SlotStart(slot)) {
 			end = f.spec.SlotStart(slot + 1)
 		}
@@ -169,7 +183,7 @@ func (f *Firer) mayBePostponedOver(fence *fence, dutyType duty.Type, slot duty.S
 // getDateDelay returns how long the duties of a type and slot still wait for Date headers that can extend a fence over them.
 func (f *Firer) getDateDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	for index := range f.fences {
-		if f.mayBePostponedOver(&f.fences[index], dutyType, slot) {
+		if fence := &f.fences[index]; fence.IsGlobal() && f.mayBePostponedOver(fence, dutyType, slot) {
 			return max(f.now.DatesPendingUntil.Sub(f.now.Elapsed), 0)
 		}
 	}
