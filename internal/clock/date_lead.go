@@ -49,9 +49,6 @@ func (e *Estimator) updateDateLead() {
 	if e.state == provisional && e.isAwaitingVotes && e.isAdmittedAtOnce() {
 		r.DatesPendingUntil = max(r.DatesPendingUntil, e.getVoteDeadline())
 	}
-	if e.state == provisional && e.isTiePending {
-		r.DatesPendingUntil = max(r.DatesPendingUntil, e.heads.pendingUntil)
-	}
 	// The previous process stopped during the vote, and its Date is lost. The first step that can date the fences gets the greatest lead.
 	if r.Elapsed <= e.inheritedLeadEnd {
 		r.Accepted.DateLead, r.Record.HasUndecidedLead = e.heads.getMaxHeadAge(), true

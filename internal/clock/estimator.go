@@ -74,8 +74,6 @@ type Estimator struct {
 	isWallRefuted bool
 	// isAwaitingVotes is true while pending upstreams can reject a provisional clock.
 	isAwaitingVotes bool
-	// isTiePending is true while pending upstreams can reject a provisional clock by a tie. The duties after a fence wait for them.
-	isTiePending bool
 	// laggingDates and mayBeFast are the results of countLagVotes for a provisional clock.
 	laggingDates interval
 	mayBeFast    bool
@@ -430,9 +428,6 @@ func (e *Estimator) NextDeadline() Instant {
 	deadline := now.Add(maxReadInterval)
 	if e.state == provisional || e.state == spanning {
 		deadline = deadline.GetNext(now, e.heads.pendingUntil, e.getVoteDeadline())
-	}
-	if e.state == provisional && e.isTiePending {
-		deadline = deadline.GetNext(now, e.getShortVoteDeadline())
 	}
 	if e.reading.Kernel != nil {
 		deadline = deadline.GetNext(now, now.Add(time.Second-time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())))

@@ -13,7 +13,6 @@ func (e *Estimator) judgeProvisionalClock() {
 		return
 	}
 	var currentCount, supporterCount, objectorCount, pendingCount, outdatedCount, leadingCount int
-	hasSyncedObjector := false
 	for index := range s.upstreams {
 		switch u := &s.upstreams[index]; {
 		case s.isCurrent(u, bounds):
@@ -30,35 +29,24 @@ func (e *Estimator) judgeProvisionalClock() {
 			objectorCount, outdatedCount = objectorCount+1, outdatedCount+1
 		default:
 			objectorCount++
-			hasSyncedObjector = hasSyncedObjector || s.isSyncedByDate(u, now)
 		}
 	}
 	// One upstream whose clock puts this start before the last commit contradicts the previous process's clock too.
 	if objectorCount == 1 {
 		objectorCount -= outdatedCount
 	}
-	// Without a current head, a tie goes to an objector that is synced by its own clock, and lifts no rejection.
-	mayTie := currentCount == 0 && supporterCount > 0 && supporterCount == objectorCount+pendingCount
-	hasLostTie := mayTie && pendingCount == 0 && (hasSyncedObjector || e.wall.IsRejected)
 	// The pending upstreams decide whether a Date that is ahead postpones the fences, so nothing may fire on its support alone.
 	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
-	isSupported, e.isTiePending = isSupported && !hasLostTie, mayTie && pendingCount > 0
 	e.laggingDates, e.mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
 	switch {
 	case isSupported && currentCount > 0 && !e.mayBeFast && !e.isBehindFormerClock():
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
-	case isSupported && supporterCount > 0 && !e.isTiePending:
+	case isSupported && supporterCount > 0:
 		e.wall.IsRejected = false
-	case objectorCount > supporterCount+pendingCount, hasLostTie:
+	case objectorCount > supporterCount+pendingCount:
 		e.wall.IsRejected = true
 	}
-	e.isAwaitingVotes = !isSupported && pendingCount > 0 && e.reading.Elapsed < e.getVoteDeadline() || e.isTiePending && e.reading.Elapsed < e.getShortVoteDeadline()
-}
-
-// isSyncedByDate reports whether, by the upstream's Date headers, its head is current and the newest head is not early.
-func (s *headSet) isSyncedByDate(u *upstreamHead, now Counter) bool {
-	date := u.date.widenByAge(now).widen(s.upstreamDrift)
-	return s.isCurrent(u, date) && !s.isBeforeSlot(now, s.newestSlot, date)
+	e.isAwaitingVotes = !isSupported && pendingCount > 0 && e.reading.Elapsed < e.getVoteDeadline()
 }
 
 // getVoteDeadline returns until when a provisional clock waits for pending upstreams. One on which the last commit is as
@@ -66,13 +54,9 @@ func (s *headSet) isSyncedByDate(u *upstreamHead, now Counter) bool {
 // of a reboot bars anyway.
 func (e *Estimator) getVoteDeadline() Instant {
 	if e.hasRecentCommit() {
-		return e.getShortVoteDeadline()
+		return e.heads.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
 	}
 	return e.heads.pendingUntil
-}
-
-func (e *Estimator) getShortVoteDeadline() Instant {
-	return e.heads.pendingUntil.Add(min(2*e.config.MaxDrift-answerTimeout, 0))
 }
 
 func (e *Estimator) hasRecentCommit() bool {

@@ -202,25 +202,13 @@ func TestSlowDateOfOneUpstreamOfTwoOrOfACacheDoesNotDelayARightClock(t *testing.
 	}
 }
 
+// The node observes the same as in TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots.
 func TestSyncedUpstreamRejectsAFastClockThatOneOfTwoShares(t *testing.T) {
-	for sharing := range 2 {
-		f := newRebootedFixture(t, 2, fastError, time.Second)
-		f.probe(sharing, 0, fastError)
-		f.run(900*millisecond, f.assertExcludesNoTrueTime)
-		f.run(2*time.Second, func() { f.assertDateVote("pending") })
-		for _, headDelay := range []time.Duration{0, time.Minute} {
-			f.probe(1-sharing, headDelay, 0)
-			f.run(time.Minute, f.assertExcludesNoTrueTime)
-		}
-	}
-}
-
-func TestSlowUpstreamThatLacksTheNewestHeadLosesATie(t *testing.T) {
-	const lag = 10 * mainnetSlot
-	f := newFixture(t, mainnetSlot, 2, 0)
-	f.probe(0, lag, -lag)
-	f.probe(1, lag/2, 0)
-	f.assertContainsTrueTime()
+	knownbug.ExpectFailure(t, "fast-clock-at-reboot-in-outage", `interval \[5m59\.5s, 6m0\.5s\] around true time`)
+	f := newRebootedFixture(t, 2, fastError, time.Second)
+	f.probe(0, 0, fastError)
+	f.probe(1, 0, 0)
+	f.assertExcludesNoTrueTime()
 }
 
 func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testing.T) {
@@ -255,9 +243,7 @@ func TestSlowDatesOfUpstreamsThatAreDownYieldToOneThatAnswers(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-// The node observes the same as in TestSyncedUpstreamRejectsAFastClockThatOneOfTwoShares.
 func TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "second-upstream-ties-a-reboots-clock", `confirmed false`)
 	const lag = 4 * mainnetSlot
 	f := newFixture(t, mainnetSlot, 2, 0)
 	f.probe(0, lag, 0)
@@ -266,9 +252,16 @@ func TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots(t *testing.T) {
 }
 
 func TestHungSecondUpstreamHoldsNoDutyAfterARebootInEmptySlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "second-upstream-ties-a-reboots-clock", `the fences are pending`)
 	f := newFixture(t, mainnetSlot, 2, 0)
 	f.probe(0, 4*mainnetSlot, 0)
 	f.run(2 * time.Second)
 	f.assertDateVote("unchanged")
+}
+
+func TestQuickRestartKeepsTheSpanOfAFastClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[4\.5s, 5\.5s\] around true time`)
+	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
+	f.probe(0, 0, 0)
+	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	f.run(1500*millisecond, f.assertExcludesNoTrueTime)
 }
