@@ -24,6 +24,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
 		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
+		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
+		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {
