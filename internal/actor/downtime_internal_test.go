@@ -284,3 +284,25 @@ func TestFailingWritesOfTheDutySetsAreAStoreError(t *testing.T) {
 		h.fileSystem.SetHook(nil)
 	}
 }
+
+func TestMissesOfADiskFaultAreObservedOnceAfterARestart(t *testing.T) {
+	for _, faultStart := range []time.Duration{slotDuration, slotDuration + 3*tick/2} {
+		h := newHost(t, enableProposals)
+		h.script.attesterSlot = 1
+		h.runUntil(faultStart)
+		h.fillDataDisk()
+		h.runUntil(2 * slotDuration)
+		h.stopProcess()
+		h.fileSystem.SetHook(nil)
+		h.runUntil(4 * slotDuration)
+		expected := []string{"1 missed store_error voided [1]", "1 missed store_error voided [1 2]"}
+		if faultStart > slotDuration {
+			expected = expected[1:]
+		} else {
+			expected[1] = "1 missed store_error [1 2]"
+		}
+		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, expected) {
+			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
+		}
+	}
+}

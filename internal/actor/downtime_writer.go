@@ -130,13 +130,25 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) ([]reco
 	missed := report.listMissed(slot, recorded)
 	attestations := record.SelectType(slices.Concat(recorded, missed), duty.Attester)
 	err = a.store.AppendOutcomes(missed)
-	// The process that a crash or a stop interrupted could not report these, and its counters are gone.
-	interrupted := slices.DeleteFunc(recorded, func(r record.Record) bool { return !r.IsUndecided() && r.Header.Reason != duty.ReasonCancelled })
-	if w, lost := &a.downtimeWriter, slices.Concat(interrupted, missed); len(lost) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {
+	if w, lost := &a.downtimeWriter, append(selectUncountedRecords(recorded, report.firstSlot), missed...); len(lost) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {
 		a.config.ObserveDowntime(lost)
 		w.observedEnd = slot + 1
 	}
 	return attestations, err
+}
+
+// selectUncountedRecords returns the records that a crash or a stop has interrupted, and the misses of a disk fault, because
+// the earlier process's counters are gone. observeLastMissedProposals has the proposal of lastCommitSlot.
+func selectUncountedRecords(recorded []record.Record, lastCommitSlot duty.Slot) (selected []record.Record) {
+	for _, r := range recorded {
+		header := &r.Header
+		isDiskMiss := header.Status == duty.Missed && (header.Reason == duty.ReasonStoreError || header.Reason == duty.ReasonDeadline)
+		r.IsRepublished = isDiskMiss && (header.Type != duty.Proposer || header.Slot > lastCommitSlot)
+		if r.IsRepublished || r.IsUndecided() || header.Reason == duty.ReasonCancelled {
+			selected = append(selected, r)
+		}
+	}
+	return selected
 }
 
 func (a *Actor) takeDowntimeAttestations() (records []record.Record, completeSince time.Time) {
