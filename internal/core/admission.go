@@ -58,12 +58,18 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true
-		case m.identity.GetState(h.upstream) != identity.Foreign && m.now.Elapsed < h.receivedAt.Add(exchange.RequestTimeout):
+		case m.identity.GetState(h.upstream) != identity.Foreign && (m.now.Elapsed < h.receivedAt.Add(exchange.RequestTimeout) || m.awaitsSyncRepetition(&h)):
 			remaining = append(remaining, h)
 		}
 	}
 	m.heldInputs = remaining
 	return hasApplied
+}
+
+// awaitsSyncRepetition reports whether h is a sync committee of an epoch that has not ended, and its second response is outstanding.
+// A request in many batches can outlast exchange.RequestTimeout.
+func (m *Machine) awaitsSyncRepetition(h *heldInput) bool {
+	return h.check != nil && h.check.questions[0].expectedSet != nil && !h.check.hasPassed() && !h.check.hasFailed && h.attempt.Epoch >= m.getEpoch()
 }
 
 // admitEvent admits an event of the connection that opened at openedAt. All events of a connection come from one node,
