@@ -64,8 +64,9 @@ groups:
             max_over_time(dutyd:cluster_operator:validators[15s])
             < on (cluster_id) group_left max by (cluster_id) (
               min_over_time(dutyd:cluster_operator:validators[15s]) and on (instance) dutyd:operator:ready == 1))
-          unless on (cluster_id, instance) max by (cluster_id, instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"}))
-            < on (instance) group_left () dutyd:operator:scrape_time
+          unless on (cluster_id, instance) (
+            max by (cluster_id, instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"})) < on (instance) group_left () dutyd:operator:scrape_time
+            and on (cluster_id) timestamp(dutyd_cluster_active_validators{job="dutyd"}) >= on (instance) group_left () dutyd:operator:scrape_time)
           or 0 * dutyd:cluster_operator:member
       # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
       # epoch are compared.

@@ -553,6 +553,21 @@ tests:
       - expr: dutyd:cluster:margin
         eval_time: 4m
         exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
+  # All operators drop the cluster during such a restart.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x12"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x12"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x12"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x12"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x12"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x12"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
+    alert_rule_test:
+      - {alertname: DutydQuorumLost, eval_time: 3m}
+      - {alertname: DutydQuorumLost, eval_time: 8m}
   # Operator d is on another chain.
   - interval: 1m
     input_series:

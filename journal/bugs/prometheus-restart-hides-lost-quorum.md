@@ -6,4 +6,4 @@
 - **Fix:** The quorum rules omit samples that are older than their target's last scrape or the current evaluation, and record 0 for an unavailable operator.
 - **Cost:** With [the checksum](margin-ignores-fenced-validators.md), an evaluation of 10,000 clusters of four operators takes 12 s instead of 9 s (static exporters, three samples each, on a busy host). The alerts of a single node can still show a state from before the restart for 5 minutes.
 - **Test:** Two cases in `deploy/prometheus/alerts_test.yaml`.
-- **Regression:** A second model tester added a target label at the restart, and the old series made every operator unavailable. The newest series of an operator now counts, which a third case covers.
+- **Regression:** A second model tester added a target label at the restart, and the old series made every operator unavailable. The newest series of an operator now counts, and only if another operator still has the cluster. Two more cases cover that.
