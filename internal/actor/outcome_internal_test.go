@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -448,4 +449,28 @@ func runHotBackup(t *testing.T, outcomesIndex int) {
 	h.restoreBackup(backup)
 	h.runUntil(5 * slotDuration)
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
+}
+
+// A release that ignores the file of misses leaves it in the runtime directory, and reports the slot itself.
+func TestOutdatedMissesInTheRuntimeDirectoryAreNotStored(t *testing.T) {
+	h := newHost(t, enableProposals)
+	h.runUntil(slotDuration)
+	h.fillDataDisk()
+	h.runUntil(2 * slotDuration)
+	h.stopProcess()
+	h.fileSystem.SetHook(nil)
+	misses := h.fileSystem.TakeSnapshot(runtimeDirectory)
+	for name := range misses {
+		if strings.HasSuffix(name, ".misses") {
+			require.NoError(t, h.fileSystem.RemoveFile(runtimeDirectory+"/"+name))
+		} else {
+			delete(misses, name)
+		}
+	}
+	h.runUntil(4 * slotDuration)
+	h.stopProcess()
+	maps.Copy(misses, h.fileSystem.TakeSnapshot(runtimeDirectory))
+	h.fileSystem.RestoreSnapshot(runtimeDirectory, misses)
+	h.runUntil(5 * slotDuration)
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 missed store_error [1]")
 }

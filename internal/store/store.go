@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,6 +199,10 @@ func (s *Store) recoverState() error {
 	}
 	firings, err := s.fallbackOutcomes.readFile(s.state.StoreID)
 	misses, missesErr := s.fallbackMisses.readFile(s.state.StoreID)
+	// Release 0.2.0 leaves that file, and reports its slot under other IDs.
+	misses = slices.DeleteFunc(misses, func(r record.Record) bool {
+		return !r.Header.SlotEnd.After(cmp.Or(s.state.UnreportedSince, s.state.Earliest))
+	})
 	s.catalog.pending.adoptRecords(append(firings, misses...))
 	return errors.Join(err, missesErr)
 }
