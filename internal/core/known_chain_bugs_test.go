@@ -38,3 +38,10 @@ func TestBriefSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
 	knownbug.ExpectFailure(t, "switch-without-a-stream", "chain-head=x340")
 	(&host{}).runLines("init 1 stream=refuse", "hold head", "advance 13s", "answer head head=x340", "expect-no-status chain-head=x until 1s")
 }
+
+// The event's slot ended before a probe moved the head, so it can be a buffered one. Its chain_reorg has not arrived yet.
+func TestHeadEventOfAnEarlierSlotVoidsACommitInFlight(t *testing.T) {
+	knownbug.ExpectFailure(t, "old-head-event-during-a-commit", `got \[342=a287,unverified\]`)
+	(&host{}).runLines("init 1", "advance 341+2s", "set 0 head=a341", "close-stream 0", "advance 341+11s", "reset", "hold-commits", "advance 342+501ms",
+		"head 0 b338", "release-commits", "expect-fired proposer none")
+}

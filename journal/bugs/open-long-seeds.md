@@ -58,7 +58,27 @@ timing also makes other seeds fail. Of the first 500 seeds, 21 failed before and
 | An event for a future slot is discarded, and the other leases go on | **9106023** | [Fixed](future-head-hides-a-reorg.md) |
 | A wrong clock | 9101582, 9107274 | `upstreams-share-a-wrong-step`, `small-clock-error-is-accepted` |
 | A new store is unbound beside a frozen upstream, which then switches | **9105985** | `first-start-binds-a-wrong-chain` |
-| Not shrunk | 9101767, 9102716, 9105509 | Open, without a test |
+| Not shrunk | 9101767, 9102716, 9105509 | See below |
 
 **Were 9100079, 9100282 and 9100241 regressions?** No commit was identified. Each shrinks to faults of a group above, 9100079 to forked backends of three
 balancers, and all three pass at `4fc8859`. The shrunk plan of 9100241 passes or fails with the order of requests.
+
+## The wrong seeds at `a90b201`
+
+A model traced each seed that failed. "Later" seeds passed at `a90b201`, and failed after other fixes had changed the requests' timing.
+
+| Seeds | Cause | State |
+|-|-|-|
+| 9300351 | Another branch's v1 proposers | [Fixed](pending-heads-do-not-oppose-v1-proposers.md) |
+| 9300397 | A lapsed fork's vote | [Fixed](lapsed-fork-keeps-its-vote.md) |
+| 9300057 | A restart behind ends a suspension | [Fixed](restart-behind-ends-a-suspension.md), [also inside a probe](restart-inside-a-probe.md) |
+| 9300483 | An answer after 3.0 s, to a probe that was sent 50 ms into the vote | Passes at `594957d` |
+| 9300768 | A buffered stream replays a root that a response has contradicted | Passes at `594957d` |
+| 9300599 | A slew after a correction | [`slew-after-a-corrected-clock`](slew-after-a-corrected-clock.md) |
+| 9100191, 9100269, 9300013; later 9101767 | At least half of the upstreams are balancers with a backend on a fork | `balancers-outvote-a-healthy-upstream` |
+| Later 9300083 | The first upstream misnames its roots after an empty epoch | `misnamed-root-without-a-reference` |
+| Later 7400257, a short seed | A head event of an earlier slot | [`old-head-event-during-a-commit`](old-head-event-during-a-commit.md) |
+| 9102716 | The checker takes upstreams with a wrong spec to serve no root. The answer names the canonical one. | The checker's error, not corrected |
+| 9105509 | Unknown; it passes at `a90b201` and `594957d` | Not traced |
+
+**Cost:** Each fix's file has its own.
