@@ -54,7 +54,7 @@ timing also makes other seeds fail. Of the first 500 seeds, 21 failed before and
 | The canonical upstreams catch up, fail their probes or seem early, and a fork does not | **9100582**, **9105651**, **9106787**, **9107638**, 9102589, 9105029, 9106509, 9106981, 9107508, 9107623 | [Partly fixed](fork-wins-beside-impaired-upstreams.md) |
 | Misnamed roots | 9100509, 9102851, 9105746, 9106833, 9107554 | `misnamed-root-without-a-reference` |
 | Every head is before the boundary, without a `chain_reorg` that explains it | **9100241**, **9104247**, **9105622**, 9105739, 9106433 | [Partly fixed](final-root-outlives-an-unseen-reorg.md) |
-| A flagged reorg beside a fork | **9106132** | [Fixed](flagged-reorg-beside-a-fork.md) |
+| A flagged reorg beside a fork | **9106132** | [Partly fixed](flagged-reorg-beside-a-fork.md) |
 | An event for a future slot is discarded, and the other leases go on | **9106023** | [Fixed](future-head-hides-a-reorg.md) |
 | A wrong clock | 9101582, 9107274 | `upstreams-share-a-wrong-step`, `small-clock-error-is-accepted` |
 | A new store is unbound beside a frozen upstream, which then switches | **9105985** | `first-start-binds-a-wrong-chain` |

@@ -37,6 +37,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"misnamed_root_becomes_the_root_of_an_empty_epoch":   {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
 	"most_balancers_have_a_backend_on_a_reverted_reorg":  {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
 	"first_balancer_has_a_backend_on_an_optimistic_fork": {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
+	"flagged_majority_returns_beside_a_fork_in_use":      {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
 	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"slew_follows_a_corrected_clock":                     {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
