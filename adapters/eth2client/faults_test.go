@@ -275,12 +275,22 @@ func TestNodeWhoseOldHeadersStayUnavailableIsUsed(t *testing.T) {
 }
 
 func TestClosedConnectionLeavesTheServiceActive(t *testing.T) {
+	t.Run("first attempt", func(t *testing.T) { checkClosedConnection(t, 0) })
+	t.Run("after the service's timeout", func(t *testing.T) { checkClosedConnection(t, 2500*time.Millisecond) })
+}
+
+func checkClosedConnection(t *testing.T, delay time.Duration) {
 	f := newFixture(t, time.Hour)
 	var hasClosed atomic.Bool
 	requestEnded, healthCheckErrors := make(chan struct{}), make(chan error, 1)
 	service := f.newProxiedService(t, "", func(writer http.ResponseWriter, request *http.Request) {
 		if strings.Contains(request.URL.Path, "duties/attester") {
-			hasClosed.Store(true)
+			_, _ = io.Copy(io.Discard, request.Body) // Only then does the server notice a cancellation.
+			select {
+			case <-time.After(delay):
+				hasClosed.Store(true)
+			case <-request.Context().Done():
+			}
 			panic(http.ErrAbortHandler)
 		}
 		if strings.Contains(request.URL.Path, "node/syncing") && hasClosed.Swap(false) {

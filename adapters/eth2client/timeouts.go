@@ -16,6 +16,9 @@ var commonOptions = api.CommonOpts{Timeout: math.MaxInt64}
 // initialLockTimeout exceeds the 3 s in which a healthy upstream answers.
 const initialLockTimeout = 4 * time.Second
 
+// healthCheckTimeout bounds a health check that outlives its request.
+const healthCheckTimeout = initialLockTimeout
+
 // earlyDeadlineContext reports a deadline at which it does not end. context.WithTimeout sets no timer under a parent with an
 // earlier deadline, so this lifts the service's timeout in the requests that ignore commonOptions.
 type earlyDeadlineContext struct {
@@ -30,7 +33,9 @@ func (c earlyDeadlineContext) Deadline() (time.Time, bool) { return c.deadline, 
 func sendRequest[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
 	response, err := sendDetachedRequest(ctx, request, options)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return request(earlyDeadlineContext{ctx, time.Now()}, options)
+		return sendDetachedRequest(ctx, func(ctx context.Context, options Options) (*api.Response[Data], error) {
+			return request(earlyDeadlineContext{ctx, time.Now()}, options)
+		}, options)
 	}
 	return response, err
 }
@@ -45,6 +50,7 @@ func sendDetachedRequest[Options, Data any](ctx context.Context, request request
 	defer context.AfterFunc(ctx, cancel)()
 	response, err := request(requestCtx, options)
 	if err != nil {
+		time.AfterFunc(healthCheckTimeout, cancel)
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	cancel()

@@ -160,9 +160,19 @@ func TestHeadTopicChangesOnRejectionOrOnSilenceWithoutAHead(t *testing.T) {
 
 func TestFailingSubscriptionReturnsToTheHeadTopic(t *testing.T) {
 	for _, test := range []struct {
-		statusCode                     int
-		hasDeliveredHead, expectsReset bool
-	}{{404, false, true}, {501, false, true}, {500, false, true}, {404, true, true}, {503, true, false}, {0, false, false}, {exchange.StatusInvalidResponse, false, false}} {
+		statusCode       int
+		hasDeliveredHead bool
+		// expectsReset holds the results for joined topics and for head_v2.
+		expectsReset [2]bool
+	}{
+		{404, false, [2]bool{true, true}},
+		{501, false, [2]bool{true, true}},
+		{500, false, [2]bool{true, true}},
+		{404, true, [2]bool{false, true}},
+		{503, true, [2]bool{}},
+		{0, false, [2]bool{}},
+		{exchange.StatusInvalidResponse, false, [2]bool{}},
+	} {
 		for silenceCount := 1; silenceCount <= 2; silenceCount++ {
 			var topics exchange.TopicNegotiation
 			for range silenceCount {
@@ -172,7 +182,7 @@ func TestFailingSubscriptionReturnsToTheHeadTopic(t *testing.T) {
 				topics.ObserveEvent(&exchange.Event{Kind: exchange.Head})
 			}
 			topics.ObserveEvent(&exchange.Event{Kind: exchange.StreamClosed, StatusCode: test.statusCode})
-			if actual := topics.GetSubscription(0); (actual == exchange.Subscription{}) != test.expectsReset {
+			if actual := topics.GetSubscription(0); (actual == exchange.Subscription{}) != test.expectsReset[silenceCount-1] {
 				t.Errorf("%+v after %d silences: the subscription is %+v", test, silenceCount, actual)
 			}
 		}

@@ -13,7 +13,7 @@ func (n *TopicNegotiation) GetSubscription(upstreamIndex int) Subscription {
 	return Subscription{Upstream: upstreamIndex, IsFallback: n.isFallback, JoinsTopics: n.joinsTopics}
 }
 
-// ObserveEvent selects the other topic if the upstream has rejected this one. After another refusal, or an error status
+// ObserveEvent selects the other topic if the upstream has rejected this one. After another refusal of head_v2, or an error status
 // for a variant that has delivered no head, it returns to the zero value.
 func (n *TopicNegotiation) ObserveEvent(event *Event) {
 	switch {
@@ -22,7 +22,7 @@ func (n *TopicNegotiation) ObserveEvent(event *Event) {
 	case event.Kind != StreamClosed || event.StatusCode < StatusBadRequest:
 	case event.StatusCode == StatusBadRequest:
 		*n = TopicNegotiation{isFallback: !n.isFallback}
-	case !n.hasDeliveredHead || (&Response{StatusCode: event.StatusCode}).IsUnsupported():
+	case !n.hasDeliveredHead || n.isFallback && (&Response{StatusCode: event.StatusCode}).IsUnsupported():
 		*n = TopicNegotiation{}
 	}
 }
