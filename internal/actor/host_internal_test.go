@@ -119,7 +119,7 @@ func (h *host) readClock() clock.Reading {
 	return clock.Reading{
 		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed,
 		Ambiguous: h.script.keptLag > 0, IsSelecting: h.script.keptLag > 0, DatesPendingUntil: h.script.datesPendingUntil,
-		Record:   clock.Record{HasUndecidedLead: clock.Instant(sample.Monotonic) < h.script.datesPendingUntil},
+		Record:   clock.Record{HasUndecidedLead: !h.script.hasNoDate && clock.Instant(sample.Monotonic) < h.script.datesPendingUntil},
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }

@@ -38,6 +38,7 @@ type script struct {
 	isClockUnconfirmed bool
 	dateLead           time.Duration
 	datesPendingUntil  clock.Instant
+	hasNoDate          bool
 	// indexOffset is added to the index of each validator. It requires a list of public keys.
 	indexOffset duty.ValidatorIndex
 }

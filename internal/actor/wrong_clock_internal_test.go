@@ -271,3 +271,14 @@ func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
 	h.runUntil(3 * slotDuration)
 	h.assertEvents(duty.Attester, "1 missed history_unknown [3]", "1 fired [1 2]")
 }
+
+func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.script.attesterSlot, h.script.hasNoDate = 1, true
+	h.runUntil(-slotDuration)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.runUntil(slotDuration)
+	h.script.datesPendingUntil = h.readClock().Elapsed.Add(slotDuration * 5 / 8)
+	h.runUntil(3 * slotDuration)
+	h.assertEvents(duty.Attester, "1 fired [1 2 3]")
+}

@@ -39,7 +39,7 @@ func (e *Estimator) judgeProvisionalClock() {
 	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
 	e.laggingDates, e.mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
 	switch {
-	case isSupported && currentCount > 0 && !e.mayBeFast && !e.isBehindFormerClock():
+	case isSupported && currentCount > 0 && !e.mayBeFast && !e.mayFormerClockBeRight():
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
 	case isSupported && supporterCount > 0:
 		e.wall.IsRejected = false
@@ -99,7 +99,23 @@ func (e *Estimator) isWallInUse() bool { return e.hasBeenConfirmed && e.used.id 
 
 // isBehindFormerClock reports whether a provisional clock has stepped back from one in use, and most Date headers are ahead of it.
 func (e *Estimator) isBehindFormerClock() bool {
-	bounds := e.getWallBounds()
-	hasSteppedBack := e.former.LatestOffset > bounds.upper || e.used.id != e.wall.ID && e.used.LatestOffset > bounds.upper
-	return hasSteppedBack && e.heads.countDateVotes(bounds, e.reading.Counter, e.reading.Elapsed).lead > 0
+	return e.getFormerLead() > 0 && e.getWallDateLead() > 0
+}
+
+// mayFormerClockBeRight reports whether isBehindFormerClock holds, and those Date headers reach the former clock.
+func (e *Estimator) mayFormerClockBeRight() bool {
+	return e.isBehindFormerClock() && e.getWallDateLead() >= min(e.getFormerLead()-2*e.config.MaxDrift, e.heads.getMaxHeadAge())
+}
+
+// getFormerLead returns how far a clock that this boot has used and replaced is ahead of the wall clock.
+func (e *Estimator) getFormerLead() time.Duration {
+	latestOffset := e.former.LatestOffset
+	if e.used.id != e.wall.ID {
+		latestOffset = max(latestOffset, e.used.LatestOffset)
+	}
+	return latestOffset - e.getWallBounds().upper
+}
+
+func (e *Estimator) getWallDateLead() time.Duration {
+	return e.heads.countDateVotes(e.getWallBounds(), e.reading.Counter, e.reading.Elapsed).lead
 }

@@ -265,3 +265,12 @@ func TestQuickRestartKeepsTheSpanOfAFastClock(t *testing.T) {
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	f.run(1500*millisecond, f.assertExcludesNoTrueTime)
 }
+
+func TestCorrectionOfAProvisionalClockIsAcceptedIfTheDateHeadersExcludeTheFormerOne(t *testing.T) {
+	const dateError = 2 * time.Second
+	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
+	f.probe(0, 0, dateError)
+	f.setWallError(0)
+	f.probe(0, 0, dateError)
+	f.assertState("accepted", true)
+}

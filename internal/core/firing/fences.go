@@ -156,8 +156,8 @@ func (f *Firer) updateTentativeEnds(fence *fence) {
 		if f.now.Ambiguous {
 			end = f.getPostponedEnd(fence.Fence, 0, dutyType)
 		}
-		if fence.awaitsDates && !fence.IsGlobal() {
-			end = f.getPostponedEnd(fence.Fence, clock.GetMaxHeadAge(f.spec), dutyType) // A wait would delay the other validators too.
+		if f.barsDuringVote(fence) {
+			end = f.getPostponedEnd(fence.Fence, clock.GetMaxHeadAge(f.spec), dutyType)
 		}
 		if slot := f.cursor.slot; f.mayBePostponedOver(fence, dutyType, slot) && f.getDeadlineDelay(slot) <= 0 && !end.After(f.spec.SlotStart(slot)) {
 			end = f.spec.SlotStart(slot + 1)
@@ -176,6 +176,11 @@ func (f *Firer) getPostponedEnd(stored record.Fence, lead time.Duration, dutyTyp
 	return f.getFenceEnd(&postponed, dutyType)
 }
 
+// barsDuringVote is true for a fence of some validators while a Date is ahead. A wait would delay the other validators too.
+func (f *Firer) barsDuringVote(fence *fence) bool {
+	return fence.awaitsDates && !fence.IsGlobal() && f.now.Record.HasUndecidedLead
+}
+
 func (f *Firer) mayBePostponedOver(fence *fence, dutyType duty.Type, slot duty.Slot) bool {
 	return fence.awaitsDates && f.spec.SlotStart(slot).Before(f.getPostponedEnd(fence.Fence, clock.GetMaxHeadAge(f.spec), dutyType))
 }
@@ -183,7 +188,7 @@ func (f *Firer) mayBePostponedOver(fence *fence, dutyType duty.Type, slot duty.S
 // getDateDelay returns how long the duties of a type and slot still wait for Date headers that can extend a fence over them.
 func (f *Firer) getDateDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
 	for index := range f.fences {
-		if fence := &f.fences[index]; fence.IsGlobal() && f.mayBePostponedOver(fence, dutyType, slot) {
+		if fence := &f.fences[index]; !f.barsDuringVote(fence) && f.mayBePostponedOver(fence, dutyType, slot) {
 			return max(f.now.DatesPendingUntil.Sub(f.now.Elapsed), 0)
 		}
 	}
