@@ -94,7 +94,7 @@ func TestQuorumRefusesTwoURLsOfOneNode(t *testing.T) {
 	n.runCommand("init")
 	_, url := n.startDaemon("")
 	harness.WaitForOK(t, url+"/readyz")
-	output := n.runFailingCommand("quorum --threshold 1 " + url + " " + strings.Replace(url, "127.0.0.1", "localhost", 1))
+	output := n.runFailingCommand("quorum --threshold 1 --slot-count 0 " + url + " " + strings.Replace(url, "127.0.0.1", "localhost", 1))
 	harness.AssertContains(t, output, "URLs 1 and 2 both serve event")
 }
 

@@ -90,12 +90,12 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
 	firstSlot := quorum.Slot - min(duty.Slot(options.SlotCount), quorum.Slot)
-	if firstSlot < quorum.Slot {
+	if quorum.Slot > 0 { // The margin needs recent events also if SlotCount is 0.
 		fetchConcurrently(ctx, started, func(ctx context.Context, node *nodeState) error {
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
-			return node.fetchWindow(ctx, options.Cluster, firstSlot, quorum.Slot-1)
+			return node.fetchWindow(ctx, options.Cluster, min(firstSlot, quorum.Slot-1), quorum.Slot-1)
 		})
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })

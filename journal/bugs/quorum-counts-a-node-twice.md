@@ -4,5 +4,5 @@
 - **Symptom:** With one node listed as `localhost` and as `127.0.0.1`, the margin was one too high.
 - **Cause:** Only equal URLs were refused.
 - **Fix:** Two URLs that serve the same event ID are refused.
-- **Cost:** None. A node whose events cannot be read, as with `--slot-count 0`, is not compared.
+- **Cost:** `--slot-count 0` reads events too. A node whose events cannot be read is not compared.
 - **Test:** `TestQuorumRefusesTwoURLsOfOneNode` in `cmd/dutyd`.
