@@ -37,11 +37,15 @@ func (a *Actor) IsClusterUnlisted(clusterID string) bool {
 // beginQuery returns the snapshot, and the time at which to check its leases. That is clock.Never while a step is overdue:
 // after a pause, a query can run before the actor has read the events that arrived meanwhile.
 func (a *Actor) beginQuery() (snapshot *Snapshot, elapsed clock.Instant) {
-	deadline := clock.Instant(a.stepDeadline.Load()) // It must be loaded first, so that it is no newer than the snapshot.
-	if snapshot, elapsed = a.GetSnapshot(), a.ReadClock().Elapsed; elapsed > deadline {
-		elapsed = clock.Never
+	last, deadline := a.reading.Load(), clock.Instant(a.stepDeadline.Load()) // They must be loaded first, so that they are no newer than the snapshot.
+	snapshot, now := a.GetSnapshot(), a.ReadClock()
+	if step := now.Elapsed.Sub(last.Elapsed) - now.Counter.Sub(last.Counter); clock.IsSmallStep(step, a.config.Machine.MaxDrift) {
+		deadline = deadline.Add(step)
 	}
-	return snapshot, elapsed
+	if now.Elapsed > deadline {
+		return snapshot, clock.Never
+	}
+	return snapshot, now.Elapsed
 }
 
 // QueryDuty answers from the snapshot, at the present time. It is safe for concurrent use.

@@ -136,7 +136,7 @@ func (e *Estimator) Read(sample Sample) Reading {
 	}
 	e.updateState()
 	e.updateReading()
-	if e.reading.SmallStep = 0; hasStepped && step > 0 && step <= 2*e.config.MaxDrift+minStep {
+	if e.reading.SmallStep = 0; hasStepped && IsSmallStep(step, e.config.MaxDrift) {
 		e.reading.SmallStep = step
 	}
 	return e.reading

@@ -22,6 +22,9 @@ func (s Sample) HasSteppedSince(earlier Sample) bool {
 	return (s.Wall.Sub(earlier.Wall) - (s.Monotonic - earlier.Monotonic)).Abs() >= minStep
 }
 
+// IsSmallStep reports whether step is a forward step that an error of maxDrift explains.
+func IsSmallStep(step, maxDrift time.Duration) bool { return step > 0 && step <= 2*maxDrift+minStep }
+
 // getSlew returns a value whose increments are what a time daemon adds to the monotonic clock, less any suspend.
 func (s Sample) getSlew() time.Duration { return s.Monotonic - time.Duration(s.Counter) }
 

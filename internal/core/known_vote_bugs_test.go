@@ -27,6 +27,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 		"old-head-answers-first-at-a-start":        `got \[353=a348,unverified\]`,
+		"restart-between-probes":                   `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {
 		t.Run(s.name, func(t *testing.T) {

@@ -160,6 +160,8 @@ func (s *Views) ApplyEarlyEvent(event *exchange.Event, receivedAt clock.Instant)
 		case root.IsZero() || e.root.IsZero():
 		case root == e.root:
 			e.earlyEventSlot = s.slot
+		case event.Kind == exchange.ChainReorg: // Its depth can overstate the reach. The head event names the roots.
+			s.leaveRoot(v, e, fromDuties)
 		case root != e.rival.Root:
 			s.leaveRoot(v, e, fromDuties)
 			s.setRival(v, e, root, s.slot, 0)

@@ -256,6 +256,7 @@ func (s *Views) addStalledBranch(branch stored.StalledBranch) {
 
 // GetStalledBranches returns what RestoreStalledBranches needs after a restart. The next call of a method can change it.
 // It includes the confirmed stalls that no other root opposes yet, because a reorg can follow during the downtime.
+// Those end at the stalled head, or another upstream that restarts a block behind would inherit them.
 func (s *Views) GetStalledBranches() []stored.StalledBranch {
 	branches := slices.Clip(s.stalledBranches)
 	for index := range s.views {
@@ -264,7 +265,7 @@ func (s *Views) GetStalledBranches() []stored.StalledBranch {
 		for evidenceIndex := 0; evidenceIndex < len(v.evidence) && isConfirmed && s.slot < v.head.Slot+LagLimit; evidenceIndex++ {
 			e := &v.evidence[evidenceIndex]
 			if e.isFinal && findBranch(branches, e.boundary, e.root) < 0 {
-				branches = append(branches, s.getStalledBranch(v, e))
+				branches = append(branches, stored.StalledBranch{Boundary: e.boundary, Root: e.root, Slot: v.head.Slot + 1})
 			}
 		}
 	}
