@@ -39,6 +39,8 @@ type fixture struct {
 	t      *testing.T
 	nodes  []*beacontest.Node
 	config scheduler.Config
+	// lossBudget is the number of firings that may be lost by faults or settings of which the checker is not told.
+	lossBudget int
 
 	scheduler     *scheduler.Scheduler
 	stopScheduler func()

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -56,21 +57,10 @@ func (f *fixture) recordFaults(content string) {
 }
 
 // assertSafety applies the checker's rules to the run so far, as that of operator 0 in a cluster whose other operators
-// never start. The plan lacks the test's faults of the disk and the list, so each test states which duties must fire.
+// never start. The plan lacks the test's faults of the disk and the list, so a test that loses firings by them sets lossBudget.
 func (f *fixture) assertSafety() {
 	f.t.Helper()
 	chain, deliveries := f.getChain().GetConfig(), f.listDeliveries()
-	firstSlot := max(deliveries[0].Slot+1, 2)
-	scenario, err := plan.Parse(fmt.Appendf(nil, `{first_slot: %d, slot_count: %d, warmup: %s, avoidable_loss_budget: %d,
-		chain: {slot_duration: %s, slots_per_epoch: %d, epochs_per_sync_period: %d}, topology: {validator_count: %d, cluster_count: 1},
-		clocks: {max_error: 0s}, daemon: {max_drift: %s}, upstreams: {count: %d, per_operator: %[10]d}}`,
-		firstSlot, f.getChain().GetSlot(f.getElapsed())+2-firstSlot, chain.SlotDuration, math.MaxInt, chain.SlotDuration, chain.SlotsPerEpoch,
-		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), len(f.nodes)))
-	require.NoError(f.t, err)
-	scenario.Faults = f.run.clockSteps
-	runPlan, err := plan.Expand(scenario)
-	require.NoError(f.t, err)
-
 	var stream history.Memory
 	stream.Append(&history.Subscription{FirstSlot: deliveries[0].Slot, LastSlot: f.getChain().GetSlot(f.getElapsed()) - 1})
 	for _, received := range deliveries {
@@ -92,8 +82,9 @@ func (f *fixture) assertSafety() {
 	}
 	f.recordStore()
 	observed := &history.History{GenesisTime: chain.GenesisTime, IsVirtualTime: true, Sources: []history.Source{&f.run, &stream}}
-	result, err := checker.Check(runPlan, observed, checker.WithNodes(f.nodes...))
-	require.NoError(f.t, err)
+	firstSlot, currentSlot := max(deliveries[0].Slot+1, 2), f.getChain().GetSlot(f.getElapsed())
+	// The duties of the last two slots are not due yet, so only the second check counts losses.
+	result := f.checkSlots(observed, firstSlot, currentSlot+2)
 	// The checker knows the chain's offsets only, so the loop above has checked the due times.
 	if len(f.config.DutyOffsets) > 0 {
 		result.ViolationCount -= result.ViolationCounts[report.P2]["fired_before_due"]
@@ -101,4 +92,27 @@ func (f *fixture) assertSafety() {
 	if result.ViolationCount > 0 {
 		f.t.Fatalf("violations are %v, expected none; the first is %+v", result.ViolationCounts, result.Violations[0])
 	}
+	if currentSlot > firstSlot {
+		if result = f.checkSlots(observed, firstSlot, currentSlot); result.AvoidableLossCount > f.lossBudget {
+			f.t.Fatalf("%d firings are lost avoidably, expected at most %d; the first is %+v", result.AvoidableLossCount, f.lossBudget, result.AvoidableLosses[0])
+		}
+	}
+}
+
+// checkSlots returns the report on the slots [firstSlot, endSlot). Its losses are counted, but are no violations.
+func (f *fixture) checkSlots(observed *history.History, firstSlot, endSlot duty.Slot) *report.Report {
+	f.t.Helper()
+	chain := f.getChain().GetConfig()
+	scenario, err := plan.Parse(fmt.Appendf(nil, `{first_slot: %d, slot_count: %d, warmup: %s, avoidable_loss_budget: %d,
+		chain: {slot_duration: %s, slots_per_epoch: %d, epochs_per_sync_period: %d}, topology: {validator_count: %d, cluster_count: 1},
+		clocks: {max_error: 0s}, daemon: {max_drift: %s}, upstreams: {count: %d, per_operator: %[10]d}}`,
+		firstSlot, endSlot-firstSlot, chain.SlotDuration, math.MaxInt, chain.SlotDuration, chain.SlotsPerEpoch,
+		chain.EpochsPerSyncPeriod, chain.ValidatorCount, cmp.Or(f.config.MaxDrift, scheduler.DefaultMaxDrift), len(f.nodes)))
+	require.NoError(f.t, err)
+	scenario.Faults = slices.DeleteFunc(slices.Clone(f.run.clockSteps), func(fault plan.FaultConfig) bool { return fault.Slot >= uint64(endSlot) })
+	runPlan, err := plan.Expand(scenario)
+	require.NoError(f.t, err)
+	result, err := checker.Check(runPlan, observed, checker.WithNodes(f.nodes...))
+	require.NoError(f.t, err)
+	return result
 }

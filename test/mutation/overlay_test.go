@@ -37,6 +37,12 @@ func writeOverlay(t *testing.T, directory string, replacements []replacement) st
 	t.Helper()
 	sources, err := applyReplacements(replacements)
 	require.NoError(t, err)
+	return writeSources(t, directory, sources)
+}
+
+// writeSources is writeOverlay for whole files, by their path in the module.
+func writeSources(t *testing.T, directory string, sources map[string]string) string {
+	t.Helper()
 	paths := map[string]string{}
 	for path, content := range sources {
 		paths[path] = filepath.Join(directory, strings.ReplaceAll(path, "/", "_"))
