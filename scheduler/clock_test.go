@@ -66,6 +66,7 @@ func TestClockIsUsedWithinARoundTripOfARebootWithoutANewBlock(t *testing.T) {
 		config.ZeroSyncDistance, config.Chain.Periods = true, []beacontest.Period{{StartSlot: startSlot - 5, EndSlot: boundarySlot}}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.lossBudget = 3 * attestersPerSlot // The reboot fences the attestations.
 		f.rebootHost()
 		f.sleepUntil(startSlot, 6*time.Second)
 		f.startScheduler()
@@ -84,6 +85,7 @@ func TestClockIsAcceptedByLateBlocksWithASyncDistanceOfZero(t *testing.T) {
 		config.ZeroSyncDistance, config.ImportDelay = true, 4500*time.Millisecond
 	}
 	runWithFixture(t, 3, configure, func(_ *testing.T, f *fixture) {
+		f.lossBudget = 3 * attestersPerSlot // The reboot fences the attestations.
 		f.rebootHost()
 		f.startScheduler()
 		f.sleepUntil(startSlot+4, 0)

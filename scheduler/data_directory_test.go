@@ -62,6 +62,7 @@ func TestReadErrorAtAStartCausesNoFence(t *testing.T) {
 func TestSlotsGoOnAtAStartOnAnUnwritableDisk(t *testing.T) {
 	for _, faults := range []string{`{"sync_error": true}`, `{"sync_stalled": true}`, `{"disk_full": true}`} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.lossBudget = 2 * dutiesPerSlot // The disk fails.
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, 0)
 			f.stopScheduler()

@@ -115,6 +115,7 @@ func TestReorgDuringSyncVoidsTheRecord(t *testing.T) {
 
 func TestDutyOffsetsOverrideAndDisableTypes(t *testing.T) {
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
+		f.lossBudget = 2 * 16 // The sync contributions are disabled.
 		f.config.DutyOffsets = map[duty.Type]time.Duration{duty.PayloadAttester: 1200 * time.Millisecond, duty.SyncContribution: 1500 * time.Millisecond}
 		f.startScheduler()
 		f.sleepUntil(startSlot+3, 0)

@@ -29,6 +29,8 @@ const (
 	startSlot duty.Slot = 340
 	// boundarySlot is the first slot of epoch 11.
 	boundarySlot duty.Slot = 352
+	// The default fixture has one proposer, 20 attesters and 16 sync committee members in a slot. The last two have two duties each.
+	attestersPerSlot, dutiesPerSlot = 20, 73
 )
 
 // defaultTypes are the types that fire before the Gloas fork.

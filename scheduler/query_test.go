@@ -52,6 +52,7 @@ func TestQueryResults(t *testing.T) {
 func TestQueriesDoNotWaitForASlowFetch(t *testing.T) {
 	configure := func(c *beacontest.Config) { c.Chain.ValidatorCount, c.LatencyP50 = 40_000, 3*time.Second }
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.lossBudget = 5 * 2 * 40_000 / 32 // The start takes five slots at this latency.
 		f.startScheduler()
 		f.sleepUntil(boundarySlot, 0)
 		reasonCounts := map[duty.Reason]int{}

@@ -34,6 +34,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
+				f.lossBudget = dutiesPerSlot + 9*attestersPerSlot // The fence bars them.
 				f.startScheduler()
 				f.sleepUntil(startSlot+2, 0)
 				f.stopScheduler()
@@ -62,6 +63,7 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 func TestFiringResumesAfterADiskFault(t *testing.T) {
 	for faults, firstReason := range map[string]duty.Reason{`{"disk_full": true}`: duty.ReasonStoreError, `{"sync_stalled": true}`: duty.ReasonDeadline} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.lossBudget = 3 * dutiesPerSlot // The disk fails.
 			f.startScheduler()
 			f.sleepUntil(startSlot+2, 0)
 			f.setFaults(faults)
@@ -81,6 +83,7 @@ func TestFiringResumesAfterADiskFault(t *testing.T) {
 
 func TestSyncThatOutlastsTheWindowIsVoid(t *testing.T) {
 	runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
+		f.lossBudget = 2 * (attestersPerSlot + 16) // The sync outlasts the window of both aggregations.
 		f.startScheduler()
 		f.sleepUntil(startSlot+2, 0)
 		f.setFaults(`{"sync_latency_ms": 167}`)

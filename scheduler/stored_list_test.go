@@ -12,6 +12,7 @@ import (
 
 func TestRestartLooksUpValidatorsOnlyWithoutAnIntactList(t *testing.T) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.lossBudget = dutiesPerSlot + 3*attestersPerSlot // The fence bars them.
 		for run, expectedCount := range []uint64{1, 1, 2, 2} {
 			if run == 2 {
 				paths, err := filepath.Glob(filepath.Join(f.config.DataDir, "*.list"))
@@ -45,6 +46,7 @@ func TestRestartFindsChangesSinceTheListWasStored(t *testing.T) {
 		}
 	}
 	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.lossBudget = 26 // The first list lacks 240 validators.
 		all := f.config.Validators
 		f.config.Validators = all[:400]
 		f.startScheduler()

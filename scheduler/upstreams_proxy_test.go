@@ -147,6 +147,7 @@ func TestRateLimitWithoutBurstOnlyDelaysTheStart(t *testing.T) {
 		for _, statusCode := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 			t.Run(fmt.Sprint(name, " ", statusCode), func(t *testing.T) {
 				runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
+					f.lossBudget = 7 * dutiesPerSlot // The proxy delays the start.
 					f.addProxy(proxy)
 					f.addProxy(limitRate(statusCode))
 					f.assertFiringFrom(startSlot + 8)

@@ -108,6 +108,7 @@ func TestAddedValidatorsAreFencedAfterARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+				f.lossBudget = 136 // 240 validators are unlisted, and then fenced.
 				all := f.config.Validators
 				for index := 200; index < 500; index++ {
 					all[index] = duty.Validator{PublicKey: beacontest.GetPublicKey(all[index].Index)}
