@@ -8,4 +8,4 @@
 - **Regression:** The first response expired after a minute, so a slower request never counted. A model tester found it. It now waits for its repetition until its epoch ends (`sync_committee_waits_for_a_repetition_of_over_a_minute`).
 - **Cost:** One more sync request at a first start, an addition and a new period. The committee then takes longer by as much as that request is slower than the genesis.
 - **Limit:** A proxy that misroutes both requests equals an upstream with a wrong committee, which only a majority can outvote (`misrouted-sync-response`). While the others of three fail, one response is used until they return.
-- **Test:** `misrouted_sync_response_is_not_used` and the three scripts after it. Six older scripts now count or wait for the second request.
+- **Test:** `misrouted_sync_response_is_not_used` and the three scripts after it. Seven older scripts now count or wait for the second request.
