@@ -53,3 +53,5 @@ About half of the first failures were wrong expectations. Most forgot that a reo
 ## Disabling rules
 
 Each condition of the machine and of its subpackages but `firing`, and each operand of one, was made constant in turn, by a generated overlay that one binary switches at run time. The first scripts, one per rule, detected 494 of 885. Three scripts passed with their rule disabled, because a second mechanism gave an answer that they allowed; they now check the reason, or what fires. With scripts for the sub-rules, the queries and the status, the 245 scripts and the tests of `dispatch` detect 616 of 926, and each of 33 defects that disable one named evidence or vote rule. The other 310 were not all examined. Those that were are nil checks, terms that a neighbouring term implies, status details, and guards for orders of responses that no script produces; the simulations and the library's tests were not run against them.
+
+`TestSimulationScriptsDetectConstantConditions` in `test/mutation` now does this in CI, for one in 32 mutants, chosen by a hash of the condition. It omits `firing` and `dispatch`. The scripts detected 122 of those 168 (73%), in 20 minutes of processor time, and CI requires 68%. One survivor then got a script. The other 45 were not examined, so the gap is measured, not closed.

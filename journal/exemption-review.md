@@ -105,8 +105,8 @@ their set was not settled, as when the only upstream follows a fork.
 | No test ran `testdata/limits` | `TestLimits` does. |
 | The command's tests have 32 slots per epoch instead of 4 | Not restored. The bug that they avoid is fixed and has a script, but a start in an epoch's last 500 ms still has no sets of that epoch. |
 | The alerts are read two slots after `dutyd quorum` | Agreed. The alert is only pending, and needs a minute to fire. |
-| The library's tests have an unlimited loss budget, and skip `fired_before_due` with `DutyOffsets` | Not restored. The checker is not told of their upstreams' faults or offsets, and each test states its firings. |
-| Scripts replaced the core's tests, and a third of the condition mutants survived | Not measured again. |
+| The library's tests have an unlimited loss budget, and skip `fired_before_due` with `DutyOffsets` | The budget is zero in the slots that have ended. Twelve tests set one, for a fault or a setting of which the checker is not told. The fixture checks the due times under `DutyOffsets` itself. |
+| Scripts replaced the core's tests, and a third of the condition mutants survived | CI runs [a sample](core-test-scripts.md#disabling-rules), of which a quarter survives. |
 
 The changes to `TestWhichFiringsAreRequired` since `90bd462` follow the wider fences and are agreed: its restarts last 700 ms instead of
 1 s so that they stay unfenced, and two new cases pin the limit at 750 ms.
