@@ -14,6 +14,7 @@ import (
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // fixture lists the same needs in every step, and wakes the dispatcher only at its deadlines.
@@ -160,6 +161,25 @@ func TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead(t *testing.T) {
 		if len(f.inFlight) != 2-test.cancelledCount || f.inFlight[len(f.inFlight)-1].ID != f.sent[1].ID {
 			t.Errorf("%s: the requests in flight are %+v, expected all but the first %d", name, f.inFlight, test.cancelledCount)
 		}
+	}
+}
+
+// Both attempts share one link, so the retry never catches up.
+func TestRetryThatIsNoFasterThanAResumedAttemptIsCancelled(t *testing.T) {
+	knownbug.ExpectFailure(t, "stall-doubles-a-large-transfer", "2 requests are in flight")
+	f := newFixture(1)
+	f.setNeeds(newNeed(1, 0))
+	f.dispatcher.MarkStarted(f.now, f.sent[0].ID)
+	f.advanceBy(4 * time.Second)
+	for range 20 {
+		for _, request := range f.inFlight {
+			f.dispatcher.MarkStarted(f.now, request.ID)
+		}
+		f.dispatchNeeds()
+		f.advanceBy(time.Second)
+	}
+	if len(f.inFlight) != 1 {
+		t.Errorf("%d requests are in flight, expected 1", len(f.inFlight))
 	}
 }
 
