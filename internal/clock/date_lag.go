@@ -7,8 +7,7 @@ import "time"
 // slots fast, and no successor's fence covers a slot that has not begun.
 //
 // A Date on which the upstream's own head is early is a cache's or a proxy's, so it does not count. One that is off by over a
-// head's greatest age adds no bounds, nor does one that fits only by the latency of a hung probe, or that a timed probe can still
-// exclude. Each counts like a pending upstream.
+// head's greatest age adds no bounds, nor does one that fits only by the latency of a hung probe. Both count like a pending upstream.
 func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instant) (laggingBounds interval, mayBeFast bool) {
 	var laggingCount, pendingCount, otherCount int
 	for index := range s.upstreams {
@@ -17,7 +16,6 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 		isBehind := !date.isEmpty() && date.upper+s.upstreamDrift < wallBounds.lower
 		isCached := s.isEarly(u, date.widen(s.upstreamDrift))
 		fitsByLatency := date.getWidth() > time.Second+answerTimeout && date.lower+time.Second+s.upstreamDrift < wallBounds.lower
-		awaitsTimedProbe := u.isDateUndecided && u.dateProbeCount <= dateProbeBurst && !u.hasFailed && !date.isEmpty() && date.lower+s.upstreamDrift < wallBounds.lower
 		switch {
 		case (date.isEmpty() || u.isDateAcrossStep && !isBehind) && s.isPending(u, elapsed):
 			pendingCount++
@@ -25,7 +23,7 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 			// The Date of an upstream that is down counts only until another one answers.
 		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !isCached:
 			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
-		case (isBehind || fitsByLatency || awaitsTimedProbe) && !isCached:
+		case (isBehind || fitsByLatency) && !isCached:
 			pendingCount++
 		case u.isAnswering || !date.isEmpty():
 			otherCount++
