@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
@@ -346,6 +347,42 @@ func TestCheckOfPastSetsLeavesTheFirstProbeAfterARebootToTheVote(t *testing.T) {
 		}
 		if roundTrip := 20 * time.Millisecond; durations[0] >= durations[1]+roundTrip {
 			t.Errorf("queries resolved after %s with a past epoch to check, expected %s as without", durations[0], durations[1])
+		}
+	})
+}
+
+func TestDowntimeWithOnlyTheSyncSetIsNotComplete(t *testing.T) {
+	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "deadline"`)
+	const slot = boundarySlot + 34
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.sleepUntil(boundarySlot, 0)
+		f.startScheduler()
+		f.sleepUntil(boundarySlot, slotDuration/2)
+		f.stopScheduler()
+		f.sleepUntil(slot+32, 0)
+		f.startScheduler()
+		f.sleepUntil(slot+35, 0)
+		event, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(slot)}).Next(t.Context())
+		if require.NoError(t, err); event.Reason != duty.ReasonNoRecord && len(f.listDutyEvents(duty.Attester, slot)) == 0 {
+			t.Errorf("the slot has the reason %q and no attester event, expected %q or one", event.Reason, duty.ReasonNoRecord)
+		}
+	})
+}
+
+func TestProposalOfADiskFaultBeyondTheStoredSetsIsReportedAfterARestart(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "no line names the proposal")
+	const slot = boundarySlot + 34
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot-2, 0)
+		f.setFaults(`{"disk_full": true}`)
+		f.sleepUntil(slot+1, 0)
+		f.stopScheduler()
+		f.setFaults(`{}`)
+		recorder := f.recordTelemetry()
+		f.startScheduler()
+		if f.sleepUntil(slot+4, 0); !strings.Contains(recorder.readLogs(), fmt.Sprintf(`"proposal missed" slot=%d `, slot)) {
+			t.Errorf("no line names the proposal of slot %d", slot)
 		}
 	})
 }

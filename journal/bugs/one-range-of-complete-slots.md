@@ -6,4 +6,4 @@
 - **Rejected:** Calling every earlier slot `no_record`, which would make `dutyd quorum` list all of them as unknown after each reboot.
 - **Not built:** A list of ranges in the checkpoint. It could not cover an upgrade, because 0.2.0 stores none.
 - **Cost:** None.
-- **Test:** The expected failures `TestSlotWithoutDutiesIsCompleteAfterALongDowntime` and `TestInterruptedSlotIsIncompleteWithoutAStoredSet` in `internal/actor`.
+- **Test:** The expected failures `TestSlotWithoutDutiesIsCompleteAfterALongDowntime` and `TestInterruptedSlotIsIncompleteWithoutAStoredSet` in `internal/actor`, and `TestDowntimeWithOnlyTheSyncSetIsNotComplete` in `scheduler`.
