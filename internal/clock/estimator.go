@@ -157,6 +157,9 @@ func (e *Estimator) canExplainWall(record Record) bool {
 
 // applyLargeStep starts a new setting of the wall clock. hasStepped is false if a slew has led to it, or if no process ran.
 func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
+	if e.state == provisional && e.wall.HasCurrentHead && !e.wall.IsRejected {
+		e.state, e.wall.IsAccepted = accepted, true
+	}
 	if e.state == accepted {
 		e.kept = e.wall
 	}
@@ -364,7 +367,7 @@ func (e *Estimator) getWindowSlack() time.Duration {
 func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
 	s := &e.heads
 	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
-		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected, e.wall.IsAdmitted = 0, false, false, false
+		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected, e.wall.IsAdmitted, e.wall.HasCurrentHead = 0, false, false, false, false
 		e.ResetUpstreams(len(s.upstreams))
 	}
 	if s.spec == nil {

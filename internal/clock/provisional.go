@@ -42,7 +42,7 @@ func (e *Estimator) judgeProvisionalClock() {
 	case isSupported && currentCount > 0 && !e.mayBeFast && !e.mayFormerClockBeRight():
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false
 	case isSupported && supporterCount > 0:
-		e.wall.IsRejected = false
+		e.wall.IsRejected, e.wall.HasCurrentHead = false, e.wall.HasCurrentHead || currentCount > 0 && !e.mayFormerClockBeRight()
 	case objectorCount > supporterCount+pendingCount:
 		e.wall.IsRejected = true
 	}

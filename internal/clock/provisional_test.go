@@ -187,6 +187,7 @@ func TestFastClockOfARebootSpansMostDateHeadersUntilEitherIsCorrected(t *testing
 					f.probe(upstream, 0, f.sample.Wall.Sub(f.trueTime))
 				}
 			}
+			f.run(answerTimeout)
 			f.assertState("accepted", true)
 		}
 	}
@@ -272,5 +273,25 @@ func TestCorrectionOfAProvisionalClockIsAcceptedIfTheDateHeadersExcludeTheFormer
 	f.probe(0, 0, dateError)
 	f.setWallError(0)
 	f.probe(0, 0, dateError)
+	f.run(answerTimeout, f.assertContainsTrueTime)
 	f.assertState("accepted", true)
+}
+
+func TestWrongStepInAnOutageKeepsAClockThatSpansTheDateHeaders(t *testing.T) {
+	for _, step := range []time.Duration{-3 * time.Second, 20 * time.Second, 5 * time.Minute} {
+		for _, isRestarted := range []bool{false, true} {
+			f := newRebootedFixture(t, 1, 0, time.Minute)
+			f.run(answerTimeout)
+			written := f.reading.Record
+			if f.probe(0, 0, -2500*millisecond); f.reading.Record.Supersedes(written) {
+				written = f.reading.Record
+			}
+			f.assertState("provisional", true)
+			f.MarkUpstreamFailed(0)
+			if f.stepWall(step); isRestarted {
+				f.restart(written, startSlot, time.Time{})
+			}
+			f.run(time.Minute, f.assertExcludesNoTrueTime)
+		}
+	}
 }

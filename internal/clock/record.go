@@ -20,6 +20,8 @@ type Record struct {
 	IsRejected bool
 	// IsAdmitted is true from each use of an unaccepted clock until a newer head arrives.
 	IsAdmitted bool
+	// HasCurrentHead is true once a head has been current on a clock whose acceptance the Date headers defer. A large step keeps it.
+	HasCurrentHead bool
 	// HasUndecidedLead is true while a Date is ahead of the clock, and the fences await the other upstreams' answers.
 	HasUndecidedLead bool
 	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
@@ -46,7 +48,8 @@ func (c FormerClock) getLatestAt(at Counter) time.Time {
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
 	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.IsAdmitted != written.IsAdmitted || r.Former != written.Former ||
-		r.HasUndecidedLead != written.HasUndecidedLead || (r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
+		r.HasUndecidedLead != written.HasUndecidedLead || r.HasCurrentHead != written.HasCurrentHead ||
+		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

@@ -29,7 +29,7 @@ func (s *Store) ReadClockRecord() clock.Record {
 	if len(block) != shortClockRecordSize {
 		flags := d.ReadUint64()
 		clockRecord.IsRejected, clockRecord.IsAdmitted, clockRecord.WallLead = flags&1 != 0, flags&2 != 0, time.Duration(d.ReadUint64())
-		clockRecord.HasUndecidedLead = flags&4 != 0
+		clockRecord.HasUndecidedLead, clockRecord.HasCurrentHead = flags&4 != 0, flags&8 != 0
 		clockRecord.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
 	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
@@ -41,7 +41,7 @@ func (s *Store) ReadClockRecord() clock.Record {
 // WriteClockRecord overwrites the clock record with one unsynced write.
 func (s *Store) WriteClockRecord(r clock.Record) error {
 	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt), codec.PackFlags(r.IsAccepted),
-		codec.PackFlags(r.IsRejected, r.IsAdmitted, r.HasUndecidedLead), uint64(r.WallLead), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil))
+		codec.PackFlags(r.IsRejected, r.IsAdmitted, r.HasUndecidedLead, r.HasCurrentHead), uint64(r.WallLead), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}
