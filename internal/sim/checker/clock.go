@@ -123,6 +123,8 @@ type clockTimeline struct {
 	beyondDrift, wrong intervalSet
 	// unaccepted runs from a boot until a current head has accepted the clock.
 	unaccepted intervalSet
+	// spanningDates is when slow Date headers since a boot can delay slots and duties, or make them miss their deadline.
+	spanningDates intervalSet
 	// stepping is when a step may have been applied.
 	stepping intervalSet
 }
@@ -189,7 +191,7 @@ func (m *model) buildClockTimeline(t *timeline) {
 			unaccepted := interval{start[0].start, m.findSettledAt(t, evidence, start[0].start)}
 			c.unaccepted = mergeIntervals(c.unaccepted, []interval{unaccepted})
 			for _, period := range m.findSlowDatePeriods(t, unaccepted.start).selectOverlapping(unaccepted) {
-				c.wrong = mergeIntervals(c.wrong, []interval{{max(period.start, unaccepted.start), m.findSettledAt(t, evidence, period.end)}})
+				c.spanningDates = mergeIntervals(c.spanningDates, []interval{{max(period.start, unaccepted.start), m.findSettledAt(t, evidence, period.end)}})
 			}
 		}
 	}

@@ -37,7 +37,7 @@ type markerState struct {
 
 // getStoringPeriods returns when a process can date a fence and commit it.
 func (t *timeline) getStoringPeriods() intervalSet {
-	return t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.unaccepted))
+	return t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.spanningDates, t.clock.unaccepted))
 }
 
 // addDowntimeFences follows the marker through the runs. The fences of history losses must have been added.

@@ -71,7 +71,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return result
 	}
 	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
-		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong)) ||
+		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.spanningDates)) ||
 		fails("chain_unknown", usable.subtract(t.otherChain)) {
 		return result
 	}
@@ -98,7 +98,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
 	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.
-	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
+	mayWait := t.upstreamFaults.overlaps(recent) || t.clock.spanningDates.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = "interrupted"
 	} else if key.hasRoot() && long.start == infinity && t.upstreams.unproven.overlaps(interval{usable.getBounds().end - length, usable.getBounds().end}) {

@@ -97,7 +97,7 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"reboot beside one wrong Date of two", operator + "reboot, duration: 2s}," + secondNode + "wrong_clock, step: 1h, slot: 130}", two, duty.Aggregator,
 			"140-140 operator_down, 141-141 history_unknown, 142-146 clock_fault"},
 		{"reboot beside a sole slow Date", operator + "reboot, duration: 2s}," + firstNode + "wrong_clock, step: -1200ms, slot: 130, duration: 30s}", "", duty.Aggregator,
-			"140-140 operator_down, 141-150 clock_fault, 151-151 history_unknown"},
+			"140-140 operator_down, 141-150 clock_fault"},
 		{"reboot beside one slow Date of two", operator + "reboot, duration: 2s}," + secondNode + "wrong_clock, step: -1200ms, slot: 130}", two, duty.Aggregator,
 			"140-140 operator_down, 141-141 history_unknown"},
 		{"sole slow Date without a reboot", firstNode + "wrong_clock, step: -1200ms, slot: 140}", "", duty.Aggregator, ""},

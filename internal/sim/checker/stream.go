@@ -92,6 +92,9 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		for _, segment := range t.clock.selectSegments(interval{due.end, limit}) {
 			limit = max(limit, due.end+segment.findTime(due.end+duty.LateThreshold)-segment.findTime(due.end))
 		}
+		if t.clock.spanningDates.overlaps(c.getSlotInterval(slot)) {
+			limit = c.getPermittedPeriod(slot).end
+		}
 	case duty.Late:
 		limit = c.getPermittedPeriod(slot).end
 	case duty.Missed:
@@ -153,7 +156,7 @@ func (c *checker) checkStreamEnds() {
 		for endSlot := stream.lastSlot + 1; endSlot > nextSlot && (subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
 			period := c.getSlotInterval(endSlot - 1)
 			period.start -= c.delays.start
-			if t.active.covers(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && !c.getUnacceptedPeriods(t, endSlot-1, period).overlaps(period) && !c.canCursorLead(t, period) {
+			if t.active.covers(period) && !t.clock.spanningDates.overlaps(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && !c.getUnacceptedPeriods(t, endSlot-1, period).overlaps(period) && !c.canCursorLead(t, period) {
 				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
 				break
 			}
