@@ -282,3 +282,19 @@ func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
 	h.runUntil(3 * slotDuration)
 	h.assertEvents(duty.Attester, "1 fired [1 2 3]")
 }
+
+// The clock record does not say which fence awaited the vote.
+func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-in-a-date-vote-moves-fences", `are \["5 missed history_unknown \[1 2 3\]`)
+	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
+	h.script.attesterSlot = 5
+	h.rebootHost()
+	h.runUntil(2 * slotDuration)
+	h.reloadValidators(testValidator, otherValidator, 3)
+	h.script.datesPendingUntil = h.readClock().Elapsed.Add(2 * tick)
+	h.runUntil(h.now + tick)
+	h.killProcess()
+	h.script.dateLead = 3 * slotDuration
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+}
