@@ -45,3 +45,9 @@ func TestHeadEventOfAnEarlierSlotVoidsACommitInFlight(t *testing.T) {
 	(&host{}).runLines("init 1", "advance 341+2s", "set 0 head=a341", "close-stream 0", "advance 341+11s", "reset", "hold-commits", "advance 342+501ms",
 		"head 0 b338", "release-commits", "expect-fired proposer none")
 }
+
+// The second upstream's lease is renewed just before that of the first ends, at 341+6s.
+func TestFailingUpstreamOnAForkLosesItsVoteAfterItsLease(t *testing.T) {
+	knownbug.ExpectFailure(t, "lapsed-fork-keeps-its-vote", `got \[unresolved unverified\]`)
+	(&host{}).runLines("nodes 2", "set 0 head=b340", "start", "advance 1s", "head 0 b340", "reject 429 0:all", "import 341 1:a", "advance 341+10s", "expect proposer 10 a287")
+}

@@ -74,9 +74,6 @@ func (m *Machine) addIdentityNeeds(upstream int) {
 func (m *Machine) addProbeNeeds(upstream int) {
 	probe, isPolled := chainview.Probe{IsNeeded: true, IsHeaderNeeded: true}, false
 	if m.views != nil {
-		if m.opposesLapsedVote(upstream) && !m.views.GetProbe(upstream, false).IsNeeded {
-			m.views.RequestProbe(upstream)
-		}
 		isRedundantFallback := m.isRedundantFallback(upstream)
 		probe, isPolled = m.views.GetProbe(upstream, isRedundantFallback), m.needsFlagProbe(upstream) || (!isRedundantFallback && m.views.NeedsStallProbe(upstream))
 		// A polled header would outdate the one-index requests of a probe in progress.
@@ -109,20 +106,6 @@ func (m *Machine) addProbeNeeds(upstream int) {
 			m.addNeed(newUpstreamNeed(upstream, request, probe.HeaderReceivedAt-repetition, probe.DueAt, startAt <= m.now.Elapsed || boundary == 0))
 		}
 	}
-}
-
-// opposesLapsedVote reports whether the upstream holds another final root than one that has no supporter, and stays in use by the vote
-// of a lapsed view. That vote ends only after another upstream has answered a later request.
-func (m *Machine) opposesLapsedVote(upstream int) bool {
-	for index := range m.votes {
-		v := &m.votes[index]
-		own := &v.election.Reports[upstream]
-		isOpposed := v.choice.Supporters == 0 && own.LeaseState == chainview.Leased && own.IsFinal && own.Root != v.choice.Root
-		if isOpposed && slices.ContainsFunc(v.election.Reports, func(r chainview.UpstreamRoot) bool { return r.LeaseState == chainview.Lapsed }) {
-			return true
-		}
-	}
-	return false
 }
 
 // isRedundantFallback reports whether upstream is the second of two, and the first confirms every root in use. A fallback is

@@ -70,7 +70,7 @@ A model traced each seed that failed. "Later" seeds passed at `a90b201`, and fai
 | Seeds | Cause | State |
 |-|-|-|
 | 9300351 | Another branch's v1 proposers | [Fixed](pending-heads-do-not-oppose-v1-proposers.md) |
-| 9300397 | A lapsed fork's vote | [Fixed](lapsed-fork-keeps-its-vote.md) |
+| 9300397 | A lapsed fork's vote | [`lapsed-fork-keeps-its-vote`](lapsed-fork-keeps-its-vote.md) |
 | 9300057 | A restart behind ends a suspension | [Fixed](restart-behind-ends-a-suspension.md), [also inside a probe](restart-inside-a-probe.md) |
 | 9300483 | An answer after 3.0 s, to a probe that was sent 50 ms into the vote | Passes at `594957d` |
 | 9300768 | A buffered stream replays a root that a response has contradicted | Passes at `594957d` |
