@@ -293,6 +293,15 @@ func TestMoveDuringASlowSyncCostsNoOtherDuty(t *testing.T) {
 	runMoveDuringSlowSyncs(t, func(*host) {}).assertEvents(duty.Attester, "1 fired [1 2]")
 }
 
+func TestMoveWithoutTimeForASecondSyncFiresInTheNewCluster(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-sync-keeps-old-cluster", "the proposal has cluster 0")
+	for _, p := range runMoveDuringSlowSyncs(t, func(*host) {}).published {
+		if p.Header.Type == duty.Proposer && p.Rows != nil && p.at > slotDuration && p.Rows.Clusters[0] != record.NewClusterKey("new") {
+			t.Errorf("the proposal has cluster %d, expected the new one", p.Rows.Clusters[0])
+		}
+	}
+}
+
 func TestNothingFiresInAFormerClusterAfterTheReloadReturns(t *testing.T) {
 	earlierCount := 0
 	h := runMoveDuringSlowSyncs(t, func(h *host) { earlierCount = len(h.published) })
