@@ -295,3 +295,12 @@ func TestWrongStepInAnOutageKeepsAClockThatSpansTheDateHeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestFurtherStepDoesNotAcceptAFastClockAgainstTheDateHeaders(t *testing.T) {
+	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[6\.5s, 7\.5s\] around true time`)
+	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
+	f.probe(0, 0, 0)
+	f.stepWall(2 * time.Second)
+	f.probe(0, 0, 0)
+	f.assertExcludesNoTrueTime()
+}
