@@ -9,6 +9,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -25,19 +26,30 @@ const surveyRepeatCount = 3
 // so no cache of an earlier call helps. The other cases check the answers; here a call must only succeed.
 func measureSurvey(w *worker) {
 	d, validators := w.startDaemon(noLatency), w.listValidators()
+	peer := w.startPeerDaemon()
 	for range max(1, surveyRepeatCount/w.Divisor) {
 		selected, slot := validators[rand.N(len(validators))], w.getCurrentSlot()
 		inputs := strings.NewReplacer(
 			"KEY", beacontest.GetPublicKey(selected.Index).String(), "SMALL", getClusterID(w.ValidatorCount/meanClusterSize-1), "LARGE", getClusterID(0),
 			"NEXT", fmt.Sprint(slot+1+rand.N[duty.Slot](slotsPerEpoch)), "NOW", fmt.Sprint(slot-1), "URL", d.getURL(),
-			"ALIAS", strings.Replace(d.getURL(), "127.0.0.1", "localhost", 1),
+			"PEER", peer.getURL(),
 		)
 		w.surveyRoutes(d, inputs)
 		w.surveyCommands(d, inputs)
 	}
 	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 	d.terminateProcess()
+	peer.terminateProcess()
 	w.surveyLibrary(validators)
+}
+
+// startPeerDaemon starts a second operator on the same upstream, which a quorum report with a margin needs.
+func (w *worker) startPeerDaemon() *daemon {
+	peer := &worker{instance: w.instance, chain: w.chain, upstreamAddress: w.upstreamAddress}
+	peer.Directory = fatal.RequireValue(os.MkdirTemp(w.Directory, "peer"))
+	d := peer.initDaemon(publicKeyList)
+	d.startUntilReady()
+	return d
 }
 
 func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
@@ -57,7 +69,7 @@ func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 func (w *worker) surveyCommands(d *daemon, inputs *strings.Replacer) {
 	for _, command := range []string{
 		"status", "reload", "validators", "validators --json", "validators --cluster SMALL", "duties", "duties --cluster SMALL",
-		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW", "quorum --threshold 1 --timeout 1m URL ALIAS",
+		"query attester NEXT", "query attester NEXT KEY", "watch --from-slot NOW --to-slot NOW", "quorum --threshold 1 --timeout 1m URL PEER",
 	} {
 		arguments := strings.Fields(inputs.Replace(command))
 		if arguments[0] != "quorum" {

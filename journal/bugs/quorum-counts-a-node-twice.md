@@ -6,3 +6,4 @@
 - **Fix:** Two URLs that serve the same event ID are refused.
 - **Cost:** `--slot-count 0` reads events too. A node whose events cannot be read is not compared.
 - **Test:** `TestQuorumRefusesTwoURLsOfOneNode` in `cmd/dutyd`.
+- **Also:** The benchmark of the command listed its one daemon twice. It now starts two.
