@@ -327,6 +327,31 @@ func TestSlowHealthCheckLeavesTheServiceUsable(t *testing.T) {
 	require.NoError(t, sendRequest(f.ctx, eth2client.New(service), "duties/attester"))
 }
 
+func TestServiceBecomesActiveBehindARateLimitWithoutABurst(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-needs-a-burst", "client is not active")
+	f := newFixture(t, time.Hour)
+	// The limit admits one request per attempt, as if the attempts were a limiter's period apart.
+	var isLimited, hasToken atomic.Bool
+	service := f.newProxiedService(t, "/", func(writer http.ResponseWriter, request *http.Request) {
+		if isLimited.Load() && !hasToken.Swap(false) {
+			writer.WriteHeader(http.StatusTooManyRequests)
+		} else {
+			f.node.ServeHTTP(writer, request)
+		}
+	})
+	isLimited.Store(true)
+	service.CheckConnectionState(f.ctx)
+	client := eth2client.New(service)
+	var err error
+	for range 10 {
+		hasToken.Store(true)
+		if err = sendRequest(f.ctx, client, "headers/head"); err == nil {
+			break
+		}
+	}
+	require.NoError(t, err)
+}
+
 func TestAnotherChainIsNamedWithoutTheGenesisBlock(t *testing.T) {
 	knownbug.ExpectFailure(t, "adapter-unknown-chain", "the node no longer serves block")
 	checkChainChange(t, "headers/genesis")

@@ -95,7 +95,7 @@ func (s *DutyStore) WaitForDefinitions(ctx context.Context, dutyType duty.Type, 
 		if isStarted {
 			return event.Definitions, nil
 		}
-		switch result, err := s.source.ReadDuties(ctx, dutyType, slot, ""); {
+		switch result, err := readDuties(ctx, s.source, dutyType, slot); {
 		case errors.Is(err, duty.ErrUnavailable):
 		case err != nil:
 			return nil, err

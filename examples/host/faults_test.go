@@ -80,6 +80,44 @@ func TestPatternsOutlastUnavailableQueries(t *testing.T) {
 	})
 }
 
+// hangingSource never answers its first query, as on a pooled connection whose NAT state is lost.
+type hangingSource struct {
+	duty.Source
+	hasHung atomic.Bool
+}
+
+func (s *hangingSource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+	if !s.hasHung.Swap(true) {
+		<-ctx.Done()
+		return duty.SetResult{}, ctx.Err()
+	}
+	return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
+}
+
+func TestFollowCommitteesOutlastsAQueryThatHangs(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		takeCalls := recordCalls(f, func(ctx context.Context, subscribe func([]duty.Definition)) error {
+			return host.FollowCommittees(ctx, &hangingSource{Source: f.source}, subscribe)
+		})
+		f.sleepUntil(startSlot+4, 0)
+		if callCount := len(takeCalls()); callCount < 32 {
+			f.t.Errorf("%d slots were subscribed to, expected at least the 32 of the epoch", callCount)
+		}
+	})
+}
+
+func TestWaitOutlastsAQueryThatHangs(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		store := host.NewDutyStore(&hangingSource{Source: f.source})
+		recordCalls(f, store.Run)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 4*slotDuration)
+		defer cancel()
+		definitions, err := store.WaitForDefinitions(ctx, duty.Attester, startSlot+10)
+		require.NoError(f.t, err)
+		f.assertAssigned(duty.Attester, startSlot+10, definitions)
+	})
+}
+
 func TestWaitEndsWithRun(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
 		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))

@@ -32,12 +32,12 @@ func FollowCommittees(ctx context.Context, source duty.Source, subscribeToSubnet
 }
 
 func readCommittees(ctx context.Context, source duty.Source, epoch duty.Epoch, subscribeToSubnets func([]duty.Definition)) error {
-	status, err := source.ReadStatus(ctx)
+	status, err := runQuery(ctx, source.ReadStatus)
 	if err != nil || status.Chain == nil {
 		return err
 	}
 	for slot := status.Chain.FirstSlot(epoch); status.Chain.EpochOf(slot) == epoch; slot++ {
-		result, err := source.ReadDuties(ctx, duty.Attester, slot, "")
+		result, err := readDuties(ctx, source, duty.Attester, slot)
 		if err != nil {
 			return err
 		}
