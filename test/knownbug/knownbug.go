@@ -70,7 +70,7 @@ func getChildArguments(parentArguments []string, testName string) []string {
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
 	arguments := []string{"-test.run=" + pattern}
 	for _, argument := range parentArguments {
-		if !strings.HasPrefix(argument, "-test.") || strings.HasPrefix(argument, "-test.timeout=") {
+		if !strings.HasPrefix(argument, "-test.") || strings.HasPrefix(argument, "-test.timeout=") || strings.HasPrefix(argument, "-test.cpu=") {
 			arguments = append(arguments, argument)
 		}
 	}
