@@ -24,9 +24,16 @@ func TestReloadRefusesWhatAStartWouldRefuse(t *testing.T) {
 		n.writeFile("dutyd.yaml", config+line+"\n")
 		harness.AssertContains(t, n.runFailingCommand("reload"), expected)
 	}
+	n.writeFile("dutyd.yaml", config+"network: https://user:secret@signer.test/key\n")
+	if output := n.runFailingCommand("reload"); !strings.Contains(output, "[redacted]") {
+		t.Errorf("dutyd reload printed %q, expected a redacted URL", output)
+	}
 	n.writeFile("dutyd.yaml", config+"retention: 24h\nlog-format: overridden\n")
 	n.runCommand("reload")
 	daemon.Stop(syscall.SIGTERM)
+	if log := daemon.ReadOutput(); !strings.Contains(log, "reload failed") || strings.Contains(log, "secret") {
+		t.Errorf("expected failed reloads without the URL's password in the log:\n%s", log)
+	}
 }
 
 func TestReloadReadsTheListAtAChangedPath(t *testing.T) {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -38,6 +39,7 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 	}
 	r.hasFailed.Store(err != nil)
 	if err != nil {
+		err = errors.New(settings.RedactURLs(err.Error()))
 		r.logger.Error("reload failed, the previous validator list stays in use", "error", err)
 		return changes, err
 	}

@@ -3,7 +3,9 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"slices"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
@@ -35,7 +37,7 @@ func (o *Options) checkDirectories() error {
 }
 
 // checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
-// this process. The files and directories that it already uses are not checked again, so that a failing disk fails no reload.
+// this process. An I/O error of a file or directory that it already uses is not reported, so that a failing disk fails no reload.
 func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
 	if o.ValidatorsPath == "" {
 		return errors.New("validators is not set")
@@ -47,6 +49,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 		if _, _, err := o.readAPISettings(); err != nil {
 			return err
 		}
+	} else if _, err := settings.ReadToken(o.AuthTokenFile); err != nil && !errors.As(err, new(*fs.PathError)) {
+		return fmt.Errorf("--auth-token-file: %w", err)
 	}
 	hasSameStore := o.Scheduler.DataDir == running.Scheduler.DataDir
 	if !hasSameStore || o.Scheduler.RuntimeDir != running.Scheduler.RuntimeDir {
@@ -54,7 +58,8 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 			return err
 		}
 	}
-	if chain == nil || !hasSameStore {
+	hasSameUpstreams := o.Scheduler.Network == running.Scheduler.Network && slices.Equal(o.Scheduler.BeaconNodes, running.Scheduler.BeaconNodes)
+	if chain == nil || (!hasSameStore && !hasSameUpstreams) {
 		return nil
 	}
 	return checkChainSettings(&o.Scheduler, &running.Scheduler, *chain)

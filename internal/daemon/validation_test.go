@@ -1,6 +1,16 @@
 package daemon
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/scheduler"
+	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
+)
 
 func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 	t.Setenv(notifySocketVariable, "unused")
@@ -9,5 +19,51 @@ func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 		if _, _, err := (&Options{ListenAddress: address}).readAPISettings(); err == nil || GetExitStatus(err) != expected {
 			t.Errorf("listen %q: error %v has exit status %d, expected %d", address, err, GetExitStatus(err), expected)
 		}
+	}
+}
+
+// newRunningOptions returns valid options and their chain, which has 2 s slots.
+func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
+	directory := t.TempDir()
+	options := Options{ValidatorsPath: "validators.txt", ListenAddress: "127.0.0.1:3700", AuthTokenFile: filepath.Join(directory, "token"), Scheduler: scheduler.Config{
+		BeaconNodes: []string{"http://127.0.0.1:5052"}, DataDir: filepath.Join(directory, "data"), RuntimeDir: filepath.Join(directory, "runtime"),
+		MaxDrift: 700 * time.Millisecond, DutyOffsets: map[duty.Type]time.Duration{duty.Aggregator: time.Second},
+	}}
+	require.NoError(t, os.WriteFile(options.AuthTokenFile, []byte("token"), 0o600))
+	chain := &duty.ChainSpec{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32}
+	chain.Offsets[duty.Aggregator], chain.GloasOffsets[duty.Aggregator] = time.Second, time.Second
+	require.NoError(t, options.checkNextStart(&options, chain))
+	return options, chain
+}
+
+func TestReloadRefusesAnInvalidTokenButNotAnUnreadableOne(t *testing.T) {
+	running, chain := newRunningOptions(t)
+	require.NoError(t, os.WriteFile(running.AuthTokenFile, []byte("two words"), 0o600))
+	if running.checkNextStart(&running, chain) == nil {
+		t.Error("an invalid token was accepted")
+	}
+	require.NoError(t, os.Remove(running.AuthTokenFile))
+	require.NoError(t, running.checkNextStart(&running, chain))
+}
+
+func TestReloadChecksTheWindowsOfANewDirectoryOnTheSameUpstreams(t *testing.T) {
+	running, chain := newRunningOptions(t)
+	next := running
+	next.Scheduler.DataDir, next.Scheduler.DutyOffsets = t.TempDir(), map[duty.Type]time.Duration{duty.Attester: 3 * time.Second}
+	if next.checkNextStart(&running, chain) == nil {
+		t.Error("an offset outside the slot was accepted")
+	}
+	next.Scheduler.BeaconNodes = []string{"http://127.0.0.1:5053"} // Its slots can be longer.
+	require.NoError(t, next.checkNextStart(&running, chain))
+}
+
+// The chain's own offset of 1,333 ms has no window under a max-drift of 700 ms.
+func TestReloadRefusesTheRemovalOfANeededOffset(t *testing.T) {
+	knownbug.ExpectFailure(t, "reload-accepts-a-removed-offset", "the removal was accepted")
+	running, chain := newRunningOptions(t)
+	next := running
+	next.Scheduler.DutyOffsets = nil
+	if next.checkNextStart(&running, chain) == nil {
+		t.Error("the removal was accepted")
 	}
 }
