@@ -54,7 +54,7 @@ func (m *Machine) releaseHeldInputs() (hasApplied bool) {
 		}
 		switch {
 		case h.isReady != nil && h.attempt != nil && h.attempt.SentAt < m.upstreams[h.upstream].chainUnverifiedUntil:
-		case h.isRootless && (m.hasLostVote(h.upstream) || m.voidResponse(h.attempt)):
+		case h.isRootless && (m.hasLostVote(h.upstream) || h.attempt.GetStartTime() < m.upstreams[h.upstream].otherChainAt || m.voidResponse(h.attempt)):
 		case m.identity.HasShownChain(h.upstream, h.since) && (h.isReady == nil || h.isReady()):
 			h.apply()
 			hasApplied = true

@@ -186,7 +186,9 @@ func (h *host) sendEvent(index int, event exchange.Event) {
 func (h *host) answerRequests() {
 	h.inFlight = slices.DeleteFunc(h.inFlight, func(c *call) bool {
 		if c.response == nil && !h.held.matches(&c.Request) {
-			if c.response = new(h.rejection); !h.rejected.matches(&c.Request) {
+			if c.response = new(h.rejection); h.rejected.matches(&c.Request) {
+				c.response.Progress = c.Progress // A failed attempt keeps the batches that it has resumed.
+			} else {
 				c.response = new(h.nodes[c.Upstream].buildResponse(&c.Request, h.now))
 			}
 			if c.response.RequestID = c.ID; h.delayed.matches(&c.Request) {

@@ -39,11 +39,10 @@ func TestBriefSwitchWithoutAStreamSuppliesNoHead(t *testing.T) {
 	(&host{}).runLines("init 1 stream=refuse", "hold head", "advance 13s", "answer head head=x340", "expect-no-status chain-head=x until 1s")
 }
 
-// The event's slot ended before a probe moved the head, so it can be a buffered one. Its chain_reorg has not arrived yet.
-func TestHeadEventOfAnEarlierSlotVoidsACommitInFlight(t *testing.T) {
-	knownbug.ExpectFailure(t, "old-head-event-during-a-commit", `got \[342=a287,unverified\]`)
-	(&host{}).runLines("init 1", "advance 341+2s", "set 0 head=a341", "close-stream 0", "advance 341+11s", "reset", "hold-commits", "advance 342+501ms",
-		"head 0 b338", "release-commits", "expect-fired proposer none")
+// The pause ends before a step is 500 ms overdue, and the query precedes the event that has arrived meanwhile.
+func TestQueryAfterAShortPauseFollowsItsReorg(t *testing.T) {
+	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `got \[assigned  a287\]`)
+	(&host{}).runLines("init 1", "head 0 a340", "set 0 head=b340", "pause 400ms", "expect attester 10 unresolved|b287")
 }
 
 // The second upstream's lease is renewed just before that of the first ends, at 341+6s.

@@ -24,9 +24,9 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
 		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
+		"absent-majority-suspends-a-split":         `got \[343=a287,verified 344=a287,unverified\]`,
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
-		"old-head-answers-first-at-a-start":        `got \[353=a348,unverified\]`,
 		"restart-between-probes":                   `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

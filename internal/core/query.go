@@ -105,7 +105,11 @@ func (s *Snapshot) findEntry(elapsed clock.Instant, dutyType duty.Type, slot dut
 		return snapshotEntry{reason: duty.ReasonBeyondLookahead}
 	case !d.Exists && endpoint == dutyset.PTCEndpoint && epoch >= s.possibleGloasEpoch:
 		return snapshotEntry{reason: duty.ReasonUnverified}
-	case !d.Exists, s.isLookupCurrent() && len(s.Registry.GetIndices()) == 0:
+	case s.isLookupCurrent() && len(s.Registry.GetIndices()) == 0:
+		return snapshotEntry{}
+	case !d.Exists && elapsed >= s.forkLeaseEnd: // An upgrade of the upstreams can have scheduled the fork meanwhile.
+		return snapshotEntry{reason: duty.ReasonUnverified}
+	case !d.Exists:
 		return snapshotEntry{}
 	}
 	switch entry := s.entries[epoch-firstEpoch][endpoint]; {

@@ -23,6 +23,8 @@ type upstreamState struct {
 	// chainUnverifiedUntil is the end of the last pause, or when the upstream last showed another chain. It can have been on
 	// that chain while it answered an earlier request, and be back for the proof.
 	chainUnverifiedUntil clock.Instant
+	// otherChainAt is when the upstream last showed another chain. The saved batches of earlier attempts can be of that chain.
+	otherChainAt clock.Instant
 	// streamClosedAt is when an open stream last closed, and switchedAt when the first of that series did. switchProvenAt is when
 	// the upstream next showed this chain, or clock.Never until then.
 	streamClosedAt, switchedAt, switchProvenAt clock.Instant
@@ -80,7 +82,7 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		m.admitSet(attempt, response)
 	}
 	if m.identity.GetState(upstream) == identity.Foreign {
-		m.upstreams[upstream].chainUnverifiedUntil = m.now.Elapsed
+		m.upstreams[upstream].chainUnverifiedUntil, m.upstreams[upstream].otherChainAt = m.now.Elapsed, m.now.Elapsed
 		m.views.RemoveView(upstream)
 		m.clock.RemoveUpstream(upstream)
 	}
@@ -91,8 +93,11 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 func (m *Machine) getPrematureRetryTime(attempt *dispatch.Attempt, response *exchange.Response) (readyAt clock.Instant, isPremature bool) {
 	isRateLimit := response.StatusCode == exchange.StatusTooManyRequests || response.RetryAfter != 0
 	isRefusal := response.Err != nil && response.StatusCode != 0 && !isRateLimit
-	if m.spec == nil || (!isRefusal && !m.isPredictedProposerSet(attempt, response.Set)) {
+	if m.spec == nil || (!isRefusal && !m.mayBePredictedProposerSet(attempt, response.Set)) {
 		return 0, false
+	}
+	if !isRefusal && !m.isPredictedProposerSet(attempt, response.Set) && m.hasSteadyStream(attempt.Upstream) {
+		return 0, false // The previous epoch is empty, or an event would have named its block.
 	}
 	start := m.spec.EpochStart(m.getRequestBoundary(&attempt.Request))
 	earliestAtSending := m.now.Earliest.Add(attempt.SentAt.Sub(m.now.Elapsed))
@@ -111,18 +116,28 @@ func (m *Machine) getRequestBoundary(request *exchange.Request) duty.Epoch {
 	}
 }
 
-// isPredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous boundary's
-// root. That is what an upstream answers before the epoch starts.
-func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+// mayBePredictedProposerSet reports whether set, which can be nil, holds proposers without lookahead under the previous boundary's
+// root. That is what an upstream answers before the epoch starts, whichever blocks it has imported since that boundary.
+func (m *Machine) mayBePredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
 	lacksLookahead := attempt.Endpoint == dutyset.ProposerEndpoint && m.getRequestBoundary(&attempt.Request) == attempt.Epoch
-	return set != nil && lacksLookahead && m.namesPreviousRoot(attempt, set)
+	return set != nil && lacksLookahead && m.isPreviousRoot(attempt, set.DependentRoot)
+}
+
+// isPredictedProposerSet excludes the set that is expected after an empty epoch, where both boundaries have one root.
+func (m *Machine) isPredictedProposerSet(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	return m.mayBePredictedProposerSet(attempt, set) && set.DependentRoot != attempt.Root
 }
 
 // namesPreviousRoot reports whether set names the root in use of the boundary before its own, instead of the expected
 // root. Its rows need not be of that root, and a reorg that empties the epoch between the two would make the name match.
 func (m *Machine) namesPreviousRoot(attempt *dispatch.Attempt, set *dutyset.Set) bool {
+	return m.isPreviousRoot(attempt, set.DependentRoot) && set.DependentRoot != attempt.Root
+}
+
+// isPreviousRoot reports whether root is in use for the boundary before that of attempt.
+func (m *Machine) isPreviousRoot(attempt *dispatch.Attempt, root duty.Root) bool {
 	previous := m.findVote(m.getRequestBoundary(&attempt.Request) - 1)
-	return previous != nil && set.DependentRoot == previous.choice.Root && set.DependentRoot != attempt.Root
+	return previous != nil && root == previous.choice.Root
 }
 
 // recordRequestOutcome keeps the upstream's last failure for the status. A node that was disconnected has probably restarted.

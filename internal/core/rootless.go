@@ -173,10 +173,10 @@ func (m *Machine) noteClosedStream(upstream int) {
 	u.streamClosedAt = m.now.Elapsed
 }
 
-// precedesSwitchProof reports whether attempt was sent before its upstream showed the chain after a closed stream.
+// precedesSwitchProof reports whether the first batch of attempt was requested before its upstream showed the chain after a closed stream.
 func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 	provenAt := m.upstreams[attempt.Upstream].switchProvenAt
-	return provenAt != clock.Never && attempt.SentAt < provenAt
+	return provenAt != clock.Never && attempt.GetStartTime() < provenAt
 }
 
 // voidResponse reports whether the response to attempt is dropped for preceding that proof, and records it. The repetition
@@ -184,7 +184,7 @@ func (m *Machine) precedesSwitchProof(attempt *dispatch.Attempt) bool {
 func (m *Machine) voidResponse(attempt *dispatch.Attempt) bool {
 	u := &m.upstreams[attempt.Upstream]
 	last := &u.voidedResponses[attempt.Kind]
-	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.SentAt && attempt.SentAt < last.voidedAt.Add(exchange.RequestTimeout)
+	isRepetition := last.voidedAt != 0 && last.switchProvenAt <= attempt.GetStartTime() && attempt.GetStartTime() < last.voidedAt.Add(exchange.RequestTimeout)
 	if isRepetition || !m.precedesSwitchProof(attempt) {
 		return false
 	}

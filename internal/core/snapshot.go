@@ -16,6 +16,8 @@ type Snapshot struct {
 	content
 	// leaseEnds is parallel to entries. Each query checks it, so that a lease ends even if the actor has not run.
 	leaseEnds [snapshotEpochCount][dutyset.EndpointCount]clock.Instant
+	// forkLeaseEnd is until when an upstream with the fork epochs of Spec confirms the chain.
+	forkLeaseEnd clock.Instant
 }
 
 type content struct {
@@ -27,6 +29,8 @@ type content struct {
 	// isLookupRecent is true if the validators that the last lookup did not find have no duties.
 	isLookupRecent bool
 	epoch          duty.Epoch
+	// hasForkLease is true if forkLeaseEnd is nonzero.
+	hasForkLease bool
 	// possibleGloasEpoch is the first epoch that can have payload attestations even if Spec has none.
 	possibleGloasEpoch duty.Epoch
 	// entries starts at the epoch before epoch.
@@ -49,6 +53,7 @@ func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
 	if next.isStarted {
 		next.epoch, next.isLookupRecent, next.possibleGloasEpoch = m.getEpoch(), m.schedule.IsLookupRecent(), m.identity.GetPossibleGloasEpoch()
+		next.forkLeaseEnd, next.hasForkLease = m.votes[0].choice.LeaseEnd, m.getSupporters() != 0
 	}
 	for entry := range m.schedule.ListEntries() {
 		if entry.Epoch < m.getAttesterBoundary() {
@@ -65,7 +70,7 @@ func (m *Machine) updateSnapshot() {
 	}
 	if next.content != m.snapshot.content {
 		next.Version++
-	} else if next.leaseEnds == m.snapshot.leaseEnds {
+	} else if next.leaseEnds == m.snapshot.leaseEnds && next.forkLeaseEnd == m.snapshot.forkLeaseEnd {
 		return
 	}
 	m.snapshot = new(next)

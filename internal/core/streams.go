@@ -85,6 +85,12 @@ func (m *Machine) getStreamDeadline() clock.Instant {
 	return next
 }
 
+// hasSteadyStream reports whether the upstream's stream has been open for a lease duration, and has omitted no block. It requires views.
+func (m *Machine) hasSteadyStream(upstream int) bool {
+	s := &m.upstreams[upstream].stream
+	return s.state == streamOpen && s.silentSince == 0 && m.now.Elapsed >= s.openedAt.Add(m.views.GetLeaseDuration())
+}
+
 func (m *Machine) closeStream(index int) {
 	if s := &m.upstreams[index].stream; s.state == streamConnecting || s.state == streamOpen {
 		s.state, m.effects.CloseStreams = streamClosing, append(m.effects.CloseStreams, index)
@@ -133,6 +139,8 @@ func (m *Machine) applyStreamEvent(event *exchange.Event) {
 		if s.openedAt != 0 {
 			m.requestProbe(event)
 			m.identity.RequestSpec(event.Upstream, m.now.Elapsed)
+		} else if m.views != nil {
+			m.views.RequestProbe(event.Upstream) // The first probe can have preceded a reorg that the stream does not replay.
 		}
 		s.state, s.openedAt = streamOpen, m.now.Elapsed
 	case m.countHeldInputs(event.Upstream) >= maxHeldInputCount:

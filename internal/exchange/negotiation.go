@@ -84,7 +84,7 @@ func getProgressKey(request *Request) progressKey {
 	return progressKey{route{request.Kind, request.Endpoint}, request.Epoch}
 }
 
-// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount, IsLimitTentative and Progress. All other arguments of request must be set.
+// PrepareRequest sets IsFallback, IsRouteFailing, MaxIDCount, IsLimitTentative, Progress and StartedAt. All other arguments of request must be set.
 func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	maps.DeleteFunc(n.variants, func(_ route, v variant) bool { return now >= v.expiresAt })
 	maps.DeleteFunc(n.progressByKey, func(_ progressKey, saved savedProgress) bool { return now >= saved.expiresAt })
@@ -93,7 +93,9 @@ func (n *Negotiation) PrepareRequest(request *Request, now time.Duration) {
 	request.IsFallback = request.IsFallback || (request.Kind == FetchHead && n.headerErrorCount >= maxHeaderErrorCount)
 	request.IsLimitTentative = request.MaxIDCount > 0 && now >= n.variants[key.route].limitConfirmedUntil
 	request.IsRouteFailing = now < n.failingUntil[request.Kind][request.Endpoint] || n.awaitsRecheck(request)
-	request.Progress = n.findProgress(request)
+	if request.Progress, request.StartedAt = n.findProgress(request), now; request.Progress != nil {
+		request.StartedAt = n.progressByKey[key].request.StartedAt
+	}
 }
 
 // awaitsRecheck reports whether request is an epoch's first fallback that omits every exited validator. One lookup finds

@@ -79,6 +79,8 @@ type Request struct {
 	IsLimitTentative bool
 	// Progress resumes an earlier attempt with the same arguments. It can be nil.
 	Progress *Progress
+	// StartedAt is when the first batch was requested: by this attempt, or by the first one that Progress is of.
+	StartedAt time.Duration
 }
 
 // IsProposerV1 reports whether the request is for the v1 proposer endpoint. Up to and including the Fulu fork epoch,

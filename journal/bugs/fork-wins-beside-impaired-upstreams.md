@@ -7,6 +7,6 @@
 - **Wrong guess:** This was first given up as having the input of a reorg that only one upstream shows. It has not: that reorg is newer than the last block of the others.
 - **Failed attempt:** At first a majority that had itself just moved to a fork kept its votes too (seed 7300221). A view that came from another final root is now excluded.
 - **Regression:** A model tester stopped a forked first upstream after one early head, and its fork kept firing. An early head now counts only until the next slot's end, and on an open stream.
-- **Cost:** If a majority follows a fork that has replaced no final root, and then fails, the fork's duties fire for 8 slots instead of one lease (`stopped-majority-keeps-its-fork`). That has the input of the fixed case, and needs two forked upstreams instead of one.
+- **Cost:** A majority on a fork that then failed [kept that fork firing](stopped-majority-keeps-its-fork.md). If it hangs or its streams close, its votes now only suspend the root, and the duties of the outage are lost.
 - **Open:** The first of two upstreams fails beside a forked second. That is the input of a forked first that is stopped for repair, and neither has a majority. After 8 slots, a reload or a restart, the same holds for a majority: the remaining upstream is the only one, and is believed.
 - **Test:** `outvoted_fork_does_not_win_a_short_outage_of_the_majority` and `lagging_header_confirms_the_root_that_a_reorg_has_kept` in `internal/core/testdata/impaired_voters.txt`. `TestPlans/slow_clock_rejects_all_heads_but_those_of_a_fork`. `TestKnownBugsOfTheVote` has the open part.

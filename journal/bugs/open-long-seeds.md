@@ -77,11 +77,11 @@ A model traced each seed that failed. "Later" seeds passed at `a90b201`, and fai
 | 9300599 | A slew after a correction | [`slew-after-a-corrected-clock`](slew-after-a-corrected-clock.md) |
 | 9100191, 9100269, 9300013; later 9101767 | At least half of the upstreams are balancers with a backend on a fork | `balancers-outvote-a-healthy-upstream` |
 | Later 9300083 | The first upstream misnames its roots after an empty epoch | `misnamed-root-without-a-reference` |
-| Later 7400257, a short seed | A head event of an earlier slot | [`old-head-event-during-a-commit`](old-head-event-during-a-commit.md) |
+| Later 7400257, a short seed | A head event of an earlier slot | [Fixed](old-head-event-during-a-commit.md) |
 | Later 9100330 | Both upstreams serve another chain for 469 ms, and its sync committee stays. Those faults alone gave no wrong duty in 80 seeds, before or after | `misrouted-sync-response`; not shrunk |
 | Later 9100407 | All four upstreams misname their roots | Probably `misnamed-root-without-a-reference` |
 | Later 9100303; short seed 7600519 | Stale answers beside forked upstreams | Not traced |
-| Short seed 7600961 | Without a stream, an epoch's only block arrives after the last probe. The next proposers are taken under the old root | `late-block-ends-an-empty-epoch`; no fix tried |
+| Short seed 7600961 | Without a stream, an epoch's only block arrives after the last probe. The next proposers are taken under the old root | [Fixed](late-block-ends-an-empty-epoch.md) |
 | 9102716 | The checker takes upstreams with a wrong spec to serve no root. The answer names the canonical one. | The checker's error, not corrected |
 | 9105509 | Unknown; it passes at `a90b201` and `594957d` | Not traced |
 

@@ -5,5 +5,5 @@
 - **Cause:** A stalled attempt is repeated from the start. The repetition's second batch then cancelled every other attempt at that upstream, including the one that was hundreds of batches ahead.
 - **Fix:** An attempt cancels only those of which fewer parts have arrived.
 - **Regression:** A connection that had slowed down halfway then cancelled each fast repetition, as another model tester showed. An attempt no longer cancels one that was sent after its first part.
-- **Cost:** A stalled attempt and its repetition both run until one ends, or the repetition is ahead. On a link of 400 KB/s, a model tester measured 56 s instead of 35 s after one stall (`stall-doubles-a-large-transfer`).
+- **Cost:** A stalled attempt and its repetition both run until [one has shown that it is faster](stall-doubles-a-large-transfer.md).
 - **Test:** `TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead`.

@@ -175,6 +175,20 @@ func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
 	return s.isOnStalledBranch(v, e) && v.head.Slot >= s.stalledBranches[s.findStalledBranch(e.boundary, e.root)].Slot
 }
 
+// getReplayEndSlot returns the slot from which a head shows that v does not replay the branch of e. It can after a restart, or if
+// it lags: another view has then made the same change of a final root, and has reverted it before e followed.
+func (s *Views) getReplayEndSlot(v *view, e *evidence) duty.Slot {
+	slot := v.interruptedSlot
+	for index := 0; index < len(s.views) && e.isFinal; index++ {
+		other := s.views[index].findEvidence(e.boundary)
+		hasReturned := other.isFinal && other.root == e.formerRoot && other.formerRoot == e.root && other.returnCount > e.returnCount
+		if hasReturned && other.adoptedAt <= e.adoptedAt {
+			slot = max(slot, other.adoptedSlot+1)
+		}
+	}
+	return slot
+}
+
 // mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.
 // A move to block ends the stall, so the root must be confirmed again before it wins a tie.
 func (s *Views) mayLeaveStalledBranch(v *view, block duty.Root) bool {
@@ -231,8 +245,8 @@ func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
 func (s *Views) NoteSuspendedRoot(boundary duty.Epoch, root duty.Root) {
 	for index := range s.views {
 		v := &s.views[index]
-		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < v.interruptedSlot {
-			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.interruptedSlot})
+		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < s.getReplayEndSlot(v, e) {
+			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: s.getReplayEndSlot(v, e)})
 		}
 	}
 }

@@ -90,6 +90,8 @@ type Attempt struct {
 	// partCount is the number of parts of the response that have arrived. From the first, a hedge would be wasted.
 	partCount   int
 	firstPartAt clock.Instant
+	// leaderPartCount is the highest partCount of the need's attempts at that upstream at firstPartAt.
+	leaderPartCount int
 	// isSuperseded is true if another attempt at the need, to the same upstream, is delivering a large response, or has answered
 	// while isUnmeasured.
 	isSuperseded bool
@@ -99,6 +101,9 @@ type Attempt struct {
 
 // Satisfies reports whether the attempt was sent for need.
 func (a *Attempt) Satisfies(need *Need) bool { return a.job.key == need.getKey() }
+
+// GetStartTime returns when the first batch of the attempt's response was requested. It precedes SentAt if the attempt resumes another.
+func (a *Attempt) GetStartTime() clock.Instant { return clock.Instant(0).Add(a.StartedAt) }
 
 // GetDueTime returns the DueAt of the attempt's need.
 func (a *Attempt) GetDueTime() clock.Instant { return a.job.dueAt }

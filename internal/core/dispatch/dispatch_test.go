@@ -14,7 +14,6 @@ import (
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 // fixture lists the same needs in every step, and wakes the dispatcher only at its deadlines.
@@ -166,7 +165,6 @@ func TestStalledAttemptAndItsRetryRunUntilTheRetryIsAhead(t *testing.T) {
 
 // Both attempts share one link, so the retry never catches up.
 func TestRetryThatIsNoFasterThanAResumedAttemptIsCancelled(t *testing.T) {
-	knownbug.ExpectFailure(t, "stall-doubles-a-large-transfer", "2 requests are in flight")
 	f := newFixture(1)
 	f.setNeeds(newNeed(1, 0))
 	f.dispatcher.MarkStarted(f.now, f.sent[0].ID)

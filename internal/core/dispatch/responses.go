@@ -26,13 +26,23 @@ func (d *Dispatcher) MarkStarted(now clock.Instant, requestID uint64) {
 	a.timeoutAt = now.Add(d.controllers[a.Upstream].getTimeout(getSizeLatency(&a.Request)))
 	if a.partCount++; a.partCount == 1 {
 		a.firstPartAt, a.yieldsAt = now, a.timeoutAt
-	} else if !a.isSuperseded {
-		for _, other := range d.attempts {
+	}
+	for _, other := range d.attempts {
+		switch {
+		case other.job != a.job || other.Upstream != a.Upstream:
+		case a.partCount == 1:
+			a.leaderPartCount = max(a.leaderPartCount, other.partCount)
+		case !a.isSuperseded && other.partCount < a.partCount:
 			// An attempt that followed the first part was sent because this one had stalled, and its connection can be faster.
-			isBehind := other.partCount < a.partCount && other.SentAt < a.firstPartAt
-			other.isSuperseded = other.isSuperseded || (other.job == a.job && other.Upstream == a.Upstream && isBehind)
+			other.isSuperseded = other.isSuperseded || other.SentAt < a.firstPartAt || a.hasKeptLead(other)
 		}
 	}
+}
+
+// hasKeptLead reports whether a has received as many parts as retry since the first part of retry. It takes two parts of a,
+// because only those span a whole interval.
+func (a *Attempt) hasKeptLead(retry *Attempt) bool {
+	return retry.partCount > 0 && a.partCount-retry.leaderPartCount >= max(retry.partCount-1, 2)
 }
 
 // CompleteAttempt ends an attempt with its response, and says how to follow up a failure. If the need is listed again, even

@@ -141,11 +141,18 @@ func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 		if registry := f.schedule.GetRegistry(); registry.IsLookupPending() && len(registry.GetIndices()) == 0 {
 			return false
 		}
-	case !p.IsAhead && p.reservedAt >= f.storage.pauseEndedAt && f.schedule.GetPendingSince(header.Type, header.Slot) != clock.Never:
+	case !p.IsAhead && p.reservedAt >= f.storage.pauseEndedAt && !f.hasVoteReopened(p):
 		// It has waited for the vote before its sync. During the sync, the clock can have stepped back.
 		return f.getDueDelay(header.Type, header.Slot) <= 0
 	}
 	return f.getFiringDelay(header.Type, header.Slot) <= 0
+}
+
+// hasVoteReopened reports whether the root of p is contested or suspended, or has lost its last lease to evidence that
+// arrived during the commit.
+func (f *Firer) hasVoteReopened(p *pendingRecord) bool {
+	pendingSince := f.schedule.GetPendingSince(p.Header.Type, p.Header.Slot)
+	return pendingSince == clock.Never || (pendingSince > p.reservedAt && !f.schedule.GetDuties(p.Header.Type, p.Header.Slot).IsDisputed)
 }
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.

@@ -48,7 +48,7 @@ type Choice struct {
 	IsFinal bool
 	// IsDecided is true if Root has supporters, and the answers of the awaited views cannot outvote them.
 	IsDecided bool
-	// IsContested is true if a view contradicts Root, and the answers of the awaited views can still replace it.
+	// IsContested is true if a view contradicts Root or it is an old head of a minority, and the answers of the awaited views can still replace it.
 	IsContested bool
 	// IsRestored is true if Root comes from the store, and no view has supported it since the start.
 	IsRestored bool
@@ -89,6 +89,9 @@ type Election struct {
 	Previous       Choice
 	Now            clock.Instant
 	Slot           duty.Slot
+	// silentVoters holds the absent views that RetainAbsentVotes has given a vote, and that can have been stopped:
+	// they announce no heads, and their stream has closed or their probes hang.
+	silentVoters UpstreamSet
 }
 
 // ChooseRoot returns the next choice.
@@ -110,8 +113,6 @@ func (e *Election) ChooseRoot() Choice {
 		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
-	case e.isOldHeadUndecided(&next):
-		next.State = Disputed
 	case next.Supporters != 0:
 		next.State = Verified
 	case isAwaiting:
@@ -126,7 +127,7 @@ func (e *Election) ChooseRoot() Choice {
 	} else if e.EarlierReports == nil && e.Previous.State == Orphaned && next.Root == e.Previous.Root {
 		next.Ancestor = unknownRoot // The vote that has replaced the ancestor has ended.
 	}
-	next.IsContested = e.isContested(ballots, &next, supportedSlot)
+	next.IsContested = e.isContested(ballots, &next, supportedSlot) || e.isOldHeadUndecided(&next)
 	next.IsRestored = e.Previous.IsRestored && next.Root == e.Previous.Root && next.Supporters == 0
 	isHeldByStalls := e.isHeldOnlyByStalledViews(&next)
 	next.DependsOnStall = isHeldByStalls || e.dependsOnStall(ballots)
@@ -134,7 +135,7 @@ func (e *Election) ChooseRoot() Choice {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
 	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
-		e.isHeldOnlyByFlags(ballots, &next), e.hasLastHolderRegressed(&next),
+		e.isHeldOnlyByFlags(ballots, &next), e.hasLastHolderRegressed(&next), e.dependsOnSilentVoters(ballots, winner),
 		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:

@@ -71,6 +71,17 @@ func (e *Election) dependsOnAmbiguousStall(ballots []ballot, winner duty.Root) b
 	return isAmbiguous && e.selectWinner(assumed) != winner
 }
 
+// dependsOnSilentVoters reports whether winner would lose without the votes of silentVoters. They can be in an outage beside
+// a fork, or have been stopped because they were the fork.
+func (e *Election) dependsOnSilentVoters(ballots []ballot, winner duty.Root) bool {
+	var buffer [32]ballot
+	assumed := append(buffer[:0], ballots...)
+	for index := range assumed {
+		assumed[index].isCounted = assumed[index].isCounted && !e.silentVoters.Contains(index)
+	}
+	return e.silentVoters != 0 && e.selectWinner(assumed) != winner
+}
+
 // isHeldOnlyByStalledViews reports whether every view that holds the final root of next has a confirmed stall, while one that
 // keeps up holds another final root. That view is a minority or optimistic, so it can follow a fork as well as a reorg.
 func (e *Election) isHeldOnlyByStalledViews(next *Choice) bool {

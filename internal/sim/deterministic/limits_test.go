@@ -41,7 +41,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"flagged_majority_returns_beside_a_fork_in_use":      {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
 	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
 	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"late_block_ends_an_empty_epoch":                     {bugName: "late-block-ends-an-empty-epoch", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
 	"all_upstreams_switch_chains_briefly":                {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
 	"slew_follows_a_corrected_clock":                     {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
 	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
