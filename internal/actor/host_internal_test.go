@@ -53,6 +53,8 @@ type host struct {
 	// now and bootedAt are true times since the start of epoch.
 	now, bootedAt, clockError time.Duration
 	clockID                   clock.ID
+	// undecidedSince is that of the clock record that the process has started with.
+	undecidedSince clock.Counter
 
 	// actor is nil while no process runs.
 	actor  *Actor
@@ -119,7 +121,7 @@ func (h *host) readClock() clock.Reading {
 	return clock.Reading{
 		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed,
 		Ambiguous: h.script.keptLag > 0, IsSelecting: h.script.keptLag > 0, DatesPendingUntil: h.script.datesPendingUntil,
-		Record:   clock.Record{HasUndecidedLead: !h.script.hasNoDate && clock.Instant(sample.Monotonic) < h.script.datesPendingUntil},
+		Record:   clock.Record{HasUndecidedLead: !h.script.hasNoDate && clock.Instant(sample.Monotonic) < h.script.datesPendingUntil, UndecidedSince: h.undecidedSince},
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/test/knownbug"
 )
 
@@ -283,9 +284,18 @@ func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
 	h.assertEvents(duty.Attester, "1 fired [1 2 3]")
 }
 
-// The clock record does not say which fence awaited the vote.
+// killAndInheritLead kills the process. If its clock record has an undecided lead, the next one gets the greatest lead in its first step.
+func (h *host) killAndInheritLead() {
+	written := h.actor.machine.(*scriptedMachine).firer.GetClockRecord()
+	h.killProcess()
+	if h.script.dateLead, h.script.datesPendingUntil = 0, 0; written.HasUndecidedLead {
+		h.script.dateLead, h.script.datesPendingUntil, h.undecidedSince = clock.GetMaxHeadAge(&h.spec), h.readClock().Elapsed+1, written.UndecidedSince
+	}
+	h.startProcess(0)
+	h.script.dateLead = 0
+}
+
 func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-in-a-date-vote-moves-fences", `are \["5 missed history_unknown \[1 2 3\]`)
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -293,8 +303,53 @@ func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.script.datesPendingUntil = h.readClock().Elapsed.Add(2 * tick)
 	h.runUntil(h.now + tick)
-	h.killProcess()
-	h.script.dateLead = 3 * slotDuration
+	h.killAndInheritLead()
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+}
+
+// newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's start on
+// that clock, the fence awaits the vote on a lead for 3 s more, and the attestation has moved to slot 5.
+func newHostInDateVote(t *testing.T) *host {
+	h := newHost(t)
+	h.runUntil(slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+	h.rebootHost()
+	h.restoreBackup(nil)
+	h.setTime(-2 * slotDuration)
+	h.script.attesterSlot = 5
+	h.runUntil(0)
+	h.script.datesPendingUntil = h.readClock().Elapsed.Add(3 * time.Second)
+	h.wakeProcess()
+	return h
+}
+
+func TestRebootDuringTheVoteOnALeadFindsNoLock(t *testing.T) {
+	h := newHostInDateVote(t)
+	h.script.isJustified = true
+	h.runUntil(slotDuration)
+	h.rebootHost()
+	h.setTime(4 * slotDuration)
+	h.script.datesPendingUntil = 0
+	h.runUntil(6 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestRestartBeforeThePostponementIsDurableMovesTheFence(t *testing.T) {
+	h := newHostInDateVote(t)
+	h.runUntil(slotDuration)
+	h.isHeld[CommitQueue], h.script.dateLead, h.script.datesPendingUntil = true, 3*slotDuration, 0
+	h.wakeProcess()
+	h.killAndInheritLead()
+	h.runUntil(6 * slotDuration)
+	h.assertAttestationCount(testValidator, 1)
+}
+
+func TestRestartAfterThePostponementIsDurableInheritsNoLead(t *testing.T) {
+	h := newHostInDateVote(t)
+	h.script.dateLead, h.script.datesPendingUntil = slotDuration, 0
+	h.runUntil(tick)
+	h.killAndInheritLead()
+	h.runUntil(6 * slotDuration)
+	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 fired [1 2]")
 }

@@ -49,7 +49,7 @@ func (e *Estimator) updateDateLead() {
 	if e.state == provisional && e.isAwaitingVotes && e.isAdmittedAtOnce() {
 		r.DatesPendingUntil = max(r.DatesPendingUntil, e.getVoteDeadline())
 	}
-	// The previous process stopped during the vote, and its Date is lost. The first step that can date the fences gets the greatest lead.
+	// A restart or a reload has ended the vote, and its Date is lost. The first step that can date the fences gets the greatest lead.
 	if r.Elapsed <= e.inheritedLeadEnd {
 		r.Accepted.DateLead, r.Record.HasUndecidedLead = e.heads.getMaxHeadAge(), true
 		if r.Confirmed {

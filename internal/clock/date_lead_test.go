@@ -108,6 +108,18 @@ func TestRestartDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 	f.assertDateVote("unchanged")
 }
 
+func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
+	f := slowStarts["an accepted clock"](t, 2)
+	f.probe(1, 0, 0)
+	f.ResetUpstreams(1)
+	f.read()
+	f.assertDateVote("postponed")
+	f.run(latency)
+	f.ResetUpstreams(2)
+	f.read()
+	f.assertDateVote("unchanged")
+}
+
 func TestFencesAwaitTheFirstDateAfterAQuickRestartOnAnAdmittedClock(t *testing.T) {
 	f := slowStarts["an admitted clock"](t, 1)
 	f.assertState("provisional", true)

@@ -87,7 +87,7 @@ type Estimator struct {
 	hasBeenConfirmed bool
 	former           FormerClock
 	startedAt        Counter
-	// inheritedLeadEnd is the first confirmed reading, or Never before it, if Config.Record has an undecided lead.
+	// inheritedLeadEnd is the first confirmed reading, or Never before it, after a restart or a reload has ended the vote on a lead.
 	inheritedLeadEnd Instant
 
 	reading Reading
@@ -263,7 +263,7 @@ func (e *Estimator) updateReading() {
 	// An interval of a whole slot leaves no firing window and does not identify the current slot.
 	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()
 	e.updateUsedClock(id)
-	r.Record.Former, r.Record.HasUndecidedLead = e.former, e.inheritedLeadEnd == Never
+	r.Record.Former, r.Record.HasUndecidedLead, r.Record.UndecidedSince = e.former, e.inheritedLeadEnd == Never, e.config.Record.UndecidedSince
 	if e.heads.spec != nil {
 		e.updateDateLead()
 	}
@@ -402,6 +402,9 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 
 // ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
+	if e.reading.Record.HasUndecidedLead {
+		e.inheritedLeadEnd = Never
+	}
 	e.heads.upstreams, e.heads.pendingUntil = make([]upstreamHead, upstreamCount), e.reading.Elapsed.Add(answerTimeout)
 }
 

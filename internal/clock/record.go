@@ -24,6 +24,8 @@ type Record struct {
 	HasCurrentHead bool
 	// HasUndecidedLead is true while a Date is ahead of the clock, and the fences await the other upstreams' answers.
 	HasUndecidedLead bool
+	// UndecidedSince is the request of the oldest of those fences, or zero if it can be any. A reading has that of Config.Record.
+	UndecidedSince Counter
 	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
 	WallLead time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
@@ -48,7 +50,7 @@ func (c FormerClock) getLatestAt(at Counter) time.Time {
 // Supersedes reports whether r is to be written over the record that was last written.
 func (r Record) Supersedes(written Record) bool {
 	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.IsAdmitted != written.IsAdmitted || r.Former != written.Former ||
-		r.HasUndecidedLead != written.HasUndecidedLead || r.HasCurrentHead != written.HasCurrentHead ||
+		r.HasUndecidedLead != written.HasUndecidedLead || r.UndecidedSince != written.UndecidedSince || r.HasCurrentHead != written.HasCurrentHead ||
 		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 

@@ -25,6 +25,8 @@ type fence struct {
 	checkedSets []*dutyset.Set
 	// awaitsDates is true from a step in which the fence is recent and a lead is pending or deferred, until that has been applied.
 	awaitsDates bool
+	// leadCommit is the first commit with the last postponement by the Date headers, or 0.
+	leadCommit commitNumber
 	// tentativeEnds holds each type's end on the later of two clocks, while either can be the right one. It is not stored.
 	tentativeEnds [duty.TypeCount]time.Time
 }
@@ -41,7 +43,9 @@ func (f *Firer) loadFences() {
 	for _, stored := range start.Fences {
 		// Under a wrong, shorter slot duration that has since been replaced, an earlier process counted epochs years ahead.
 		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
-		f.fences = append(f.fences, fence{Fence: stored, awaitsDates: inheritsLead && stored.Clock.BootID == start.BootID})
+		since := f.now.Record.UndecidedSince
+		hasWaited := stored.Clock.BootID == start.BootID && (since == 0 || clock.Counter(stored.Clock.Counter) >= since)
+		f.fences = append(f.fences, fence{Fence: stored, awaitsDates: inheritsLead && hasWaited})
 	}
 	switch {
 	case start.Marker.IsEmptied:
@@ -88,6 +92,9 @@ func (f *Firer) assignFenceTimes() {
 		requestedAt := clock.Counter(fence.Clock.Counter)
 		if !fence.hasTimes() || fence.Clock.ClockID != clockID || f.endsBeforeDates(fence) {
 			if dueBefore := f.getDueBefore(requestedAt); dueBefore.After(fence.DueBefore) {
+				if fence.hasTimes() && f.getDateLead(requestedAt) > 0 {
+					fence.leadCommit = f.storage.getNextCommit()
+				}
 				fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.getLastEpoch(requestedAt), f.storage.requestCommit()
 				fence.checkedSets = nil
 				f.restrictionVersion++
@@ -125,9 +132,22 @@ func (f *Firer) isRecentRequest(requestedAt clock.Counter) bool {
 	return f.now.Counter.Sub(datedAt) <= clock.GetMaxHeadAge(f.spec)
 }
 
-// MayAwaitDates reports whether a fence awaits the Date headers, or the fences are not loaded yet.
-func (f *Firer) MayAwaitDates() bool {
-	return f.cursor.state == cursorUnset || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsDates })
+// GetClockRecord returns the reading's record for the next process. It names the oldest fence that awaits the vote on a lead,
+// or whose postponement by that lead is not durable. Each later fence is at least as recent.
+func (f *Firer) GetClockRecord() clock.Record {
+	r := f.now.Record
+	if f.cursor.state == cursorUnset {
+		return r
+	}
+	r.HasUndecidedLead, r.UndecidedSince = false, 0
+	for index := range f.fences {
+		fence := &f.fences[index]
+		isUndecided := fence.awaitsDates && f.now.Record.HasUndecidedLead || !f.isDurable(fence.leadCommit)
+		if requestedAt := clock.Counter(fence.Clock.Counter); isUndecided && (!r.HasUndecidedLead || requestedAt < r.UndecidedSince) {
+			r.HasUndecidedLead, r.UndecidedSince = true, requestedAt
+		}
+	}
+	return r
 }
 
 // deferDateLead runs while the clock is unconfirmed. It keeps a fence recent until a confirmed reading applies the lead.

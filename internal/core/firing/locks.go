@@ -89,7 +89,8 @@ func (f *Firer) canWriteLock(epoch duty.Epoch) bool {
 func (f *Firer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
-	if !f.canWriteLock(epoch) {
+	// No later boot can postpone a fence that awaits the Date headers, and the lock would exempt the epoch from that boot's fence.
+	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsDates }) {
 		return
 	}
 	for index := range f.locks {
