@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // takeoverDelay is the shortest downtime in which a standby can fire.
@@ -111,4 +114,18 @@ func TestEpochThatAStandbyFenceBarsIsNotLocked(t *testing.T) {
 			t.Errorf("after a stop at %s, RebootCost is %q, expected a lock: %t", stoppedAt, cost, isLocked)
 		}
 	}
+}
+
+// Release 0.2.0 stored this fence after a downtime across the epoch's start, and went on attesting. The store is the same if
+// a standby has attested in that downtime under another root.
+func TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime(t *testing.T) {
+	knownbug.ExpectFailure(t, "upgrade-revives-a-downtime-fence", `are \["7 missed history_unknown`)
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.script.attesterSlot = 7
+	h.runUntil(4 * slotDuration)
+	downtime := record.Fence{IsDueOnly: true, FirstSlot: h.getSlot(-1), DueBefore: h.spec.SlotStart(h.getSlot(1)), LastEpoch: h.epoch}
+	require.NoError(t, h.actor.store.Commit(record.Commit{Fences: []record.Fence{downtime}}))
+	h.restartProcess()
+	h.runUntil(8 * slotDuration)
+	h.assertEvents(duty.Attester, "7 fired [1 2]")
 }

@@ -8,7 +8,7 @@ import "time"
 //
 // A Date on which the upstream's own head is early is a cache's or a proxy's, so it does not count. One that is off by over a
 // head's greatest age adds no bounds, nor does one that fits only by the latency of a hung probe. Both count like a pending upstream.
-func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instant) (laggingBounds interval, mayBeFast bool) {
+func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instant, wasLagging bool) (laggingBounds interval, mayBeFast bool) {
 	var laggingCount, pendingCount, otherCount int
 	for index := range s.upstreams {
 		u := &s.upstreams[index]
@@ -21,6 +21,8 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 			pendingCount++
 		case !u.isAnswering && s.countAnswering() > 0:
 			// The Date of an upstream that is down counts only until another one answers.
+		case wasLagging && date.isEmpty() && !s.hasAnsweredSinceStep(u):
+			// Its discarded Date can have been behind, so its heads do not count for the clock.
 		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !isCached:
 			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
 		case (isBehind || fitsByLatency) && !isCached:
@@ -35,7 +37,23 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 	return laggingBounds, true
 }
 
+// updateLaggingOffset sets mayBeFast and the LaggingOffset of a provisional clock. A restart, a reload and a step discard the
+// Date headers, so the offset stands until the answers to later probes decide the vote.
+func (e *Estimator) updateLaggingOffset() {
+	s := &e.heads
+	laggingBounds, mayBeFast := s.countLagVotes(e.getWallBounds(), e.reading.Counter, e.reading.Elapsed, e.wall.LaggingOffset != 0)
+	if !laggingBounds.isEmpty() || !mayBeFast && s.countUpstreams(s.hasAnsweredSinceStep) > 0 {
+		e.wall.LaggingOffset = laggingBounds.lower
+	}
+	e.mayBeFast = mayBeFast || e.wall.LaggingOffset != 0
+}
+
+// spanLaggingDates returns bounds, extended to the Date headers that are behind the recorded clock.
+func (r Record) spanLaggingDates(bounds interval) interval {
+	return interval{r.LaggingOffset, r.LaggingOffset}.span(bounds)
+}
+
 // isSpanningDates reports whether the interval spans a provisional wall clock and the earlier clocks of most Date headers.
 func (e *Estimator) isSpanningDates() bool {
-	return e.state == provisional && !e.laggingDates.isEmpty()
+	return e.state == provisional && e.wall.LaggingOffset != 0
 }

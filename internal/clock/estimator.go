@@ -24,7 +24,8 @@ const (
 //	                                                                 '--------> keptSelected <--> wallReturned
 //
 // From the last four, a step that ends near the kept clock leads to accepted, and any other large step to spanning.
-// From keptSelected and wallReturned, so does a slew that ends near it.
+// From keptSelected and wallReturned, so does a slew that ends near it. If the kept clock has a LaggingOffset, the probes and
+// such a step lead to provisional instead of wallSelected and accepted.
 type state string
 
 const (
@@ -74,9 +75,8 @@ type Estimator struct {
 	isWallRefuted bool
 	// isAwaitingVotes is true while pending upstreams can reject a provisional clock.
 	isAwaitingVotes bool
-	// laggingDates and mayBeFast are the results of countLagVotes for a provisional clock.
-	laggingDates interval
-	mayBeFast    bool
+	// mayBeFast is true while most Date headers are or can be behind a provisional clock.
+	mayBeFast bool
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -183,9 +183,10 @@ func (e *Estimator) updateState() {
 	isSteady := e.checkRate()
 	switch e.state {
 	case provisional:
-		e.judgeProvisionalClock()
 	case accepted:
-		if isSteady {
+		if e.wall.LaggingOffset != 0 {
+			e.state, e.wall.IsAccepted = provisional, false
+		} else if isSteady {
 			e.wall.WallLead = e.wallOffset - e.wall.Offset
 		}
 	case wallSelected:
@@ -206,6 +207,8 @@ func (e *Estimator) updateState() {
 	}
 	if e.state == keptSelected {
 		e.refuteWall()
+	} else if e.state == provisional {
+		e.judgeProvisionalClock()
 	}
 }
 
@@ -235,10 +238,10 @@ func (e *Estimator) getWallBounds() interval { return newInterval(e.wallOffset, 
 // getClockInUse returns the bounds and the identity of the clock in use, and the record for the next process.
 func (e *Estimator) getClockInUse() (interval, ID, Record) {
 	if e.isAmbiguous() {
-		return e.getKeptBounds().span(e.getWallBounds()), e.kept.ID, e.kept
+		return e.kept.spanLaggingDates(e.getKeptBounds().span(e.getWallBounds())), e.kept.ID, e.kept
 	}
 	if e.isSpanningDates() {
-		return e.laggingDates.span(e.getWallBounds()), e.wall.ID, e.wall
+		return e.wall.spanLaggingDates(e.getWallBounds()), e.wall.ID, e.wall
 	}
 	switch e.state {
 	case keptSelected:

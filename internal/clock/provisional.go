@@ -37,7 +37,7 @@ func (e *Estimator) judgeProvisionalClock() {
 	}
 	// The pending upstreams decide whether a Date that is ahead postpones the fences, so nothing may fire on its support alone.
 	isSupported := objectorCount+pendingCount <= supporterCount && (pendingCount == 0 || pendingCount <= supporterCount-leadingCount)
-	e.laggingDates, e.mayBeFast = s.countLagVotes(bounds, now, e.reading.Elapsed)
+	e.updateLaggingOffset()
 	switch {
 	case isSupported && currentCount > 0 && !e.mayBeFast && !e.mayFormerClockBeRight():
 		e.state, e.wall.IsAccepted, e.wall.IsRejected = accepted, true, false

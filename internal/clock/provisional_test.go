@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -259,12 +260,63 @@ func TestHungSecondUpstreamHoldsNoDutyAfterARebootInEmptySlots(t *testing.T) {
 	f.assertDateVote("unchanged")
 }
 
-func TestQuickRestartKeepsTheSpanOfAFastClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[4\.5s, 5\.5s\] around true time`)
-	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
-	f.probe(0, 0, 0)
-	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
-	f.run(1500*millisecond, f.assertExcludesNoTrueTime)
+// spanInterruptions holds the events that discard the Date headers.
+var spanInterruptions = map[string]func(*fixture){
+	"a restart":      func(f *fixture) { f.restart(f.reading.Record, startSlot, f.reading.Earliest) },
+	"a reload":       func(f *fixture) { f.ResetUpstreams(f.config.UpstreamCount) },
+	"a forward step": func(f *fixture) { f.stepWall(2 * time.Second) },
+	"a partial step": func(f *fixture) { f.stepWall(-1500 * millisecond) },
+	"an undone step": func(f *fixture) { f.stepWall(time.Minute); f.stepWall(-time.Minute) },
+	"a partial slew": func(f *fixture) { f.slew = -83333e-6; f.run(15*time.Second, f.assertExcludesNoTrueTime); f.slew = 0 },
+	"a restart after a step": func(f *fixture) {
+		f.stepWall(2 * time.Second)
+		f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	},
+}
+
+// newSpanningFixture reboots with a clock that is 5 s fast, beside right upstreams.
+func newSpanningFixture(t *testing.T, upstreamCount int) *fixture {
+	f := newRebootedFixture(t, upstreamCount, 5*time.Second, time.Minute)
+	for upstream := range upstreamCount {
+		f.probe(upstream, 0, 0)
+	}
+	return f
+}
+
+func TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders(t *testing.T) {
+	for name, interrupt := range spanInterruptions {
+		for upstreamCount := 1; upstreamCount <= 3; upstreamCount++ {
+			t.Run(fmt.Sprintf("%s, %d upstreams", name, upstreamCount), func(t *testing.T) {
+				f := newSpanningFixture(t, upstreamCount)
+				interrupt(f)
+				for upstream := range upstreamCount {
+					f.addHead(clock.HeadReport{Upstream: upstream, Slot: f.getHead(0)})
+				}
+				f.run(2*answerTimeout, f.assertExcludesNoTrueTime)
+				f.probe(0, 0, 0)
+				f.run(2*answerTimeout, f.assertContainsTrueTime)
+				f.assertState("provisional", true)
+			})
+		}
+	}
+}
+
+func TestCorrectionOfEitherClockEndsAnInterruptedSpan(t *testing.T) {
+	for name, interrupt := range spanInterruptions {
+		for _, isHostCorrected := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, host corrected %t", name, isHostCorrected), func(t *testing.T) {
+				f := newSpanningFixture(t, 2)
+				if interrupt(f); isHostCorrected {
+					f.setWallError(0)
+				}
+				f.run(answerTimeout)
+				f.probe(0, 0, f.sample.Wall.Sub(f.trueTime))
+				f.run(answerTimeout)
+				f.assertState("accepted", true)
+				f.assertNear("the margin", f.getMargin(), maxDrift, 0)
+			})
+		}
+	}
 }
 
 func TestCorrectionOfAProvisionalClockIsAcceptedIfTheDateHeadersExcludeTheFormerOne(t *testing.T) {
@@ -297,7 +349,6 @@ func TestWrongStepInAnOutageKeepsAClockThatSpansTheDateHeaders(t *testing.T) {
 }
 
 func TestFurtherStepDoesNotAcceptAFastClockAgainstTheDateHeaders(t *testing.T) {
-	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[6\.5s, 7\.5s\] around true time`)
 	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
 	f.probe(0, 0, 0)
 	f.stepWall(2 * time.Second)

@@ -26,6 +26,8 @@ type Record struct {
 	HasUndecidedLead bool
 	// UndecidedSince is the request of the oldest of those fences, or zero if it can be any. A reading has that of Config.Record.
 	UndecidedSince Counter
+	// LaggingOffset is the earliest offset of the Date headers while most of them are behind the clock of a boot, and zero otherwise.
+	LaggingOffset time.Duration
 	// WallLead is the wall clock's offset minus Offset when it last was steady or stepped. Offset lags small steps and slews.
 	WallLead time.Duration
 	// Former is the clock that has shown the latest time among those that this boot has used and replaced.
@@ -51,7 +53,8 @@ func (c FormerClock) getLatestAt(at Counter) time.Time {
 func (r Record) Supersedes(written Record) bool {
 	return r.ID != written.ID || r.IsAccepted != written.IsAccepted || r.IsRejected != written.IsRejected || r.IsAdmitted != written.IsAdmitted || r.Former != written.Former ||
 		r.HasUndecidedLead != written.HasUndecidedLead || r.UndecidedSince != written.UndecidedSince || r.HasCurrentHead != written.HasCurrentHead ||
-		(r.WallLead-written.WallLead).Abs() > scaleDuration(recordInterval, maxRateError) || r.ValidAt.Sub(written.ValidAt) >= recordInterval
+		max((r.WallLead-written.WallLead).Abs(), (r.LaggingOffset-written.LaggingOffset).Abs()) > scaleDuration(recordInterval, maxRateError) ||
+		r.ValidAt.Sub(written.ValidAt) >= recordInterval
 }
 
 func (r Record) getBounds(now Counter, radius time.Duration) interval {

@@ -46,9 +46,12 @@ func (e *Estimator) selectClock() {
 	case e.reading.Elapsed >= e.selectionEnd && !e.canReviseSelection(t):
 		return
 	case t.keptHead > 0 && (-lead > t.pendingCount || lead == 0 && t.pendingCount == 0 && t.keptHead > t.wallHead):
-		e.state = keptSelected
+		e.state, e.kept.LaggingOffset = keptSelected, 0
 	case t.supporterCount > 0 && (lead > t.pendingCount || lead == t.pendingCount && !e.isWallFarAhead()):
-		e.state = wallSelected
+		// The Date headers were behind the kept clock, and this vote ignores one that fits neither clock.
+		if e.state = wallSelected; e.kept.LaggingOffset != 0 {
+			e.state, e.wall.LaggingOffset, e.wall.HasCurrentHead = provisional, e.kept.LaggingOffset, true
+		}
 	default:
 		return
 	}
@@ -99,6 +102,7 @@ func (e *Estimator) refuteWall() {
 		e.isWallRefuted = t.wallHead <= t.keptHead || e.isWallRefuted && e.reading.Elapsed >= e.selectionEnd
 		return
 	}
-	earlyCount := s.countUpstreams(func(u *upstreamHead) bool { return s.isEarly(u, wallBounds) })
+	// A head that is early on both clocks does not show that the kept one is right.
+	earlyCount := s.countUpstreams(func(u *upstreamHead) bool { return s.isEarly(u, wallBounds) && !s.isEarly(u, e.getKeptBounds()) })
 	e.isWallRefuted = e.isWallRefuted || earlyCount > 0 && earlyCount >= t.supporterCount || s.isBeforeSlot(e.reading.Counter, s.newestSlot, wallBounds)
 }

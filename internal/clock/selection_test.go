@@ -118,6 +118,17 @@ func TestBackwardStepStaysRefutedUntilTheNextBlock(t *testing.T) {
 	f.run(3*time.Second, f.assertContainsTrueTime)
 }
 
+func TestHeadThatIsEarlyOnBothClocksDoesNotRefuteACorrection(t *testing.T) {
+	const formerError = 2500 * millisecond
+	f := newFixture(t, mainnetSlot, 1, formerError)
+	f.probe(0, 0, formerError)
+	f.setWallError(0)
+	f.probe(0, 0, formerError)
+	f.assertState("kept_selected", true)
+	f.addHead(clock.HeadReport{Slot: startSlot + 1000})
+	f.assertContainsTrueTime()
+}
+
 func TestRightWallClockIsSelectedAgainBesideAFastOscillator(t *testing.T) {
 	f := newAcceptedFixture(t, 2*time.Second, 1, 0)
 	f.rate, f.slew = 0.06, -0.06

@@ -11,8 +11,8 @@ import (
 
 const (
 	clockRecordExtension = ".clock"
-	// clockRecordSize has 9 fields. A released record can have only the first 4.
-	clockRecordSize      = sha256.Size + 9*8 + codec.ChecksumSize
+	// clockRecordSize has 10 fields. A released record can have only the first 4.
+	clockRecordSize      = sha256.Size + 10*8 + codec.ChecksumSize
 	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
 )
 
@@ -31,7 +31,7 @@ func (s *Store) ReadClockRecord() clock.Record {
 		clockRecord.IsRejected, clockRecord.IsAdmitted, clockRecord.WallLead = flags&1 != 0, flags&2 != 0, time.Duration(d.ReadUint64())
 		clockRecord.HasUndecidedLead, clockRecord.HasCurrentHead = flags&4 != 0, flags&8 != 0
 		clockRecord.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
-		clockRecord.UndecidedSince = clock.Counter(d.ReadUint64())
+		clockRecord.UndecidedSince, clockRecord.LaggingOffset = clock.Counter(d.ReadUint64()), time.Duration(d.ReadUint64())
 	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
@@ -43,7 +43,7 @@ func (s *Store) ReadClockRecord() clock.Record {
 func (s *Store) WriteClockRecord(r clock.Record) error {
 	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt), codec.PackFlags(r.IsAccepted),
 		codec.PackFlags(r.IsRejected, r.IsAdmitted, r.HasUndecidedLead, r.HasCurrentHead), uint64(r.WallLead), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil),
-		uint64(r.UndecidedSince))
+		uint64(r.UndecidedSince), uint64(r.LaggingOffset))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

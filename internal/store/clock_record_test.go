@@ -25,7 +25,7 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	assertRecord(clock.Record{})
 	require.NoError(t, n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 3, uint64(time.Hour), 5, 1)))
 	assertRecord(clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsAccepted: true})
-	rejected := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsRejected: true, IsAdmitted: true, HasUndecidedLead: true, UndecidedSince: -4, HasCurrentHead: true, WallLead: -time.Second, Former: clock.FormerClock{LatestOffset: time.Minute, UsedUntil: -2}}
+	rejected := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsRejected: true, IsAdmitted: true, HasUndecidedLead: true, UndecidedSince: -4, LaggingOffset: time.Second, HasCurrentHead: true, WallLead: -time.Second, Former: clock.FormerClock{LatestOffset: time.Minute, UsedUntil: -2}}
 	for _, written := range []clock.Record{rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, IsAccepted: true}} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)

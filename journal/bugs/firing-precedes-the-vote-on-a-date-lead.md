@@ -8,6 +8,6 @@
 - **Two regressions,** found by a model tester and fixed: each restart renewed every fence's period, which revived ended ones (`TestQuickRestartLetsNoDateReviveAFence`). The fence of an addition delayed all validators; it now bars its own during the vote (`TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther`). At first it also barred them while no `Date` was ahead (`TestWaitForTheFirstDateBarsNoAddedValidator`).
 - **Result:** 0 of 600 targeted plans repeat a duty; 148 did, together with [the delayed header](delayed-date-shortens-a-fence.md).
 - **Cost:** Up to 3 s of delay after a fence, beside a fast and a pending upstream. A fast first upstream of two extends a fence.
-- **Open,** found by a model tester: the next process gives the greatest lead to every fence of the boot, also to an ended one that did not wait (`restart-in-a-date-vote-moves-fences`). Left to try: name the waiting fence in the clock record.
+- **A third,** also found by a model tester: the next process gave the greatest lead to every fence of the boot, also to an ended one that did not wait. It is [fixed, with three gaps of the vote](date-vote-is-lost.md).
 - **Limit:** The first of two upstreams shares the slow clock. The inputs are those of a right clock beside a fast fallback, which must not override the first upstream.
 - **Test:** `internal/clock/date_lead_test.go`, `TestDutyThatALeadWouldFenceWaitsForTheDateHeaders`, and the plans `slow_restore_beside_a_hung_upstream` and `slow_restore_beside_a_hung_first_upstream`.

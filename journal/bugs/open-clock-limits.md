@@ -24,3 +24,7 @@ slots and duties until it is undone, although every upstream keeps delivering bl
 
 For long seed 1004908, in which one `Date` of two shares an error of 48 s, a tie rejected a boot's clock if the objector was synced by its own `Date`. That ended the
 repeat. But a model tester showed that one slow upstream then silenced a right clock in empty slots, and that a hung one cost a slot. It was undone.
+
+[Keeping the span to the `Date` headers](interruption-ends-the-span-of-a-fast-clock.md) across a restart, a step and a slew ended other repeats, but not those of 1004908 and 2000833:
+in neither are most headers behind the clock. `TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots` has the second situation of the first. That of the second is
+any start in empty slots beside an upstream without `Date` headers.
