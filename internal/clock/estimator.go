@@ -207,7 +207,8 @@ func (e *Estimator) updateState() {
 	}
 	if e.state == keptSelected {
 		e.refuteWall()
-	} else if e.state == provisional {
+	}
+	if e.state == provisional {
 		e.judgeProvisionalClock()
 	}
 }

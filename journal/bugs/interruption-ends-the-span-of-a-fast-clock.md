@@ -5,7 +5,7 @@
 - **Cause:** The span existed only in the `Date` headers in memory. After a large step or slew the clock was selected by the vote between two clocks, which ignores a `Date` that fits neither.
 - **Fix:** The clock record has the span's earliest offset. It stands until answers to later probes decide the vote again, and the interval includes it while it spans a step. A wall clock that is selected after such a step is provisional again.
 - **First version:** It let the offset expire after 3 s, and counted a hung upstream's old head for the clock. Three hung upstreams of four then accepted a clock that was 14 s fast.
-- **Result:** Of 400 targeted plans, 28 repeated a duty and 6 do. In those, a `Date`'s truncation or a latency of 2.5 s hides an error of 2 to 3 s.
+- **Result:** Of 400 targeted plans, 28 repeated a duty and 5 do. In those, a `Date`'s truncation or a latency of 2.5 s hides an error of 2 to 3 s.
 - **Not built:** Keeping the span while a slow response's `Date` fits both clocks. A corrected host would stay late for as long as its upstream is slow.
 - **Cost:** None unless most `Date` headers were over 1 s behind at the boot. Then duties stay late through a restart in an outage, and after a correction until a probe is answered. The clock record has one more field.
 - **Test:** `TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders`, `TestCorrectionOfEitherClockEndsAnInterruptedSpan`, and the plans `step_interrupts_the_span_of_a_fast_clock` and `step_of_a_fast_clock_beside_hung_upstreams`.
