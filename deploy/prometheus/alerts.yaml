@@ -20,6 +20,13 @@ groups:
         expr: |
           dutyd:operator:ready == 1 unless on (instance) dutyd_validators{job="dutyd",state=~"pending|unknown"} > 0
           or (dutyd:operator:known and dutyd:operator:ready == 0)
+      # 1 for a target with active validators whose last scrape lacks the parameter clusters=true, and 0 for the others.
+      - record: dutyd:operator:unclustered
+        expr: |
+          group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0
+            and timestamp(dutyd_validators{job="dutyd",state="active"}) >= on (instance) group_left () dutyd:operator:scrape_time)
+          unless max by (instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"})) >= dutyd:operator:scrape_time
+          or 0 * dutyd:operator:ready
       # 1 for each operator of a cluster with an active validator. One that is down keeps a cluster until no other has an active
       # validator of it, and either a former member still lists it, as after an exit, or the threshold has dropped it. Without the
       # scrape parameter clusters=true, all operators form one cluster without an ID.
@@ -27,6 +34,7 @@ groups:
         expr: |
           group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} > 0)
           or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
+          or dutyd:operator:unclustered == 1
           or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0 unless on (cluster_id) ((
             dutyd_cluster_active_validators{job="dutyd"} == 0 and on (instance) dutyd:operator:ready == 1
               and on (cluster_id, instance) dutyd:cluster_operator:known
@@ -37,7 +45,11 @@ groups:
       - record: dutyd:cluster_operator:known
         expr: |
           dutyd:cluster_operator:member
-          or (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready and on (cluster_id) dutyd:cluster_operator:member)
+          or ((dutyd:cluster_operator:known or last_over_time(dutyd:cluster_operator:former[1h]))
+            and on (instance) dutyd:operator:ready and on (cluster_id) dutyd:cluster_operator:member)
+      # Only the latter. They are few, so a range can keep them through a downtime of Prometheus.
+      - record: dutyd:cluster_operator:former
+        expr: dutyd:cluster_operator:known unless dutyd:cluster_operator:member
       # The active validators for which an operator can fire.
       - record: dutyd:cluster_operator:validators
         expr: |
@@ -87,13 +99,15 @@ groups:
             sum without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())
             - max without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())))
           or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
-      # Available operators that can fire for as many validators as most of the others, but not for the same ones.
+      # Available operators that can fire for as many validators as most of the others, but not for the same ones. A target
+      # has two checksums after a restart of Prometheus that changes its labels.
       - record: dutyd:cluster:mismatched_operators
         expr: |
           count by (cluster_id) (dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1)
           - max by (cluster_id) (count_values by (cluster_id) (
             "checksum", dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1))
           unless on (cluster_id) changes(dutyd_cluster_validators_checksum{job="dutyd"}[15s]) > 0
+          unless on (cluster_id) count by (cluster_id, instance) (dutyd_cluster_validators_checksum{job="dutyd"}) > 1
           or 0 * dutyd:cluster:dissenting_operators
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
       # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster.
@@ -106,7 +120,7 @@ groups:
             count by (cluster_id) (dutyd:cluster_operator:known)
             + scalar(count(dutyd:operator:ready == 0 unless dutyd:operator:known unless on (instance) dutyd:cluster_operator:known) or vector(0))
             >= scalar(dutyd:threshold)
-          )
+          ) unless on (cluster_id) (dutyd_cluster_active_validators{job="dutyd",cluster_id!=""} and on (instance) dutyd:operator:unclustered == 1)
       - alert: DutydMarginLost
         expr: dutyd:cluster:margin <= 0
         labels: {severity: warning}

@@ -568,6 +568,48 @@ tests:
     alert_rule_test:
       - {alertname: DutydQuorumLost, eval_time: 3m}
       - {alertname: DutydQuorumLost, eval_time: 8m}
+  # Such a restart removes the scrape parameter clusters, and operators c and d, which were down, then return.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x9"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x9"}
+      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "8x9"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8 8"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x9"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x9"}
+      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "8x9"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8 8"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 0 1x7"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 stale 1x7"}
+      - {series: 'dutyd_validators{job="dutyd",instance="c",state="active"}', values: "8 stale 8x7"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 0 1x7"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 stale 1x7"}
+      - {series: 'dutyd_validators{job="dutyd",instance="d",state="active"}', values: "8 stale 8x7"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8 stale"}
+    promql_expr_test:
+      - {expr: "dutyd:cluster:margin", eval_time: 3m, exp_samples: [{labels: "dutyd:cluster:margin", value: 1}]}
+      - {expr: "dutyd:cluster:margin", eval_time: 9m, exp_samples: [{labels: "dutyd:cluster:margin", value: 1}]}
+  # Each target gets another label during such a restart, and a validator exits.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "7x4"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "88"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "_ 77x3"}
+      - {series: 'up{job="dutyd",instance="b",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "7x4"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "88"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "_ 77x3"}
+      - {series: 'up{job="dutyd",instance="c",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c",zone="z"}', values: "1x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "7x4"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "88"}
+      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "_ 77x3"}
+    promql_expr_test:
+      - {expr: "dutyd:cluster:margin", eval_time: 3m, exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]}
   # Operator d is on another chain.
   - interval: 1m
     input_series:

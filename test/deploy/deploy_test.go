@@ -54,6 +54,10 @@ func TestQuorumAlertFollowsAListChangeWithinTwoSlots(t *testing.T) {
 	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/removed_validator.yaml")
 }
 
+func TestLostQuorumOutlastsADowntimeOfPrometheus(t *testing.T) {
+	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/prometheus_downtime.yaml")
+}
+
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	binary, directory, arguments := buildDaemon(t), t.TempDir(), []string{"verify"}
 	for _, name := range []string{"dutyd.service", "dutyd-time-sync.service"} {
