@@ -184,6 +184,7 @@ func TestDutiesWithoutQuorum(t *testing.T) {
 		"two late":               {"aaaa", [][]duty.Event{fired, fired, late, late}, newShortfall(5, 2, true)},
 		"one lost its history":   {"aaaa", [][]duty.Event{fired, fired, fenced, late}, newShortfall(5, 2, false)},
 		"one unconfirmed":        {"aaaa", [][]duty.Event{fired, fired, unconfirmed, late}, newShortfall(5, 2, false)},
+		"one had a downtime":     {"aaaa", [][]duty.Event{fired, fired, newEvent(duty.Missed, duty.ReasonDowntime, 5, 'a'), late}, newShortfall(5, 2, false)},
 		"two unresolved":         {"aaaa", [][]duty.Event{fired, fired, unresolved, unresolved}, newShortfall(5, 2, true)},
 		"all unresolved":         {"aaa-", [][]duty.Event{unresolved, unresolved, unresolved}, []Shortfall{{5, duty.Attester, "alpha", []duty.ValidatorIndex{}, 0, false}}},
 		"two on a fork":          {"aabb", [][]duty.Event{fired, fired, onFork, onFork}, newShortfall(6, 2, true)},

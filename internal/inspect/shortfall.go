@@ -116,7 +116,8 @@ func countFirings(nodes []*nodeState) (outcomes map[dutyKey]dutyOutcome, isKnown
 					firedCounts[assigned]++
 					isKnown[nodeDuty{node, key}] = true
 				} else if _, hasEvent := isKnown[nodeDuty{node, key}]; !hasEvent {
-					isKnown[nodeDuty{node, key}] = event.Status != duty.Unconfirmed && event.Reason != duty.ReasonHistoryUnknown
+					// The operator's standby can have fired in a downtime.
+					isKnown[nodeDuty{node, key}] = event.Status != duty.Unconfirmed && event.Reason != duty.ReasonHistoryUnknown && event.Reason != duty.ReasonDowntime
 				}
 				if firedCounts[assigned] >= outcomes[key].firedCount {
 					outcomes[key] = dutyOutcome{event.Slot, firedCounts[assigned]}
