@@ -385,3 +385,20 @@ func TestCursorsKeepTheirPositionsInACorrectedChain(t *testing.T) {
 		expectEvent(t, ranged, duty.SlotEvent, 8, duty.Missed, duty.ReasonNoRecord)
 	})
 }
+
+func TestCursorWithAnEndedRangeWaitsAtHeldSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := newNode()
+		defer node.Log.Close()
+		node.Log.HoldSlots(98, 100)
+		node.PublishSlot(100)
+		cursor := openCursor(t, node, duty.SubscribeOptions{FromSlot: new(duty.Slot(97)), ToSlot: new(duty.Slot(98))})
+		expectEvent(t, cursor, duty.SlotEvent, 97, duty.Missed, duty.ReasonNoRecord)
+		expectNoEvent(t, cursor, nil)
+		time.AfterFunc(time.Second, node.Log.ReleaseSlots)
+		if event, err := cursor.Next(t.Context()); err != nil || event.Slot != 98 {
+			t.Errorf("Next() = slot %d, %v; expected slot 98", event.Slot, err)
+		}
+		expectNoEvent(t, cursor, io.EOF)
+	})
+}

@@ -108,7 +108,7 @@ func (l *Log) Publish(records []record.Record) {
 func (l *Log) SetFirstCompleteSlot(slot duty.Slot) { l.firstCompleteSlot = slot }
 
 // HoldSlots makes cursors wait at the archive's slots in [start, end) until ReleaseSlots, because their records can still
-// change and a cursor never returns to a slot. A historical cursor does not wait. It must precede the first Publish.
+// change and a cursor never returns to a slot. It must precede the first Publish.
 func (l *Log) HoldSlots(start, end duty.Slot) { l.heldStart, l.heldEnd = start, end }
 
 // ReleaseSlots ends HoldSlots. The publisher calls it, after the first Publish.

@@ -125,7 +125,7 @@ func (b *batch) loadSlot(ctx context.Context) error {
 		b.events = slotEvents{slot: slot}
 	case slot >= b.current.getOldestSlot():
 		b.events = slotEvents{slot: slot, records: b.current.getRecords(slot)}
-	case slot >= b.current.heldStart && slot < b.current.heldEnd && !b.isHistorical:
+	case slot >= b.current.heldStart && slot < b.current.heldEnd:
 		return errNoEvent
 	case slot > b.groupEnd:
 		return errGroupEnded
