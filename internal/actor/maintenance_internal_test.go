@@ -36,3 +36,23 @@ func TestStopStoresTheLastOutcomeWhileMaintenanceIsBlocked(t *testing.T) {
 	h.assertStored(opened.ReadSlot, duty.Attester, 4, "3 fired [1 2]")
 	require.NoError(t, opened.Close())
 }
+
+func TestNodeWithoutDueDutiesIsNotReadyOnADeadDisk(t *testing.T) {
+	for name, breakDisk := range map[string]func(*host){"full": (*host).fillDataDisk, "stalled": func(h *host) { h.isHeld[CommitQueue] = true }} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t)
+			h.script.attesterSlot = 7
+			h.runUntil(2 * slotDuration)
+			h.assertNotReadyReason("")
+			breakDisk(h)
+			h.runUntil(4 * slotDuration)
+			h.assertNotReadyReason("store_error")
+			h.fileSystem.SetHook(nil)
+			h.isHeld[CommitQueue] = false
+			h.runUntil(5 * slotDuration)
+			h.assertNotReadyReason("")
+			h.runUntil(8 * slotDuration)
+			h.assertEvents(duty.Attester, "7 fired [1 2]")
+		})
+	}
+}

@@ -89,7 +89,7 @@ func (f *Firer) submitBackgroundWork() {
 	case b.maintenanceAt != 0 && (f.now.Elapsed >= b.maintenanceAt || f.canMaintainEarly()):
 		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
 		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
-		if f.needsCommitForOutcomes() {
+		if f.needsMaintenanceCommit() {
 			f.storage.requestCommit()
 		}
 	case f.now.Elapsed >= b.retryAt && !f.storage.needsRebind:
@@ -98,13 +98,14 @@ func (f *Firer) submitBackgroundWork() {
 	b.isBusy = f.effects.Background != nil
 }
 
-// needsCommitForOutcomes reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring.
-func (f *Firer) needsCommitForOutcomes() bool {
+// needsMaintenanceCommit reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring, or
+// whether neither slot has a commit. Only a commit shows that the disk works, and readiness depends on that.
+func (f *Firer) needsMaintenanceCommit() bool {
 	outcomes := f.storage.outcomes.records
-	if len(outcomes) == 0 || outcomes[0].Header.Slot < f.cursor.slot {
-		return len(outcomes) > 0
+	if len(outcomes) > 0 && outcomes[0].Header.Slot < f.cursor.slot {
+		return true
 	}
-	return !f.hasAnyDuties(f.cursor.slot + 1)
+	return (len(outcomes) > 0 || f.storage.lastSlot < f.cursor.slot) && !f.hasAnyDuties(f.cursor.slot+1)
 }
 
 // scheduleMaintenance schedules one maintenance per slot, at the start of the longest gap between firing instants.
@@ -132,7 +133,7 @@ func (f *Firer) getLastDueDelay() (delay time.Duration) {
 func (f *Firer) canMaintainEarly() bool {
 	outcomes := &f.storage.outcomes
 	hasEnded := len(f.pending) == 0 && outcomes.appendedCount == len(outcomes.records)
-	return hasEnded && f.getLastDueDelay() == 0 && !f.needsCommitForOutcomes()
+	return hasEnded && f.getLastDueDelay() == 0 && !f.needsMaintenanceCommit()
 }
 
 // CompleteBackgroundOperation applies the result of Effects.Background. After an error a commit tests the disk, and
