@@ -133,7 +133,7 @@ func TestResumedStreamHasProposalsThatResolveAfterTheFence(t *testing.T) {
 	runResumeBeforeFulu(t, 1700*time.Millisecond)
 }
 
-func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {
+func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyInAGap(t *testing.T) {
 	for lastStartSlot, expected := range map[duty.Slot]duty.Reason{boundarySlot + 6: duty.ReasonDeadline, boundarySlot + 3*32 + 6: duty.ReasonNoRecord} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			isAssigned := func(v duty.Validator) bool {
@@ -149,7 +149,7 @@ func TestEmptySlotOfAnEarlierProcessLacksRecordsOnlyAfterAGap(t *testing.T) {
 				f.stopScheduler()
 			}
 			f.startScheduler()
-			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: expected, lastStartSlot - 7: expected} {
+			for slot, reason := range map[duty.Slot]duty.Reason{startSlot - 2: duty.ReasonNoRecord, startSlot + 1: duty.ReasonDeadline, lastStartSlot - 7: expected} {
 				subscription, err := f.scheduler.Subscribe(scheduler.SubscribeOptions{FromSlot: &slot, ToSlot: &slot})
 				require.NoError(t, err)
 				if event, err := subscription.Next(t.Context()); err != nil || event.Reason != reason {
@@ -352,7 +352,6 @@ func TestCheckOfPastSetsLeavesTheFirstProbeAfterARebootToTheVote(t *testing.T) {
 }
 
 func TestDowntimeWithOnlyTheSyncSetIsNotComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "deadline"`)
 	const slot = boundarySlot + 34
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.sleepUntil(boundarySlot, 0)
@@ -370,7 +369,6 @@ func TestDowntimeWithOnlyTheSyncSetIsNotComplete(t *testing.T) {
 }
 
 func TestProposalOfADiskFaultBeyondTheStoredSetsIsReportedAfterARestart(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "no line names the proposal")
 	const slot = boundarySlot + 34
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		f.startScheduler()
@@ -385,4 +383,34 @@ func TestProposalOfADiskFaultBeyondTheStoredSetsIsReportedAfterARestart(t *testi
 			t.Errorf("no line names the proposal of slot %d", slot)
 		}
 	})
+}
+
+func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
+	const slot = boundarySlot + 5*32 + 1
+	for _, isReboot := range []bool{false, true} {
+		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+			f.startScheduler()
+			f.sleepUntil(startSlot+2, 0)
+			f.stopScheduler()
+			if isReboot { // A restored store looks the same, and its successor can have fired.
+				require.NoError(t, os.RemoveAll(f.config.RuntimeDir))
+			}
+			f.sleepUntil(slot+3, 0)
+			recorder := f.recordTelemetry()
+			f.startScheduler()
+			f.sleepUntil(slot+6, 0)
+			var recorded, expected []duty.ValidatorIndex
+			for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Slot: new(slot), Type: new(duty.Attester)}) {
+				require.NoError(t, err)
+				recorded = append(recorded, event.Validators...)
+			}
+			if !isReboot {
+				expected = f.listAssigned(duty.Attester, slot, f.getElapsed())
+			}
+			isLogged := strings.Contains(recorder.readLogs(), fmt.Sprintf(`"proposal missed" slot=%d `, slot))
+			if !slices.Equal(recorded, expected) || isLogged == isReboot {
+				t.Errorf("reboot %t: the record has validators %v, expected %v; the proposal is logged: %t", isReboot, recorded, expected, isLogged)
+			}
+		})
+	}
 }

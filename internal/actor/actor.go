@@ -79,6 +79,9 @@ type Actor struct {
 	publishedSlotStart time.Time
 	// completeSince is the lower bound of Commit.CompleteSince. It is zero until the first slot event.
 	completeSince time.Time
+	// completeRanges is the value of Commit.CompleteRanges, and droppedUntil the machine's last Commit.CompleteSince.
+	completeRanges []record.TimeRange
+	droppedUntil   time.Time
 	// logChain is the chain of the event log, whose slot times also change with only the slot duration.
 	logChain identity.Chain
 	// hasStoredList is false until the first list of an initialized store is committed.

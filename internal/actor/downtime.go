@@ -2,6 +2,7 @@ package actor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -78,12 +79,21 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	}
 	if r.isHistoryUnknown { // A lost process can have had other validators.
 		r.completeSince = now.Wall
-		return r
+	} else { // The sets that this process fetches cover the downtime's last epoch.
+		r.endSlot = math.MaxUint64
+	}
+	r.extendCoverage()
+	return r
+}
+
+// extendCoverage sets coveredEndSlot.
+func (r *downtimeReport) extendCoverage() {
+	if r.isHistoryUnknown {
+		return
 	}
 	for r.coveredEndSlot = r.firstSlot; r.hasAllSets(r.coveredEndSlot); {
 		r.coveredEndSlot++
 	}
-	return r
 }
 
 // addSupplement follows the corrections. newerSets are in order of preference, and replace the report's sets of the same root.
@@ -199,14 +209,20 @@ type archive struct {
 	store *store.Store
 	// downtime is nil once the store has all of its records.
 	downtime atomic.Pointer[downtimeReport]
+	// gaps is nil until the first slot event.
+	gaps atomic.Pointer[[]slotRange]
 }
 
 func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
+	isInGap := a.isInGap(slot)  // A gap ends only after the report has its records.
 	report := a.downtime.Load() // It must be loaded first: the store can get the records after it has been read.
 	records, err := a.store.ReadSlot(slot)
 	if report != nil && err == nil {
 		records = append(records, report.listMissed(slot, records)...)
 		slices.SortFunc(records, func(a, b record.Record) int { return a.Header.ID.Compare(b.Header.ID) })
+	}
+	if isInGap && err == nil {
+		err = record.ErrNoRecord
 	}
 	return records, err
 }

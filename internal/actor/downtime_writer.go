@@ -49,16 +49,6 @@ func (a *Actor) beginDowntimeReport(firstEvent duty.EventID, now clock.Instant) 
 	}
 }
 
-// beginCompleteRange must precede beginDowntimeReport. firstSlot is that of the process's first slot event.
-func (a *Actor) beginCompleteRange(firstSlot duty.Slot) {
-	spec := a.GetSnapshot().Spec
-	if report := a.downtime; report != nil && firstSlot <= report.coveredEndSlot {
-		firstSlot = min(firstSlot, spec.SlotAt(report.completeSince))
-	}
-	a.completeSince = spec.SlotStart(firstSlot)
-	a.log.SetFirstCompleteSlot(firstSlot)
-}
-
 // releaseSubscribers ends their wait once the report is verified, and at the deadline of the last slot in which nothing can fire.
 func (a *Actor) releaseSubscribers() {
 	w := &a.downtimeWriter
@@ -82,14 +72,6 @@ func (a *Actor) getUnreportedSince() time.Time {
 		return report.spec.SlotStart(slot)
 	}
 	return a.publishedSlotStart
-}
-
-// getCompleteSince accompanies getUnreportedSince, which can pass a gap before the first slot event.
-func (a *Actor) getCompleteSince() time.Time {
-	if a.downtime != nil {
-		return a.downtime.completeSince
-	}
-	return a.completeSince
 }
 
 func (a *Actor) saveDowntime(now clock.Instant) {
@@ -200,7 +182,9 @@ func (a *Actor) verifyDowntimeSets(now clock.Instant) bool {
 	slices.Reverse(w.pastSets)
 	verified.addSupplement(a.GetSnapshot().Registry, append(w.pastSets, a.stateWriter.state.Sets...))
 	if w.verificationDeadline, w.pastSets = 0, nil; len(verified.correctedSets) > 0 || len(verified.sets) > len(report.sets) || verified.supplement != nil {
+		verified.extendCoverage()
 		a.archive.downtime.Store(&verified)
+		a.extendCompleteRanges(&verified)
 		a.log.DropCachedSlots()
 	}
 	return true

@@ -107,9 +107,7 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 
 func (a *Actor) submitCommit(operation *record.Operation) {
 	operation.Commit.UnreportedSince = a.getUnreportedSince()
-	if since := a.getCompleteSince(); since.After(operation.Commit.CompleteSince) {
-		operation.Commit.CompleteSince = since
-	}
+	a.setCompleteRanges(&operation.Commit)
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
 		if result.Err == nil && operation.Commit.List != 0 {

@@ -136,7 +136,7 @@ func (m *scriptedMachine) buildSets() {
 				addDuty(index, m.script.attesterSlot)
 			}
 		} else {
-			for slotIndex := range slotsPerEpoch {
+			for slotIndex := range int(m.spec.SlotsPerEpoch) {
 				addDuty(m.script.proposer, slotIndex)
 			}
 		}

@@ -410,12 +410,11 @@ func (h *host) assertSlotReason(slot duty.Slot, expected duty.Reason) {
 	require.NoError(h.t, err)
 	defer cursor.Close()
 	if event, _, err := cursor.Poll(); err != nil || event.Reason != expected {
-		h.t.Errorf("the slot has the reason %q and the error %v, expected %q", event.Reason, err, expected)
+		h.t.Errorf("slot %d has the reason %q and the error %v, expected %q", slot, event.Reason, err, expected)
 	}
 }
 
 func TestSlotWithoutDutiesIsCompleteAfterALongDowntime(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "no_record"`)
 	h := newHost(t)
 	h.runUntil(4 * slotDuration)
 	h.stopProcess()
@@ -424,8 +423,29 @@ func TestSlotWithoutDutiesIsCompleteAfterALongDowntime(t *testing.T) {
 	h.assertSlotReason(h.getSlot(2), duty.ReasonDeadline)
 }
 
+func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
+	h := newHost(t, func(h *host) { h.spec.SlotsPerEpoch = 32 })
+	h.script.attesterSlot = 31
+	for _, slotIndex := range []time.Duration{4, 12} {
+		h.runUntil(slotIndex * slotDuration)
+		h.rebootHost()
+		h.advanceTo((slotIndex + 3) * slotDuration)
+	}
+	h.runUntil(19 * slotDuration)
+	h.stopProcess()
+	h.advanceTo(40 * slotDuration)
+	h.isHeld[DowntimeQueue] = true
+	h.runUntil(42 * slotDuration)
+	h.killProcess()
+	h.runUntil(46 * slotDuration)
+	for slotIndex, expected := range map[int]duty.Reason{
+		2: duty.ReasonDeadline, 5: duty.ReasonNoRecord, 9: duty.ReasonDeadline, 13: duty.ReasonNoRecord, 25: duty.ReasonDeadline, 35: duty.ReasonNoRecord,
+	} {
+		h.assertSlotReason(h.getSlot(slotIndex), expected)
+	}
+}
+
 func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
-	knownbug.ExpectFailure(t, "one-range-of-complete-slots", `the slot has the reason "deadline"`)
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1
 	h.runUntil(slotDuration + 3*tick/2)
@@ -437,26 +457,33 @@ func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
 	h.assertSlotReason(h.getSlot(1), duty.ReasonNoRecord)
 }
 
-func TestBackupThatCopiesTheOutcomesFirstKeepsAFiring(t *testing.T) { runHotBackup(t, 0) }
+func TestBackupThatCopiesTheOutcomesFirstKeepsAFiring(t *testing.T) { runHotBackup(t, 0, 1) }
 
 func TestBackupThatCopiesTheOutcomesLastKeepsAFiring(t *testing.T) {
-	knownbug.ExpectFailure(t, "hot-backup-unconfirms-a-firing", "1 unconfirmed")
-	runHotBackup(t, 1)
+	for firingCount := 1; firingCount <= 20; firingCount++ {
+		runHotBackup(t, 1, firingCount)
+	}
 }
 
-// runHotBackup takes two backups a slot apart. It restores the outcomes file of that at outcomesIndex, and the rest of the other.
-func runHotBackup(t *testing.T, outcomesIndex int) {
-	h := newHost(t, enableProposals)
-	h.script.attesterSlot = 7
+func TestSlowBackupThatCopiesTheOutcomesLastKeepsAFiring(t *testing.T) {
+	knownbug.ExpectFailure(t, "hot-backup-unconfirms-a-firing", "1 unconfirmed")
+	runHotBackup(t, 1, 21)
+}
+
+// runHotBackup takes two backups that are firingCount firings apart. It restores the outcomes file of that at outcomesIndex,
+// and the rest of the other.
+func runHotBackup(t *testing.T, outcomesIndex, firingCount int) {
+	h := newHost(t, enableProposals, func(h *host) { h.spec.SlotsPerEpoch = 32 })
+	h.script.attesterSlot = 31
 	var backups [2]memfs.Snapshot
 	for index := range backups {
-		h.runUntil(time.Duration(2+index) * slotDuration)
+		h.runUntil(time.Duration(2+index*firingCount) * slotDuration)
 		backups[index] = h.takeBackup()
 	}
 	backup := backups[1-outcomesIndex]
 	backup["outcomes"] = backups[outcomesIndex]["outcomes"]
 	h.restoreBackup(backup)
-	h.runUntil(5 * slotDuration)
+	h.runUntil(h.now + 2*slotDuration)
 	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", "1 fired [1]")
 }
 

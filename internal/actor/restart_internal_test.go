@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -231,13 +232,23 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.runUntil(3*slotDuration + 3*tick)
 		missed := []string{"1 missed " + reason + " [1]", "2 missed " + reason + " [1]"}
 		expected := slices.Concat([]string{"0 fired [1]"}, missed)
-		h.assertStored(h.actor.archive.ReadSlot, duty.Proposer, 3, expected...)
+		readArchive := func(slot duty.Slot) ([]record.Record, error) {
+			records, err := h.actor.archive.ReadSlot(slot)
+			// After a reboot, a lost process can have had other validators.
+			if isIncomplete := errors.Is(err, record.ErrNoRecord); isIncomplete != (reason == "history_unknown") {
+				t.Errorf("%s: slot %d has the error %v", reason, slot, err)
+			} else if isIncomplete {
+				err = nil
+			}
+			return records, err
+		}
+		h.assertStored(readArchive, duty.Proposer, 3, expected...)
 		h.isHeld[StateQueue] = false
 		h.runTasks()
 		h.killProcess()
 		h.runUntil(5 * slotDuration)
 		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, expected...)
-		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, 3, "2 missed "+reason+" [1 2]")
+		h.assertStored(readArchive, duty.Attester, 3, "2 missed "+reason+" [1 2]")
 		if len(h.downtime) != 3 {
 			t.Errorf("ObserveDowntime received %d records, expected 3", len(h.downtime))
 		}

@@ -69,7 +69,8 @@ func (s *Store) commitOutcomes(commit *record.Commit) error {
 	if len(s.catalog.pending.mergeWith(commit.Outcomes)) == 0 {
 		return nil
 	}
-	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince, CompleteSince: commit.CompleteSince, Outcomes: commit.Outcomes}); err != nil {
+	if err := s.writeCommit(&record.Commit{Chain: commit.Chain, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince,
+		CompleteSince: commit.CompleteSince, CompleteRanges: commit.CompleteRanges, Outcomes: commit.Outcomes}); err != nil {
 		return fmt.Errorf("commit outcomes: %w", err)
 	}
 	return nil
@@ -130,6 +131,9 @@ func (s *Store) encodeCommit(commit *record.Commit, records, outcomes []record.R
 	metadata := &frame.Metadata{Changes: frame.Changes{Fences: commit.Fences, Locks: commit.Locks, List: commit.List, Earliest: commit.Earliest, UnreportedSince: commit.UnreportedSince}}
 	if !commit.CompleteSince.Equal(s.state.CompleteSince) {
 		metadata.CompleteSince = commit.CompleteSince
+	}
+	if !slices.EqualFunc(commit.CompleteRanges, s.state.CompleteRanges, record.TimeRange.Equal) {
+		metadata.CompleteRanges = commit.CompleteRanges
 	}
 	if s.coversEarlierSegments(commit.Fences) {
 		metadata.FencedSegment = s.firstOwnSegment

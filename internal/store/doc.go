@@ -29,7 +29,8 @@
 // a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
 // length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
 //
-// The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit.
+// The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit,
+// and its first frame then also repeats the outcomes of the last firings.
 // Firings that it refuses are appended to a file of the same format beside the marker, which ends in ".outcomes". The
 // other outcomes of the newest slot overwrite one that ends in ".misses".
 //

@@ -17,6 +17,8 @@ const (
 	pendingOutcomesName = "outcomes"
 	// maxPendingCount and maxPendingRowCount bound the memory of those outcomes. One call can exceed them.
 	maxPendingCount, maxPendingRowCount = 1024, 1 << 20
+	// maxRecentFiringCount is the number of outcomes without rows that fit in one page beside those of a slot's firings.
+	maxRecentFiringCount = 20
 )
 
 var errOutcomeBacklog = errors.New("too many outcomes wait for a commit")
@@ -67,7 +69,8 @@ func (s *Store) AppendOutcomes(outcomes []record.Record) error {
 }
 
 // writeOutcomes appends the pending outcomes that the file lacks. A failed write can tear what it overwrites, so the
-// file starts again only after a commit, and with a frame that holds only firings, which needs no new space.
+// file starts again only after a commit, and with a frame that holds only firings, which needs no new space. That frame
+// repeats the recent firings, because a backup can have copied the log before the commits that hold their outcomes.
 func (s *Store) writeOutcomes(pending []record.Record, storeID uint64) error {
 	file := &s.outcomesFile
 	if file.storeID != storeID || len(file.keys) > 0 && !slices.Contains(listKeys(pending), file.keys[0]) {
@@ -75,7 +78,13 @@ func (s *Store) writeOutcomes(pending []record.Record, storeID uint64) error {
 	}
 	openWriter := func() (vfs.Writer, error) { return s.directory.openWriter(pendingOutcomesName) }
 	fired, others := partitionFirings(removeOutcomes(pending, file.keys))
-	if err := s.appendOutcomesFrame(file, openWriter, fired); err != nil {
+	earlier := removeOutcomes(s.recentFirings, listKeys(fired))
+	recent := slices.DeleteFunc(slices.Concat(earlier, fired), func(r record.Record) bool { return r.Rows != nil })
+	s.recentFirings = recent[max(len(recent)-maxRecentFiringCount, 0):]
+	if file.length > 0 || len(pending) == 0 {
+		earlier = nil
+	}
+	if err := s.appendOutcomesFrame(file, openWriter, fired, earlier...); err != nil {
 		return err
 	}
 	return s.appendOutcomesFrame(file, openWriter, others)
@@ -92,8 +101,9 @@ func partitionFirings(outcomes []record.Record) (fired, others []record.Record) 
 	return fired, others
 }
 
-func (s *Store) appendOutcomesFrame(file *outcomesFile, openWriter func() (vfs.Writer, error), outcomes []record.Record) error {
-	if len(outcomes) == 0 {
+// appendOutcomesFrame writes outcomes and repeated in one frame. It adds only outcomes to file.keys.
+func (s *Store) appendOutcomesFrame(file *outcomesFile, openWriter func() (vfs.Writer, error), outcomes []record.Record, repeated ...record.Record) error {
+	if len(outcomes)+len(repeated) == 0 {
 		return nil
 	}
 	writer, err := openWriter()
@@ -101,7 +111,7 @@ func (s *Store) appendOutcomesFrame(file *outcomesFile, openWriter func() (vfs.W
 		return err
 	}
 	frames := frameWriter{Writer: writer, fileID: file.storeID, length: file.length}
-	encoded := frames.encodeFrame(&frame.Metadata{}, nil, outcomes, func(rows *record.Rows) frame.EncodedRows {
+	encoded := frames.encodeFrame(&frame.Metadata{}, nil, slices.Concat(outcomes, repeated), func(rows *record.Rows) frame.EncodedRows {
 		s.PrepareRows(rows)
 		return frame.EncodeRows(rows, nil) // No segment keeps a key table for this file.
 	})

@@ -42,7 +42,7 @@ func TestOutcomesFileHoldsEachPendingOutcomeOnce(t *testing.T) {
 	}
 	outcomes, _, err := n.catalog.readOutcomesFile(pendingOutcomesName)
 	require.NoError(t, err)
-	requireEqual(t, "number of outcomes and file size", []int{len(outcomes), len(n.disk.TakeSnapshot(testDataDir)[pendingOutcomesName])}, []int{3, pageSize})
+	requireEqual(t, "number of outcomes and file size", []int{len(outcomes), len(n.disk.TakeSnapshot(testDataDir)[pendingOutcomesName])}, []int{3 + maxRecentFiringCount, pageSize})
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
 }

@@ -90,17 +90,26 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	if file.storeID == r.state.StoreID {
 		c.pending.records, r.outcomesFile = outcomes, file
 	}
-	// Otherwise each start of a crash loop would commit the same outcomes, and so leave a segment that is not empty.
-	if first := commits[r.checkpointSegment]; first != nil {
-		var committed []outcomeKey
-		for _, event := range first[0].Events {
-			if event.IsOutcome {
-				committed = append(committed, outcomeKey{event.Header.ID, event.Header.Status})
-			}
-		}
-		c.pending.records = removeOutcomes(c.pending.records, committed)
+	// The last frame can be unsynced. If it is also the first, it counts: otherwise each start of a crash loop would commit
+	// the same outcomes, and so leave a segment that is not empty.
+	if frames := commits[r.checkpointSegment]; frames != nil {
+		c.pending.records = removeOutcomes(c.pending.records, listOutcomeKeys(frames[:max(len(frames)-1, 1)]))
+	}
+	if len(c.pending.records) > 0 { // The file is continued until a commit has them.
+		r.outcomesFile.keys = listKeys(c.pending.records)
 	}
 	return r, nil
+}
+
+func listOutcomeKeys(commits []frame.Metadata) (keys []outcomeKey) {
+	for index := range commits {
+		for _, event := range commits[index].Events {
+			if event.IsOutcome {
+				keys = append(keys, outcomeKey{event.Header.ID, event.Header.Status})
+			}
+		}
+	}
+	return keys
 }
 
 // selectSummaries returns the earlier segments of checkpoint, which can be nil. An older checkpoint than newest also

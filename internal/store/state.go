@@ -66,6 +66,9 @@ func applyCommit(state *frame.State, metadata *frame.Metadata) {
 	}
 	state.Earliest, state.UnreportedSince = cmp.Or(metadata.Earliest, state.Earliest), cmp.Or(metadata.UnreportedSince, state.UnreportedSince)
 	state.CompleteSince = cmp.Or(metadata.CompleteSince, state.CompleteSince)
+	if len(metadata.CompleteRanges) > 0 {
+		state.CompleteRanges = metadata.CompleteRanges
+	}
 }
 
 // stateFileID identifies a list, or a set if list is zero. Commit tracks these instead of names, which take longer to

@@ -52,11 +52,13 @@ type Store struct {
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
 
-	// outcomesFileMutex serializes AppendOutcomes, and guards the three files.
+	// outcomesFileMutex serializes AppendOutcomes, and guards the three files and recentFirings.
 	outcomesFileMutex sync.Mutex
 	outcomesFile      outcomesFile
 	fallbackOutcomes  fallbackOutcomes
 	fallbackMisses    fallbackOutcomes
+	// recentFirings holds the last fired outcomes without rows that this process has appended.
+	recentFirings []record.Record
 
 	// Only Load, SaveState and adoptDirectory access saver.
 	saver stateSaver

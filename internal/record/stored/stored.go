@@ -102,8 +102,9 @@ type Start struct {
 	LastEarliest time.Time
 	// UnreportedSince is that of the last commit that had one, or else LastEarliest.
 	UnreportedSince time.Time
-	// CompleteSince is that of the last commit that had one, or zero.
-	CompleteSince time.Time
+	// CompleteSince and CompleteRanges are those of the last commit that had one, or zero.
+	CompleteSince  time.Time
+	CompleteRanges []record.TimeRange
 	// HistoryLoss says why the store may lack a published record. It is empty if the history is complete.
 	HistoryLoss string
 	// BootID identifies this boot of the host.

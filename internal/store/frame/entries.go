@@ -24,6 +24,7 @@ const (
 	fencedSegmentEntry = 9
 	unreportedEntry    = 10
 	completeEntry      = 11
+	completeRangeEntry = 12
 )
 
 // An event's entry has from typicalEventSize to typicalBodySize bytes.
@@ -125,6 +126,9 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 	if !c.CompleteSince.IsZero() {
 		buffer = codec.AppendEntry(buffer, completeEntry, codec.AppendTimes(nil, c.CompleteSince))
 	}
+	for _, r := range c.CompleteRanges {
+		buffer = codec.AppendEntry(buffer, completeRangeEntry, codec.AppendTimes(nil, r.Start, r.End))
+	}
 	if c.FencedSegment != 0 {
 		buffer = codec.AppendEntry(buffer, fencedSegmentEntry, codec.AppendUvarints(nil, c.FencedSegment))
 	}
@@ -148,6 +152,10 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 		d.ReadTimes(&c.UnreportedSince)
 	case completeEntry:
 		d.ReadTimes(&c.CompleteSince)
+	case completeRangeEntry:
+		var r record.TimeRange
+		d.ReadTimes(&r.Start, &r.End)
+		c.CompleteRanges = append(c.CompleteRanges, r)
 	case fencedSegmentEntry:
 		c.FencedSegment = d.ReadUvarint()
 	}

@@ -26,6 +26,7 @@ type Changes struct {
 	// The following fields are zero if they do not change.
 	List                                     record.ListID
 	Earliest, UnreportedSince, CompleteSince time.Time
+	CompleteRanges                           []record.TimeRange
 	// FencedSegment is the first segment of the latest process that requested a global fence without an exemption. That
 	// fence covers whatever is missing from earlier segments.
 	FencedSegment uint64
