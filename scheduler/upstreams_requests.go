@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/internal/adapter"
+	"bifrost.internal/dutyd/internal/beaconhttp"
 	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/exchange"
 )
@@ -35,9 +36,19 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 	timedCtx, timer, release := startRequestTimer(ctx)
 	defer release()
 	startedAt := time.Now()
-	response := adapter.Execute(timedCtx, pool.clients[request.Upstream], request, func() {
+	reportPart := func() {
 		timer.Reset(exchange.RequestTimeout)
 		d.sendInput(upstreamInput{pool, core.ResponseStarted{RequestID: request.ID}})
+	}
+	var monitor beaconhttp.TransferMonitor
+	requestCtx := timedCtx
+	if request.Kind == exchange.LookUpValidators || request.Kind == exchange.FetchDuties {
+		requestCtx = monitor.TraceRequests(timedCtx)
+		d.workers.Go(func() { monitor.ReportParts(timedCtx, reportPart) })
+	}
+	response := adapter.Execute(requestCtx, pool.clients[request.Upstream], request, func() {
+		monitor.SkipRequest() // Its rows show its progress from here on.
+		reportPart()
 	})
 	duration := time.Since(startedAt)
 	if ctx.Err() == nil {

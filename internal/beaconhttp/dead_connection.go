@@ -25,7 +25,7 @@ var activityMonitors sync.Map
 func traceSharedConnection(ctx context.Context, onConnection func(*tls.Conn, *activityMonitor)) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		connection, isTLS := info.Conn.(*tls.Conn)
-		if !isTLS || connection.ConnectionState().NegotiatedProtocol != "h2" {
+		if !isTLS || !usesHTTP2(connection) {
 			return
 		}
 		key := any(weak.Make(connection))
@@ -35,6 +35,10 @@ func traceSharedConnection(ctx context.Context, onConnection func(*tls.Conn, *ac
 		}
 		onConnection(connection, monitor.(*activityMonitor))
 	}})
+}
+
+func usesHTTP2(connection *tls.Conn) bool {
+	return connection.ConnectionState().NegotiatedProtocol == "h2"
 }
 
 func (m *activityMonitor) recordActivity() { m.receivedAt.Store(new(time.Now())) }
