@@ -12,6 +12,9 @@
 //   - Its head and chain_reorg events lack execution_optimistic, so an optimistic node keeps its vote while it sends them.
 //   - It refuses every request once its health check has exceeded the service's timeout, 2 s by default, so create the service
 //     with http.WithTimeout(2*time.Minute). The adapter repeats a duty request that this timeout has ended.
+//   - An inactive service runs one health check at a time. The adapter replaces a lost one of its own, if provider implements
+//     eth2.Service. A lost one of the service or the host blocks every request until the service's timeout.
+//   - Its decoding ignores a cancellation, and can outlive Run by over a second with 40,000 validators.
 //   - It caches the genesis and the spec for five minutes, so the adapter identifies the chain by the genesis block, or else by a
 //     finalized one. A node that loses both, as in a checkpoint sync, is refused until the cache expires. If it never
 //     serves either and its address starts to serve another chain, that chain's duties can fire.
@@ -97,7 +100,7 @@ func (c client) getHeader(ctx context.Context, blockID string) (upstream.Header,
 	if !isSupported {
 		return upstream.Header{}, upstream.ErrUnsupported
 	}
-	response, err := fetchObject(ctx, provider.BeaconBlockHeader, &api.BeaconBlockHeaderOpts{Common: commonOptions, Block: blockID})
+	response, err := fetchObject(ctx, c, provider.BeaconBlockHeader, &api.BeaconBlockHeaderOpts{Common: commonOptions, Block: blockID})
 	if err != nil {
 		return upstream.Header{}, err
 	}
@@ -112,7 +115,7 @@ func (c client) getHeader(ctx context.Context, blockID string) (upstream.Header,
 }
 
 func (c client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {
-	response, err := fetchObject(ctx, c.provider.NodeSyncing, &api.NodeSyncingOpts{Common: commonOptions})
+	response, err := fetchObject(ctx, c, c.provider.NodeSyncing, &api.NodeSyncingOpts{Common: commonOptions})
 	if err != nil {
 		return upstream.SyncStatus{}, err
 	}
@@ -125,7 +128,7 @@ func (c client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityCh
 	if !isSupported {
 		return upstream.FinalityCheckpoints{}, upstream.ErrUnsupported
 	}
-	response, err := fetchObject(ctx, provider.Finality, &api.FinalityOpts{Common: commonOptions, State: "head"})
+	response, err := fetchObject(ctx, c, provider.Finality, &api.FinalityOpts{Common: commonOptions, State: "head"})
 	if err != nil {
 		return upstream.FinalityCheckpoints{}, err
 	}

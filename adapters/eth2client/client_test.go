@@ -144,6 +144,32 @@ func TestEventsNameTheirBlocksAndRoots(t *testing.T) {
 	}
 }
 
+// newScheduler adds a new store and keyCount public keys to config.
+func newScheduler(t *testing.T, config scheduler.Config, keyCount duty.ValidatorIndex) *scheduler.Scheduler {
+	config.DataDir, config.RuntimeDir = t.TempDir(), t.TempDir()
+	for index := range keyCount {
+		config.Validators = append(config.Validators, duty.Validator{PublicKey: beacontest.GetPublicKey(index)})
+	}
+	require.NoError(t, scheduler.InitStore(config))
+	s, err := scheduler.New(config)
+	require.NoError(t, err)
+	return s
+}
+
+func (f *fixture) runScheduler(t *testing.T, s *scheduler.Scheduler) (stop func()) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := s.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
 func TestSchedulerFiresThroughTheAdapter(t *testing.T) {
 	for name, selectProviders := range map[string]func(*eth2http.Service) eth2client.Provider{
 		"all providers":      func(service *eth2http.Service) eth2client.Provider { return service },
@@ -151,32 +177,15 @@ func TestSchedulerFiresThroughTheAdapter(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2*time.Second)
-			config := scheduler.Config{
-				Upstreams: []scheduler.Upstream{{Name: "beacon", Client: eth2client.New(selectProviders(f.service))}},
-				DataDir:   t.TempDir(), RuntimeDir: t.TempDir(),
-			}
-			for index := range duty.ValidatorIndex(validatorCount) {
-				config.Validators = append(config.Validators, duty.Validator{PublicKey: beacontest.GetPublicKey(index)})
-			}
-			require.NoError(t, scheduler.InitStore(config))
-			s, err := scheduler.New(config)
-			require.NoError(t, err)
+			s := newScheduler(t, scheduler.Config{Upstreams: []scheduler.Upstream{{Name: "beacon", Client: eth2client.New(selectProviders(f.service))}}}, validatorCount)
 			subscription, err := s.Subscribe(duty.SubscribeOptions{Types: []duty.Type{duty.Proposer, duty.Attester, duty.SyncMessage}})
 			require.NoError(t, err)
 			defer subscription.Close()
-			ctx, cancel := context.WithCancel(f.ctx)
-			var running sync.WaitGroup
-			defer running.Wait()
-			defer cancel()
-			running.Go(func() {
-				if err := s.Run(ctx); err != nil {
-					t.Error(err)
-				}
-			})
+			defer f.runScheduler(t, s)()
 
 			chain := f.node.GetChain()
 			for firedTypes := map[duty.Type]bool{}; len(firedTypes) < 3; {
-				event, err := subscription.Next(ctx)
+				event, err := subscription.Next(f.ctx)
 				require.NoError(t, err)
 				if event.Status != duty.Fired {
 					continue

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 
 	eth2 "github.com/attestantio/go-eth2-client"
 	"github.com/attestantio/go-eth2-client/api"
@@ -19,6 +20,10 @@ func convertError(err error) error {
 	}
 	if errors.Is(err, eth2.ErrNotSynced) {
 		return &upstream.StatusError{StatusCode: http.StatusServiceUnavailable, Message: eth2.ErrNotSynced.Error()}
+	}
+	// The library's limit of 64 MiB has no error value. The status makes the scheduler halve the batch.
+	if strings.Contains(err.Error(), "failed to read POST response\nresponse body exceeds") {
+		return &upstream.StatusError{StatusCode: http.StatusRequestEntityTooLarge, Message: "the response exceeds go-eth2-client's size limit"}
 	}
 	if failure, hasURL := errors.AsType[*url.Error](err); hasURL {
 		return failure.Err

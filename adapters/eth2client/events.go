@@ -19,8 +19,8 @@ func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpe
 	if !isSupported {
 		return upstream.ErrUnsupported
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	// The service calls its handler on its own goroutine, also after ctx is done.
 	events := make(chan *apiv1.Event)
 	options := &api.EventsOpts{Handler: func(event *apiv1.Event) {
@@ -32,7 +32,9 @@ func (c client) FollowEvents(ctx context.Context, topics []upstream.Topic, onOpe
 	for _, topic := range topics {
 		options.Topics = append(options.Topics, string(topic))
 	}
-	if err := provider.Events(ctx, options); err != nil {
+	stopWatching := c.watchHealthCheck(ctx, options, cancel)
+	err := provider.Events(ctx, options)
+	if stopWatching(); err != nil {
 		return convertError(err)
 	}
 	isOpen := false

@@ -33,16 +33,20 @@ func (f *fixture) newProxiedClient(t *testing.T, route string, handle http.Handl
 	return eth2client.New(f.newProxiedService(t, route, handle))
 }
 
-func (f *fixture) newProxiedService(t *testing.T, route string, handle http.HandlerFunc) *eth2http.Service {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+func (f *fixture) newProxyHandler(route string, handle http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
 		if writer.Header().Set("Content-Type", "application/json"); strings.Contains(request.URL.Path, route) {
 			handle(writer, request)
 		} else {
 			f.node.ServeHTTP(writer, request)
 		}
-	}))
+	}
+}
+
+func (f *fixture) newProxiedService(t *testing.T, route string, handle http.HandlerFunc, parameters ...eth2http.Parameter) *eth2http.Service {
+	server := httptest.NewServer(f.newProxyHandler(route, handle))
 	t.Cleanup(server.Close)
-	service, err := eth2http.New(f.ctx, eth2http.WithAddress(server.URL), eth2http.WithLogLevel(zerolog.Disabled))
+	service, err := eth2http.New(f.ctx, append(parameters, eth2http.WithAddress(server.URL), eth2http.WithLogLevel(zerolog.Disabled))...)
 	require.NoError(t, err)
 	return service.(*eth2http.Service)
 }

@@ -52,7 +52,7 @@ func (r blockResult) getTemporaryError() error {
 // The scheduler calls it to learn whether the address now serves another chain.
 func (c client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
 	genesis, finalized, pinned := c.fetchBlocks(ctx)
-	response, err := requireData(fetchCachedResponse(ctx, c.provider.Genesis, &api.GenesisOpts{Common: commonOptions}))
+	response, err := requireData(fetchCachedResponse(ctx, c, c.provider.Genesis, &api.GenesisOpts{Common: commonOptions}))
 	if err != nil {
 		return upstream.Genesis{}, err
 	}

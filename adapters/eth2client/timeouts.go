@@ -67,10 +67,10 @@ func detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
 
 // fetchCachedResponse requests a document that the service caches. The service holds a lock during that request, so a
 // lost one blocks all others. Each attempt therefore has a timeout, which doubles.
-func fetchCachedResponse[Options, Data any](ctx context.Context, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
+func fetchCachedResponse[Options, Data any](ctx context.Context, c client, request requestFunc[Options, Data], options Options) (*api.Response[Data], error) {
 	for timeout := initialLockTimeout; ; timeout *= 2 {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		response, err := fetchResponse(attemptCtx, request, options)
+		response, err := fetchResponse(attemptCtx, c, request, options)
 		hasTimedOut := attemptCtx.Err() != nil && ctx.Err() == nil
 		if cancel(); err == nil || !hasTimedOut {
 			return response, err
