@@ -66,6 +66,17 @@ type Choice struct {
 	supportedSlot duty.Slot
 	// isUndecidable is true if Root has lost to a root that can be an orphan too, and has had no supporter since.
 	isUndecidable bool
+	// hasLostToFinalRoot is true if that root was final, or if the same held for the previous boundary when its vote ended.
+	// A head before the boundary then says nothing in favor of Root.
+	hasLostToFinalRoot bool
+}
+
+// InheritSuspension follows the last vote on the previous boundary, whose outcome is earlier. A root that descends from
+// one that has lost to a final root stays suspended until it has a supporter.
+func (c *Choice) InheritSuspension(earlier *Choice) {
+	if earlier.hasLostToFinalRoot && c.Supporters == 0 && c.IsFinal {
+		c.isUndecidable, c.hasLostToFinalRoot = true, true
+	}
 }
 
 // UpstreamSet is a set of upstream indices.
@@ -106,11 +117,13 @@ func (e *Election) ChooseRoot() Choice {
 	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
 	isMerelyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
 	isUndecidable := e.isBehindAbsentView(&next, supportedSlot) || e.isChangeUndecidable(&next, isMerelyBehind) ||
-		(e.Previous.isUndecidable && next.Supporters == 0)
+		(e.Previous.isUndecidable && next.Supporters == 0) || (e.Previous.hasLostToFinalRoot && isMerelyBehind)
 	switch {
 	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters, isUndecidable: isUndecidable}
+		hasLostToFinalRoot := isUndecidable && (e.Previous.hasLostToFinalRoot || (next.IsFinal && next.Root != e.Previous.Root))
+		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
+		next.isUndecidable, next.hasLostToFinalRoot = isUndecidable, hasLostToFinalRoot
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
