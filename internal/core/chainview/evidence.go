@@ -26,7 +26,7 @@ const (
 func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clock.Instant) {
 	v, head := &s.views[event.Upstream], Head{event.Slot, event.Block, event.PreviousRoot, event.CurrentRoot}
 	s.addHead(event.Upstream, head)
-	v.noteEvent(event.Slot, s.now)
+	s.noteEvent(v, event.Slot)
 	if head.Slot < v.announcedSlot {
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
@@ -39,6 +39,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		// The stream has returned to this branch, so a probe that shows it is no longer that of a lagging endpoint.
 		v.replacedHeads = slices.DeleteFunc(v.replacedHeads, func(replaced observedBlock) bool { return replaced.block == head.Block })
 		s.endWithdrawals(v, &head)
+		s.leaveContradictedRoots(v, &head)
 		s.applyHeadRoots(v, &head, observedAt, fromOldEvent)
 		return
 	}
@@ -58,11 +59,23 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 	s.applyHeadRoots(v, &head, observedAt, fromEvent)
 }
 
+// leaveContradictedRoots ends the other views' leases on each leased final root of v that head replaces by a final one. The event
+// of head is late, but the upstream can have imported it only now. Applying its first root ends all leases of v, so this comes first.
+func (s *Views) leaveContradictedRoots(v *view, head *Head) {
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		root := head.getRoot(s.spec, e.boundary)
+		if !root.IsZero() && root != e.root && e.isFinal && e.leaseEnd > s.now && head.Slot >= s.spec.FirstSlot(e.boundary) {
+			s.leaveRoot(v, e, fromOldEvent)
+		}
+	}
+}
+
 // ApplyReorgEvent withdraws the roots that a chain_reorg can reach. Its head event precedes it, follows it, or never comes.
 // Its slot says nothing about its age, so observedAt is now, unless it was buffered during a pause.
 func (s *Views) ApplyReorgEvent(event *exchange.Event, observedAt clock.Instant) {
 	v := &s.views[event.Upstream]
-	v.noteEvent(event.Slot, s.now)
+	s.noteEvent(v, event.Slot)
 	head, _ := s.resolveHead(event.Upstream, event.Slot, event.Block, duty.Root{})
 	formerSlot, isOld := v.head.Slot, false
 	if index := s.findIndex(allUpstreams, event.OldHead); index >= 0 {
@@ -134,10 +147,11 @@ func (v *view) estimateOldSlot(event *exchange.Event, last *Head, observedAt clo
 }
 
 // noteEvent detects a flush: a burst of events from a stream that a probe has overtaken by propagationTime. It starts with
-// an event whose slot is no later than that probe's head.
-func (v *view) noteEvent(slot duty.Slot, now clock.Instant) {
-	if now < v.flushEnd || (v.unannouncedSince != 0 && now >= v.unannouncedSince.Add(propagationTime) && slot <= v.head.Slot) {
-		v.flushEnd = now.Add(BurstDuration)
+// an event whose slot has ended, or is no later than that probe's head, which a reorg can have lowered.
+func (s *Views) noteEvent(v *view, slot duty.Slot) {
+	isOld := slot < s.slot || slot <= v.head.Slot
+	if s.now < v.flushEnd || (v.unannouncedSince != 0 && s.now >= v.unannouncedSince.Add(propagationTime) && isOld) {
+		v.flushEnd = s.now.Add(BurstDuration)
 	}
 	v.unannouncedSince = 0
 }
@@ -368,9 +382,6 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 		isLeased := e.leaseEnd > s.now
 		if from == fromDuties {
 			s.setServedRival(v, e, root, observedAt)
-		}
-		if isLeased && from == fromOldEvent && isFinal && e.isFinal {
-			s.leaveRoot(v, e, from) // The event is late, but the upstream can have imported it only now.
 		}
 		if isLeased {
 			s.endLeases(v, s.now)
