@@ -47,13 +47,19 @@ func (m *Machine) admitHeader(attempt *dispatch.Attempt, header *exchange.HeadHe
 // admitRoot admits the root of boundary that a duty response names.
 func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root duty.Root) {
 	upstream, sentAt, isProbe := attempt.Upstream, attempt.SentAt, attempt.Kind == exchange.ProbeRoot
+	// From a head before both boundaries, one response replaces a root, and no final root contradicts another chain's.
+	// So an unknown one is voided like a lookup, and also by each later close of the stream.
+	isUnknown := !m.isRootKnown(root)
+	isVoidable := isUnknown && m.views.HasHead(upstream) && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
 	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
-		m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
+		if !isVoidable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
+			m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
+		}
 	}}
 	if isProbe {
 		input.attempt = attempt
 	}
-	if m.isRootKnown(root) {
+	if !isUnknown {
 		input.since = sentAt
 		m.identity.MarkShown(upstream, sentAt)
 	}
