@@ -96,7 +96,7 @@ func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *
 		}
 		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.
 		state.hasOtherBlocks = state.HasFault(beacontest.FaultOtherChain)
-		if state.IsOtherChain && !state.hasOtherBlocks && (state.AnswersAll || !state.isStreamSilent()) {
+		if state.IsOtherChain && !state.hasOtherBlocks && (!state.failsEveryRequest() || !state.isStreamSilent()) {
 			state.Heads = append(state.Heads, state.ImportedHead)
 		}
 		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
@@ -120,6 +120,14 @@ func (s *upstreamState) canMoveValidatedHead(fault *beacontest.Fault) bool {
 		return cmp.Or(fault.Backend, backend) == backend && !slices.ContainsFunc(s.Faults, func(flag *beacontest.Fault) bool {
 			return (flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork) && cmp.Or(flag.Backend, backend) == backend
 		})
+	})
+}
+
+// failsEveryRequest reports whether one fault leaves no endpoint of any backend with a valid response.
+func (s *upstreamState) failsEveryRequest() bool {
+	kinds := []beacontest.FaultKind{beacontest.FaultHang, beacontest.FaultCutOff, beacontest.FaultError, beacontest.FaultTruncatedBody, beacontest.FaultOversizedBody}
+	return slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
+		return slices.Contains(kinds, fault.Kind) && fault.Endpoint == "" && fault.Backend == 0
 	})
 }
 
