@@ -109,10 +109,10 @@ func (m *Machine) addProbeNeeds(upstream int) {
 }
 
 // isRedundantFallback reports whether upstream is the second of two, and the first confirms every root in use. A fallback is
-// often shared by many processes, and its vote cannot change the outcome then.
+// often shared by many processes, and its vote cannot change the outcome then. It can while a root is suspended, which the lapse of its lease would end.
 func (m *Machine) isRedundantFallback(upstream int) bool {
 	for index := range m.votes {
-		if !m.votes[index].choice.Supporters.Contains(0) {
+		if choice := &m.votes[index].choice; !choice.Supporters.Contains(0) || choice.State == quorum.Suspended {
 			return false
 		}
 	}
