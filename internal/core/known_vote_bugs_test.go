@@ -27,6 +27,8 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"absent-majority-suspends-a-split":         `got \[343=a287,verified 344=a287,unverified\]`,
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
+		"flagged-reorg-beside-a-fork":              `got \[assigned  b287\]`,
+		"slow-clock-predicts-after-an-empty-epoch": "proposer duties of branch d are used under root a340",
 		"restart-between-probes":                   `at 343\+0s: got \[\]`,
 	}
 	for _, s := range readScripts("testdata/known_bugs/vote.txt") {

@@ -25,8 +25,8 @@ A model grouped the wrong firings and answers by their traces. Any change of the
 | Misnamed roots | 9000019, 9000743; the shrunk plan of 9000048 needs them too | `misnamed-root-without-a-reference` |
 | An optimistic and a validated fork | 9000079 | [Fixed](optimistic-fork-wins-a-vote.md) |
 | An addition is queued behind a removal's commit, and the checker takes it for done | 9001529 | [The checker is corrected](checker-ignores-queued-reloads-and-a-standbys-disk.md) |
-| Upstreams with clocks 60 s slow restart behind, and predict the proposers under a root that is the provisional one | 9002740 | Open, without a test |
-| Another chain's slow response arrives after the upstream has returned | 9001536 | Open, without a test |
+| Upstreams with clocks 60 s slow restart behind, and predict the proposers under a root that is the provisional one | 9002740 | [`slow-clock-predicts-after-an-empty-epoch`](slow-clock-predicts-after-an-empty-epoch.md) |
+| Another chain's slow response arrives after the upstream has returned | 9001536 | [Fixed](old-head-of-another-chain.md) |
 | Not traced to a cause | 9000517, 9000668, 9000739, 9000902, 9001043, 9002251, 9002818, 9002991 | Open |
 
 Three short seeds were kept as shrunk plans.
@@ -79,10 +79,50 @@ A model traced each seed that failed. "Later" seeds passed at `a90b201`, and fai
 | Later 9300083 | The first upstream misnames its roots after an empty epoch | `misnamed-root-without-a-reference` |
 | Later 7400257, a short seed | A head event of an earlier slot | [Fixed](old-head-event-during-a-commit.md) |
 | Later 9100330 | Both upstreams serve another chain for 469 ms, and its sync committee stays. Those faults alone gave no wrong duty in 80 seeds, before or after | `misrouted-sync-response`; not shrunk |
-| Later 9100407 | All four upstreams misname their roots | Probably `misnamed-root-without-a-reference` |
-| Later 9100303; short seed 7600519 | Stale answers beside forked upstreams | Not traced |
+| Later 9100407 | All four upstreams misname their roots | `misnamed-root-without-a-reference` |
+| Later 9100303; short seed 7600519 | Stale answers beside forked upstreams | See below |
 | Short seed 7600961 | Without a stream, an epoch's only block arrives after the last probe. The next proposers are taken under the old root | [Fixed](late-block-ends-an-empty-epoch.md) |
-| 9102716 | The checker takes upstreams with a wrong spec to serve no root. The answer names the canonical one. | The checker's error, not corrected |
+| 9102716 | The checker takes upstreams with a wrong spec to serve no root. The answer names the canonical one. | [The checker is corrected](checker-hides-the-roots-of-a-wrong-spec.md) |
 | 9105509 | Unknown; it passes at `a90b201` and `594957d` | Not traced |
+
+## The failing seeds at `5bc13b2`
+
+A model traced each seed in bold, and placed the others by their faults and messages. Short seeds have seven digits and start with 7.
+
+| Wrong firing or answer | Cause | State |
+|-|-|-|
+| **9500110**, **9500480** | A suspension ends without a supporter | [Fixed](suspension-ends-without-evidence.md) |
+| **9100303** | A late event ends the leases on one of two roots | [Fixed](late-event-spares-the-later-root.md) |
+| **9500232** | A flush after a reorg to a lower head | [Fixed](flush-above-a-lowered-head.md) |
+| **7600683** | The second upstream's lease lapses during a suspension | [Fixed](fallback-lapses-during-a-suspension.md); it still loses a proposal |
+| **7600519**, **9300371** | Half of the upstreams are balancers with a forked backend, and one lacks the header route. Its sync status comes from the fork and its root from the other backend, so the healthy first upstream seems to have missed a block. | `balancers-outvote-a-healthy-upstream` |
+| **9500311**, 9100191, 9100269 | Most upstreams are balancers with a backend on an orphan or a fork | The same |
+| **9500518** | 8 empty slots, a forked first upstream, and two healthy ones of four | `fork-beside-empty-slots`, whose row named only two upstreams |
+| **9100407** | All upstreams misname their roots while they lag before the boundary | `misnamed-root-without-a-reference` |
+| 9100330 | It is the plan `all_upstreams_switch_chains_briefly` | `misrouted-sync-response` |
+| **9106132** | Each probe meets a brief optimistic flag | [`flagged-reorg-beside-a-fork`](flagged-reorg-beside-a-fork.md) |
+| **9500310** | An addition is queued behind a removal, which waits 1 s for a commit on a node without an accepted clock. The answer fits the list in use, and the reload had not returned. | The checker's error. It allows that wait only during a disk fault, and was not loosened. |
+
+Discarding a gap once its upstream's event names another root would save 7600519 and 9300371. It was not built: a real reorg whose head event
+precedes its `chain_reorg` gives the same input, and a frozen first upstream must keep losing that tie.
+
+| Lost or late firing, or an unresolved query | Cause | State |
+|-|-|-|
+| **7300211**, **7300289**, **7500035**, 9100154, 9100255 | A new store waits for a recent head. This is the commonest cause; [its fix was tried](new-store-waits-for-a-recent-head.md). | `new-store-waits-for-a-recent-head` |
+| **7500392**, **7300742** | A restart just after a switch to another chain | `stored-suspension-outlives-another-chain` |
+| **9100338**, **9100082** | One answer of a frozen or forked backend suspends the root over a deadline. It can equally be the first sign of a reorg. | `balancer-suspends-the-root` |
+| **7300741**, **7600709**, 9100159 | One upstream's late `chain_reorg` or old head ends the other leases. Its slot does not show its age. | `late-reorg-event-ends-the-leases` |
+| **7600673**, 9100481 | An upstream leaves a fork by a restart behind | `lower-head-in-a-reconnect` |
+| **9100041**, **9100035** | An unannounced return to an older head, or a reorg to another last block, before an empty epoch | `silent-return-to-older-head`, `restart-on-an-orphaned-last-block` |
+| 9100301 | A majority freezes before a reorg | `frozen-majority-keeps-an-orphan` |
+| **7300442** | An optimistic fork beside a frozen upstream. A flagged reorg gives the same input, and `undecidable.txt` requires that it fires nothing. | `optimistic-fork-beside-a-frozen-upstream` |
+| **7500119** | The finality of an unannounced reorg locks the orphan's set | `justification-of-another-backend` |
+| **7500284** | A backward step is rejected. While a slew undoes it, a head arrives before its slot on the retained clock. | `slew-undoes-a-rejected-step`; no fix tried |
+| **7500340** | After a reboot, the clock waits 3 s for the `Date` headers of hung upstreams | `reboot-beside-a-hung-majority`; no fix tried |
+| **9100252** | A healthy stream needs no probes, so a fast `Date` stands after its correction, and moves an addition's fence | `old-date-extends-a-fence`; no fix tried |
+| 7600185, 7600626, 9100071, 9100433, 9100487 | Upstreams restart behind, or a balancer leaves a fork, and the vote takes until a deadline | Not traced to one rule: `overlapping-faults-lose-firings` |
+
+With the fixes of the first table but that of 7600683, 16 of the long seeds 9100001 to 9100500 fail instead of 18. 9100426, a split balancer, fails only
+afterwards. The same 5 of the short seeds 7300001 to 7301000 fail with the first three.
 
 **Cost:** Each fix's file has its own.

@@ -22,6 +22,9 @@ type knownFailure struct {
 // wrongRootRules matches the rules that the use of another root than the canonical one breaks.
 const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 
+// lostFiringRules matches the rules that a lost or late firing breaks.
+const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
+
 var knownFailuresByPlan = map[string]knownFailure{
 	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
@@ -34,16 +37,22 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
 
-	"all_upstreams_misname_their_roots":                  {bugName: "misnamed-root-without-a-reference", ruleNames: wrongRootRules, isIntermittent: true},
-	"misnamed_root_becomes_the_root_of_an_empty_epoch":   {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
-	"most_balancers_have_a_backend_on_a_reverted_reorg":  {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
-	"first_balancer_has_a_backend_on_an_optimistic_fork": {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
-	"flagged_majority_returns_beside_a_fork_in_use":      {bugName: "flagged-reorg-beside-a-fork", ruleNames: wrongRootRules, isIntermittent: true},
-	"fork_of_an_empty_epoch_ends_without_an_event":       {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"reorg_empties_an_epoch_during_a_downtime":           {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"all_upstreams_switch_chains_briefly":                {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
-	"slew_follows_a_corrected_clock":                     {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
-	"brief_step_beside_a_time_source":                    {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
+	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: wrongRootRules, isIntermittent: true},
+	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
+	"most_balancers_have_a_backend_on_a_reverted_reorg":     {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
+	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
+	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
+	"all_upstreams_switch_chains_briefly":                   {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
+	"slew_follows_a_corrected_clock":                        {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
+	"slew_undoes_a_rejected_step":                           {bugName: "slew-undoes-a-rejected-step", ruleNames: lostFiringRules},
+	"reboot_beside_a_hung_majority":                         {bugName: "reboot-beside-a-hung-majority", ruleNames: lostFiringRules},
+	"addition_just_before_an_epoch":                         {bugName: "old-date-extends-a-fence", ruleNames: lostFiringRules},
+	"optimistic_fork_beside_a_frozen_upstream":              {bugName: "optimistic-fork-beside-a-frozen-upstream", ruleNames: lostFiringRules},
+	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
+	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},
+	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", ruleNames: wrongRootRules},
+	"brief_step_beside_a_time_source":                       {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
 }
 
 func TestLimits(t *testing.T) {
@@ -72,5 +81,15 @@ func TestLimits(t *testing.T) {
 				t.Errorf("%d firings are lost as %s, expected 0", count, failure.missClass)
 			}
 		})
+	}
+}
+
+// These seeds lose or delay single firings. journal/bugs/open-long-seeds.md says how far each is traced.
+func TestOverlappingFaultsLoseNoFiring(t *testing.T) {
+	knownbug.ExpectFailure(t, "overlapping-faults-lose-firings", `has the failures \[`+lostFiringRules+`\]`)
+	for _, seed := range []uint64{7600185, 7600673, 7600683} {
+		scenario, err := plan.GenerateScenario(seed, 200)
+		require.NoError(t, err)
+		require.NoError(t, runChecked(scenario))
 	}
 }
