@@ -9,7 +9,8 @@
 - **Tried:** Parts of 256 KiB in both directions, without the reset: not ready after 200 s. Four uploads each took longer than the timeout for a part, and the kernel kept
   sending 600 kB of each cancelled one. Requiring two consecutive intervals: at 0.5 Mbit/s the duties had not resolved after 130 s, because the peer's window opens in steps.
 - **Rejected:** Counting the reads of the request body, because the kernel buffers up to 4 MB. `GotFirstResponseByte`, because it says nothing about the rest. Halving the
-  batch at a timeout, because a long hang would leave batches of 16.
+  batch at a timeout, because a long hang would leave batches of 16. One attempt at a time after a timeout of 60 s needs no counters, and took 108 s and 162 s
+  in the two cases, but notices the recovery of a hung route up to 60 s later.
 - **Cost:** One goroutine per lookup or duty request. A second upstream waits 2 s longer for a slow first one: ready after 6.9 s instead of 5.4 s. A connection that
   sends at least 48 KiB, or receives 256 KiB, per timeout is no longer replaced, even if a new one would be faster. Three upstreams behind 1.5 Mbit/s each get the lookup, which takes 99 s.
   Single starts beside a hung proxy, one that discards the body, and a latency of 3 s were within 1 s of the earlier times.
