@@ -119,16 +119,25 @@ func TestUnresolvedAdditionReportsNoMissToOtherClusters(t *testing.T) {
 }
 
 func TestUnresolvedAdditionToManyClustersReportsNoMissToOthers(t *testing.T) {
+	runUnresolvedAddition(t, (*fixture).addManyUnresolvedClusters)
+}
+
+func TestReplayOfAnUnresolvedAdditionToManyClustersReportsNoMissToOthers(t *testing.T) {
 	knownbug.ExpectFailure(t, "addition-reports-misses-to-other-clusters", "cluster alpha received")
 	runUnresolvedAddition(t, func(f *fixture) {
-		f.addUnresolvedValidator()
-		validators := slices.Clone(f.config.Validators)
-		for index := range 257 {
-			validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(1000 + index), Cluster: strconv.Itoa(index)})
-		}
-		_, err := f.scheduler.SetValidators(validators)
-		require.NoError(f.t, err)
+		f.addManyUnresolvedClusters()
+		f.sleepUntil(startSlot+12, 0)
 	})
+}
+
+func (f *fixture) addManyUnresolvedClusters() {
+	f.addUnresolvedValidator()
+	validators := slices.Clone(f.config.Validators)
+	for index := range 257 {
+		validators = append(validators, duty.Validator{Index: duty.ValidatorIndex(1000 + index), Cluster: strconv.Itoa(index)})
+	}
+	_, err := f.scheduler.SetValidators(validators)
+	require.NoError(f.t, err)
 }
 
 func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
@@ -160,7 +169,7 @@ func TestStoredMissOfAnUnresolvedAdditionConcernsOnlyItsCluster(t *testing.T) {
 func runUnresolvedAddition(t *testing.T, addValidators func(*fixture)) {
 	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 		addValidators(f)
-		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", ToSlot: new(startSlot + 6)})
+		subscription := f.openSubscription(duty.SubscribeOptions{Cluster: "alpha", FromSlot: new(startSlot + 2), ToSlot: new(startSlot + 6)})
 		for event, err := subscription.Next(t.Context()); err == nil; event, err = subscription.Next(t.Context()) {
 			if event.Status == duty.Missed {
 				t.Fatalf("cluster alpha received a %s event that is missed as %s", event.Type, event.Reason)

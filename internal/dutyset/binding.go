@@ -84,17 +84,14 @@ func (s *Set) CoversCluster(registry *Registry, cluster record.ClusterKey) bool 
 }
 
 // ListUnresolvedClusters returns, sorted, the clusters with a validator whose duties the set does not determine. With
-// isLookupRecent, one that a lookup has not found has none. It returns nil if there are more than maxCount.
-func (s *Set) ListUnresolvedClusters(registry *Registry, isLookupRecent bool, maxCount int) []record.ClusterKey {
+// isLookupRecent, one that a lookup has not found has none.
+func (s *Set) ListUnresolvedClusters(registry *Registry, isLookupRecent bool) []record.ClusterKey {
 	uncovered := s.getBinding(registry).uncoveredClusters
 	clusters := slices.Collect(maps.Keys(uncovered))
 	for cluster, isLookupPending := range registry.unconfirmedClusters {
 		if (isLookupPending || !isLookupRecent) && !uncovered[cluster] {
 			clusters = append(clusters, cluster)
 		}
-	}
-	if len(clusters) > maxCount {
-		return nil
 	}
 	slices.Sort(clusters)
 	return clusters

@@ -15,7 +15,8 @@ const (
 	slotBytes   = 24
 	recordBytes = 512
 	// rowBytes includes the cluster index.
-	rowBytes = 28
+	rowBytes     = 28
+	clusterBytes = 8
 )
 
 // snapshot is the part of the log that is in memory. It holds duty events only: slot events follow from the chain
@@ -152,6 +153,7 @@ func findRows(records []record.Record, rows *record.Rows) (index int) {
 func estimateBytes(records []record.Record) int {
 	size := slotBytes + len(records)*recordBytes
 	for index := range records {
+		size += len(records[index].UnresolvedClusters) * clusterBytes
 		if rows := records[index].Rows; findRows(records, rows) == index {
 			size += rows.Len() * rowBytes
 		}

@@ -15,6 +15,8 @@ const (
 	// maxQueuedRows an outcome is stored without its validators, and beyond maxQueuedOutcomes not at all.
 	maxQueuedOutcomes = 4096
 	maxQueuedRows     = 1 << 18
+	// maxUnresolvedClusters bounds a stored record without rows at 2 KiB. A failing lookup causes one per type and slot.
+	maxUnresolvedClusters = 256
 	// maintenanceDelay separates a slot's last due time from a maintenance that does not follow a firing at once.
 	maintenanceDelay = 60 * time.Millisecond
 )
@@ -34,6 +36,9 @@ func (q *outcomeQueue) addOutcome(outcome record.Record) {
 	// A fired outcome keeps its rows, or the committed ones would count as fired. It needs a disk that works.
 	if q.rowCount >= maxQueuedRows && outcome.Header.Status != duty.Fired {
 		outcome.Rows = nil
+	}
+	if len(outcome.UnresolvedClusters) > maxUnresolvedClusters {
+		outcome.UnresolvedClusters = nil
 	}
 	if len(q.records) < maxQueuedOutcomes || outcome.Header.Status == duty.Fired {
 		q.records, q.rowCount = append(q.records, outcome), q.rowCount+outcome.Rows.Len()

@@ -16,8 +16,6 @@ const (
 	// voteWaitMargin is the end of its window in which it no longer waits, in addition to the time that a commit takes.
 	voteWaitTimeout = time.Second
 	voteWaitMargin  = 100 * time.Millisecond
-	// maxUnresolvedClusters bounds a record without rows at 2 KiB. A failing lookup causes one per type and slot.
-	maxUnresolvedClusters = 256
 )
 
 // pendingRecord is a record that has been reserved or recovered, and not published.
@@ -356,7 +354,7 @@ func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *reco
 func (f *Firer) publishUnknownMissed(dutyType duty.Type, reason duty.Reason, set *dutyset.Set) {
 	missed := record.Record{Header: f.newMissedHeader(dutyType, reason)}
 	if set != nil {
-		missed.UnresolvedClusters = set.ListUnresolvedClusters(f.schedule.GetRegistry(), f.schedule.IsLookupRecent(), maxUnresolvedClusters)
+		missed.UnresolvedClusters = set.ListUnresolvedClusters(f.schedule.GetRegistry(), f.schedule.IsLookupRecent())
 	}
 	f.publishOutcome(missed, nil)
 }
