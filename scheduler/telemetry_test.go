@@ -171,8 +171,49 @@ func TestProposalThatWasLostBeforeARestartIsNamedOnce(t *testing.T) {
 }
 
 func TestProposalThatWasLostInAnEarlierEpochIsNamedOnce(t *testing.T) {
-	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "0 lines name the proposal")
 	runRestartsAfterALostProposal(t, boundarySlot+4)
+}
+
+func TestProposalThatWasLostTwoEpochsAgoIsNamedOnce(t *testing.T) {
+	knownbug.ExpectFailure(t, "lost-proposal-raises-no-alert", "0 lines name the proposal")
+	runRestartsAfterALostProposal(t, boundarySlot+32+4)
+}
+
+func TestProposalsOfAnOutageAcrossAnEpochStartAreNamedOnce(t *testing.T) {
+	const endSlot = boundarySlot + 4
+	for _, fuluEpoch := range []duty.Epoch{0, duty.FarFutureEpoch} {
+		runWithFixture(t, 3, func(c *beacontest.Config) { c.Chain.FuluEpoch = fuluEpoch }, func(t *testing.T, f *fixture) {
+			recorder := f.recordTelemetry()
+			for _, node := range f.nodes {
+				require.NoError(t, node.AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(endSlot)}))
+			}
+			f.startScheduler()
+			f.sleepUntil(endSlot+40, 0)
+			for slot := startSlot + 1; slot < endSlot; slot++ {
+				line := fmt.Sprintf(`"proposal missed" slot=%d validator=%d `, slot, f.listAssigned(duty.Proposer, slot, f.getElapsed())[0])
+				if count := strings.Count(recorder.readLogs(), line); count != 1 {
+					t.Errorf("Fulu epoch %d: %d lines have %s, expected 1", fuluEpoch, count, line)
+				}
+			}
+		})
+	}
+}
+
+func TestLostProposalWhoseSetIsStoredIsCountedAfterARestart(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder := f.recordTelemetry()
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: f.getChain().GetSlotStart(startSlot + 3)}))
+		var counts []string
+		for _, slot := range []duty.Slot{startSlot + 8, startSlot + 10} {
+			f.startScheduler()
+			f.sleepUntil(slot, 0)
+			counts = append(counts, regexp.MustCompile(`dutyd_proposals_lost_unresolved_total \d+`).FindString(recorder.readMetrics()))
+			f.stopScheduler()
+		}
+		if counts[0] != counts[1] || strings.HasSuffix(counts[0], " 0") {
+			t.Errorf("the two processes have %q, expected equal counts above 0", counts)
+		}
+	})
 }
 
 func TestProposalThatWasMissedBeforeARestartIsCountedAfterIt(t *testing.T) {

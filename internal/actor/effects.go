@@ -50,6 +50,9 @@ func (a *Actor) stepMachine(input core.Input) error {
 	if a.downtimeWriter.awaitsPastSets = effects.AwaitsPastSets; effects.PastSet != nil {
 		a.downtimeWriter.pastSets = append(a.downtimeWriter.pastSets, *effects.PastSet)
 	}
+	if effects.UnresolvedProposers != nil {
+		a.observeLostProposals(*effects.UnresolvedProposers)
+	}
 	if effects.RefreshesMarker {
 		a.refreshMarker(time.Duration(effects.Reading.Counter))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
 )
@@ -35,26 +36,65 @@ func (a *Actor) preloadHistory(start *stored.Start) *preloadedHistory {
 }
 
 // observeUnknownProposers passes Config.ObserveDowntime the epoch's misses whose proposer the earlier processes have not
-// learned, so that this one reports those that turn out to be managed.
+// learned, so that this one reports those that turn out to be managed. A proposer that they have learned is counted again,
+// because they can have stopped before its verification or a scrape.
 func (a *Actor) observeUnknownProposers() {
 	if a.preloadedHistory == nil || a.config.ObserveDowntime == nil {
 		return
 	}
-	var unknown []record.Record
-	proposals := record.SelectType(a.preloadedHistory.result.History.Records, duty.Proposer)
-	for _, r := range proposals {
-		if slices.ContainsFunc(proposals, func(other record.Record) bool { return other.Header.Slot == r.Header.Slot && other.Rows != nil }) {
-			continue
-		}
+	var observed []record.Record
+	for _, r := range selectUnknownProposers(a.preloadedHistory.result.History.Records) {
 		if a.downtime != nil {
-			if set := a.downtime.findSet(duty.Proposer, r.Header.Slot); a.downtime.coversList(set) || set != nil && set.HasDuties(r.Header.Slot) {
+			set := a.downtime.findSet(duty.Proposer, r.Header.Slot)
+			if set != nil && set.HasDuties(r.Header.Slot) {
+				if r = newLostProposal(r.Header, set, a.downtime.selectUnrecordedRows(set, r.Header.Slot, nil)); r.Rows == nil {
+					continue
+				}
+			} else if a.downtime.coversList(set) {
 				continue
 			}
 		}
 		r.IsRepublished = true
-		unknown = append(unknown, r)
+		observed = append(observed, r)
 	}
-	a.config.ObserveDowntime(unknown)
+	a.config.ObserveDowntime(observed)
+}
+
+// selectUnknownProposers returns a proposer record of each slot in which none has rows.
+func selectUnknownProposers(records []record.Record) (unknown []record.Record) {
+	proposals := record.SelectType(records, duty.Proposer)
+	for _, r := range proposals {
+		if !slices.ContainsFunc(proposals, func(other record.Record) bool { return other.Header.Slot == r.Header.Slot && other.Rows != nil }) {
+			unknown = append(unknown, r)
+		}
+	}
+	return slices.CompactFunc(unknown, func(a, b record.Record) bool { return a.Header.Slot == b.Header.Slot })
+}
+
+// newLostProposal names the proposer of a miss without rows. No published or stored record has both rows and this reason.
+func newLostProposal(header duty.Event, set *dutyset.Set, rows *record.Rows) record.Record {
+	header.Reason, header.DependentRoot = duty.ReasonUnresolved, set.DependentRoot
+	return record.Record{Header: header, Rows: rows}
+}
+
+// observeLostProposals passes Config.ObserveDowntime the managed proposers of set whose slots were missed without them.
+func (a *Actor) observeLostProposals(set stored.Set) {
+	if a.config.ObserveDowntime == nil {
+		return
+	}
+	spec, registry := a.GetSnapshot().Spec, a.GetSnapshot().Registry
+	a.tryRunTask(DowntimeQueue, 2, func() {
+		for slot := spec.FirstSlot(set.Epoch); slot < spec.FirstSlot(set.Epoch+1) && a.ctx.Err() == nil; slot++ {
+			rows := set.Duties.GetView(registry, slot).BuildRows(registry)
+			if rows == nil {
+				continue
+			}
+			records, _ := a.store.ReadSlot(slot) // A replay reports the error.
+			for _, r := range selectUnknownProposers(records) {
+				a.config.ObserveDowntime([]record.Record{newLostProposal(r.Header, set.Duties, rows)})
+			}
+		}
+	})
 }
 
 // observeLastMissedProposals passes Config.ObserveDowntime the proposals that were missed within maxScrapeInterval before the

@@ -43,6 +43,8 @@ type Effects struct {
 	// PastSet, unless nil, replaces a stored set of an ended epoch in the downtime's report. AwaitsPastSets is true while one can follow.
 	PastSet        *stored.Set
 	AwaitsPastSets bool
+	// UnresolvedProposers, unless nil, holds the proposers of an epoch that has ended without them.
+	UnresolvedProposers *stored.Set
 	// Changes holds the requests to send and to cancel. Their responses are inputs.
 	dispatch.Changes
 	// OpenStreams are opened. Each must end with a StreamClosed input.

@@ -19,7 +19,8 @@ const maxPastSetAge = 2
 
 // pastSetCheck replaces the stored sets of a downtime's ended epochs if a reorg has orphaned them, or if they lack validators
 // of the stored list. No vote covers their roots, but the branch of the verified root determines them.
-// It lasts for one slot, and only the downtime's report uses its results.
+// It lasts for one slot, and only the downtime's report uses its results. A later check fetches the proposers of an epoch
+// that has ended unresolved, for the log and the metrics.
 type pastSetCheck struct {
 	// storedSets holds the sets that were in use at the stop, without their duties, and pending those that are not checked yet.
 	storedSets, pending []pastSet
@@ -27,12 +28,16 @@ type pastSetCheck struct {
 	// startedAt is zero until there is a vote.
 	startedAt       clock.Instant
 	rootsByBoundary map[duty.Epoch]duty.Root
+	// unresolvedEpoch is the first epoch in which the node can have run without its proposers.
+	unresolvedEpoch duty.Epoch
 }
 
 type pastSet struct {
 	stored.Set
 	// isIncomplete is true if the set does not determine the duties of every validator of the stored list.
 	isIncomplete bool
+	// isUnresolved is true for proposers that were never in use. Their Root is zero.
+	isUnresolved bool
 }
 
 func newPastSetCheck(start *stored.Start) pastSetCheck {
@@ -41,7 +46,7 @@ func newPastSetCheck(start *stored.Start) pastSetCheck {
 		registry := start.List.Registry
 		isIncomplete := registry != nil && !set.IsOrphaned && (registry.IsLookupPending() || !set.Duties.CoversRegistry(registry))
 		if isIncomplete || !set.IsOrphaned && set.Endpoint != dutyset.SyncEndpoint {
-			c.storedSets = append(c.storedSets, pastSet{stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root}, isIncomplete})
+			c.storedSets = append(c.storedSets, pastSet{stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root}, isIncomplete, false})
 		}
 	}
 	return c
@@ -61,8 +66,10 @@ func (m *Machine) addPastSetNeeds() {
 		c.startedAt, c.pending = m.now.Elapsed, slices.DeleteFunc(slices.Clone(c.storedSets), func(set pastSet) bool {
 			return set.Epoch >= m.getEpoch() || set.Epoch+maxPastSetAge < m.getEpoch() || !m.spec.EpochStart(set.Epoch+1).After(c.unreportedSince)
 		})
+		c.unresolvedEpoch = m.findUnresolvedEpoch()
 	}
-	if len(c.pending) == 0 || m.now.Elapsed >= c.startedAt.Add(m.spec.SlotDuration) {
+	m.addUnresolvedProposers()
+	if len(c.pending) == 0 || m.hasPastSetCheckExpired() {
 		c.pending = nil
 		return
 	}
@@ -83,6 +90,41 @@ func (m *Machine) addPastSetNeeds() {
 		}
 	}
 	m.effects.AwaitsPastSets = len(c.pending) > 0
+}
+
+// hasPastSetCheckExpired requires a pending set. No report waits for unresolved proposers, so only their age ends that check.
+func (m *Machine) hasPastSetCheckExpired() bool {
+	if set := m.pastSets.pending[0]; set.isUnresolved {
+		return set.Epoch+maxPastSetAge < m.getEpoch()
+	}
+	return m.now.Elapsed >= m.pastSets.startedAt.Add(m.spec.SlotDuration)
+}
+
+// findUnresolvedEpoch returns the first value of pastSetCheck.unresolvedEpoch. That is the previous epoch if the last process
+// has stopped in one of the two without its proposers.
+func (m *Machine) findUnresolvedEpoch() duty.Epoch {
+	c := &m.pastSets
+	stopEpoch, previous := m.spec.EpochOf(m.spec.SlotAt(c.unreportedSince)), dutytable.GetPreviousEpoch(m.getEpoch())
+	hasProposers := func(set pastSet) bool { return set.Endpoint == dutyset.ProposerEndpoint && set.Epoch == stopEpoch }
+	if c.unreportedSince.IsZero() || stopEpoch < previous || slices.ContainsFunc(c.storedSets, hasProposers) {
+		return m.getEpoch()
+	}
+	return previous
+}
+
+// addUnresolvedProposers starts the check of the previous epoch's proposers, once those of the current one are verified.
+func (m *Machine) addUnresolvedProposers() {
+	c, epoch := &m.pastSets, m.getEpoch()
+	if c.unresolvedEpoch > epoch || len(c.pending) > 0 || m.votes[0].choice.State != quorum.Verified ||
+		m.schedule.FindSet(dutyset.ProposerEndpoint, epoch) == nil || m.schedule.FindSet(dutyset.AttesterEndpoint, epoch) == nil {
+		return
+	}
+	if c.unresolvedEpoch < epoch && m.schedule.FindSet(dutyset.ProposerEndpoint, epoch-1) == nil {
+		c.pending = []pastSet{{Set: stored.Set{Endpoint: dutyset.ProposerEndpoint, Epoch: epoch - 1}, isUnresolved: true}}
+		c.startedAt, c.storedSets = m.now.Elapsed, nil
+		clear(c.rootsByBoundary)
+	}
+	c.unresolvedEpoch = epoch + 1
 }
 
 // isPastSetCanonical is true if the root of set, or a later stored root, is on the canonical branch.
@@ -129,7 +171,9 @@ func (m *Machine) applyPastSetResponse(response *exchange.Response) bool {
 		if set.Duties = response.Set; response.ProposerV1 && boundary < set.Epoch { // That endpoint names a later block of the branch.
 			set.Duties = set.Duties.ReplaceDependentRoot(set.Root)
 		}
-		if set.Duties.DependentRoot == set.Root {
+		if isOfBranch := set.Duties.DependentRoot == set.Root; isOfBranch && set.isUnresolved {
+			m.effects.UnresolvedProposers = &set.Set
+		} else if isOfBranch {
 			m.effects.PastSet = &set.Set
 		}
 		// The correction of an orphaned set does not wait for the lookup, so a second fetch follows that.

@@ -36,9 +36,21 @@ func (t *Telemetry) ReportLostProposals(queryDuties func(duty.Type, duty.Slot) d
 			delete(t.lostProposals.unresolvedSlots, slot)
 		}
 		for definition := range result.Definitions.Values() {
-			t.metrics.lostProposals.WithLabelValues().Inc()
-			t.logger.Error("proposal missed", "slot", uint64(slot), "validator", uint64(definition.ValidatorIndex),
-				"reason", duty.ReasonUnresolved, "dependent_root", result.DependentRoot)
+			t.reportLostProposal(slot, definition.ValidatorIndex, result.DependentRoot)
 		}
 	}
+}
+
+// observeLostProposal takes a miss whose proposer has become known since. If it is republished, an earlier process can have logged it.
+func (t *Telemetry) observeLostProposal(event *record.Record) {
+	if delete(t.lostProposals.unresolvedSlots, event.Header.Slot); event.IsRepublished {
+		t.metrics.lostProposals.WithLabelValues().Inc()
+	} else {
+		t.reportLostProposal(event.Header.Slot, event.Rows.Validators[0], event.Header.DependentRoot)
+	}
+}
+
+func (t *Telemetry) reportLostProposal(slot duty.Slot, validator duty.ValidatorIndex, root duty.Root) {
+	t.metrics.lostProposals.WithLabelValues().Inc()
+	t.logger.Error("proposal missed", "slot", uint64(slot), "validator", uint64(validator), "reason", duty.ReasonUnresolved, "dependent_root", root)
 }

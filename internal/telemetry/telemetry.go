@@ -59,6 +59,10 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		t.eventLogger.observeSlot(&event.Header)
 		return
 	}
+	if event.Header.Type == duty.Proposer && event.Header.Reason == duty.ReasonUnresolved && event.Rows.Len() > 0 {
+		t.observeLostProposal(&event)
+		return
+	}
 	t.lostProposals.observeDuty(&event)
 	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out, also
 	// for the events that an earlier process has counted.
