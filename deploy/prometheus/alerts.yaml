@@ -50,6 +50,11 @@ groups:
       # Only the latter. They are few, so a range can keep them through a downtime of Prometheus.
       - record: dutyd:cluster_operator:former
         expr: dutyd:cluster_operator:known unless dutyd:cluster_operator:member
+      # The targets that list a cluster without an active validator, or did when they were last ready.
+      - record: dutyd:cluster_operator:idle
+        expr: |
+          group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} == 0)
+          or (dutyd:cluster_operator:idle and on (instance) dutyd:operator:ready == 0)
       # The active validators for which an operator can fire.
       - record: dutyd:cluster_operator:validators
         expr: |
@@ -110,17 +115,21 @@ groups:
           unless on (cluster_id) count by (cluster_id, instance) (dutyd_cluster_validators_checksum{job="dutyd"}) > 1
           or 0 * dutyd:cluster:dissenting_operators
       # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
-      # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster.
+      # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster. It is also
+      # absent while a cluster's operators change between a scrape with and one without series per cluster.
       - record: dutyd:cluster:margin
         expr: |
           (
             sum by (cluster_id) (dutyd:cluster_operator:available)
             - dutyd:cluster:dissenting_operators - dutyd:cluster:mismatched_operators - scalar(dutyd:threshold)
           ) and (
-            count by (cluster_id) (dutyd:cluster_operator:known)
+            count by (cluster_id) (dutyd:cluster_operator:known
+              or (dutyd:cluster_operator:idle and on (instance) dutyd:cluster_operator:known))
             + scalar(count(dutyd:operator:ready == 0 unless dutyd:operator:known unless on (instance) dutyd:cluster_operator:known) or vector(0))
             >= scalar(dutyd:threshold)
           ) unless on (cluster_id) (dutyd_cluster_active_validators{job="dutyd",cluster_id!=""} and on (instance) dutyd:operator:unclustered == 1)
+          unless on (cluster_id) (dutyd:cluster_operator:former{cluster_id=""} and on (instance) dutyd_cluster_active_validators{job="dutyd"}
+            and on () dutyd:operator:unclustered == 1)
       - alert: DutydMarginLost
         expr: dutyd:cluster:margin <= 0
         labels: {severity: warning}

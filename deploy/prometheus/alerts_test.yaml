@@ -760,6 +760,49 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}
+  # The same, and c and d also serve cluster y. Only a and d of the operators of cluster z are scraped.
+  - interval: 1m
+    input_series:
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "0x4 1x5"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="z"}', values: "0x4 1x5"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "0x4 1x5"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'dutyd_validators{job="dutyd",instance="c",state="pending"}', values: "1 1 stale"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "0 0 stale"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
+      - {series: 'dutyd_validators{job="dutyd",instance="d",state="pending"}', values: "1 1 stale"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "0 0 stale"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="z"}', values: "0 0 stale"}
+    promql_expr_test:
+      - expr: dutyd:cluster:margin
+        eval_time: 10m
+        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
+  # Operators a, b and c upgrade from release 0.1.0, which has no series per cluster.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
+      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "8x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "_ 8x3"}
+      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
+      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "8x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "_ 8x3"}
+      - {series: 'up{job="dutyd",instance="c"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x4"}
+      - {series: 'dutyd_validators{job="dutyd",instance="c",state="active"}', values: "8x4"}
+      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "_ 8x3"}
+      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
+      - {series: 'dutyd_validators{job="dutyd",instance="d",state="active"}', values: "8x4"}
+    alert_rule_test:
+      - {alertname: DutydQuorumLost, eval_time: 4m}
   # Three operators are down, and the fourth adds their cluster and looks it up.
   - interval: 1m
     input_series:
