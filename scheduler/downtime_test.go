@@ -232,8 +232,14 @@ func TestDowntimeOfAnEarlierEpochIncludesUnresolvedValidators(t *testing.T) {
 }
 
 func TestDowntimeOfAFinalizedEpochIncludesUnresolvedValidators(t *testing.T) {
-	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposer duties of \[\]`)
 	runStopWithUnresolvedAdditions(t, boundarySlot+2*32+2, func(*fixture) {})
+}
+
+func TestDowntimeBesideASlowUpstreamIncludesUnresolvedValidators(t *testing.T) {
+	knownbug.ExpectFailure(t, "downtime-omits-added-validators", `has the proposer duties of \[\]`)
+	runStopWithUnresolvedAdditions(t, boundarySlot+2, func(f *fixture) {
+		require.NoError(f.t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultSlow, Start: f.getElapsed(), Delay: slotDuration / 2}))
+	})
 }
 
 func TestDowntimeIncludesUnresolvedValidatorsButNotThoseThatTheStartAdds(t *testing.T) {
@@ -302,16 +308,19 @@ func TestSubscriberReceivesEachTypeOfACorrectedDowntimeThatIsNotStoredYet(t *tes
 }
 
 func TestEachAttestationOfAnEpochWithAReorgAndARestartHasARecord(t *testing.T) {
-	for name, reorgSlot := range map[string]duty.Slot{"before the stop": boundarySlot + 6, "in the downtime": boundarySlot + 12, "after the start": boundarySlot + 20} {
+	for name, slots := range map[string][2]duty.Slot{
+		"before the stop": {6, 14}, "in the downtime": {12, 14}, "after the start": {20, 14}, "before a long downtime": {6, 34}, "in a long downtime": {12, 34},
+	} {
+		reorgSlot, restartSlot := boundarySlot+slots[0], boundarySlot+slots[1]
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 				f.startScheduler()
-				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: f.stopScheduler, boundarySlot + 14: f.startScheduler}
+				actions := map[duty.Slot]func(){reorgSlot: f.injectReorg, boundarySlot + 10: f.stopScheduler, restartSlot: f.startScheduler}
 				for _, slot := range slices.Sorted(maps.Keys(actions)) {
 					f.sleepUntil(slot, 0)
 					actions[slot]()
 				}
-				f.sleepUntil(boundarySlot+33, 0)
+				f.sleepUntil(max(boundarySlot+33, restartSlot+2), 0)
 				reasons := map[duty.ValidatorIndex][]duty.Reason{}
 				for event, err := range store.ReadRecords(f.config.DataDir, store.Filter{Epoch: new(f.getChain().GetEpoch(boundarySlot)), Type: new(duty.Attester)}) {
 					require.NoError(t, err)

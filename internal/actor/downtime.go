@@ -130,7 +130,6 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 	if slot < r.firstSlot || slot >= r.endSlot {
 		return nil
 	}
-	epoch := r.spec.EpochOf(slot)
 	reason, deadline := duty.ReasonDowntime, r.spec.SlotStart(slot+1).Add(-r.maxDrift)
 	if r.isHistoryUnknown || r.spec.SlotStart(slot).Before(r.fencedUntil) {
 		reason = duty.ReasonHistoryUnknown
@@ -143,20 +142,24 @@ func (r *downtimeReport) listMissed(slot duty.Slot, recorded []record.Record) (m
 			continue
 		}
 		if rows := r.selectUnrecordedRows(set, slot, record.SelectType(recorded, dutyType)); rows != nil {
-			header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
-			if slices.Contains(r.correctedSets, set) { // A subscriber may have received the orphaned duties, and an ID has only one content.
-				header.ID.Sequence += uint32(duty.TypeCount)
-			}
-			header.Type, header.DependentRoot = dutyType, set.DependentRoot
-			header.Status, header.Reason = duty.Missed, reason
-			header.Deadline, header.DueAt = deadline, header.SlotStart.Add(r.spec.Offset(dutyType, epoch))
-			missed = append(missed, record.Record{Header: header, Rows: rows.StripDefinitions()})
+			missed = append(missed, record.Record{Header: r.newMissedHeader(dutyType, slot, set, reason), Rows: rows.StripDefinitions()})
 		}
 	}
 	if r.supplement != nil {
 		missed = append(missed, r.supplement.listMissed(slot, slices.Concat(recorded, missed))...)
 	}
 	return missed
+}
+
+func (r *downtimeReport) newMissedHeader(dutyType duty.Type, slot duty.Slot, set *dutyset.Set, reason duty.Reason) duty.Event {
+	header := record.NewHeader(r.spec, duty.DutyEvent, duty.EventID{Slot: slot, Incarnation: r.firstID.Incarnation, Sequence: r.firstID.Sequence + uint32(dutyType)})
+	if slices.Contains(r.correctedSets, set) { // A subscriber may have received the orphaned duties, and an ID has only one content.
+		header.ID.Sequence += uint32(duty.TypeCount)
+	}
+	header.Type, header.DependentRoot = dutyType, set.DependentRoot
+	header.Status, header.Reason = duty.Missed, reason
+	header.Deadline, header.DueAt = header.SlotEnd.Add(-r.maxDrift), header.SlotStart.Add(r.spec.Offset(dutyType, header.Epoch))
+	return header
 }
 
 // selectUnrecordedRows returns the duties of set in slot that recorded, which holds the records of one type, lacks. A process
@@ -218,7 +221,7 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	report := a.downtime.Load() // It must be loaded first: the store can get the records after it has been read.
 	records, err := a.store.ReadSlot(slot)
 	if report != nil && err == nil {
-		records = append(records, report.listMissed(slot, records)...)
+		records = slices.Concat(records, report.listMissed(slot, records), report.listMoved(slot, a.store.ReadSlot))
 		slices.SortFunc(records, func(a, b record.Record) int { return a.Header.ID.Compare(b.Header.ID) })
 	}
 	if isInGap && err == nil {
@@ -227,7 +230,10 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	return records, err
 }
 
-func (a *archive) NeedsDisk(slot duty.Slot) bool { return a.store.NeedsDisk(slot) }
+func (a *archive) NeedsDisk(slot duty.Slot) bool {
+	report := a.downtime.Load()
+	return a.store.NeedsDisk(slot) || report != nil && report.isFirstEpochEnd(slot)
+}
 
 func (a *archive) GetLogNumber(slot duty.Slot) uint64 { return a.store.GetLogNumber(slot) }
 

@@ -176,11 +176,33 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterARestart(t *testing.T
 }
 
 func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsEnd(t *testing.T) {
-	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
-	runReorgIntoThePast(t, func(h *host) {
+	for expected, change := range map[string]func(*host){
+		"7 missed reorg [1 2]": func(*host) {},
+		"7 missed reorg [2]":   func(h *host) { h.reloadValidators(otherValidator, 3) },
+	} {
+		h := newHost(t)
+		h.script.attesterSlot = 6
+		h.runUntil(3*slotDuration + tick)
+		h.script.attesterSlot = 1
+		h.runUntil(4*slotDuration + tick)
+		change(h)
+		h.runUntil(5 * slotDuration)
 		h.killProcess()
 		h.advanceTo(slotsPerEpoch * slotDuration)
-	}, "7 missed reorg [1 2]")
+		h.isHeld[DowntimeQueue] = true
+		h.runUntil((slotsPerEpoch + 1) * slotDuration)
+		h.assertStored(h.actor.archive.ReadSlot, duty.Attester, slotsPerEpoch, expected)
+		for range 2 {
+			h.killProcess()
+			h.runUntil(h.now + 2*slotDuration)
+			h.assertStored(h.actor.store.ReadSlot, duty.Attester, slotsPerEpoch, expected)
+		}
+	}
+}
+
+func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
+	runReorgIntoThePast(t, (*host).rebootHost, "7 missed reorg [1 2]")
 }
 
 func TestAttestationThatMovesBeforeTheStartIsNotCalledMissed(t *testing.T) {

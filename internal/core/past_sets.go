@@ -14,7 +14,8 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 )
 
-// maxPastSetAge is the age of the finalized epoch. A request for an older one makes a beacon node rebuild a state.
+// maxPastSetAge is the age of the finalized epoch. A request for an older one makes a beacon node rebuild a state, so only
+// a set that certainly lacks duties justifies it.
 const maxPastSetAge = 2
 
 // pastSetCheck replaces the stored sets of a downtime's ended epochs if a reorg has orphaned them, or if they lack validators
@@ -64,7 +65,7 @@ func (m *Machine) addPastSetNeeds() {
 	}
 	if c.startedAt == 0 {
 		c.startedAt, c.pending = m.now.Elapsed, slices.DeleteFunc(slices.Clone(c.storedSets), func(set pastSet) bool {
-			return set.Epoch >= m.getEpoch() || set.Epoch+maxPastSetAge < m.getEpoch() || !m.spec.EpochStart(set.Epoch+1).After(c.unreportedSince)
+			return set.Epoch >= m.getEpoch() || set.Epoch+maxPastSetAge < m.getEpoch() && !set.isIncomplete || !m.spec.EpochStart(set.Epoch+1).After(c.unreportedSince)
 		})
 		c.unresolvedEpoch = m.findUnresolvedEpoch()
 	}
