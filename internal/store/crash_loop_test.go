@@ -108,3 +108,19 @@ func TestCrashLoopLeavesNoPreallocatedSpace(t *testing.T) {
 	}
 	n.requireCompleteHistory(events)
 }
+
+func TestCrashLoopAfterFiringsLeavesNoLogs(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	expected := n.fireSlots(1, 30)
+	var fileCounts [2]int
+	for index := range fileCounts {
+		for range 10 {
+			n.disk.KillProcess()
+			n.openStore()
+			require.NoError(t, n.Commit(record.Commit{Chain: newTestChain()}))
+		}
+		fileCounts[index] = len(n.disk.TakeSnapshot(testDataDir))
+	}
+	requireEqual(t, "number of files after 10 more starts", fileCounts[1], fileCounts[0])
+	n.requireCompleteHistory(expected)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/frame"
 )
 
@@ -90,15 +91,25 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	if file.storeID == r.state.StoreID {
 		c.pending.records, r.outcomesFile = outcomes, file
 	}
-	// The last frame can be unsynced. If it is also the first, it counts: otherwise each start of a crash loop would commit
-	// the same outcomes, and so leave a segment that is not empty.
 	if frames := commits[r.checkpointSegment]; frames != nil {
-		c.pending.records = removeOutcomes(c.pending.records, listOutcomeKeys(frames[:max(len(frames)-1, 1)]))
+		c.pending.records = selectUncommitted(c.pending.records, frames)
 	}
 	if len(c.pending.records) > 0 { // The file is continued until a commit has them.
 		r.outcomesFile.keys = listKeys(c.pending.records)
 	}
 	return r, nil
+}
+
+// selectUncommitted returns the outcomes that the next commit must carry, given the frames of the newest log. The last
+// frame can be unsynced, but counts if it is also the first: otherwise each start of a crash loop would commit the same
+// outcomes, and so leave a segment that is not empty. If the first has only some, all are returned, or the starts would
+// commit two parts in turn.
+func selectUncommitted(outcomes []record.Record, frames []frame.Metadata) []record.Record {
+	uncommitted := removeOutcomes(outcomes, listOutcomeKeys(frames[:max(len(frames)-1, 1)]))
+	if len(uncommitted) > 0 && len(removeOutcomes(outcomes, listOutcomeKeys(frames[:1]))) < len(outcomes) {
+		return outcomes
+	}
+	return uncommitted
 }
 
 func listOutcomeKeys(commits []frame.Metadata) (keys []outcomeKey) {
