@@ -51,7 +51,11 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 	// So an unknown one is voided like a lookup, and also by each later close of the stream.
 	isUnknown := !m.isRootKnown(root)
 	isVoidable := isUnknown && m.views.HasHead(upstream) && m.views.GetHead(upstream).Slot < m.spec.FirstSlot(m.getAttesterBoundary())
+	isReplacement := isUnknown && m.views.GetUpstreamRoot(upstream, boundary).IsFinal
 	input := heldInput{upstream: upstream, since: m.now.Elapsed, apply: func() {
+		if isReplacement && m.voidRoot(attempt) {
+			return
+		}
 		if !isVoidable || (!m.precedesSwitchProof(attempt) && m.upstreams[upstream].streamClosedAt < sentAt) {
 			m.views.ApplyServedRoot(upstream, boundary, root, m.getFinalRoot(boundary), sentAt, isProbe)
 		}
@@ -66,6 +70,16 @@ func (m *Machine) admitRoot(attempt *dispatch.Attempt, boundary duty.Epoch, root
 	if !m.admitInput(input) {
 		m.views.ApplyHeldRoot(upstream, boundary, root, sentAt)
 	}
+}
+
+// voidRoot reports whether the stream has closed since attempt was sent, so that its root and the proof can be of different nodes.
+// One close per exchange.RequestTimeout counts, or a stream that keeps closing would starve a slow probe.
+func (m *Machine) voidRoot(attempt *dispatch.Attempt) bool {
+	u := &m.upstreams[attempt.Upstream]
+	if attempt.SentAt < u.streamClosedAt && (u.rootsVoidedAt == 0 || u.streamClosedAt >= u.rootsVoidedAt.Add(exchange.RequestTimeout)) {
+		u.rootsVoidedAt = u.streamClosedAt
+	}
+	return attempt.SentAt < u.rootsVoidedAt
 }
 
 // admitSet adds a set that names its root at once, since it is used only under that root.

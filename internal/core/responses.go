@@ -30,6 +30,8 @@ type upstreamState struct {
 	streamClosedAt, switchedAt, switchProvenAt clock.Instant
 	// voidedResponses holds, for each kind of request, the last response that such a closed stream has voided.
 	voidedResponses [exchange.RequestKindCount]struct{ switchProvenAt, voidedAt clock.Instant }
+	// rootsVoidedAt is the last close of the stream that has voided an unknown root.
+	rootsVoidedAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
 	// failedCheckCount is the number of branch checks in a row that have failed.
@@ -188,11 +190,13 @@ func (m *Machine) applyFailure(attempt *dispatch.Attempt, response *exchange.Res
 	default:
 		m.identity.MarkRequestFailed(attempt.Upstream)
 		m.clock.MarkUpstreamFailed(attempt.Upstream)
-		switch {
-		case m.views == nil:
-		case response.StatusCode == exchange.StatusServiceUnavailable: // The default status of nginx's rate limit.
+		if m.views == nil {
+			return
+		}
+		m.views.NoteFailureLatency(attempt.Upstream, attempt.SentAt)
+		if response.StatusCode == exchange.StatusServiceUnavailable { // The default status of nginx's rate limit.
 			m.views.MarkProbeRefused(attempt.Upstream)
-		default:
+		} else {
 			m.views.MarkProbeFailed(attempt.Upstream)
 		}
 	}

@@ -48,12 +48,23 @@ func NewSnapshot(registry *dutyset.Registry) *Snapshot {
 	return &Snapshot{content: content{Registry: registry}}
 }
 
+// getForkLeaseEnd returns the last end of a lease among the supporters whose spec is current, or zero. It requires a vote.
+func (m *Machine) getForkLeaseEnd() (leaseEnd clock.Instant) {
+	for upstream := range m.upstreams {
+		if m.getSupporters().Contains(upstream) && m.identity.IsSpecCurrent(upstream) {
+			leaseEnd = max(leaseEnd, m.votes[0].election.Reports[upstream].LeaseEnd)
+		}
+	}
+	return leaseEnd
+}
+
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
 	if next.isStarted {
 		next.epoch, next.isLookupRecent, next.possibleGloasEpoch = m.getEpoch(), m.schedule.IsLookupRecent(), m.identity.GetPossibleGloasEpoch()
-		next.forkLeaseEnd, next.hasForkLease = m.votes[0].choice.LeaseEnd, m.getSupporters() != 0
+		next.forkLeaseEnd = m.getForkLeaseEnd()
+		next.hasForkLease = next.forkLeaseEnd != 0
 	}
 	for entry := range m.schedule.ListEntries() {
 		if entry.Epoch < m.getAttesterBoundary() {

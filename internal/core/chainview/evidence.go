@@ -400,7 +400,8 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 				v.regressedHead, v.probedSlot = duty.Root{}, v.head.Slot // The lower head is that of a reorg.
 			}
 		}
-		if e.adoptRoot(root, s.slot, observedAt); v.missedBlock.at != 0 && isFinal {
+		e.adoptRoot(root, s.slot, observedAt)
+		if e.replayEndSlot = s.findReplayEndSlot(e); v.missedBlock.at != 0 && isFinal {
 			v.missedBlock = s.findMissedBlock(v, &v.head)
 		}
 	}

@@ -168,6 +168,11 @@ func (s *Views) NoteStreamChange(upstream int, hasClosed bool) {
 	s.RequestProbe(upstream)
 }
 
+// NoteFailureLatency precedes MarkProbeRefused or MarkProbeFailed for a request that was sent at sentAt.
+func (s *Views) NoteFailureLatency(upstream int, sentAt clock.Instant) {
+	s.views[upstream].hasFailedLate = s.now > sentAt.Add(AnswerTimeout)
+}
+
 // MarkProbeRefused records a failure that a rate limit can have caused. The upstream's pending votes await the retry.
 // Only a retry right after the header is paired with it, because a proxy gives the same status while its node restarts.
 func (s *Views) MarkProbeRefused(upstream int) {

@@ -67,7 +67,7 @@ type UpstreamRoot struct {
 	// EarlyEventSlot is the slot in which an event of a future slot last named Root. It is zero once such events have stopped.
 	EarlyEventSlot duty.Slot
 	// MayBeReplayed is true if the view had a higher head than HeadSlot before its stream closed, and no chain_reorg has left that head.
-	// It is also true if another view has already reverted the reorg to Root.
+	// It is also true if another view had already left Root when this one, which lagged, reached it.
 	MayBeReplayed bool
 	// HasNeverPassed is true if the view has been followed since before the boundary, and none of its heads has passed it.
 	HasNeverPassed bool
@@ -95,8 +95,8 @@ type UpstreamRoot struct {
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
 	IsFailing     bool
 	InvalidatedAt clock.Instant
-	// IsStreamOpen is true while the upstream can announce a reorg.
-	IsStreamOpen bool
+	// IsRefusing is true if the last probe has failed within AnswerTimeout, and the stream is open, so that the upstream still runs.
+	IsRefusing bool
 }
 
 // evidence is what is known about one upstream's root of one boundary.
@@ -108,9 +108,11 @@ type evidence struct {
 	isWithdrawn bool
 	// isReplacement is true if root has replaced a final one.
 	isReplacement bool
-	// formerRoot is the root before root, and returnCount is how often in a row the view has returned to its formerRoot.
+	// formerRoot is the final root that root has replaced, or zero. returnCount is how often in a row the view has returned to its formerRoot.
 	formerRoot  duty.Root
 	returnCount int
+	// replayEndSlot is the slot from which a head shows that the view has not reached root by replaying a reorg, or zero.
+	replayEndSlot duty.Slot
 	// isUnconfirmed is true from the adoption of root until its first lease.
 	isUnconfirmed bool
 	adoptedSlot   duty.Slot
@@ -163,7 +165,9 @@ func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.In
 	if e.returnCount++; root != e.formerRoot {
 		e.returnCount = 0
 	}
-	e.formerRoot, e.isReplacement = e.root, e.isFinal || e.isReorged
+	if e.formerRoot, e.isReplacement = e.root, e.isFinal || e.isReorged; !e.isReplacement {
+		e.formerRoot = duty.Root{}
+	}
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }

@@ -175,18 +175,23 @@ func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
 	return s.isOnStalledBranch(v, e) && v.head.Slot >= s.stalledBranches[s.findStalledBranch(e.boundary, e.root)].Slot
 }
 
-// getReplayEndSlot returns the slot from which a head shows that v does not replay the branch of e. It can after a restart, or if
-// it lags: another view has then made the same change of a final root, and has reverted it before e followed.
-func (s *Views) getReplayEndSlot(v *view, e *evidence) duty.Slot {
-	slot := v.interruptedSlot
-	for index := 0; index < len(s.views) && e.isFinal; index++ {
+// findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later block than
+// the head that e comes from, e can be replaying a reorg. Only a block from after that departure shows that its branch goes on.
+func (s *Views) findReplayEndSlot(e *evidence) (slot duty.Slot) {
+	for index := 0; index < len(s.views) && e.isReplacement; index++ {
 		other := s.views[index].findEvidence(e.boundary)
-		hasReturned := other.isFinal && other.root == e.formerRoot && other.formerRoot == e.root && other.returnCount > e.returnCount
-		if hasReturned && other.adoptedAt <= e.adoptedAt {
+		// A view that returns to a root is ahead of one that has not made that return.
+		isAhead := other.returnCount < e.returnCount || (other.returnCount == e.returnCount && other.root == e.formerRoot)
+		if other.formerRoot == e.root && !isAhead && e.headSlot < other.headSlot {
 			slot = max(slot, other.adoptedSlot+1)
 		}
 	}
 	return slot
+}
+
+// getReplayEndSlot returns the slot from which a head shows that v does not replay the branch of e, after a restart or a lag.
+func (v *view) getReplayEndSlot(e *evidence) duty.Slot {
+	return max(v.interruptedSlot, e.replayEndSlot)
 }
 
 // mayLeaveStalledBranch reports whether the view holds the root of a stalled branch, and no event has named block with that root.
@@ -245,8 +250,8 @@ func (s *Views) ResumeStalls(boundary duty.Epoch, root duty.Root) {
 func (s *Views) NoteSuspendedRoot(boundary duty.Epoch, root duty.Root) {
 	for index := range s.views {
 		v := &s.views[index]
-		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < s.getReplayEndSlot(v, e) {
-			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: s.getReplayEndSlot(v, e)})
+		if e := v.findEvidence(boundary); e != nil && e.isFinal && e.root != root && e.headSlot < v.getReplayEndSlot(e) {
+			s.addStalledBranch(stored.StalledBranch{Boundary: boundary, Root: e.root, Slot: v.getReplayEndSlot(e)})
 		}
 	}
 }

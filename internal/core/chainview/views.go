@@ -140,6 +140,8 @@ type view struct {
 	interruptedSlot duty.Slot
 	// isFailing is true if the last probe has failed.
 	isFailing bool
+	// hasFailedLate is true if the last failure of a probe took over AnswerTimeout.
+	hasFailedLate bool
 }
 
 type observedBlock struct {
@@ -245,12 +247,12 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 	return UpstreamRoot{
 		LeaseState: e.getLeaseState(s.now, v.isFailing), Root: e.root, IsFinal: e.isFinal, IsReorged: e.isReorged, IsWithdrawn: e.isWithdrawn,
 		AdoptedSlot: e.adoptedSlot, Rival: rival, RootAfterReorg: rootAfterReorg, LeaseEnd: e.leaseEnd, HeadSlot: e.headSlot, Optimism: v.optimism,
-		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, IsStreamOpen: v.isStreamOpen, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
+		IsUnconfirmed: e.isUnconfirmed, IsFailing: v.isFailing, IsRefusing: v.isFailing && !v.hasFailedLate && v.isStreamOpen, InvalidatedAt: v.invalidatedAt, IsOfHead: e.leaseEnd > s.now && e.observedAt >= v.headObservedAt,
 		IsFlagUnchecked:    v.optimism == Flagged && s.now >= v.getFlagTimeout(e),
 		IsRivalRecent:      e.rivalAt != 0 && s.now < e.rivalAt.Add(s.GetLeaseDuration()),
 		IsStalled:          s.isStalled(v) || s.isOnStalledBranch(v, e),
 		IsOnStalledBranch:  s.isOnStalledBranch(v, e),
-		MayBeReplayed:      e.headSlot < s.getReplayEndSlot(v, e),
+		MayBeReplayed:      e.headSlot < v.getReplayEndSlot(e),
 		HasNeverPassed:     v.firstHeadAt < min(v.headMovedAt, e.createdAt) && max(v.highestSlots[0], v.highestSlots[1]) < s.spec.FirstSlot(boundary),
 		IsLastBlock:        !e.isFinal && e.headSlot+1 == s.spec.FirstSlot(boundary),
 		EarlyEventSlot:     s.getRecentEarlyEventSlot(v, e),

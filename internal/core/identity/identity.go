@@ -189,10 +189,16 @@ func (t *Tracker) RequestSpec(upstream int, now clock.Instant) {
 	}
 }
 
+// IsSpecCurrent reports whether the upstream's spec has been read since its last possible upgrade.
+func (t *Tracker) IsSpecCurrent(upstream int) bool {
+	n := &t.nodes[upstream]
+	return n.parameters != nil && n.specSentAt >= n.specNeededSince
+}
+
 // GetNeeds reports which parts of the upstream's identity must be requested. Those that exclude the upstream are polled.
 func (t *Tracker) GetNeeds(upstream int, now clock.Instant) (needsGenesis, needsSpec bool) {
 	n := &t.nodes[upstream]
-	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), n.parameters == nil || n.specSentAt < n.specNeededSince
+	needsGenesis, needsSpec = n.genesis.ValidatorsRoot.IsZero(), !t.IsSpecCurrent(upstream)
 	if t.GetState(upstream) == Foreign || (n.spec != nil && !t.config.Required.matches(n.spec)) {
 		return true, needsSpec || t.spec == nil || n.genesis.ValidatorsRoot == t.spec.GenesisValidatorsRoot
 	}

@@ -59,7 +59,7 @@ func (e *Election) RetainAbsentVotes() {
 		r := &e.Reports[index]
 		if holders.Contains(index) && r.LeaseState == chainview.Absent && (2*holders.countUpstreams() > len(e.Reports) || r.EarlyEventSlot >= r.HeadSlot) {
 			r.LeaseState = chainview.Lapsed
-			if r.EarlyEventSlot < r.HeadSlot && (!r.IsStreamOpen || !r.IsFailing) {
+			if r.EarlyEventSlot < r.HeadSlot && !r.IsRefusing {
 				e.silentVoters |= 1 << index
 			}
 		}
