@@ -4,7 +4,7 @@
 - **Symptom:** Two of three upstreams followed a fork and were stopped. The fork's duties fired for 8 more slots beside a healthy third.
 - **Cause:** An absent majority kept its votes, so that an outvoted fork could not win its outage. The node receives the same when the majority is canonical and has an outage, and when it is the fork and is stopped.
 - **Fix:** If the root in use wins only by the votes of upstreams whose streams have closed or whose probes hang, it is suspended: neither branch fires. Absent views that still announce heads, and a rival that is optimistic or lags, suspend nothing.
-- **First version:** A hung probe counted as refused once it had timed out, so at 12 s slots the fork fired again after 60 s. A model tester found it. A failure that takes over 3 s now counts as a hang.
+- **First version:** A hung probe counted as refused once it had timed out, so at 12 s slots the fork fired again after 60 s. A model tester found it. A failure that takes over 3 s now counts as a hang. The fork also fired whenever the healthy upstream was between two leases or briefly flagged. Its last root now counts then.
 - **Failed attempt:** Suspending also while their streams stay open and their requests fail. `TestPlans/only_a_fork_has_blocks_while_probes_fail` requires those firings: a canonical majority in empty slots whose header route fails.
 - **Open:** A stopped majority behind a proxy that keeps its streams open has that input (`stopped-majority-keeps-its-fork`).
 - **Not built:** Undoing the other fix, which lets one forked upstream win instead of two. Suspending only if the remaining upstream has never held the root: a majority that builds on a branch which the healthy one has left is as possible.

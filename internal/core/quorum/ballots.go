@@ -155,7 +155,8 @@ func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoo
 	count := 0
 	for index := range reports {
 		other := &reports[index]
-		if other.Root == r.Root && other.IsFinal && (other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited) {
+		isSlow := other.LeaseState == chainview.Lapsed && !other.IsFailing // Its probe can take longer than the lead of the renewal.
+		if other.Root == r.Root && other.IsFinal && (other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited || isSlow) {
 			count++
 		}
 	}

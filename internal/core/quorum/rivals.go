@@ -78,6 +78,10 @@ func (e *Election) dependsOnSilentVoters(ballots []ballot, winner duty.Root) boo
 	assumed := append(buffer[:0], ballots...)
 	for index := range assumed {
 		assumed[index].isCounted = assumed[index].isCounted && !e.silentVoters.Contains(index)
+		// A slow view is pending between its leases, and a flagged one until its probe. Neither has returned to the root in use.
+		if r := &e.Reports[index]; r.IsFinal && r.Optimism != chainview.Optimistic && e.Slot < r.HeadSlot+LagLimit {
+			assumed[index].root = r.Root
+		}
 	}
 	return e.silentVoters != 0 && e.selectWinner(assumed) != winner
 }
