@@ -1,14 +1,10 @@
 package store
 
-import (
-	"errors"
-	"time"
-)
+import "time"
 
 const (
 	// blockedRecordExtension ends the name of a sparse file without content. Its length, in units of blockedRecordUnit, is
-	// the last uptime that could not be written to the marker. A full copy-on-write file system refuses even an
-	// overwrite, but can still change a length.
+	// the last uptime that could not be written to the marker.
 	blockedRecordExtension = ".blocked"
 	blockedRecordUnit      = 100 * time.Millisecond
 )
@@ -17,11 +13,7 @@ const (
 // duties depend on it, and no fence does.
 func (s *Store) RecordBlockedUptime(uptime time.Duration) error {
 	s.hasBlockedRecord.Store(true)
-	writer, err := s.blockedRecord.openWriter()
-	if err != nil {
-		return err
-	}
-	return errors.Join(writer.Truncate(int64(max(uptime, 0)/blockedRecordUnit)), writer.Close())
+	return s.blockedRecord.writeLength(int64(max(uptime, 0) / blockedRecordUnit))
 }
 
 // RemoveBlockedRecord follows a refresh of the marker. After an error, the next call tries again.
@@ -34,12 +26,9 @@ func (s *Store) RemoveBlockedRecord() {
 // ReadBlockedUptime returns the last argument of RecordBlockedUptime, or zero if there is no readable record. The record
 // can be of an earlier boot.
 func (s *Store) ReadBlockedUptime() time.Duration {
-	reader, err := s.blockedRecord.fileSystem.OpenReader(s.blockedRecord.path)
-	if err != nil {
-		return 0
+	length, exists := s.blockedRecord.readLength()
+	if exists {
+		s.hasBlockedRecord.Store(true)
 	}
-	defer reader.Close()
-	s.hasBlockedRecord.Store(true)
-	size, _ := reader.GetSize()
-	return time.Duration(size) * blockedRecordUnit
+	return time.Duration(length) * blockedRecordUnit
 }

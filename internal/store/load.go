@@ -61,7 +61,7 @@ func (s *Store) loadFiles(ctx context.Context, start *stored.Start) error {
 	if start.ListID != 0 && start.ListID == m.Lookup.List {
 		start.LookupDate = stored.LookupDate{IsKnown: true, Epoch: m.Lookup.Epoch, SourceEpoch: m.Lookup.SourceEpoch}
 	}
-	return s.loadSets(ctx, start, m.Sets)
+	return s.loadSets(ctx, start, s.applyWithdrawal(&m))
 }
 
 func (s *Store) loadList(ctx context.Context, start *stored.Start, chain record.ChainID) error {

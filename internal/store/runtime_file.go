@@ -103,6 +103,27 @@ func (f *runtimeFile) overwriteContent(content []byte) error {
 	return errors.Join(writer.WriteBuffers(0, codec.AppendChecksum(content, 0)), writer.Close())
 }
 
+// writeLength makes f a sparse file of length bytes. A full copy-on-write file system refuses even an overwrite, but can
+// still change a length.
+func (f *runtimeFile) writeLength(length int64) error {
+	writer, err := f.openWriter()
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Truncate(length), writer.Close())
+}
+
+// readLength returns zero if the file is missing or unreadable.
+func (f *runtimeFile) readLength() (length int64, exists bool) {
+	reader, err := f.fileSystem.OpenReader(f.path)
+	if err != nil {
+		return 0, false
+	}
+	defer reader.Close()
+	length, _ = reader.GetSize()
+	return length, true
+}
+
 func (f *runtimeFile) openWriter() (vfs.Writer, error) {
 	if err := cmp.Or(f.fileSystem.MakeDirectory(filepath.Dir(f.path)), f.checkDirectory()); err != nil {
 		return nil, err

@@ -63,8 +63,9 @@ func (s *Store) SaveState(state stored.State) (result stored.SaveResult) {
 
 func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err error) {
 	saver := &s.saver
+	err = s.saveWithdrawal(state.Sets)
 	if saver.keptFiles == nil { // A crash loop can end each process inside this call, so its files are deleted first.
-		err = s.removeUnusedFiles(state.Sets)
+		err = errors.Join(err, s.removeUnusedFiles(state.Sets))
 	}
 	err = errors.Join(err, s.saveList(state))
 	m := manifest{headSlot: state.HeadSlot, Spec: state.Spec, IsSpecConfirmed: state.IsSpecConfirmed, StalledBranches: state.StalledBranches}

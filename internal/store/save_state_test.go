@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -45,6 +46,47 @@ func TestFailedSaveKeepsTheSetOfTheSameRoot(t *testing.T) {
 			requireSameState(t, n.loadStart().State, expected)
 			n.commitState(extended)
 			requireEqual(t, "set files after a save", len(n.listFiles(setExtension)), 1)
+		})
+	}
+}
+
+func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
+	for name, test := range map[string]struct {
+		// roots holds the root in use in epoch 1 at each save. Zero stands for a suspended one.
+		roots      []byte
+		recovers   bool
+		isOrphaned bool
+	}{
+		"a reorg":                  {roots: []byte{9}, isOrphaned: true},
+		"a suspension":             {roots: []byte{0}, isOrphaned: true},
+		"a refuted suspension":     {roots: []byte{0, 8}},
+		"no change":                {roots: []byte{8}},
+		"a reorg that is saved":    {roots: []byte{9}, recovers: true},
+		"a reorg back, then saved": {roots: []byte{9, 8}, recovers: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, state := newMemoryNode(t, 1), newState(t, 4)
+			orphan, next := state.Sets[0], state.Sets[0]
+			orphan.Root, orphan.IsOrphaned, next.Epoch = duty.Root{1}, true, 1
+			state.Sets = append(state.Sets, orphan, next)
+			n.commitState(state)
+			n.disk.SetHook(func(operation memfs.Operation, _ string) error {
+				if operation == memfs.Write {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			for _, root := range test.roots {
+				state.HeadSlot++
+				state.Sets[2].Root, state.Sets[2].IsOrphaned = duty.Root{cmp.Or(root, 8)}, root == 0
+				requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
+			}
+			if n.disk.SetHook(nil); test.recovers {
+				require.NoError(t, n.SaveState(state).Err)
+			}
+			n.reopenStore()
+			sets := n.loadStart().Sets
+			requireEqual(t, "IsOrphaned of each set", [3]bool{sets[0].IsOrphaned, sets[1].IsOrphaned, sets[2].IsOrphaned}, [3]bool{false, true, test.isOrphaned})
 		})
 	}
 }

@@ -26,6 +26,7 @@ type Store struct {
 	markers                 *markerSet
 	clockRecord, listRecord *runtimeFile
 	blockedRecord           *runtimeFile
+	withdrawal              *runtimeFile
 	hasBlockedRecord        atomic.Bool
 
 	// Open sets these.
@@ -60,8 +61,9 @@ type Store struct {
 	// recentFirings holds the last fired outcomes without rows that this process has appended.
 	recentFirings []record.Record
 
-	// Only Load, SaveState and adoptDirectory access saver.
-	saver stateSaver
+	// Only Load, SaveState and adoptDirectory access saver and withdrawalLength.
+	saver            stateSaver
+	withdrawalLength int64
 
 	// shared is guarded by the mutex of catalog.
 	shared sharedState
@@ -110,6 +112,7 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 		clockRecord:      baseFile.appendExtension(clockRecordExtension),
 		listRecord:       baseFile.appendExtension(listRecordExtension),
 		blockedRecord:    baseFile.appendExtension(blockedRecordExtension),
+		withdrawal:       baseFile.appendExtension(withdrawalExtension),
 		fallbackOutcomes: fallbackOutcomes{file: baseFile.appendExtension(fallbackOutcomesExtension)},
 		fallbackMisses:   fallbackOutcomes{file: baseFile.appendExtension(fallbackMissesExtension)},
 		state:            frame.State{StoreID: fileSystem.GenerateID()},

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+// withdrawalExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out of use.
+// Bit 0 is that of the manifest's sequence, and each further bit stands for one of its sets in use, in their order. The save
+// that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
+const withdrawalExtension = ".withdrawn"
+
+// saveWithdrawal precedes the save of sets. It writes nothing while the manifest's roots stay in use.
+func (s *Store) saveWithdrawal(sets []stored.Set) error {
+	var length int64
+	synced := slices.DeleteFunc(slices.Clone(s.saver.manifest.syncedSets), func(set manifestSet) bool { return set.IsOrphaned })
+	for index, old := range synced {
+		hasSameDuties := func(set stored.Set) bool { return set.Endpoint == old.Endpoint && set.Epoch == old.Epoch }
+		isInUse := func(set stored.Set) bool { return hasSameDuties(set) && set.Root == old.Root && !set.IsOrphaned }
+		if slices.ContainsFunc(sets, hasSameDuties) && !slices.ContainsFunc(sets, isInUse) {
+			length |= 2<<index | int64(s.saver.manifest.syncedSequence&1)
+		}
+	}
+	if length == s.withdrawalLength {
+		return nil
+	}
+	if err := s.withdrawal.writeLength(length); err != nil {
+		return fmt.Errorf("record the orphaned sets in the runtime directory: %w", err)
+	}
+	s.withdrawalLength = length
+	return nil
+}
+
+// applyWithdrawal returns the sets of m, with the withdrawn ones as orphaned.
+func (s *Store) applyWithdrawal(m *manifest) []manifestSet {
+	if s.withdrawalLength, _ = s.withdrawal.readLength(); uint64(s.withdrawalLength)&1 != m.sequence&1 {
+		return m.Sets
+	}
+	sets, mask := slices.Clone(m.Sets), s.withdrawalLength
+	for index := range sets {
+		if set := &sets[index]; !set.IsOrphaned {
+			if mask >>= 1; mask&1 != 0 {
+				set.IsFinal, set.IsOrphaned = false, true
+			}
+		}
+	}
+	return sets
+}
