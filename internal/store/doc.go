@@ -47,6 +47,7 @@
 // While a removal of validators is not committed, a file that ends in ".removed" holds the body of a fence entry
 // that names them, and a checksum. If that cannot be written, the marker is emptied to one byte.
 // While the marker cannot be written, the length of a sparse file that ends in ".blocked" is the uptime in units of 100 ms.
+// That of one that ends in ".withdrawn" names the sets whose root a reorg has replaced since the last manifest.
 //
 // A store has lost history unless it reaches a marker of this boot. It also has if the marker is emptied, if a needed
 // record is corrupt or pruned, or if an earlier loss has no durable fence.
