@@ -41,6 +41,13 @@ func (s *headSet) countDateVotes(clockBounds interval, now Counter, elapsed Inst
 	return dateVote{}
 }
 
+// abortDateVote accompanies the loss of the Date headers. An undecided lead then counts as the greatest one.
+func (e *Estimator) abortDateVote() {
+	if e.reading.Record.HasUndecidedLead {
+		e.inheritedLeadEnd = Never
+	}
+}
+
 // updateDateLead sets the reading's DateLead, DatesPendingUntil and Record.HasUndecidedLead. It requires a spec.
 func (e *Estimator) updateDateLead() {
 	r := &e.reading
@@ -49,7 +56,7 @@ func (e *Estimator) updateDateLead() {
 	if e.state == provisional && e.isAwaitingVotes && e.isAdmittedAtOnce() {
 		r.DatesPendingUntil = max(r.DatesPendingUntil, e.getVoteDeadline())
 	}
-	// A restart or a reload has ended the vote, and its Date is lost. The first step that can date the fences gets the greatest lead.
+	// A restart, a reload or a large step has ended the vote, and its Date is lost. The first step that can date the fences gets the greatest lead.
 	if r.Elapsed <= e.inheritedLeadEnd {
 		r.Accepted.DateLead, r.Record.HasUndecidedLead = e.heads.getMaxHeadAge(), true
 		if r.Confirmed {

@@ -87,7 +87,7 @@ type Estimator struct {
 	hasBeenConfirmed bool
 	former           FormerClock
 	startedAt        Counter
-	// inheritedLeadEnd is the first confirmed reading, or Never before it, after a restart or a reload has ended the vote on a lead.
+	// inheritedLeadEnd is the first confirmed reading, or Never before it, after a restart, a reload or a large step has ended the vote on a lead.
 	inheritedLeadEnd Instant
 
 	reading Reading
@@ -164,7 +164,10 @@ func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
 		e.kept = e.wall
 	}
 	// A forward step can end a pause of the counter, which outdates the Date headers. Any other leaves a rejection standing.
-	e.heads.requestProbes(e.reading.Elapsed, e.state == provisional && (!hasStepped || step < 0))
+	keepsDates := e.state == provisional && (!hasStepped || step < 0)
+	if e.heads.requestProbes(e.reading.Elapsed, keepsDates); !keepsDates {
+		e.abortDateVote()
+	}
 	isRejected := e.wall.IsRejected && !hasStepped && e.reading.Counter != e.startedAt
 	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter, IsRejected: isRejected}
 	e.isWallRefuted = false
@@ -406,9 +409,7 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 
 // ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
-	if e.reading.Record.HasUndecidedLead {
-		e.inheritedLeadEnd = Never
-	}
+	e.abortDateVote()
 	e.heads.upstreams, e.heads.pendingUntil = make([]upstreamHead, upstreamCount), e.reading.Elapsed.Add(answerTimeout)
 }
 
