@@ -19,10 +19,13 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 		switch {
 		case (date.isEmpty() || u.isDateAcrossStep && !isBehind) && s.isPending(u, elapsed):
 			pendingCount++
-		case !u.isAnswering && s.countAnswering() > 0:
-			// The Date of an upstream that is down counts only until another one answers.
 		case wasLagging && date.isEmpty() && !s.hasAnsweredSinceStep(u):
 			// Its discarded Date can have been behind, so its heads do not count for the clock.
+			if s.areDiscardedDatesRecent(elapsed) {
+				pendingCount++
+			}
+		case !u.isAnswering && s.countAnswering() > 0:
+			// The Date of an upstream that is down counts only until another one answers.
 		case isBehind && s.fitsDate(u, wallBounds.widen(s.getMaxHeadAge()), now) && !isCached:
 			laggingCount, laggingBounds = laggingCount+1, laggingBounds.span(date)
 		case (isBehind || fitsByLatency) && !isCached:
@@ -37,12 +40,19 @@ func (s *headSet) countLagVotes(wallBounds interval, now Counter, elapsed Instan
 	return laggingBounds, true
 }
 
+// areDiscardedDatesRecent is true for as long after the start, a reload or a large step as a failed upstream keeps its vote.
+func (s *headSet) areDiscardedDatesRecent(elapsed Instant) bool {
+	return elapsed < s.pendingUntil.Add(s.getMaxHeadAge()-answerTimeout)
+}
+
 // updateLaggingOffset sets mayBeFast and the LaggingOffset of a provisional clock. A restart, a reload and a step discard the
-// Date headers, so the offset stands until the answers to later probes decide the vote.
+// Date headers, so the offset stands until a later probe is answered, and then while the missing answers can restore it.
 func (e *Estimator) updateLaggingOffset() {
 	s := &e.heads
 	laggingBounds, mayBeFast := s.countLagVotes(e.getWallBounds(), e.reading.Counter, e.reading.Elapsed, e.wall.LaggingOffset != 0)
-	if !laggingBounds.isEmpty() || !mayBeFast && s.countUpstreams(s.hasAnsweredSinceStep) > 0 {
+	answerCount := s.countUpstreams(s.hasAnsweredSinceStep)
+	awaitsAnswers := answerCount == 0 || mayBeFast && answerCount < len(s.upstreams) && s.areDiscardedDatesRecent(e.reading.Elapsed)
+	if !laggingBounds.isEmpty() || !awaitsAnswers {
 		e.wall.LaggingOffset = laggingBounds.lower
 	}
 	e.mayBeFast = mayBeFast || e.wall.LaggingOffset != 0

@@ -52,7 +52,7 @@ func (e *Estimator) abortDateVote() {
 func (e *Estimator) updateDateLead() {
 	r := &e.reading
 	vote := e.heads.countDateVotes(e.clockBounds, r.Counter, r.Elapsed)
-	r.Accepted.DateLead, r.DatesPendingUntil, r.Record.HasUndecidedLead = vote.lead, vote.pendingUntil, vote.pendingUntil != 0 && e.hasBeenConfirmed
+	r.Accepted.DateLead, r.DatesPendingUntil, r.Record.HasUndecidedLead = vote.lead, vote.pendingUntil, vote.pendingUntil != 0
 	if e.state == provisional && e.isAwaitingVotes && e.isAdmittedAtOnce() {
 		r.DatesPendingUntil = max(r.DatesPendingUntil, e.getVoteDeadline())
 	}

@@ -120,6 +120,18 @@ func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 	f.assertDateVote("unchanged")
 }
 
+func TestRestartDuringTheVoteOnAnUnconfirmedClockPostponesTheFences(t *testing.T) {
+	f := slowStarts["no commit"](t, 2)
+	f.probe(1, 0, 0)
+	f.assertState("provisional", false)
+	f.restart(f.reading.Record, startSlot-1, time.Time{})
+	for !f.reading.Confirmed && f.trueTime.Before(f.spec.SlotStart(startSlot+1)) {
+		f.run(100 * millisecond)
+	}
+	f.assertState("provisional", true)
+	f.assertDateVote("postponed")
+}
+
 func TestFencesAwaitTheFirstDateAfterAQuickRestartOnAnAdmittedClock(t *testing.T) {
 	f := slowStarts["an admitted clock"](t, 1)
 	f.assertState("provisional", true)

@@ -169,9 +169,12 @@ func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
 		e.abortDateVote()
 	}
 	isRejected := e.wall.IsRejected && !hasStepped && e.reading.Counter != e.startedAt
+	laggingOffset := e.wall.LaggingOffset
 	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter, IsRejected: isRejected}
 	e.isWallRefuted = false
-	if e.state != provisional {
+	if e.state == provisional {
+		e.wall.LaggingOffset = laggingOffset
+	} else {
 		e.state, e.selectionEnd = spanning, Never
 	}
 }
@@ -187,9 +190,7 @@ func (e *Estimator) updateState() {
 	switch e.state {
 	case provisional:
 	case accepted:
-		if e.wall.LaggingOffset != 0 {
-			e.state, e.wall.IsAccepted = provisional, false
-		} else if isSteady {
+		if isSteady {
 			e.wall.WallLead = e.wallOffset - e.wall.Offset
 		}
 	case wallSelected:
@@ -210,6 +211,9 @@ func (e *Estimator) updateState() {
 	}
 	if e.state == keptSelected {
 		e.refuteWall()
+	}
+	if e.state == accepted && e.wall.LaggingOffset != 0 {
+		e.state, e.wall.IsAccepted = provisional, false
 	}
 	if e.state == provisional {
 		e.judgeProvisionalClock()
@@ -249,9 +253,9 @@ func (e *Estimator) getClockInUse() (interval, ID, Record) {
 	}
 	switch e.state {
 	case keptSelected:
-		return e.getKeptBounds(), e.kept.ID, e.kept
+		return e.kept.spanLaggingDates(e.getKeptBounds()), e.kept.ID, e.kept
 	case wallReturned:
-		return e.getWallBounds(), e.kept.ID, e.kept
+		return e.kept.spanLaggingDates(e.getWallBounds()), e.kept.ID, e.kept
 	case wallSelected:
 		return e.getWallBounds(), e.wall.ID, e.kept
 	}

@@ -319,6 +319,63 @@ func TestCorrectionOfEitherClockEndsAnInterruptedSpan(t *testing.T) {
 	}
 }
 
+func TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses(t *testing.T) {
+	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
+	for _, wallError := range []time.Duration{5 * time.Second, 0} {
+		f.setWallError(wallError)
+		report := clock.HeadReport{SentAt: f.reading.Elapsed, Slot: f.getHead(0), Date: f.trueTime.Truncate(time.Second)}
+		f.run(4500 * millisecond)
+		f.addHead(report)
+		f.assertContainsTrueTime()
+	}
+	f.assertNear("the estimate's error", f.getError(), 0, 0)
+}
+
+func TestSpanOfAFastClockWithoutACurrentHeadOutlastsAStepInAnOutage(t *testing.T) {
+	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
+	f.probe(0, 4*mainnetSlot, 0)
+	f.MarkUpstreamFailed(0)
+	f.stepWall(1500 * millisecond)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
+}
+
+func TestMinorityThatSharesAFastClockDoesNotEndItsSpan(t *testing.T) {
+	const wallError = 5 * time.Second
+	probeAll := func(f *fixture) { f.probe(0, 0, wallError); f.probe(1, 0, 0); f.probe(2, 0, 0) }
+	for name, interrupt := range map[string]func(*fixture){
+		"a restart in a brief outage of the others": func(f *fixture) {
+			f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+			f.MarkUpstreamFailed(1)
+			f.MarkUpstreamFailed(2)
+			f.probe(0, 0, wallError)
+			f.run(2*answerTimeout, f.assertContainsTrueTime)
+		},
+		"a rejected step": func(f *fixture) {
+			f.stepWall(time.Minute)
+			probeAll(f)
+			f.assertState("kept_selected", true)
+			f.run(2*answerTimeout, f.assertContainsTrueTime)
+			f.stepWall(-time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRebootedFixture(t, 3, wallError, time.Minute)
+			probeAll(f)
+			interrupt(f)
+			probeAll(f)
+			f.run(time.Minute, f.assertContainsTrueTime)
+		})
+	}
+}
+
+func TestInheritedSpanYieldsToTheOnlyUpstreamThatAnswers(t *testing.T) {
+	f := newSpanningFixture(t, 3)
+	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	f.run(clock.GetMaxHeadAge(&f.spec))
+	f.probe(0, 0, f.sample.Wall.Sub(f.trueTime))
+	f.assertState("accepted", true)
+}
+
 func TestCorrectionOfAProvisionalClockIsAcceptedIfTheDateHeadersExcludeTheFormerOne(t *testing.T) {
 	const dateError = 2 * time.Second
 	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)

@@ -46,7 +46,9 @@ func (e *Estimator) selectClock() {
 	case e.reading.Elapsed >= e.selectionEnd && !e.canReviseSelection(t):
 		return
 	case t.keptHead > 0 && (-lead > t.pendingCount || lead == 0 && t.pendingCount == 0 && t.keptHead > t.wallHead):
-		e.state, e.kept.LaggingOffset = keptSelected, 0
+		if e.state = keptSelected; !e.heads.areMostDatesOff(e.getKeptBounds(), e.reading.Counter) {
+			e.kept.LaggingOffset = 0
+		}
 	case t.supporterCount > 0 && (lead > t.pendingCount || lead == t.pendingCount && !e.isWallFarAhead()):
 		// The Date headers were behind the kept clock, and this vote ignores one that fits neither clock.
 		if e.state = wallSelected; e.kept.LaggingOffset != 0 {
