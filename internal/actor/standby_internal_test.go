@@ -116,6 +116,16 @@ func TestEpochThatAStandbyFenceBarsIsNotLocked(t *testing.T) {
 	}
 }
 
+func TestStoredFenceOfADowntimeKeepsItsCause(t *testing.T) {
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.runUntil(-slotDuration)
+	h.killProcess()
+	h.advanceTo(slotDuration)
+	h.runUntil(3 * slotDuration)
+	h.restartProcess()
+	h.assertNotReadyReason("history_unknown: a standby may have run")
+}
+
 // Release 0.2.0 stored this fence after a downtime across the epoch's start, and went on attesting. The store is the same if
 // a standby has attested in that downtime under another root.
 func TestUpgradeKeepsTheAttestationsOfAnEpochThatBeganInADowntime(t *testing.T) {

@@ -19,7 +19,7 @@ const fenceRetentionEpochs = 2
 type fence struct {
 	record.Fence
 	commit commitNumber
-	// cause says why this process has requested the fence.
+	// cause says why the fence was requested. The store keeps only that of a downtime.
 	cause string
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
@@ -45,7 +45,11 @@ func (f *Firer) loadFences() {
 		stored.LastEpoch = min(stored.LastEpoch, f.spec.EpochOf(f.spec.SlotAt(stored.DueBefore)))
 		since := f.now.Record.UndecidedSince
 		hasWaited := stored.Clock.BootID == start.BootID && (since == 0 || clock.Counter(stored.Clock.Counter) >= since)
-		f.fences = append(f.fences, fence{Fence: stored, awaitsDates: inheritsLead && hasWaited})
+		loaded := fence{Fence: stored, awaitsDates: inheritsLead && hasWaited}
+		if stored.IsDueOnly {
+			loaded.cause = standbyCause
+		}
+		f.fences = append(f.fences, loaded)
 	}
 	switch {
 	case start.Marker.IsEmptied:

@@ -17,6 +17,8 @@ const (
 	takeoverDelay = time.Second
 	// markerRefreshInterval bounds the part of a downtime that a killed process still ran in.
 	markerRefreshInterval = takeoverDelay / 4
+
+	standbyCause = "a standby may have run while this node was stopped"
 )
 
 // markerState tracks the time in the rollback marker, from which the next start measures its downtime.
@@ -104,7 +106,7 @@ func (f *Firer) requestStandbyFence() {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
-	f.requestFence(standby, f.startedAt, "a standby may have run while this node was stopped")
+	f.requestFence(standby, f.startedAt, standbyCause)
 }
 
 // fenceMovedAttestations bars the validators that only a set which is not in use assigns to a slot of a downtime inside
