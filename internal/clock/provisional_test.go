@@ -331,6 +331,16 @@ func TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses(t *testing.T) {
 	f.assertNear("the estimate's error", f.getError(), 0, 0)
 }
 
+func TestSlowResponseAfterARestartDoesNotEndTheSpanOfAFastClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[4\.5s, 5\.5s\] around true time`)
+	f := newSpanningFixture(t, 1)
+	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
+	sentAt := f.reading.Elapsed
+	f.run(8 * time.Second)
+	f.addHead(clock.HeadReport{SentAt: sentAt, Slot: f.getHead(0), Date: f.trueTime.Truncate(time.Second)})
+	f.assertExcludesNoTrueTime()
+}
+
 func TestSpanOfAFastClockWithoutACurrentHeadOutlastsAStepInAnOutage(t *testing.T) {
 	f := newRebootedFixture(t, 1, 5*time.Second, time.Minute)
 	f.probe(0, 4*mainnetSlot, 0)
