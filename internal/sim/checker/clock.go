@@ -125,6 +125,8 @@ type clockTimeline struct {
 	unaccepted intervalSet
 	// spanningDates is when slow Date headers since a boot can delay slots and duties, or make them miss their deadline.
 	spanningDates intervalSet
+	// maxDateLag is the greatest delay that a span of the Date headers can cause.
+	maxDateLag time.Duration
 	// stepping is when a step may have been applied.
 	stepping intervalSet
 }
@@ -192,9 +194,33 @@ func (m *model) buildClockTimeline(t *timeline) {
 			c.unaccepted = mergeIntervals(c.unaccepted, []interval{unaccepted})
 			for _, period := range m.findSlowDatePeriods(t, unaccepted.start).selectOverlapping(unaccepted) {
 				c.spanningDates = mergeIntervals(c.spanningDates, []interval{{max(period.start, unaccepted.start), m.findSettledAt(t, evidence, period.end)}})
+				c.maxDateLag = max(c.maxDateLag, m.getDateLag(t, period))
 			}
 		}
 	}
+}
+
+// getDateLag returns by how much the earliest time that a Date header of period allows can precede the operator's wall clock.
+func (m *model) getDateLag(t *timeline, period interval) time.Duration {
+	var upstreamLag, operatorLead time.Duration
+	for _, member := range t.upstreams.members {
+		for _, state := range selectSpans(member.states, period) {
+			upstreamLag = max(upstreamLag, -state.ClockError)
+		}
+	}
+	for _, segment := range t.clock.selectSegments(period) {
+		operatorLead = max(operatorLead, segment.startError, segment.endError)
+	}
+	// A Date is truncated to seconds, and as old as its request.
+	return upstreamLag + operatorLead + time.Second + m.plan.RequestBound
+}
+
+// getDateDelay returns the part of window in which a span of the Date headers can hold a duty.
+func (c *clockTimeline) getDateDelay(window intervalSet) intervalSet {
+	if len(window) == 0 {
+		return nil
+	}
+	return c.spanningDates.intersect(intervalSet{{window[0].start, window[0].start + c.maxDateLag}})
 }
 
 // findSlowDatePeriods returns when more upstreams have a Date that excludes the clock of a boot as fast than are fit without

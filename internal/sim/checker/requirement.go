@@ -71,7 +71,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return result
 	}
 	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
-		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.spanningDates)) ||
+		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.getDateDelay(window))) ||
 		fails("chain_unknown", usable.subtract(t.otherChain)) {
 		return result
 	}

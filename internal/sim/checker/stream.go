@@ -93,7 +93,7 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 			limit = max(limit, due.end+segment.findTime(due.end+duty.LateThreshold)-segment.findTime(due.end))
 		}
 		if t.clock.spanningDates.overlaps(c.getSlotInterval(slot)) {
-			limit = c.getPermittedPeriod(slot).end
+			limit = max(limit, min(limit+t.clock.maxDateLag, c.getPermittedPeriod(slot).end))
 		}
 	case duty.Late:
 		limit = c.getPermittedPeriod(slot).end
