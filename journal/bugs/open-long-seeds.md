@@ -82,6 +82,8 @@ A model traced each seed that failed. "Later" seeds passed at `a90b201`, and fai
 | Later 9100407 | All four upstreams misname their roots | `misnamed-root-without-a-reference` |
 | Later 9100303; short seed 7600519 | Stale answers beside forked upstreams | See below |
 | Short seed 7600961 | Without a stream, an epoch's only block arrives after the last probe. The next proposers are taken under the old root | [Fixed](late-block-ends-an-empty-epoch.md) |
+| Later 9100408 | The previous epoch's answers keep the root of a balancer's backend on an orphan | Probably `balancer-routes-by-request`; passes again by timing |
+| Later 9100426 | One answer for the previous epoch, 235 ms after another root was served | Not traced; passes again by timing |
 | 9102716 | The checker takes upstreams with a wrong spec to serve no root. The answer names the canonical one. | [The checker is corrected](checker-hides-the-roots-of-a-wrong-spec.md) |
 | 9105509 | Unknown; it passes at `a90b201` and `594957d` | Not traced |
 
