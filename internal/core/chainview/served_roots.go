@@ -194,7 +194,8 @@ func (s *Views) isMisnamed(v *view, e *evidence) bool {
 		return false
 	}
 	hasOtherEarlierRoot := !earlier.servedRoot.IsZero() && earlier.servedRoot != earlier.root
-	return hasOtherEarlierRoot || (e == later && s.spec.EpochOf(v.head.Slot) == earlier.boundary)
+	isHeadBetween := v.head.Slot > 0 && s.spec.EpochOf(v.head.Slot) == earlier.boundary // The genesis block is R(0) itself.
+	return hasOtherEarlierRoot || (e == later && isHeadBetween)
 }
 
 // isMisnamedByOtherView reports whether other views serve the later root of v as final for the earlier boundary, and are no fewer
