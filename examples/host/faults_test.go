@@ -118,6 +118,30 @@ func TestWaitOutlastsAQueryThatHangs(t *testing.T) {
 	})
 }
 
+// slowSource needs 5 s for each query, as on a slow link.
+type slowSource struct{ duty.Source }
+
+func (s slowSource) ReadDuties(ctx context.Context, dutyType duty.Type, slot duty.Slot, clusterID string) (duty.SetResult, error) {
+	select {
+	case <-time.After(5 * time.Second):
+		return s.Source.ReadDuties(ctx, dutyType, slot, clusterID)
+	case <-ctx.Done():
+		return duty.SetResult{}, ctx.Err()
+	}
+}
+
+func TestFollowCommitteesAdvancesOnASlowLink(t *testing.T) {
+	runWithFixture(t, nil, func(f *fixture) {
+		takeCalls := recordCalls(f, func(ctx context.Context, subscribe func([]duty.Definition)) error {
+			return host.FollowCommittees(ctx, slowSource{f.source}, subscribe)
+		})
+		time.Sleep(time.Minute)
+		if callCount := len(takeCalls()); callCount < 6 {
+			f.t.Errorf("%d slots were subscribed to in a minute, expected one per 8 s", callCount)
+		}
+	})
+}
+
 func TestWaitEndsWithRun(t *testing.T) {
 	runWithFixture(t, nil, func(f *fixture) {
 		require.NoError(f.t, f.node.AddFault(beacontest.Fault{Kind: beacontest.FaultHang, Start: f.node.Now(), End: f.node.Now() + time.Hour}))

@@ -2,24 +2,24 @@ package host
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-// queryTimeout ends a query whose connection has died silently. The daemon answers within 50 ms; the rest is for the transfer.
-const queryTimeout = 3 * time.Second
+// initialQueryTimeout ends a query whose connection has died silently. The daemon answers within 50 ms; the rest is for the transfer.
+const initialQueryTimeout = 3 * time.Second
 
-// runQuery returns [duty.ErrUnavailable] if query takes longer than queryTimeout.
+// runQuery repeats a query that times out. The timeout doubles, so that a slow link delivers too.
 func runQuery[Result any](ctx context.Context, query func(context.Context) (Result, error)) (Result, error) {
-	queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	result, err := query(queryCtx)
-	if err != nil && queryCtx.Err() != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%w: no answer in %s", duty.ErrUnavailable, queryTimeout)
+	for timeout := initialQueryTimeout; ; timeout *= 2 {
+		queryCtx, cancel := context.WithTimeout(ctx, timeout)
+		result, err := query(queryCtx)
+		hasTimedOut := queryCtx.Err() != nil && ctx.Err() == nil
+		if cancel(); err == nil || !hasTimedOut {
+			return result, err
+		}
 	}
-	return result, err
 }
 
 func readDuties(ctx context.Context, source duty.Source, dutyType duty.Type, slot duty.Slot) (duty.SetResult, error) {

@@ -3,6 +3,7 @@
 - **Found by** a model that read the code.
 - **Symptom:** `FollowCommittees` subscribed to no further subnet, and `WaitForDefinitions` did not return even after the duty had fired.
 - **Cause:** Their queries had only the caller's context. The client's idle timeout covers streams, not queries.
-- **Fix:** `runQuery` turns 3 s without an answer into `duty.ErrUnavailable`, which both already retry.
-- **Cost:** A link that needs over 3 s for one slot's duties never delivers them to these examples.
-- **Test:** `TestFollowCommitteesOutlastsAQueryThatHangs` and `TestWaitOutlastsAQueryThatHangs` in `examples/host`.
+- **Fix:** `runQuery` repeats a query after 3 s, and doubles that timeout each time.
+- **Failed attempt:** A fixed timeout that returned `duty.ErrUnavailable`. `FollowCommittees` then began the epoch again, and a model tester's 1.5 Mbit/s link got 2 of 64 slots.
+- **Cost:** A query that needs over 3 s takes up to three times as long.
+- **Test:** `TestFollowCommitteesOutlastsAQueryThatHangs`, `TestFollowCommitteesAdvancesOnASlowLink` and `TestWaitOutlastsAQueryThatHangs` in `examples/host`.
