@@ -127,4 +127,17 @@ precedes its `chain_reorg` gives the same input, and a frozen first upstream mus
 With the fixes of the first table but that of 7600683, 16 of the long seeds 9100001 to 9100500 fail instead of 18. 9100426, a split balancer, fails only
 afterwards. The same 5 of the short seeds 7300001 to 7301000 fail with the first three.
 
+Long seeds 9700001 to 9700500 had not been looked at. These have a wrong firing or answer:
+
+| Seeds | Cause | State |
+|-|-|-|
+| **9700095** | A slow member's lease lapses, and the majority loses its votes in empty slots | [Fixed](slow-member-ends-a-majority.md) |
+| 9700420 | A restart beside a fork, after 15 empty slots | Probably `fork-beside-empty-slots` |
+| **9700130** | A wrong step of 1.2 s for 1 s | `small-clock-error-is-accepted` |
+| **9700203** | The first upstream wins a tie for a fork, and is cut off | `lapsed-fork-keeps-its-vote` |
+| **9700264** | A first start reaches another chain | `first-start-binds-a-wrong-chain` |
+| **9700291** | The healthy upstream switches to another chain 5 ms before the forked one is seen to | `fork-wins-beside-impaired-upstreams` |
+| **9700257** | After a reorg, the sole upstream misnames the new sets with the old root. They replace that root's sets, and the reorg is reverted. | `misnamed-root-without-a-reference`; no fix tried |
+| 9700336 | A sole balancer with a forked backend, for 7 ms after a reorg | Not traced; it has since passed by timing |
+
 **Cost:** Each fix's file has its own.

@@ -15,8 +15,6 @@ type knownFailure struct {
 	// ruleNames matches the rules that the plan breaks. If it is empty, the plan breaks none, and missClass is the
 	// class of its lost firings.
 	ruleNames, missClass string
-	// isIntermittent says that a change of the order of requests can make the plan pass.
-	isIntermittent bool
 }
 
 // wrongRootRules matches the rules that the use of another root than the canonical one breaks.
@@ -26,24 +24,24 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
-	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice", isIntermittent: true},
+	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
-	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
-	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`, isIntermittent: true},
+	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
+	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`},
 	"new_store_beside_a_lagging_upstream":                  {bugName: "new-store-waits-for-a-recent-head", ruleNames: "P1/stream_ended P5/not_fired"},
 	"outage_precedes_the_prefetch":                         {bugName: "outage-before-prefetch", missClass: "before_prefetch"},
 	"majority_stands_still_on_an_orphan":                   {bugName: "frozen-majority-keeps-an-orphan", missClass: "unsettled_upstream_fault"},
 	"silent_return_from_a_fork_to_an_older_head":           {bugName: "silent-return-to-older-head", missClass: "unsettled_upstream_fault"},
 
-	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: wrongRootRules, isIntermittent: true},
-	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
-	"most_balancers_have_a_backend_on_a_reverted_reorg":     {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
-	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules, isIntermittent: true},
-	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules, isIntermittent: true},
-	"all_upstreams_switch_chains_briefly":                   {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`, isIntermittent: true},
+	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: wrongRootRules},
+	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
+	"most_balancers_have_a_backend_on_a_reverted_reorg":     {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
+	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
+	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
+	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
+	"all_upstreams_switch_chains_briefly":                   {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
 	"slew_follows_a_corrected_clock":                        {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
 	"slew_undoes_a_rejected_step":                           {bugName: "slew-undoes-a-rejected-step", ruleNames: lostFiringRules},
 	"reboot_beside_a_hung_majority":                         {bugName: "reboot-beside-a-hung-majority", ruleNames: lostFiringRules},
@@ -52,7 +50,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
 	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},
 	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", ruleNames: wrongRootRules},
-	"brief_step_beside_a_time_source":                       {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due", isIntermittent: true},
+	"brief_step_beside_a_time_source":                       {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due"},
 }
 
 func TestLimits(t *testing.T) {
@@ -70,11 +68,7 @@ func TestLimits(t *testing.T) {
 				pattern = "firings are lost as " + failure.missClass
 			}
 			t.Parallel()
-			if failure.isIntermittent {
-				knownbug.ExpectIntermittentFailure(t, failure.bugName, pattern)
-			} else {
-				knownbug.ExpectFailure(t, failure.bugName, pattern)
-			}
+			knownbug.ExpectFailure(t, failure.bugName, pattern)
 			result, err := Run(scenario, Options{})
 			require.NoError(t, checkOutcome(&Outcome{scenario, result, err}))
 			if count := result.MissedFirings[failure.missClass]; count > 0 {

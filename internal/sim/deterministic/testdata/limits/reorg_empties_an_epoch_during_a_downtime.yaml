@@ -1,5 +1,5 @@
 name: reorg_empties_an_epoch_during_a_downtime
-seed: 9105622
+seed: 2
 first_slot: 62
 slot_count: 28
 warmup: 1s
