@@ -88,6 +88,7 @@ type Actor struct {
 	hasStoredList        atomic.Bool
 	reloads              []Reload
 	reloadAwaitingCommit *reloadAwaitingCommit
+	deferredInstall      continuation
 	// committedGeneration is that of the list that the store has.
 	committedGeneration uint64
 	stateWriter         stateWriter
@@ -136,7 +137,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.reloadAwaitingCommit, a.isStopping = nil, true
+	a.reloadAwaitingCommit, a.deferredInstall, a.isStopping = nil, nil, true
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {

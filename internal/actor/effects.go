@@ -65,10 +65,13 @@ func (a *Actor) stepMachine(input core.Input) error {
 	a.driver.ObserveStep(input, effects)
 	a.driver.ArmTimer(effects.WakeAfter - (a.config.Clock.Now().Monotonic - effects.Reading.Monotonic))
 	a.finishReloadAwaitingCommit(effects.Reading.Elapsed)
-	if isPreloaded && effects.Fatal == nil {
+	switch {
+	case effects.Fatal != nil:
+		return effects.Fatal
+	case isPreloaded:
 		return a.stepMachine(history)
 	}
-	return effects.Fatal
+	return a.runDeferredInstall()
 }
 
 // sampleClock returns the sample for a step. The kernel's state is part of it, so that a proposal never fires on the

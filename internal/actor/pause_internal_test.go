@@ -83,3 +83,24 @@ func TestSkippedSlotsDoNotCountAsCompleteAfterARestart(t *testing.T) {
 		t.Errorf("the records count as complete since %s, expected %s", since, expected)
 	}
 }
+
+func TestRemovalRightAfterAPauseKeepsTheMissesOfThatPause(t *testing.T) {
+	for _, hasWokenUp := range []bool{false, true} {
+		h := newHost(t, enableProposals)
+		h.script.attesterSlot = 3
+		h.runUntil(slotDuration - tick/2)
+		h.now = 3*slotDuration + 2*tick
+		h.actor.machine.(*scriptedMachine).firer.BeginStep(h.readClock())
+		h.actor.machine.(*scriptedMachine).firer.HandlePause()
+		if hasWokenUp {
+			h.stepActor(core.Wakeup{})
+		}
+		isDone := false
+		h.stepActor(Reload{Validators: []duty.Validator{{Index: otherValidator}}, Done: func(duty.ValidatorChanges, error) { isDone = true }})
+		h.runUntil(4 * slotDuration)
+		h.assertEvents(duty.Proposer, "0 fired [1]", "1 missed deadline [1]", "2 missed deadline [1]")
+		if h.assertEvents(duty.Attester, "3 fired [2]"); !isDone {
+			t.Error("the reload has not returned")
+		}
+	}
+}

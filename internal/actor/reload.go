@@ -104,7 +104,7 @@ func (a *Actor) buildListChange() {
 			}
 			err = a.recordRemovals(generation, removed)
 		}
-		return func() error {
+		return a.deferPastPause(func() error {
 			switch {
 			case err != nil: // This attempt or an earlier one may have recorded removals, and only a commit of this generation clears them.
 				defer a.finishReload(duty.ValidatorChanges{}, err)
@@ -122,8 +122,30 @@ func (a *Actor) buildListChange() {
 			}
 			a.reloadAwaitingCommit = wait
 			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, change.added)
-		}
+		})
 	})
+}
+
+// deferPastPause returns a continuation that runs install once the slots of a pause are reported, because their misses are
+// those of the old list. A pause that no step has followed yet has left an expired timer.
+func (a *Actor) deferPastPause(install continuation) continuation {
+	return func() error {
+		if a.ReadClock().Elapsed > clock.Instant(a.stepDeadline.Load()) || a.machine.GetFiringStatus().IsClosingPausedSlots {
+			a.deferredInstall = install
+			return nil
+		}
+		return install()
+	}
+}
+
+// runDeferredInstall follows each step.
+func (a *Actor) runDeferredInstall() error {
+	install := a.deferredInstall
+	if install == nil || a.machine.GetFiringStatus().IsClosingPausedSlots {
+		return nil
+	}
+	a.deferredInstall = nil
+	return install()
 }
 
 // finishReloadAwaitingCommit ends the wait once the removals are stored, or at the first step after removalTimeout.

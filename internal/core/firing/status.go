@@ -31,6 +31,8 @@ type Status struct {
 	MayFireInFormerCluster bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
+	// IsClosingPausedSlots is true after a pause, until the slots that have ended in it are reported. Nothing fires meanwhile.
+	IsClosingPausedSlots bool
 	// Uptime is the time since the first step.
 	Uptime time.Duration
 }
@@ -57,6 +59,7 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
+	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0
 	status.MayFireInFormerCluster = slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.IsAhead && p.IsUndecided() && f.hasMovedValidator(&p) })
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
