@@ -423,3 +423,46 @@ func TestLongDowntimeReportsTheDutiesOfItsLastEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondRestartBeforeFuluLeavesNoGap(t *testing.T) {
+	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.FuluEpoch = duty.FarFutureEpoch }, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(boundarySlot-2, 0)
+		f.stopScheduler()
+		f.sleepUntil(boundarySlot+3, 0)
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", Start: f.getElapsed(), End: f.getElapsed() + slotDuration/2}))
+		for _, offset := range []time.Duration{slotDuration / 2, 3 * slotDuration} {
+			f.startScheduler()
+			f.sleepUntil(boundarySlot+3, offset)
+			f.stopScheduler()
+		}
+		f.startScheduler()
+		event, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(boundarySlot + 1)}).Next(t.Context())
+		if require.NoError(t, err); event.Reason != duty.ReasonDeadline {
+			t.Errorf("the slot has the reason %q, expected %q", event.Reason, duty.ReasonDeadline)
+		}
+	})
+}
+
+func TestLongDowntimeIncludesAValidatorThatIsDepositedInIt(t *testing.T) {
+	const epoch, index = duty.Epoch(boundarySlot/32 + 6), 7
+	configure := func(c *beacontest.Config) {
+		c.Chain.Lifecycles = map[duty.ValidatorIndex]beacontest.Lifecycle{index: {DepositEpoch: epoch - 5, ActivationEpoch: epoch, ExitEpoch: duty.FarFutureEpoch}}
+	}
+	runWithFixture(t, 1, configure, func(t *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, 0)
+		f.stopScheduler()
+		f.sleepUntil(duty.Slot(epoch)*32+31, 0)
+		f.startScheduler()
+		f.sleepUntil(duty.Slot(epoch)*32+34, 0)
+		recordCount := 0
+		for _, err := range store.ReadRecords(f.config.DataDir, store.Filter{Epoch: new(epoch), Type: new(duty.Attester), Validator: &duty.Validator{Index: index}}) {
+			require.NoError(t, err)
+			recordCount++
+		}
+		if recordCount != 1 {
+			t.Errorf("the validator has %d attester records in epoch %d, expected 1", recordCount, epoch)
+		}
+	})
+}

@@ -11,17 +11,14 @@ import (
 )
 
 // loadCompleteRanges returns the times in which each duty has a record. A stored range can end in the report of a downtime
-// that its process has not finished. That part counts only as far as report, which can be nil, covers it too.
-func loadCompleteRanges(start *stored.Start, report *downtimeReport) (ranges []record.TimeRange) {
+// that its process has not finished. That part counts only once this process's report covers it.
+func loadCompleteRanges(start *stored.Start) (ranges []record.TimeRange) {
 	end := start.UnreportedSince
 	if end.IsZero() {
 		return nil
 	}
 	// An earlier release has stored no CompleteSince. The empty range still marks the slots after it as a gap.
 	ranges = record.AddTimeRange(nil, record.TimeRange{Start: cmp.Or(start.CompleteSince, end), End: end})
-	if report != nil && report.firstSlot == report.spec.SlotAt(end) && report.coveredEndSlot > report.firstSlot {
-		end = report.spec.SlotStart(report.coveredEndSlot)
-	}
 	for _, r := range start.CompleteRanges {
 		ranges = record.AddTimeRange(ranges, r.LimitEnd(end))
 	}
@@ -45,13 +42,16 @@ func (a *Actor) beginCompleteRange(firstSlot duty.Slot) {
 // extendCompleteRanges adds the slots that report, which can be nil, covers, and passes the remaining gaps to the archive.
 func (a *Actor) extendCompleteRanges(report *downtimeReport) {
 	if report != nil && report.coveredEndSlot > report.firstSlot {
-		covered := record.TimeRange{Start: report.completeSince, End: report.spec.SlotStart(report.coveredEndSlot)}
+		covered := record.TimeRange{Start: report.spec.SlotStart(report.firstSlot), End: report.spec.SlotStart(report.coveredEndSlot)}
+		if report.fencedUntil.After(covered.Start) { // The process that has left this report can have had a history loss.
+			covered.Start = report.completeSince
+		}
 		a.completeRanges = record.AddTimeRange(a.completeRanges, covered.LimitEnd(a.completeSince))
 	}
 	spec := a.GetSnapshot().Spec
 	var gaps []slotRange
 	for index, r := range a.completeRanges {
-		gap := slotRange{spec.SlotAt(r.End), spec.SlotAt(a.completeSince)}
+		gap := slotRange{spec.SlotAt(r.End), spec.SlotAt(a.getRangeStart())}
 		if index+1 < len(a.completeRanges) {
 			gap.end = min(gap.end, spec.SlotAt(a.completeRanges[index+1].Start))
 		}
@@ -62,23 +62,22 @@ func (a *Actor) extendCompleteRanges(report *downtimeReport) {
 
 // setCompleteRanges completes a commit, whose CompleteSince is the end of the last outcome that the machine has dropped.
 func (a *Actor) setCompleteRanges(commit *record.Commit) {
-	since := a.getCompleteSince()
-	if a.droppedUntil.After(since) {
-		since = a.droppedUntil
+	if since := a.getRangeStart(); commit.CompleteSince.After(since) && !a.completeSince.IsZero() {
+		a.droppedUntil = commit.CompleteSince
+		a.completeRanges = record.AddTimeRange(a.completeRanges, record.TimeRange{Start: since, End: cmp.Or(a.stateWriter.unreportedSince, since)})
+		a.extendCompleteRanges(nil)
 	}
-	if commit.CompleteSince.After(since) {
-		if end := a.stateWriter.unreportedSince; end.After(since) && !since.IsZero() {
-			a.completeRanges = record.AddTimeRange(a.completeRanges, record.TimeRange{Start: since, End: end})
-		}
-		since, a.droppedUntil = commit.CompleteSince, commit.CompleteSince
-	}
-	commit.CompleteSince, commit.CompleteRanges = since, a.completeRanges
+	commit.CompleteSince, commit.CompleteRanges = a.getRangeStart(), a.completeRanges
 }
 
-// getCompleteSince accompanies getUnreportedSince, which can pass a gap before the first slot event.
-func (a *Actor) getCompleteSince() time.Time {
-	if a.downtime != nil {
+// getRangeStart returns the start of the last complete range. It accompanies getUnreportedSince, which can pass a gap before
+// the first slot event.
+func (a *Actor) getRangeStart() time.Time {
+	switch {
+	case a.completeSince.IsZero() && a.downtime != nil:
 		return a.downtime.completeSince
+	case a.droppedUntil.After(a.completeSince):
+		return a.droppedUntil
 	}
 	return a.completeSince
 }

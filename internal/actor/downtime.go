@@ -36,6 +36,8 @@ type downtimeReport struct {
 	// With this report, each duty from completeSince until before coveredEndSlot has a record.
 	completeSince  time.Time
 	coveredEndSlot duty.Slot
+	// lookupEndSlot is the first slot in which a validator that the stored list lacks a lookup result for can have a duty.
+	lookupEndSlot duty.Slot
 	// correctedSets holds the elements of sets that have replaced an orphaned one.
 	correctedSets []*dutyset.Set
 	// supplement is nil, or reports the duties that registry and sets leave unknown, from this process's list and sets.
@@ -72,6 +74,9 @@ func newDowntimeReport(start *stored.Start, blockedUptime time.Duration, now clo
 	for _, set := range sets {
 		firstEpoch, r.endSlot = min(firstEpoch, set.Epoch), max(r.endSlot, start.Spec.FirstSlot(set.Epoch+1))
 	}
+	if r.lookupEndSlot = r.endSlot; r.registry.GetValidatorCount() == len(r.registry.GetIndices()) {
+		r.lookupEndSlot = math.MaxUint64
+	}
 	continuesRange := !start.CompleteSince.IsZero() && start.Spec.EpochOf(r.firstSlot) >= firstEpoch
 	r.firstSlot = max(r.firstSlot, start.Spec.FirstSlot(firstEpoch))
 	if r.completeSince = start.Spec.SlotStart(r.firstSlot); continuesRange {
@@ -91,7 +96,7 @@ func (r *downtimeReport) extendCoverage() {
 	if r.isHistoryUnknown {
 		return
 	}
-	for r.coveredEndSlot = r.firstSlot; r.hasAllSets(r.coveredEndSlot); {
+	for r.coveredEndSlot = r.firstSlot; r.coveredEndSlot < r.lookupEndSlot && r.hasAllSets(r.coveredEndSlot); {
 		r.coveredEndSlot++
 	}
 }
@@ -105,7 +110,7 @@ func (r *downtimeReport) addSupplement(registry *dutyset.Registry, newerSets []s
 		index := slices.IndexFunc(newerSets, func(newer stored.Set) bool {
 			return newer.Endpoint == set.Endpoint && newer.Epoch == set.Epoch && newer.Root == set.Root && !newer.IsOrphaned
 		})
-		if index >= 0 && !r.coversList(set.Duties) {
+		if index >= 0 && (!r.coversList(set.Duties) || r.spec.FirstSlot(set.Epoch) >= r.lookupEndSlot) {
 			supplement.sets, r.supplement = append(supplement.sets, newerSets[index]), &supplement
 		}
 	}

@@ -467,6 +467,20 @@ func TestCompleteRangesOutlastRebootsAndAnUnfinishedReport(t *testing.T) {
 	}
 }
 
+func TestSlotWhoseMissesAStalledDiskHasDroppedIsIncomplete(t *testing.T) {
+	h := newHost(t, enableProposals, func(h *host) { h.spec.SlotsPerEpoch = 4300 })
+	h.script.attesterSlot = 0
+	h.runUntil(2 * slotDuration)
+	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = true, true
+	h.now = 4200 * slotDuration
+	h.wakeProcess()
+	h.isHeld[CommitQueue], h.isHeld[BackgroundQueue] = false, false
+	h.runUntil(4210 * slotDuration)
+	for slotIndex, expected := range map[int]duty.Reason{0: duty.ReasonDeadline, 4150: duty.ReasonNoRecord, 4202: duty.ReasonDeadline} {
+		h.assertSlotReason(h.getSlot(slotIndex), expected)
+	}
+}
+
 func TestInterruptedSlotIsIncompleteWithoutAStoredSet(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 1

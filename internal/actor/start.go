@@ -69,7 +69,7 @@ func (a *Actor) loadMachine(openedUptime time.Duration) error {
 		a.firstChange = firing.ListChange{Added: record.UniteFences(a.firstChange.Added, *removed), Generation: 1}
 	}
 	a.stateWriter.state, a.downtime = start.State, newDowntimeReport(&start, a.store.ReadBlockedUptime(), a.config.Clock.Now())
-	a.stateWriter.unreportedSince, a.completeRanges = start.UnreportedSince, loadCompleteRanges(&start, a.downtime)
+	a.stateWriter.unreportedSince, a.completeRanges = start.UnreportedSince, loadCompleteRanges(&start)
 	a.preloadedHistory = a.preloadHistory(&start)
 	a.observeUnknownProposers()
 	a.stateWriter.setList(list, a.firstChange.Generation)

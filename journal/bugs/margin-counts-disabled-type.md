@@ -9,4 +9,4 @@
 - **Test:** `TestMarginCountsNoOperatorThatDisablesATypeWhichAnotherFires` in `internal/inspect`, and a case in `deploy/prometheus/alerts_test.yaml`.
 - **Regression:** A second model tester showed that the rule compared the operators of different clusters. Prometheus now compares the number of disabled types inside a cluster, with [the limits of such counts](margin-ignores-fenced-validators.md).
 - **Second fix:** A node is not ready if a type with an offset from its own `duty-offsets` is disabled. That costs the readiness of an operator who disabled a type on purpose. `TestNodeIsNotReadyIfItsOffsetDisablesAType` in `scheduler` covers it.
-- **Third fix:** The same holds for the chain's own offset, and the reason names the remedy. The objection above was wrong: an earlier offset makes the type fire and the node ready. At 2 s slots from Gloas on, a node needs that setting to be ready (`TestNodeIsNotReadyIfMaxDriftDisablesAType`).
+- **Third fix:** The same holds for the chain's own offset, and the reason names the remedy. The objection above was wrong: an earlier offset makes the type fire and the node ready. At 2 s slots from Gloas on, a node needs that setting to be ready and to count for a margin (`TestNodeIsNotReadyIfMaxDriftDisablesAType`).
