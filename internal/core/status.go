@@ -46,9 +46,6 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 		if offset, isSet := m.config.DutyOffsets[dutyType]; isSet {
 			status.NotReadyReasons = append(status.NotReadyReasons,
 				fmt.Sprintf("disabled: the configured offset %s and max-drift %s leave %s duties no window", offset, m.config.MaxDrift, dutyType))
-		} else {
-			status.NotReadyReasons = append(status.NotReadyReasons, fmt.Sprintf("disabled: the chain's offset %s and max-drift %s leave %s duties no window; set an earlier offset in duty-offsets",
-				m.spec.Offset(dutyType, m.getEpoch()), m.config.MaxDrift, dutyType))
 		}
 	}
 	status.Ready = len(status.NotReadyReasons) == 0

@@ -68,7 +68,7 @@ type Cluster struct {
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
 	// Available holds those of Operators that are ready, not on another chain or root than most of the ready ones, and can
-	// fire for the active validator, or the duty type, for which the fewest of those can. Only an earlier release is ready with a disabled type.
+	// fire for the active validator, or the duty type, for which the fewest of those can. A type that all disable does not count.
 	Available []string `json:"available"`
 }
 
