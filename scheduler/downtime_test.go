@@ -250,7 +250,22 @@ func TestDowntimeIncludesUnresolvedValidatorsButNotThoseThatTheStartAdds(t *test
 
 // runStopWithUnresolvedAdditions adds all validators but some attesters of the slot that it checks, and calls change in the downtime.
 func runStopWithUnresolvedAdditions(t *testing.T, restartSlot duty.Slot, change func(*fixture)) {
-	const missedSlot = startSlot + 5
+	checkSlotAfterUnresolvedAdditions(t, startSlot+5, restartSlot, change)
+}
+
+func TestRefusalOfAFinalizedEpochLeavesTheCheckOfALaterOne(t *testing.T) {
+	checkSlotAfterUnresolvedAdditions(t, boundarySlot+5, boundarySlot+2*32+2, func(f *fixture) {
+		transport, refusedSuffix := f.config.HTTPClient.Transport, fmt.Sprintf("/%d", f.getChain().GetEpoch(startSlot))
+		f.config.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(request.URL.Path, refusedSuffix) {
+				return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: request}, nil
+			}
+			return transport.RoundTrip(request)
+		})}
+	})
+}
+
+func checkSlotAfterUnresolvedAdditions(t *testing.T, missedSlot, restartSlot duty.Slot, change func(*fixture)) {
 	runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {
 		unlisted := f.listAssigned(duty.Attester, missedSlot, f.getElapsed())[1:4]
 		validators := slices.DeleteFunc(f.config.Validators, func(v duty.Validator) bool { return slices.Contains(unlisted, v.Index) })

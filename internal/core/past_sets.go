@@ -159,7 +159,8 @@ func (m *Machine) applyPastSetResponse(response *exchange.Response) bool {
 	m.dispatcher.PostponeAttempt(m.now.Elapsed, attempt, m.now.Elapsed)
 	set := c.pending[index]
 	switch boundary := m.getSetBoundary(set); {
-	case response.Err != nil && m.isPastSetCanonical(set):
+	// A node that refuses a finalized epoch can still serve the later ones.
+	case response.Err != nil && (m.isPastSetCanonical(set) || set.Epoch+maxPastSetAge < m.getEpoch()):
 		c.pending = slices.Delete(c.pending, index, index+1)
 	case response.Err != nil:
 		c.pending = nil
