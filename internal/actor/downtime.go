@@ -226,7 +226,7 @@ func (a *archive) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	report := a.downtime.Load() // It must be loaded first: the store can get the records after it has been read.
 	records, err := a.store.ReadSlot(slot)
 	if report != nil && err == nil {
-		records = slices.Concat(records, report.listMissed(slot, records), report.listMoved(slot, a.store.ReadSlot))
+		records = slices.Concat(records, report.listMissed(slot, records), report.listMoved(slot, records, a.store.ReadSlot))
 		slices.SortFunc(records, func(a, b record.Record) int { return a.Header.ID.Compare(b.Header.ID) })
 	}
 	if isInGap && err == nil {

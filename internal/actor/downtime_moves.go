@@ -13,8 +13,9 @@ func (r *downtimeReport) isFirstEpochEnd(slot duty.Slot) bool {
 }
 
 // listMoved returns the miss of the attestations that a reorg has moved into the past, if isFirstEpochEnd(slot).
-// A running node reports them in that slot too. readSlot returns the stored records.
-func (r *downtimeReport) listMoved(slot duty.Slot, readSlot func(duty.Slot) ([]record.Record, error)) []record.Record {
+// A running node reports them in that slot too. readSlot returns the stored records of the earlier slots. Those of slot are
+// recorded, because a second read could find the result, which the caller's read lacks.
+func (r *downtimeReport) listMoved(slot duty.Slot, recorded []record.Record, readSlot func(duty.Slot) ([]record.Record, error)) []record.Record {
 	if !r.isFirstEpochEnd(slot) {
 		return nil
 	}
@@ -26,12 +27,15 @@ func (r *downtimeReport) listMoved(slot duty.Slot, readSlot func(duty.Slot) ([]r
 	}
 	var candidates, reported []duty.ValidatorIndex
 	for earlier := r.spec.FirstSlot(epoch); earlier <= slot; earlier++ {
-		records, err := readSlot(earlier)
-		if err != nil {
-			return nil
+		records := recorded
+		if earlier < slot {
+			var err error
+			if records, err = readSlot(earlier); err != nil {
+				return nil
+			}
 		}
 		hasUnknownRows := false
-		for _, other := range record.SelectType(append(records, r.listMissed(earlier, records)...), duty.Attester) {
+		for _, other := range record.SelectType(slices.Concat(records, r.listMissed(earlier, records)), duty.Attester) {
 			if other.Rows == nil {
 				hasUnknownRows = true
 			} else {

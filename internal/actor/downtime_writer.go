@@ -109,7 +109,7 @@ func (a *Actor) saveDowntimeSlot(report *downtimeReport, slot duty.Slot) ([]reco
 	} else if err != nil {
 		return nil, err
 	}
-	missed := append(report.listMissed(slot, recorded), report.listMoved(slot, a.store.ReadSlot)...)
+	missed := append(report.listMissed(slot, recorded), report.listMoved(slot, recorded, a.store.ReadSlot)...)
 	attestations := record.SelectType(slices.Concat(recorded, missed), duty.Attester)
 	err = a.store.AppendOutcomes(missed)
 	if w, lost := &a.downtimeWriter, append(selectUncountedRecords(recorded, report.firstSlot), missed...); len(lost) > 0 && slot >= w.observedEnd && a.config.ObserveDowntime != nil {

@@ -200,6 +200,26 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsE
 	}
 }
 
+func TestReplayHasTheMovedAttestationsThatAreStoredDuringItsRead(t *testing.T) {
+	h := newHost(t)
+	h.script.attesterSlot = 6
+	h.runUntil(3*slotDuration + tick)
+	h.script.attesterSlot = 1
+	h.runUntil(5 * slotDuration)
+	h.killProcess()
+	h.advanceTo(slotsPerEpoch * slotDuration)
+	h.isHeld[DowntimeQueue] = true
+	h.runUntil((slotsPerEpoch + 1) * slotDuration)
+	report, slot, archive := h.actor.archive.downtime.Load(), h.getSlot(slotsPerEpoch-1), &h.actor.archive
+	recorded, err := archive.store.ReadSlot(slot)
+	require.NoError(t, err)
+	_, err = h.actor.saveDowntimeSlot(report, slot)
+	require.NoError(t, err)
+	if moved := report.listMoved(slot, recorded, archive.store.ReadSlot); len(recorded) != 0 || len(moved) != 1 {
+		t.Errorf("the read has %d stored and %d moved records, expected 0 and 1", len(recorded), len(moved))
+	}
+}
+
 func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterAReboot(t *testing.T) {
 	knownbug.ExpectFailure(t, "restart-hides-moved-attestations", `the attester events are \[\]`)
 	runReorgIntoThePast(t, (*host).rebootHost, "7 missed reorg [1 2]")
