@@ -481,3 +481,22 @@ func TestLongDowntimeIncludesAValidatorThatIsDepositedInIt(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartAcrossADeadlineReportsUnresolvedDuties(t *testing.T) {
+	knownbug.ExpectFailure(t, "restart-omits-unresolved-misses", `the attester events \[\] and the reason "no_record"`)
+	const slot = startSlot + 3
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "attester"}))
+		f.startScheduler()
+		f.sleepUntil(slot, slotDuration-550*time.Millisecond)
+		f.stopScheduler()
+		f.sleepUntil(slot, slotDuration-450*time.Millisecond)
+		f.startScheduler()
+		f.sleepUntil(slot+4, 0)
+		replayed, err := f.openSubscription(duty.SubscribeOptions{FromSlot: new(slot)}).Next(t.Context())
+		require.NoError(t, err)
+		if events := f.listDutyEvents(duty.Attester, slot); len(events) != 1 {
+			t.Errorf("the slot has the attester events %v and the reason %q, expected one miss", listOutcomes(events), replayed.Reason)
+		}
+	})
+}

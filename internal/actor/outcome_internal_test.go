@@ -183,7 +183,7 @@ func TestAttestationThatAReorgMovesIntoThePastIsMissedAfterADowntimeAtTheEpochsE
 		h := newHost(t)
 		h.script.attesterSlot = 6
 		h.runUntil(3*slotDuration + tick)
-		h.script.attesterSlot = 1
+		h.script.attesterSlot, h.script.orphan = 1, &h.actor.stateWriter.state.Sets[0]
 		h.runUntil(4*slotDuration + tick)
 		change(h)
 		h.runUntil(5 * slotDuration)
