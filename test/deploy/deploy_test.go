@@ -93,7 +93,15 @@ func TestQueriesReturnSamplesOfARun(t *testing.T) {
 	for range 3 {
 		operators = append(operators, startOperator(t, binary, upstream, harness.ValidatorList))
 	}
+	// Two more operators have an idle cluster, and one of them drops the cluster without an ID.
+	pendingDeposit := "0x" + strings.Repeat("ab", 48) + ",pending\n"
+	for range 2 {
+		operators = append(operators, startOperator(t, binary, upstream, "1\n"+pendingDeposit))
+	}
 	server, queries := startPrometheus(t, operators...), listDashboardQueries(t, operators[0].address)
+	server.waitForSample(fmt.Sprintf(`dutyd:cluster_operator:known{cluster_id="",instance=%q}`, operators[4].address))
+	harness.WriteFile(t, operators[4].directory, "validators", pendingDeposit)
+	require.NoError(t, operators[4].newCommand("reload").Run())
 	for _, rule := range listRules(t) {
 		queries = append(queries, regexp.MustCompile(`\b(dutyd[_:][\w:]+|up\b)(\{[^}]*\})?`).FindAllString(rule.Expr, -1)...)
 	}
