@@ -36,15 +36,17 @@ func (d *driver) executeRequest(ctx context.Context, pool *upstreamPool, request
 	timedCtx, timer, release := startRequestTimer(ctx)
 	defer release()
 	startedAt := time.Now()
+	resetTimer := func() { timer.Reset(exchange.RequestTimeout) }
 	reportPart := func() {
-		timer.Reset(exchange.RequestTimeout)
+		resetTimer()
 		d.sendInput(upstreamInput{pool, core.ResponseStarted{RequestID: request.ID}})
 	}
 	var monitor beaconhttp.TransferMonitor
 	requestCtx := timedCtx
 	if request.Kind == exchange.LookUpValidators || request.Kind == exchange.FetchDuties {
 		requestCtx = monitor.TraceRequests(timedCtx)
-		d.workers.Go(func() { monitor.ReportParts(timedCtx, reportPart) })
+		// A slow upload is still repeated, because only its connection may be slow.
+		d.workers.Go(func() { monitor.ReportParts(timedCtx, resetTimer, reportPart) })
 	}
 	response := adapter.Execute(requestCtx, pool.clients[request.Upstream], request, func() {
 		monitor.SkipRequest() // Its rows show its progress from here on.

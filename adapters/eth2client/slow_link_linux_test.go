@@ -2,19 +2,24 @@ package eth2client_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"path"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	eth2http "github.com/attestantio/go-eth2-client/http"
+	"github.com/rs/zerolog"
 
 	"bifrost.internal/dutyd/adapters/eth2client"
 	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/knownbug"
+	"bifrost.internal/dutyd/test/require"
 )
 
 // slowLookups serves lookups that progress, and do not finish within a test.
@@ -48,39 +53,106 @@ func (l *slowLookups) checkOneRemains(t *testing.T, f *fixture, config scheduler
 	t.Errorf("%d lookups share the link, expected 1", l.inFlightCount.Load())
 }
 
-func checkSlowUpload(t *testing.T, usesHTTP2 bool) {
-	f := newFixture(t, time.Hour)
-	var lookups slowLookups
-	server := httptest.NewUnstartedServer(f.newProxyHandler("head/validators", lookups.newHandler(func(_ http.ResponseWriter, request *http.Request) error {
-		_, err := io.CopyN(io.Discard, request.Body, 12<<10)
-		return err
-	})))
+// readSlowly takes 100 s for a lookup, at ten calls per second.
+func readSlowly(_ http.ResponseWriter, request *http.Request) error {
+	_, err := io.CopyN(io.Discard, request.Body, 4<<10)
+	return err
+}
+
+// serveLookups returns the configuration of a node whose lookups go to handle.
+func (f *fixture) serveLookups(t *testing.T, handle http.HandlerFunc) scheduler.Config {
+	server := httptest.NewUnstartedServer(f.newProxyHandler("head/validators", handle))
 	server.Config.ConnState = func(connection net.Conn, state http.ConnState) {
-		if encrypted, _ := connection.(interface{ NetConn() net.Conn }); state == http.StateNew {
-			_ = encrypted.NetConn().(*net.TCPConn).SetReadBuffer(64 << 10) // The default would accept megabytes at once.
+		if state == http.StateNew {
+			_ = connection.(*net.TCPConn).SetReadBuffer(64 << 10) // The default would accept megabytes at once.
 		}
 	}
-	server.Config.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
-	server.EnableHTTP2 = usesHTTP2
-	server.StartTLS()
-	defer server.Close()
-	lookups.checkOneRemains(t, f, scheduler.Config{BeaconNodes: []string{server.URL}, HTTPClient: server.Client()})
+	server.Start()
+	t.Cleanup(server.Close)
+	t.Cleanup(server.CloseClientConnections)
+	return scheduler.Config{BeaconNodes: []string{server.URL}}
 }
 
-func TestSlowUploadIsNotRepeated(t *testing.T) { checkSlowUpload(t, false) }
-
-func TestSlowUploadOverHTTP2IsNotRepeated(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-transfer-without-counters", "[2-9] lookups share the link")
-	checkSlowUpload(t, true)
+func TestSlowUploadOutlastsTheRequestTimeout(t *testing.T) {
+	f := newFixture(t, time.Hour)
+	f.ctx = t.Context()
+	var lookups slowLookups
+	var hasStarted atomic.Bool
+	firstCtx, endFirst := context.WithCancel(f.ctx)
+	defer endFirst()
+	config := f.serveLookups(t, lookups.newHandler(readSlowly))
+	// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees each request's context.
+	config.HTTPClient = &http.Client{Transport: &http.Transport{Proxy: func(request *http.Request) (proxyURL *url.URL, err error) {
+		if path.Base(request.URL.Path) == "validators" && !hasStarted.Swap(true) {
+			context.AfterFunc(request.Context(), endFirst)
+		}
+		return proxyURL, err
+	}}}
+	defer f.runScheduler(t, newScheduler(t, config, 40_000))()
+	select {
+	case <-firstCtx.Done():
+		t.Error("the first lookup was cancelled while it was being sent")
+	case <-time.After(75 * time.Second):
+		if !hasStarted.Load() {
+			t.Error("no lookup was sent")
+		}
+	}
 }
 
-func TestSlowResponseThroughTheAdapterIsNotRepeated(t *testing.T) {
+func TestSlowUploadDoesNotHoldUpAFastConnection(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	var lookups slowLookups
-	service := f.newProxiedService(t, "head/validators", lookups.newHandler(func(writer http.ResponseWriter, request *http.Request) error {
+	var hasStarted atomic.Bool
+	answeredCtx, markAnswered := context.WithCancel(context.Background())
+	defer markAnswered()
+	config := f.serveLookups(t, func(writer http.ResponseWriter, request *http.Request) {
+		if !hasStarted.Swap(true) {
+			lookups.newHandler(readSlowly)(writer, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		select {
+		case <-request.Context().Done():
+		case <-time.After(10 * time.Second):
+			markAnswered()
+		}
+	})
+	defer f.runScheduler(t, newScheduler(t, config, 40_000))()
+	select {
+	case <-answeredCtx.Done():
+	case <-f.ctx.Done():
+		t.Error("no lookup on another connection was given 10 s to answer")
+	}
+}
+
+func TestSlowUploadIsNotRepeated(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-upload-is-repeated", "[2-9] lookups share the link")
+	f := newFixture(t, time.Hour)
+	var lookups slowLookups
+	lookups.checkOneRemains(t, f, f.serveLookups(t, lookups.newHandler(readSlowly)))
+}
+
+func checkSlowResponseThroughTheAdapter(t *testing.T, usesHTTP2 bool) {
+	f := newFixture(t, time.Hour)
+	var lookups slowLookups
+	server := httptest.NewUnstartedServer(f.newProxyHandler("head/validators", lookups.newHandler(func(writer http.ResponseWriter, request *http.Request) error {
 		_, _ = io.Copy(io.Discard, request.Body)
 		_, err := writer.Write(bytes.Repeat([]byte(" "), 64<<10))
 		return err
-	}), eth2http.WithTimeout(2*time.Minute))
-	lookups.checkOneRemains(t, f, scheduler.Config{Upstreams: []scheduler.Upstream{{Name: "beacon", Client: eth2client.New(service)}}})
+	})))
+	server.EnableHTTP2 = usesHTTP2
+	server.StartTLS()
+	defer server.Close()
+	service, err := eth2http.New(f.ctx, eth2http.WithAddress(server.URL), eth2http.WithHTTPClient(server.Client()), eth2http.WithTimeout(2*time.Minute), eth2http.WithLogLevel(zerolog.Disabled))
+	require.NoError(t, err)
+	lookups.checkOneRemains(t, f, scheduler.Config{Upstreams: []scheduler.Upstream{{Name: "beacon", Client: eth2client.New(service.(eth2client.Provider))}}})
+}
+
+func TestSlowResponseThroughTheAdapterIsNotRepeated(t *testing.T) {
+	checkSlowResponseThroughTheAdapter(t, false)
+}
+
+func TestSlowResponseOverHTTP2IsNotRepeated(t *testing.T) {
+	knownbug.ExpectFailure(t, "slow-transfer-without-counters", "[2-9] lookups share the link")
+	checkSlowResponseThroughTheAdapter(t, true)
 }

@@ -44,8 +44,8 @@ func (m *TransferMonitor) TraceRequests(ctx context.Context) context.Context {
 // SkipRequest ends the monitoring of the current request.
 func (m *TransferMonitor) SkipRequest() { m.current.Store(nil) }
 
-// ReportParts calls onPart for each part that is transferred, until ctx is done.
-func (m *TransferMonitor) ReportParts(ctx context.Context, onPart func()) {
+// ReportParts calls onSent or onReceived for each part that is transferred, until ctx is done.
+func (m *TransferMonitor) ReportParts(ctx context.Context, onSent, onReceived func()) {
 	ticker := time.NewTicker(transferSampleInterval)
 	defer ticker.Stop()
 	for {
@@ -55,8 +55,12 @@ func (m *TransferMonitor) ReportParts(ctx context.Context, onPart func()) {
 		case <-ticker.C:
 		}
 		if current := m.current.Load(); current != nil {
-			for range current.takeSample() {
-				onPart()
+			sentCount, receivedCount := current.takeSample()
+			for range sentCount {
+				onSent()
+			}
+			for range receivedCount {
+				onReceived()
 			}
 		}
 	}
@@ -82,16 +86,16 @@ func newTransfer(connection net.Conn) *transfer {
 }
 
 // takeSample returns the number of parts that have ended since the last call.
-func (t *transfer) takeSample() uint64 {
+func (t *transfer) takeSample() (sentCount, receivedCount uint64) {
 	counters, err := readSocketCounters(t.connection)
 	if err != nil {
-		return 0 // The connection is closed, and the request reports that.
+		return 0, 0 // The connection is closed, and the request reports that.
 	}
 	if socket, isTCP := t.connection.(*net.TCPConn); isTCP && counters.hasUnacknowledgedBytes {
 		// After a cancellation the kernel would still send its buffer, at the expense of the attempt that goes on.
 		_ = socket.SetLinger(0)
 	}
-	return t.upload.addSample(counters.sentBytes, counters.hasUnacknowledgedBytes) + t.download.addSample(counters.receivedBytes, true)
+	return t.upload.addSample(counters.sentBytes, counters.hasUnacknowledgedBytes), t.download.addSample(counters.receivedBytes, true)
 }
 
 // partCounter divides one direction of a transfer into parts. The first part ends with the second interval of progress,

@@ -47,7 +47,8 @@ func TestHungRequestHasNoParts(t *testing.T) {
 				}
 			})
 			var partCount atomic.Int64
-			workers.Go(func() { monitor.ReportParts(ctx, func() { partCount.Add(1) }) })
+			countPart := func() { partCount.Add(1) }
+			workers.Go(func() { monitor.ReportParts(ctx, countPart, countPart) })
 			<-hasStarted
 			time.Sleep(3500 * time.Millisecond)
 			cancel()
