@@ -49,7 +49,7 @@ func (s *headSet) areDiscardedDatesRecent(elapsed Instant) bool {
 // Date headers, so the offset stands until a later probe is answered, and then while the missing answers can restore it.
 func (e *Estimator) updateLaggingOffset() {
 	s := &e.heads
-	laggingBounds, mayBeFast := s.countLagVotes(e.getWallBounds(), e.reading.Counter, e.reading.Elapsed, e.wall.LaggingOffset != 0)
+	laggingBounds, mayBeFast := s.countLagVotes(e.getWallBounds(), e.reading.Counter, e.reading.Elapsed, e.hasDiscardedLag && e.wall.LaggingOffset != 0)
 	answerCount := s.countUpstreams(s.hasAnsweredSinceStep)
 	awaitsAnswers := answerCount == 0 || mayBeFast && answerCount < len(s.upstreams) && s.areDiscardedDatesRecent(e.reading.Elapsed)
 	if !laggingBounds.isEmpty() || !awaitsAnswers {

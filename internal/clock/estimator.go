@@ -77,6 +77,8 @@ type Estimator struct {
 	isAwaitingVotes bool
 	// mayBeFast is true while most Date headers are or can be behind a provisional clock.
 	mayBeFast bool
+	// hasDiscardedLag is true if a restart, a reload or a large step has discarded the Date headers of a LaggingOffset.
+	hasDiscardedLag bool
 	// selectionEnd is when the selection between wall and kept becomes final.
 	selectionEnd Instant
 	heads        headSet
@@ -170,6 +172,7 @@ func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
 	}
 	isRejected := e.wall.IsRejected && !hasStepped && e.reading.Counter != e.startedAt
 	laggingOffset := e.wall.LaggingOffset
+	e.hasDiscardedLag = laggingOffset != 0 || e.hasTwoClocks() && e.kept.LaggingOffset != 0
 	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter, IsRejected: isRejected}
 	e.isWallRefuted = false
 	if e.state == provisional {
@@ -414,6 +417,7 @@ func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
 // ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
 	e.abortDateVote()
+	e.hasDiscardedLag = e.hasDiscardedLag || e.wall.LaggingOffset != 0
 	e.heads.upstreams, e.heads.pendingUntil = make([]upstreamHead, upstreamCount), e.reading.Elapsed.Add(answerTimeout)
 }
 

@@ -378,6 +378,14 @@ func TestMinorityThatSharesAFastClockDoesNotEndItsSpan(t *testing.T) {
 	}
 }
 
+func TestSlowDateAndAFailedUpstreamDoNotOutvoteARightOneAtABoot(t *testing.T) {
+	f := newRebootedFixture(t, 3, 0, time.Minute)
+	f.probe(0, 0, slowError)
+	f.MarkUpstreamFailed(1)
+	f.probe(2, 0, 0)
+	f.assertState("accepted", true)
+}
+
 func TestInheritedSpanYieldsToTheOnlyUpstreamThatAnswers(t *testing.T) {
 	f := newSpanningFixture(t, 3)
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)

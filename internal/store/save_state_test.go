@@ -9,6 +9,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -50,6 +51,13 @@ func TestFailedSaveKeepsTheSetOfTheSameRoot(t *testing.T) {
 	}
 }
 
+func refuseAllWrites(operation memfs.Operation, _ string) error {
+	if operation == memfs.Write {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
 func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 	for name, test := range map[string]struct {
 		// roots holds the root in use in epoch 1 at each save. Zero stands for a suspended one.
@@ -70,12 +78,7 @@ func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 			orphan.Root, orphan.IsOrphaned, next.Epoch = duty.Root{1}, true, 1
 			state.Sets = append(state.Sets, orphan, next)
 			n.commitState(state)
-			n.disk.SetHook(func(operation memfs.Operation, _ string) error {
-				if operation == memfs.Write {
-					return syscall.ENOSPC
-				}
-				return nil
-			})
+			n.disk.SetHook(refuseAllWrites)
 			for _, root := range test.roots {
 				state.HeadSlot++
 				state.Sets[2].Root, state.Sets[2].IsOrphaned = duty.Root{cmp.Or(root, 8)}, root == 0
@@ -88,6 +91,22 @@ func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 			sets := n.loadStart().Sets
 			requireEqual(t, "IsOrphaned of each set", [3]bool{sets[0].IsOrphaned, sets[1].IsOrphaned, sets[2].IsOrphaned}, [3]bool{false, true, test.isOrphaned})
 		})
+	}
+}
+
+func TestSetThatAFailedSaveWithdrawsStaysOutOfUseAfterAReboot(t *testing.T) {
+	knownbug.ExpectFailure(t, "failed-save-revives-an-orphan", "the orphan's set is loaded as in use")
+	n, state := newMemoryNode(t, 1), newState(t, 4)
+	n.commitState(state)
+	n.disk.SetHook(refuseAllWrites)
+	state.Sets[0].IsOrphaned = true
+	requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
+	n.disk.SetHook(nil)
+	n.disk.RestoreSnapshot(filepath.Dir(n.withdrawal.path), nil)
+	n.disk.SetBootID("second boot")
+	n.reopenStore()
+	if sets := n.loadStart().Sets; len(sets) > 0 && !sets[0].IsOrphaned {
+		t.Error("the orphan's set is loaded as in use, expected it to be orphaned or absent")
 	}
 }
 
