@@ -401,7 +401,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 			}
 		}
 		e.adoptRoot(root, s.slot, observedAt)
-		if e.replayEndSlot = s.findReplayEndSlot(e); v.missedBlock.at != 0 && isFinal {
+		if e.replayEndSlot = s.findReplayEndSlot(v, e); v.missedBlock.at != 0 && isFinal {
 			v.missedBlock = s.findMissedBlock(v, &v.head)
 		}
 	}

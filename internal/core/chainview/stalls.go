@@ -176,13 +176,13 @@ func (s *Views) isStallAmbiguous(v *view, e *evidence) bool {
 }
 
 // findReplayEndSlot follows the adoption of the root of e. If another view has left that root already, and has a later block than
-// the head that e comes from, e can be replaying a reorg. Only a block from after that departure shows that its branch goes on.
-func (s *Views) findReplayEndSlot(e *evidence) (slot duty.Slot) {
+// both heads of v, v can be replaying a reorg. Only a block from after that departure shows that its branch goes on.
+func (s *Views) findReplayEndSlot(v *view, e *evidence) (slot duty.Slot) {
 	for index := 0; index < len(s.views) && e.isReplacement; index++ {
 		other := s.views[index].findEvidence(e.boundary)
 		// A view that returns to a root is ahead of one that has not made that return.
 		isAhead := other.returnCount < e.returnCount || (other.returnCount == e.returnCount && other.root == e.formerRoot)
-		if other.formerRoot == e.root && !isAhead && e.headSlot < other.headSlot {
+		if other.formerRoot == e.root && !isAhead && max(e.headSlot, v.head.Slot) < other.headSlot {
 			slot = max(slot, other.adoptedSlot+1)
 		}
 	}
