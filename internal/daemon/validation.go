@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net"
 	"slices"
+	"strings"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/core/dutytable"
@@ -18,6 +19,9 @@ import (
 func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err error) {
 	if token, err = settings.ReadToken(o.AuthTokenFile); err != nil {
 		return "", nil, fmt.Errorf("--auth-token-file: %w", err)
+	}
+	if strings.Contains(o.ListenAddress, "://") { // The resolver would quote its path, which can be a key.
+		return "", nil, errors.New("--listen: expected HOST:PORT, not a URL")
 	}
 	if address, err = net.ResolveTCPAddr("tcp", o.ListenAddress); err != nil {
 		host, _, _ := net.SplitHostPort(o.ListenAddress)

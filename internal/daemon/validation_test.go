@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,12 @@ func TestUnresolvedListenHostPermitsARestart(t *testing.T) {
 		if _, _, err := (&Options{ListenAddress: address}).readAPISettings(); err == nil || GetExitStatus(err) != expected {
 			t.Errorf("listen %q: error %v has exit status %d, expected %d", address, err, GetExitStatus(err), expected)
 		}
+	}
+}
+
+func TestErrorOmitsThePathOfAURLInListen(t *testing.T) {
+	if _, _, err := (&Options{ListenAddress: "https://127.0.0.1/secret"}).readAPISettings(); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("error %v, expected one without the URL's path", err)
 	}
 }
 

@@ -10,4 +10,5 @@
 - **Cost:** One request per 4 s while a check is outstanding. A check that is slow beside a fast later request is repeated. A wrapper of the service must implement `eth2.Service`.
 - **Open:** `adapter-lost-periodic-check`. The service's own check, every 30 s, and those of the host's calls run under contexts that the adapter cannot cancel, and the library
   has no other way to become active.
+- **Not traced:** In one run of a model tester, only `/eth/v1/node/version` took 5 s, and each check was cancelled for at least 18 s. Before the fix that service was active after 6 s.
 - **Test:** `TestLostHealthCheckIsReplaced`, `TestHealthCheckOfASlowNodeIsNotCancelled` in `adapters/eth2client`.

@@ -141,3 +141,14 @@ Long seeds 9700001 to 9700500 had not been looked at. These have a wrong firing 
 | 9700336 | A sole balancer with a forked backend, for 7 ms after a reorg | Not traced; it has since passed by timing |
 
 **Cost:** Each fix's file has its own.
+
+## At `b12745f`
+
+| Seeds | Fail at `5bc13b2` (wrong) | Fail at `b12745f` (wrong) | Newly failing |
+|-|-|-|-|
+| 1,000 short from 7300001 | 5 (0) | 4 (0) | 7300283 |
+| 1,000 short from 7500001 | 5 (0) | 10 (0) | [7500736](standby-cursor-skips-a-saved-firing.md); not traced: 7500306, 7500361, 7500451, 7500880 |
+| 1,000 short from 7800001, not seen before | Not run | 8 (0) | |
+| 500 long from 9100001 | 18 (5) | 16 (4) | 9100047, 9100144, 9100287 and others |
+
+The long seeds' wrong firings fell from 234 to 45, and their avoidable loss rose from 711 to 1,007. The later checker exempts less beside slow `Date` headers.

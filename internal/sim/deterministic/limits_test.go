@@ -27,6 +27,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
+	"standby_runs_inside_the_slot_of_a_kill":               {bugName: "standby-cursor-skips-a-saved-firing", ruleNames: "P1/stored_not_delivered"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", ruleNames: `(P5/\w+ ?)+`},
