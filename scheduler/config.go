@@ -48,8 +48,6 @@ type Config struct {
 	RuntimeDir string
 	// Retention is how long records are kept.
 	Retention time.Duration
-	// TrustStore has no effect: a restored host looks like a rebooted one, so only the epoch lock can lift the fence of a reboot.
-	TrustStore bool
 	// CommitLead saves each batch this long before its due time, at most one slot ahead, which takes the disk's sync
 	// off the firing path. It is off because such a record spends its duties, so a stop, a crash or a reorg within the lead
 	// costs that batch. Set it to the sync's p99 if DataDir shares a busy disk. See journal/commit-lead.md.

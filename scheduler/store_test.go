@@ -27,10 +27,6 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 	for name, loseHistory := range map[string]func(f *fixture) error{
 		"wiped disk": func(f *fixture) error { return os.RemoveAll(f.config.DataDir) },
 		"reboot":     func(f *fixture) error { return os.RemoveAll(f.config.RuntimeDir) },
-		"reboot with TrustStore": func(f *fixture) error {
-			f.config.TrustStore = true
-			return os.RemoveAll(f.config.RuntimeDir)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, preventLocks, func(t *testing.T, f *fixture) {

@@ -80,7 +80,7 @@ func TestUsageErrorsPrintNoCredential(t *testing.T) {
 	for _, url := range []string{"http://user:secret@" + address, "http://" + address + "/v3/secret", "http://" + address + "?key=secret", "http://user:secret" + strings.Repeat("x", 80) + "@" + address} {
 		for prefix, expected := range map[string]string{
 			"run --retention --beacon-nodes=": "--retention needs a value", "init --data-dir --beacon-nodes=": "--data-dir needs a value",
-			"run --retention ": "--retention", "run --trust-store=": "--trust-store", "run --time-sources ": "time-sources",
+			"run --retention ": "--retention", "status --json=": "--json", "run --time-sources ": "time-sources",
 			"run --validators ": "--validators", "run --listen ": "--listen", "run --config ": "no such file", "": "unknown command", "query ": "TYPE",
 		} {
 			output := n.runFailingCommand(prefix + url)

@@ -56,7 +56,6 @@ func addSchedulerFlags(flags *pflag.FlagSet, config *scheduler.Config) {
 	flags.StringVar(&config.Network, "network", "", "`NAME` of the only chain to use: mainnet, hoodi, sepolia, gnosis or a genesis validators root")
 	addStoreFlags(flags, config)
 	flags.Var(settings.NewDurationValue(&config.Retention, scheduler.DefaultRetention), "retention", "`DURATION` for which records are kept")
-	flags.BoolVar(&config.TrustStore, "trust-store", false, "no effect; accepted so that existing configurations still start")
 	flags.Var(settings.NewValue(&config.CommitLead, "0s", time.ParseDuration), "commit-lead", "`DURATION` before its due time at which each batch is saved; for a busy disk")
 	addMaxDriftFlag(flags, &config.MaxDrift)
 	flags.Var(settings.NewStringsValue(&config.TimeSources), "time-sources", "comma-separated `SOURCES` that narrow the clock interval: ntp://HOST[:PORT] or kernel")

@@ -125,7 +125,7 @@ func (v sourcedValue) setFlag(flag *pflag.Flag) error {
 }
 
 // CheckFlagValues returns an error for a flag whose value would be the next flag. With an empty shell variable,
-// "--data-dir $DIR --trust-store" would otherwise name the directory "--trust-store".
+// "--data-dir $DIR --json" would otherwise name the directory "--json".
 func CheckFlagValues(flags *pflag.FlagSet, arguments []string) error {
 	for index := 1; index < len(arguments) && arguments[index-1] != "--"; index++ {
 		name, isFlag := strings.CutPrefix(arguments[index-1], "--")

@@ -31,7 +31,7 @@ func (s *Supervisor) buildRunArguments() []string {
 		"beacon-nodes": strings.Join(upstreamURLs, ","), "time-sources": strings.Join(timeSources, ","),
 		"validators": s.validatorFile.path, "fault-file": s.faultFile.path, "auth-token-file": s.shard.AuthTokenPath,
 		"data-dir": s.getDataDirectory(s.host), "runtime-dir": s.getRuntimeDirectory(s.host), "listen": placement.Operators[s.index].Address.GetListenAddress(),
-		"max-drift": config.MaxDrift, "retention": config.Retention, "trust-store": config.TrustStore, "commit-lead": config.CommitLead,
+		"max-drift": config.MaxDrift, "retention": config.Retention, "commit-lead": config.CommitLead,
 	}
 	if config.KnowsNetwork {
 		flags["network"] = s.shard.Chain.GetGenesisValidatorsRoot()
