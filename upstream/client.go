@@ -60,6 +60,14 @@ type Client interface {
 	FollowEvents(ctx context.Context, topics []Topic, onOpen func(), onEvent func(Event)) error
 }
 
+// HeaderProvider is an optional extension of Client, under the same rules. The scheduler treats a Client without it
+// as a node that refuses the endpoint.
+type HeaderProvider interface {
+	// GetHeader is GET /beacon/headers/{root}, for a block that need not be canonical. A node that does not have the
+	// block answers with status 404.
+	GetHeader(ctx context.Context, root duty.Root) (Header, error)
+}
+
 // SlotDurationScheduleKey is the key of GetSpec whose value is a JSON array of objects with EPOCH and SLOT_DURATION_MS.
 const SlotDurationScheduleKey = "SLOT_DURATION_SCHEDULE"
 

@@ -13,7 +13,7 @@ type Genesis struct {
 	ValidatorsRoot duty.Root
 }
 
-// Header describes the node's head block.
+// Header describes a block.
 type Header struct {
 	Root       duty.Root
 	Slot       duty.Slot

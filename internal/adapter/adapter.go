@@ -34,13 +34,14 @@ type attempt struct {
 func Execute(ctx context.Context, client upstream.Client, request exchange.Request, onStarted func()) exchange.Response {
 	a := &attempt{client: client, request: request, onStarted: onStarted, response: exchange.Response{RequestID: request.ID}}
 	err := [...]func(*attempt, context.Context) error{
-		exchange.FetchGenesis:     (*attempt).fetchGenesis,
-		exchange.FetchSpec:        (*attempt).fetchSpec,
-		exchange.FetchHead:        (*attempt).fetchHead,
-		exchange.FetchFinality:    (*attempt).fetchFinality,
-		exchange.ProbeRoot:        (*attempt).probeRoot,
-		exchange.LookUpValidators: (*attempt).lookUpValidators,
-		exchange.FetchDuties:      (*attempt).fetchDuties,
+		exchange.FetchGenesis:      (*attempt).fetchGenesis,
+		exchange.FetchSpec:         (*attempt).fetchSpec,
+		exchange.FetchHead:         (*attempt).fetchHead,
+		exchange.FetchFinality:     (*attempt).fetchFinality,
+		exchange.FetchHeaderByRoot: (*attempt).fetchHeaderByRoot,
+		exchange.ProbeRoot:         (*attempt).probeRoot,
+		exchange.LookUpValidators:  (*attempt).lookUpValidators,
+		exchange.FetchDuties:       (*attempt).fetchDuties,
 	}[request.Kind](a, ctx)
 	if err == nil {
 		return a.response

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-faster/jx"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/upstream"
 )
 
@@ -41,9 +42,18 @@ func (c *Client) GetSpec(ctx context.Context) (map[string]string, error) {
 }
 
 // GetHeadHeader implements upstream.Client.
-func (c *Client) GetHeadHeader(ctx context.Context) (header upstream.Header, err error) {
+func (c *Client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
+	return c.fetchHeader(ctx, "head")
+}
+
+// GetHeader implements upstream.HeaderProvider.
+func (c *Client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header, error) {
+	return c.fetchHeader(ctx, root.String())
+}
+
+func (c *Client) fetchHeader(ctx context.Context, blockID string) (header upstream.Header, err error) {
 	message := newObjectMember("message", newTextMember("slot", &header.Slot), newTextMember("parent_root", &header.ParentRoot))
-	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/headers/head", date: &header.Date},
+	err = c.fetchDocument(ctx, httpCall{path: "/eth/v1/beacon/headers/" + blockID, date: &header.Date},
 		newFlagMember("execution_optimistic", &header.IsOptimistic),
 		newObjectMember("data", newTextMember("root", &header.Root), newObjectMember("header", message)))
 	return header, err

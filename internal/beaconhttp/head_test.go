@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/adapter"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/upstream"
 )
 
 var headerMembers = fmt.Sprintf(`"root":"%s","canonical":true,"header":{"message":{"slot":"71","proposer_index":"63","parent_root":"%s"},"signature":"0x00"}`, duty.Root{1}, duty.Root{2})
@@ -51,4 +53,30 @@ func TestFinalityHasTheCurrentJustifiedEpoch(t *testing.T) {
 	if finality, expected := executeRequest(t, client, exchange.Request{Kind: exchange.FetchFinality}).Finality, (exchange.Finality{JustifiedEpoch: 9, IsOptimistic: true}); finality != expected {
 		t.Errorf("finality = %+v, expected %+v", finality, expected)
 	}
+}
+
+func TestHeaderByRootMustHaveTheRequestedRoot(t *testing.T) {
+	client := newHandlerClient(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/eth/v1/beacon/headers/"+(duty.Root{3}).String() {
+			http.NotFound(w, r)
+			return
+		}
+		fmt.Fprint(w, `{"data":{`+headerMembers+`},"execution_optimistic":true}`)
+	})
+	fetchHeader := func(root duty.Root) exchange.Response {
+		request := exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: root}
+		return adapter.Execute(t.Context(), client, request, nil)
+	}
+	expected := exchange.BlockHeader{Slot: 71, Block: duty.Root{1}, Parent: duty.Root{2}, IsOptimistic: true}
+	if response := fetchHeader(duty.Root{1}); response.Header != expected {
+		t.Errorf("header = %+v, error %v, expected %+v", response.Header, response.Err, expected)
+	}
+	checkFailure(t, fetchHeader(duty.Root{2}), 200, "expected "+duty.Root{2}.String())
+	checkFailure(t, fetchHeader(duty.Root{3}), 404, "not found")
+}
+
+func TestClientWithoutGetHeaderRefusesHeadersByRoot(t *testing.T) {
+	client := struct{ upstream.Client }{newHandlerClient(t, func(http.ResponseWriter, *http.Request) {})}
+	request := exchange.Request{Kind: exchange.FetchHeaderByRoot, BlockRoot: duty.Root{1}}
+	checkFailure(t, adapter.Execute(t.Context(), client, request, nil), 501, "no method GetHeader")
 }

@@ -90,7 +90,7 @@ func (h *host) runNodeCommand(name string, index int, arguments []string) {
 	case "head", "send-head":
 		head := h.blocks.getBlock(arguments[0])
 		if name == "head" {
-			n.head, n.dutyHead = head, nil
+			n.setHead(head)
 		}
 		h.sendEvent(index, n.newHeadEvent(head))
 	case "send-misnamed-head":
@@ -104,7 +104,7 @@ func (h *host) runNodeCommand(name string, index int, arguments []string) {
 			event.Depth = uint64(parseInt(strings.TrimPrefix(arguments[1], "depth=")))
 		}
 		if name == "reorg" {
-			n.head, n.dutyHead = head, nil
+			n.setHead(head)
 		}
 		h.sendEvent(index, event)
 	case "close-stream":

@@ -114,6 +114,9 @@ type node struct {
 	rejectedSyncIndex, exitedIndex duty.ValidatorIndex
 	// namesHeadInV1 names the head as the root of the next epoch's v1 proposers.
 	namesHeadInV1 bool
+	// replacedHeads holds the earlier heads, whose blocks the node still serves by root, unless lacksHeaderByRoot.
+	replacedHeads     []*block
+	lacksHeaderByRoot bool
 }
 
 func (n *node) setOption(key, value string, blocks blockTree) {
@@ -127,12 +130,12 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		"optimistic": &n.isOptimistic, "knows-pending": &n.knowsPending, "no-proposer-v2": &n.lacksProposerV2, "no-header": &n.lacksHeader,
 		"attester-root-in-ptc": &n.namesAttesterRootInPTC, "earlier-roots": &n.namesEarlierRoots,
 		"optimistic-events": &n.flagsEvents, "earlier-probe-roots": &n.namesEarlierProbeRoots, "omits-attester": &n.omitsAttester,
-		"names-head-in-v1": &n.namesHeadInV1,
-		"swaps-keys":       &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
+		"names-head-in-v1": &n.namesHeadInV1, "no-header-by-root": &n.lacksHeaderByRoot,
+		"swaps-keys": &n.swapsKeys, "swaps-lookup-keys": &n.swapsLookupKeys, "other-committee": &n.hasOtherCommittee,
 	}
 	switch key {
 	case "head":
-		n.head, n.dutyHead = blocks.getBlock(value), nil
+		n.setHead(blocks.getBlock(value))
 	case "duty-head":
 		n.dutyHead = blocks.getBlock(value)
 	case "routed-head":
@@ -174,6 +177,28 @@ func (n *node) setOption(key, value string, blocks blockTree) {
 		}
 		*flags[key] = value != "false"
 	}
+}
+
+func (n *node) setHead(head *block) {
+	n.replacedHeads = append(slices.Clip(n.replacedHeads), n.head)
+	n.head, n.dutyHead = head, nil
+}
+
+// buildHeaderResponse serves any block that is or was an ancestor of one of the node's heads.
+func (n *node) buildHeaderResponse(root duty.Root) exchange.Response {
+	if n.lacksHeader || n.lacksHeaderByRoot {
+		return newFailure(exchange.StatusNotFound)
+	}
+	for _, b := range append([]*block{n.head, n.dutyHead, n.routedHead}, n.replacedHeads...) {
+		for ; b != nil; b = b.parent {
+			if b.getRoot() == root {
+				return exchange.Response{Header: exchange.BlockHeader{
+					Slot: b.slot, Block: root, Parent: b.parent.getRoot(), IsOptimistic: n.isOptimistic,
+				}}
+			}
+		}
+	}
+	return newFailure(exchange.StatusNotFound)
 }
 
 // getBoundaryRoot returns R(epoch-distance) on the chain of head.
@@ -235,6 +260,8 @@ func (n *node) buildResponse(request *exchange.Request, now time.Time) exchange.
 		return exchange.Response{Head: exchange.HeadHeader{
 			Slot: n.head.slot, Block: n.head.getRoot(), Parent: n.head.parent.getRoot(), IsOptimistic: n.isOptimistic, Date: now.Truncate(time.Second),
 		}}
+	case kind == exchange.FetchHeaderByRoot:
+		return n.buildHeaderResponse(request.BlockRoot)
 	case kind == exchange.FetchFinality:
 		epoch := n.spec.EpochOf(n.head.slot)
 		epoch -= min(n.justifiedLag, epoch)

@@ -32,13 +32,15 @@ const (
 	FetchHead
 	// FetchFinality fetches Response.Finality, and the justified block as Response.Root.
 	FetchFinality
+	// FetchHeaderByRoot fetches the header of the block BlockRoot into Response.Header.
+	FetchHeaderByRoot
 
 	// RequestKindCount is the number of kinds.
 	RequestKindCount
 )
 
 func (k RequestKind) String() string {
-	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality"}[k]
+	return [...]string{"spec", "probe", "validators", "duties", "genesis", "head", "finality", "header_by_root"}[k]
 }
 
 // Request is one attempt at one upstream. The state machine decides on retries and hedges. An attempt is one call of
@@ -59,6 +61,8 @@ type Request struct {
 	Indices []duty.ValidatorIndex
 	// Base holds the duties of the validators outside Indices. A response with the same root is merged with it.
 	Base *dutyset.Set
+	// BlockRoot is the argument of FetchHeaderByRoot.
+	BlockRoot duty.Root
 
 	// Negotiation.PrepareRequest sets the remaining fields.
 

@@ -40,6 +40,7 @@ type Response struct {
 	Genesis    Genesis
 	Parameters *Parameters
 	Head       HeadHeader
+	Header     BlockHeader
 	Finality   Finality
 	Root       duty.Root
 	Registry   *dutyset.Registry
@@ -89,6 +90,16 @@ type HeadHeader struct {
 	IsOptimistic  bool
 	// Date is the response's Date header, or zero if that is missing or malformed.
 	Date time.Time
+}
+
+// BlockHeader describes a block that was requested by its root. It does not show that the block is canonical. Status
+// 404 instead means either that the upstream does not have the block, or that a proxy refuses the route.
+type BlockHeader struct {
+	Slot duty.Slot
+	// Block equals Request.BlockRoot. Only the genesis block's Parent is zero.
+	Block, Parent duty.Root
+	// IsOptimistic is also set by Prysm for every block that has left its fork choice.
+	IsOptimistic bool
 }
 
 // Finality describes an upstream's head state.

@@ -28,7 +28,7 @@ const (
 
 // Need is something that is needed from an upstream. The caller lists it in every step until it is satisfied.
 type Need struct {
-	// Request has the arguments. Its Kind, Endpoint and Epoch, with Scope, identify the need.
+	// Request has the arguments. Its Kind, Endpoint, Epoch and BlockRoot, with Scope, identify the need.
 	Request exchange.Request
 	Scope   Scope
 	// Root is the root that a duty set is expected to have, or zero.
@@ -53,14 +53,15 @@ type Scope struct {
 }
 
 type needKey struct {
-	kind     exchange.RequestKind
-	endpoint dutyset.Endpoint
-	epoch    duty.Epoch
-	scope    Scope
+	kind      exchange.RequestKind
+	endpoint  dutyset.Endpoint
+	epoch     duty.Epoch
+	blockRoot duty.Root
+	scope     Scope
 }
 
 func (n *Need) getKey() needKey {
-	return needKey{n.Request.Kind, n.Request.Endpoint, n.Request.Epoch, n.Scope}
+	return needKey{n.Request.Kind, n.Request.Endpoint, n.Request.Epoch, n.Request.BlockRoot, n.Scope}
 }
 
 // job holds the attempts at one need.
