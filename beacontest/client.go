@@ -24,7 +24,8 @@ type Clock interface {
 	SleepUntil(ctx context.Context, at time.Duration) error
 }
 
-// client implements upstream.Client for one node. It calls the node directly, without HTTP and without a goroutine.
+// client implements upstream.Client and upstream.HeaderProvider for one node. It calls the node directly, without HTTP
+// and without a goroutine.
 type client struct {
 	node  *Node
 	clock Clock
@@ -107,7 +108,7 @@ func (v *view) getFailure(endpoint Endpoint, config *NodeConfig) error {
 		return ErrConnectionClosed
 	case fault != nil:
 		return newStatusError(fault.StatusCode, "injected fault on endpoint %s", endpoint)
-	case slices.Contains(config.MissingEndpoints, endpoint):
+	case slices.ContainsFunc(config.MissingEndpoints, func(missing Endpoint) bool { return missing.includes(endpoint) }):
 		return newStatusError(http.StatusNotFound, "endpoint %s is missing", endpoint)
 	}
 	return nil
@@ -145,7 +146,17 @@ func (c *client) GetSpec(ctx context.Context) (map[string]string, error) {
 }
 
 func (c *client) GetHeadHeader(ctx context.Context) (upstream.Header, error) {
-	return fetch(ctx, c, EndpointHeader, 0, func(s nodeState) (upstream.Header, error) { return s.getHeader(), nil })
+	return fetch(ctx, c, EndpointHeader, 0, func(s nodeState) (upstream.Header, error) { return s.getHeader(s.head), nil })
+}
+
+func (c *client) GetHeader(ctx context.Context, root duty.Root) (upstream.Header, error) {
+	return fetch(ctx, c, EndpointHeaderByRoot, 0, func(s nodeState) (upstream.Header, error) {
+		block, err := s.findImportedBlock(root)
+		if err != nil {
+			return upstream.Header{}, err
+		}
+		return s.getHeader(block), nil
+	})
 }
 
 func (c *client) GetSyncStatus(ctx context.Context) (upstream.SyncStatus, error) {

@@ -148,5 +148,5 @@ func (f *Fault) applyDefaults(config *ChainConfig) {
 
 func (f *Fault) validate() error {
 	return errors.Join(bounds.CheckFields(*f), bounds.CheckChoice("kind", f.Kind, ListFaultKinds()...),
-		bounds.CheckRange("end", cmp.Or(f.End, Never), f.Start, Never), bounds.CheckChoice("endpoint", cmp.Or(f.Endpoint, EndpointEvents), endpoints[:]...))
+		bounds.CheckRange("end", cmp.Or(f.End, Never), f.Start, Never), validateEndpoint(cmp.Or(f.Endpoint, EndpointEvents)))
 }

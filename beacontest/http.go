@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/upstream"
 )
 
@@ -38,17 +39,15 @@ func (n *Node) buildMux() *http.ServeMux {
 	}
 	addStaticRoute := func(path string, endpoint Endpoint, getBody func(nodeState) object) {
 		addRoute("GET /eth/v1/"+path, endpoint, func(*http.Request) (int, encodeFunc, error) {
-			return 0, func(e *encoder, s nodeState) error {
-				data, _ := json.Marshal(getBody(s)) // Every value is a string, a boolean or an object.
-				return e.writeRow(data[1 : len(data)-1])
-			}, nil
+			return 0, func(e *encoder, s nodeState) error { return e.writeMembers(getBody(s)) }, nil
 		})
 	}
 	addStaticRoute("beacon/genesis", EndpointGenesis, buildGenesisBody)
 	addStaticRoute("config/spec", EndpointSpec, buildSpecBody)
 	addStaticRoute("node/syncing", EndpointSyncing, buildSyncStatusBody)
 	addStaticRoute("node/version", EndpointVersion, func(nodeState) object { return object{"data": object{"version": "dutysim"}} })
-	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeaderBody)
+	addStaticRoute("beacon/headers/head", EndpointHeader, buildHeadHeaderBody)
+	addRoute("GET /eth/v1/beacon/headers/{root}", EndpointHeaderByRoot, parseHeaderRequest)
 	addStaticRoute("beacon/headers/genesis", EndpointGenesis, buildGenesisHeaderBody)
 	addStaticRoute("beacon/states/head/finality_checkpoints", EndpointFinality, buildCheckpointsBody)
 	addRoute("GET /eth/v1/beacon/states/head/validators", EndpointValidators, n.parseLookup)
@@ -64,6 +63,23 @@ func (n *Node) buildMux() *http.ServeMux {
 	})
 	n.addAdminRoutes(mux)
 	return mux
+}
+
+func (e *encoder) writeMembers(body object) error {
+	data, _ := json.Marshal(body) // Every value is a string, a boolean or an object.
+	return e.writeRow(data[1 : len(data)-1])
+}
+
+func parseHeaderRequest(r *http.Request) (int, encodeFunc, error) {
+	var root duty.Root
+	err := root.UnmarshalText([]byte(r.PathValue("root")))
+	return 0, func(e *encoder, s nodeState) error {
+		block, err := s.findImportedBlock(root)
+		if err != nil {
+			return err
+		}
+		return e.writeMembers(buildHeaderBody(s, block))
+	}, err
 }
 
 func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint Endpoint, parse parseFunc) error {

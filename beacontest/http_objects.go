@@ -35,10 +35,14 @@ func buildSyncStatusBody(s nodeState) object {
 	}}
 }
 
-func buildHeaderBody(s nodeState) object {
-	header, epoch := s.getHeader(), s.chain.GetEpoch(s.head.Slot)
-	proposer, _ := s.chain.GetDuties(duty.Proposer, epoch, s.chain.GetDependentRoot(duty.Proposer, epoch, s.head)).findProposer(header.Slot)
-	return convertHeader(header, proposer)
+func buildHeadHeaderBody(s nodeState) object { return buildHeaderBody(s, s.head) }
+
+// buildHeaderBody calls every block canonical, as Grandine and Lodestar do.
+func buildHeaderBody(s nodeState, block Block) object {
+	epoch := s.chain.GetEpoch(block.Slot)
+	duties := s.chain.GetDuties(duty.Proposer, epoch, s.chain.GetDependentRoot(duty.Proposer, epoch, block))
+	proposer, _ := duties.findProposer(block.Slot)
+	return convertHeader(s.getHeader(block), proposer)
 }
 
 func buildGenesisHeaderBody(s nodeState) object {

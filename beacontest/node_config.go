@@ -93,8 +93,21 @@ const (
 	EndpointSync       Endpoint = "sync"
 	EndpointPTC        Endpoint = "ptc"
 	EndpointEvents     Endpoint = "events"
+	// EndpointHeaderByRoot shares the route of EndpointHeader, so it also has that endpoint's faults, and is missing
+	// with it. State ignores it, because a scheduler must work without it.
+	EndpointHeaderByRoot Endpoint = "header_by_root"
 )
 
+// includes reports whether a fault or the absence of e applies to requests to other.
+func (e Endpoint) includes(other Endpoint) bool {
+	return e == other || e == EndpointHeader && other == EndpointHeaderByRoot
+}
+
+func validateEndpoint(endpoint Endpoint) error {
+	return bounds.CheckChoice("endpoint", endpoint, append(endpoints[:], EndpointHeaderByRoot)...)
+}
+
+// endpoints omits EndpointHeaderByRoot.
 var endpoints = [...]Endpoint{
 	EndpointGenesis, EndpointSpec, EndpointSyncing, EndpointVersion, EndpointHeader, EndpointFinality,
 	EndpointValidators, EndpointAttester, EndpointProposer, EndpointSync, EndpointPTC, EndpointEvents,
@@ -106,7 +119,7 @@ func (c *NodeConfig) validate() error {
 		bounds.CheckCondition(c.LatencyP99 == 0 || c.LatencyP50 > 0 && c.LatencyP50 <= c.LatencyP99, "latency_p50 %s is outside (0, latency_p99 %s]", c.LatencyP50, c.LatencyP99),
 	}
 	for _, endpoint := range append(slices.Sorted(maps.Keys(c.Capacity.Costs)), c.MissingEndpoints...) {
-		errs = append(errs, bounds.CheckChoice("endpoint", endpoint, endpoints[:]...))
+		errs = append(errs, validateEndpoint(endpoint))
 	}
 	for index := range c.Faults {
 		if err := c.Faults[index].validate(); err != nil {

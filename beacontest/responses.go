@@ -67,12 +67,6 @@ func (s nodeState) getSpec() map[string]string {
 	return spec
 }
 
-func (s nodeState) getHeader() upstream.Header {
-	return upstream.Header{
-		Root: s.head.Root, Slot: s.head.Slot, ParentRoot: s.chain.GetParent(s.head).Root, IsOptimistic: s.hasEffect(setsOptimistic), Date: s.getDate(),
-	}
-}
-
 func (s nodeState) getSyncStatus() upstream.SyncStatus {
 	status := upstream.SyncStatus{HeadSlot: s.head.Slot, IsSyncing: s.hasEffect(setsSyncing), IsOptimistic: s.hasEffect(setsOptimistic), Date: s.getDate()}
 	if status.IsSyncing || s.config.ZeroSyncDistance == s.hasFault(FaultSyncDistanceChange) {

@@ -47,7 +47,11 @@ type view struct {
 	from, until time.Duration
 	chain       *Chain
 	head        Block
-	faults      []*scheduledFault
+	// chainTime is the time at which head was the head of chain.
+	chainTime time.Duration
+	// endedForks holds the faults under which any backend has followed a fork before.
+	endedForks []*scheduledFault
+	faults     []*scheduledFault
 	// effects is the union over faults, without the brief flags that are not set at this time.
 	effects effect
 	// isUniform is true if no active fault is restricted, so that the view is that of every request.
@@ -81,11 +85,14 @@ func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration)
 		fault := &t.faults[index]
 		v.addChange(fault.Start)
 		v.addChange(fault.End)
+		if at >= fault.End && fault.effects&followsFork != 0 {
+			v.endedForks = append(v.endedForks, fault)
+		}
 		if at < fault.Start || at >= fault.End {
 			continue
 		}
 		v.isUniform = v.isUniform && fault.Endpoint == "" && fault.Backend == 0 && fault.Kind != FaultOldBranch
-		if (fault.Endpoint == "" || fault.Endpoint == endpoint) && (fault.Backend == 0 || fault.Backend == backend) &&
+		if (fault.Endpoint == "" || fault.Endpoint.includes(endpoint)) && (fault.Backend == 0 || fault.Backend == backend) &&
 			(fault.Kind != FaultOldBranch || endpoint != EndpointEvents) {
 			v.faults = append(v.faults, fault)
 			if fault.chain != nil && (v.chain == t.chain || fault.Kind == FaultOtherChain) {
@@ -93,9 +100,9 @@ func (t *timeline) computeView(endpoint Endpoint, backend int, at time.Duration)
 			}
 		}
 	}
-	chainTime := t.getChainTime(v, at)
-	v.head = v.chain.GetHead(chainTime)
-	v.addChange(t.findImportTime(v, v.chain.GetNextHeadTime(chainTime)))
+	v.chainTime = t.getChainTime(v, at)
+	v.head = v.chain.GetHead(v.chainTime)
+	v.addChange(t.findImportTime(v, v.chain.GetNextHeadTime(v.chainTime)))
 	for _, fault := range v.faults {
 		if fault.effects&isBrief != 0 {
 			// The flag is set if the next import after the start of the last Delay is in the past.

@@ -96,6 +96,9 @@ func (p *process) traceRequest(request *exchange.Request) {
 		if request.Kind == exchange.FetchDuties {
 			description = fmt.Sprint(request.Endpoint, " ", description)
 		}
+		if request.Kind == exchange.FetchHeaderByRoot {
+			description += " " + p.formatRoot(request.BlockRoot)
+		}
 		p.writeLine("  request #%d to u%d: %s, epoch %d, fallback %t", request.ID, request.Upstream, description, request.Epoch, request.IsFallback)
 	}
 }
@@ -125,6 +128,10 @@ func (s *simulation) formatResponse(response *exchange.Response) string {
 		return "duties under " + s.formatRoot(response.Set.DependentRoot)
 	case !response.Root.IsZero():
 		return "root " + s.formatRoot(response.Root)
+	case !response.Header.Block.IsZero():
+		header := &response.Header
+		return fmt.Sprintf("header %s, parent %s, optimistic %t",
+			s.formatRoot(header.Block), s.formatRoot(header.Parent), header.IsOptimistic)
 	case response.Head != exchange.HeadHeader{}:
 		return fmt.Sprintf("head %s, slot %d, optimistic %t", s.formatRoot(response.Head.Block), response.Head.Slot, response.Head.IsOptimistic)
 	}
