@@ -91,6 +91,7 @@ func (c *checker) checkDutySet(key setKey, observations []*observation) {
 		for _, event := range bySlot[slot] {
 			c.checkFiring(event)
 		}
+		c.addFiringTotals(key, bySlot[slot])
 	}
 	byOperator := groupObservations(observations, func(event *observation) int { return event.operator })
 	for _, operator := range slices.Sorted(maps.Keys(byOperator)) {

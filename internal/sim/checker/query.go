@@ -26,6 +26,7 @@ func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 		return
 	}
 	c.report.QueryAnswers[formatStatus(query.Status, query.Reason)]++
+	c.addAnswerTotal(query)
 	use := rootUse{t, c.truth.getSetKey(query.Type, query.Slot), query.Slot, query.DependentRoot, period, source}
 	c.checkResolution(use, query)
 	if query.Status != duty.Assigned && query.Status != duty.NotAssigned && query.Status != duty.Unresolved {

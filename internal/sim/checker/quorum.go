@@ -88,9 +88,10 @@ func (c *checker) checkQuorums(key setKey, bySlot map[duty.Slot][]*observation) 
 }
 
 // isReceipt reports whether a primary subscriber, which has its operator's index, received a firing inside its slot.
-func (q *quorumCheck) isReceipt(event *observation) bool {
-	period := q.getSlotInterval(q.slot)
-	return event.subscriber == event.operator && event.Status == duty.Fired && event.at >= period.start-q.tolerance && event.at < period.end+q.tolerance
+func (c *checker) isReceipt(event *observation) bool {
+	period := c.widenPeriod(c.getSlotInterval(event.Slot))
+	isInSlot := period.start <= event.at && event.at < period.end
+	return event.subscriber == event.operator && event.Status == duty.Fired && isInSlot
 }
 
 // collectEvents indexes the slot's records. It prefers the first receipt, and then a firing.

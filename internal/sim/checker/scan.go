@@ -68,6 +68,7 @@ func (c *checker) scanRecord(source *sourceState, record history.Record) error {
 		c.streams[record.Subscriber] = streamState{firstSlot: record.FirstSlot, lastSlot: record.LastSlot}
 	case *history.UpstreamRequests:
 		c.requests[record.At.Round(time.Second)] += record.RequestCount
+		c.report.UpstreamRequests.TotalCount += record.RequestCount
 		c.report.UpstreamRequests.RejectedCount += record.RejectedCount
 	case *history.Lateness:
 		c.lateness.addDuration(record.Delay)

@@ -70,7 +70,14 @@ func (s *simulation) runAndCheck(options ...checker.Option) (*report.Report, err
 		return nil, s.err
 	}
 	recorded := &history.History{GenesisTime: s.genesisTime, IsVirtualTime: true, Sources: []history.Source{&s.history}}
-	return checker.Check(s.plan, recorded, options...)
+	result, err := checker.Check(s.plan, recorded, options...)
+	if err != nil {
+		return nil, err
+	}
+	for _, count := range s.requestCounts {
+		result.UpstreamRequests.TotalCount += int64(count)
+	}
+	return result, nil
 }
 
 func newSimulation(scenario *plan.Scenario, trace Trace) (s *simulation, err error) {

@@ -15,6 +15,7 @@ type Report struct {
 	AvoidableLossBudget int            `json:"avoidable_loss_budget"`
 	AvoidableLoss       map[string]int `json:"avoidable_loss"`
 	RequiredFiringCount int            `json:"required_firing_count"`
+	Totals              Totals         `json:"totals"`
 	// KnownBugs counts, by the name of an open bug, the lost firings or the exits that it has caused. They are avoidable,
 	// but are expected failures and so no violations.
 	KnownBugs map[string]int `json:"known_bugs"`
@@ -68,6 +69,18 @@ type Report struct {
 	// Slots and FiringRows are plotted in report.html only.
 	Slots      []SlotSummary `json:"-"`
 	FiringRows []FiringRow   `json:"-"`
+}
+
+// Totals are counted on any clock and under any fault, without exemption, so that two schedulers can be compared.
+type Totals struct {
+	// CanonicalFiringCount counts the firings under the canonical root that were delivered inside their slot.
+	CanonicalFiringCount int `json:"canonical_firings"`
+	// OtherRootFiringCount and StaleAnswerCount count the uses of a root that was not canonical at that instant.
+	OtherRootFiringCount int `json:"firings_under_another_root"`
+	StaleAnswerCount     int `json:"stale_answers"`
+	// EarlyFiringCount and LateFiringCount count the firings outside their slot in true time.
+	EarlyFiringCount int `json:"firings_before_slot"`
+	LateFiringCount  int `json:"firings_after_slot"`
 }
 
 // UnresolvedWhileSettled describes the queries for sets that their operator had to hold.
@@ -141,7 +154,8 @@ type UpstreamRequests struct {
 	MeanPerSecond      float64 `json:"mean_per_second"`
 	BusiestSecond      int64   `json:"busiest_second"`
 	BusiestToMeanRatio float64 `json:"busiest_to_mean_ratio"`
-	// RejectedCount and Series include the warmup.
+	// TotalCount, RejectedCount and Series include the warmup.
+	TotalCount    int64   `json:"total_count"`
 	RejectedCount int64   `json:"rejected_count"`
 	Series        []Point `json:"-"`
 }

@@ -38,7 +38,8 @@ func main() {
 	root := &cobra.Command{Use: "seeds", Short: "Run plans in virtual time. A PLAN is a seed or a scenario file.", SilenceUsage: true}
 	root.PersistentFlags().Uint64Var(&s.slotCount, "slots", 200, "number of slots of a seed")
 	root.PersistentFlags().StringArrayVar(&s.overrides, "set", nil, "override a key of the scenario, as in daemon.commit_lead=50ms")
-	root.AddCommand(s.newRunCommand(), s.newTraceCommand(), s.newShrinkCommand(), s.newPlanCommand("show", "Print a plan", writeScenario))
+	root.AddCommand(s.newRunCommand(), newCompareCommand())
+	root.AddCommand(s.newTraceCommand(), s.newShrinkCommand(), s.newPlanCommand("show", "Print a plan", writeScenario))
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

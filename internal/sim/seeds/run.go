@@ -2,9 +2,11 @@ package main
 
 import (
 	"cmp"
+	"encoding/csv"
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,11 +24,13 @@ func (s *source) newRunCommand() *cobra.Command {
 	var firstSeed, seedCount uint64
 	var messageCount int
 	var stopsAtFailure bool
+	var totalsPath string
 	command := &cobra.Command{Use: "run [PLAN...]", Short: "Run the plans, or a range of seeds, on GOMAXPROCS cores and print totals"}
 	command.Flags().Uint64Var(&firstSeed, "first", 1, "first seed of the range")
 	command.Flags().Uint64Var(&seedCount, "count", 100, "number of seeds in the range")
 	command.Flags().IntVar(&messageCount, "messages", 0, "number of messages to print per plan and failure (default 3 for named plans)")
 	command.Flags().BoolVar(&stopsAtFailure, "fail-fast", false, "stop at the first plan that fails")
+	command.Flags().StringVar(&totalsPath, "totals-file", os.DevNull, "file for one CSV row of totals per plan")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if len(names) == 0 {
 			for offset := range seedCount {
@@ -35,19 +39,37 @@ func (s *source) newRunCommand() *cobra.Command {
 		} else if !command.Flags().Changed("messages") {
 			messageCount = 3
 		}
+		totalsFile, err := os.Create(totalsPath)
+		if err != nil {
+			return err
+		}
+		defer totalsFile.Close()
+		// WriteAll flushes, so an interrupted run keeps its rows.
+		totalsWriter := csv.NewWriter(totalsFile)
+		writeErr := totalsWriter.WriteAll([][]string{formatHeader()})
+		sums := make([]int, len(figures))
 		output, counts, failedPlans := command.OutOrStdout(), map[string]int{}, map[string][]string{}
 		deterministic.RunBatch(len(names), func(index int) (*plan.Scenario, error) { return s.loadScenario(names[index]) }, func(index int, outcome *deterministic.Outcome) bool {
 			addCounts(counts, outcome)
+			writeErr = cmp.Or(writeErr, totalsWriter.WriteAll([][]string{formatRow(names[index], outcome)}))
+			for column, value := range listFigures(outcome) {
+				sums[column] += value
+			}
 			for _, failure := range outcome.ListFailures() {
 				failedPlans[failure] = append(failedPlans[failure], names[index])
 			}
 			writeFailures(output, names[index], outcome, messageCount)
 			return !stopsAtFailure || len(failedPlans) == 0
 		})
-		if writeTotals(output, counts, failedPlans); len(failedPlans) > 0 {
+		writeTotals(output, counts, failedPlans)
+		fmt.Fprintln(output, "totals:")
+		for index, column := range figures {
+			fmt.Fprintf(output, "%12d  %s\n", sums[index], column.name)
+		}
+		if writeErr == nil && len(failedPlans) > 0 {
 			return fmt.Errorf("%d of %d plans failed", counts["plans that failed"], counts["plans"])
 		}
-		return nil
+		return writeErr
 	}
 	return command
 }
