@@ -23,6 +23,8 @@ import (
 type source struct {
 	slotCount uint64
 	overrides []string
+	// hasWrongClocks adds a large clock step to each operator of a seed.
+	hasWrongClocks bool
 }
 
 // heapBytesPerCore is about five times the live heap of a seed of 1,000 slots. Collecting only at this limit avoids the
@@ -38,6 +40,8 @@ func main() {
 	root := &cobra.Command{Use: "seeds", Short: "Run plans in virtual time. A PLAN is a seed or a scenario file.", SilenceUsage: true}
 	root.PersistentFlags().Uint64Var(&s.slotCount, "slots", 200, "number of slots of a seed")
 	root.PersistentFlags().StringArrayVar(&s.overrides, "set", nil, "override a key of the scenario, as in daemon.commit_lead=50ms")
+	root.PersistentFlags().BoolVar(&s.hasWrongClocks, "wrong-clocks", false,
+		"add a large clock step to each operator of a seed")
 	root.AddCommand(s.newRunCommand(), newCompareCommand())
 	root.AddCommand(s.newTraceCommand(), s.newShrinkCommand(), s.newPlanCommand("show", "Print a plan", writeScenario))
 	if root.Execute() != nil {
@@ -51,6 +55,9 @@ func (s *source) loadScenario(name string) (*plan.Scenario, error) {
 		return plan.Load(name, s.overrides...)
 	}
 	scenario, err := plan.GenerateScenario(seed, s.slotCount)
+	if err == nil && s.hasWrongClocks {
+		scenario, err = plan.AddWrongClocks(scenario)
+	}
 	if err != nil {
 		return nil, err
 	}
