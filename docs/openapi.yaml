@@ -396,6 +396,10 @@ components:
           properties:
             slot: {$ref: "#/components/schemas/Decimal"}
             root: {$ref: "#/components/schemas/Root"}
+        ready_types:
+          type: array
+          description: The types of which every duty can fire, apart from those of added validators that /v1/validators marks as fenced.
+          items: {$ref: "#/components/schemas/DutyType"}
         disabled_types: {type: array, items: {$ref: "#/components/schemas/DutyType"}}
         fault_injection: {type: boolean}
         clock: {$ref: "#/components/schemas/ClockStatus"}

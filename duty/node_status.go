@@ -7,6 +7,9 @@ type NodeStatus struct {
 	// Ready is true if the node can fire all of its duties. Otherwise NotReadyReasons says why.
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
+	// ReadyTypes lists the types of which the node can fire every duty, apart from those of added validators that
+	// ValidatorStatus.Fenced marks. It has all types if Ready is true.
+	ReadyTypes []Type `json:"ready_types,omitempty"`
 	// Warnings lists what endangers duties but does not stop their firing.
 	Warnings []Warning `json:"warnings,omitempty"`
 	// SnapshotVersion increases when duties resolve or are invalidated.

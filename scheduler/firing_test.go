@@ -9,7 +9,6 @@ import (
 	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -132,7 +131,7 @@ func TestDutyOffsetsOverrideAndDisableTypes(t *testing.T) {
 func TestNodeIsNotReadyIfItsOffsetDisablesAType(t *testing.T) {
 	for offset, expected := range map[time.Duration][]string{
 		400 * time.Millisecond: nil,
-		4 * time.Second:        {"disabled: the configured offset 4s and max-drift 500ms leave sync_message duties no window"},
+		4 * time.Second:        {"disabled: offset 4s and max-drift 500ms leave sync_message duties no window"},
 	} {
 		runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
 			// The fork has no payload attestations, so their offset costs no duty.
@@ -147,12 +146,15 @@ func TestNodeIsNotReadyIfItsOffsetDisablesAType(t *testing.T) {
 }
 
 func TestNodeIsNotReadyIfMaxDriftDisablesAType(t *testing.T) {
-	knownbug.ExpectFailure(t, "ready-with-a-disabled-type", "ready with the disabled types \\[payload_attester\\]")
 	runWithFixture(t, 1, func(c *beacontest.Config) { c.Chain.GloasEpoch = 1 }, func(t *testing.T, f *fixture) {
 		f.startScheduler()
 		f.sleepUntil(startSlot+3, 0)
-		if status := f.scheduler.GetStatus(); status.Ready {
+		status := f.scheduler.GetStatus()
+		if status.Ready {
 			t.Errorf("the node is ready with the disabled types %v", status.DisabledTypes)
+		}
+		if slices.Contains(status.ReadyTypes, duty.PayloadAttester) || len(status.ReadyTypes) != int(duty.TypeCount)-1 {
+			t.Errorf("ready types %v, expected all but payload_attester", status.ReadyTypes)
 		}
 	})
 }

@@ -12,6 +12,7 @@ func (s *Scheduler) GetStatus() duty.NodeStatus {
 	select {
 	case <-s.stopped:
 		status.Ready, status.NotReadyReasons = false, []string{"stopped: the scheduler is no longer running"}
+		status.ReadyTypes = nil
 	default:
 	}
 	return status

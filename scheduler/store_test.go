@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,9 @@ func TestLostHistoryFencesTheEpochAcrossASecondRestart(t *testing.T) {
 				f.sleepUntil(startSlot+6, 0)
 				if status := f.scheduler.GetStatus(); status.Ready || !status.Store.FencedUntil.Equal(f.getChain().GetSpec().SlotStart(boundarySlot)) {
 					t.Errorf("ready %t and fenced until %s, expected a fence until the next epoch", status.Ready, status.Store.FencedUntil)
+				}
+				if types := f.scheduler.GetStatus().ReadyTypes; slices.Contains(types, duty.Attester) || len(types) != 5 {
+					t.Errorf("ready types %v, expected all but attester", types)
 				}
 				f.sleepUntil(boundarySlot+2, 0)
 				f.assertMissed(duty.Proposer, startSlot+2, duty.ReasonHistoryUnknown, false)

@@ -162,7 +162,7 @@ func TestValidatorAddedAcrossARestartIsFenced(t *testing.T) {
 			stop(h)
 			h.reloadValidators(1, 2, 3)
 			h.runUntil(4 * slotDuration)
-			h.assertNotReadyReason("")
+			h.assertNotReadyReason("history_unknown: added validators are fenced")
 			h.runUntil(6 * slotDuration)
 			h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
 		})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core"
 	"bifrost.internal/dutyd/internal/core/firing"
 )
 
@@ -35,9 +36,11 @@ func (a *Actor) GetStatus() duty.NodeStatus {
 			}
 			status.Store.RebootSafeUntil = reading.GetDeadline(epochEnd.Add(-lead))
 		}
-		status.NotReadyReasons = append(status.NotReadyReasons, listNotReadyReasons(&firingStatus, epochEnd)...)
+		for _, reason := range listNotReadyReasons(&firingStatus) {
+			core.AddNotReadyReason(&status, reason, core.ListTypes()...)
+		}
+		addFenceReasons(&status, &firingStatus, a.ReadClock().Estimate, epochEnd)
 	}
-	status.Ready = len(status.NotReadyReasons) == 0
 	return status
 }
 
@@ -72,9 +75,8 @@ func (a *Actor) describeRebootCost(status *firing.Status) string {
 	return fmt.Sprintf("epoch %d is not locked yet", status.Epoch)
 }
 
-// listNotReadyReasons lists why the store or the cursor keeps duties from firing. A fence that names validators is no such reason:
-// the others fire.
-func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []string) {
+// listNotReadyReasons lists why the store or the cursor keeps duties from firing.
+func listNotReadyReasons(status *firing.Status) (reasons []string) {
 	if message := describeStoreError(status); message != "" {
 		reasons = append(reasons, "store_error: "+message)
 	} else if status.HasStarted && !status.HasCommitted {
@@ -83,23 +85,41 @@ func listNotReadyReasons(status *firing.Status, epochEnd time.Time) (reasons []s
 	if status.IsCatchingUp {
 		reasons = append(reasons, "catching_up: the slots of a pause or a clock step are still being reported as missed")
 	}
+	return reasons
+}
+
+// addFenceReasons reports the fences and the lock. A fence of added validators blocks no type, because the others fire.
+func addFenceReasons(status *duty.NodeStatus, firingStatus *firing.Status, now, epochEnd time.Time) {
 	var last firing.FenceStatus
-	for _, fence := range status.Fences {
+	var additionEnd time.Time
+	blockedTypes := []duty.Type{duty.Attester}
+	for _, fence := range firingStatus.Fences {
 		if fence.IsGlobal && !fence.End.Before(last.End) {
 			last = fence
 		}
+		if fence.IsGlobal && now.Before(fence.ProposalEnd) {
+			blockedTypes = core.ListTypes()
+		}
+		if !fence.IsGlobal && fence.End.After(additionEnd) {
+			additionEnd = fence.End
+		}
 	}
 	if last.IsGlobal {
-		reasons = append(reasons, fmt.Sprintf("history_unknown: %s; all firing resumes at %s", cmp.Or(last.Cause, "an earlier process lost its history"), formatTime(last.End)))
+		core.AddNotReadyReason(status, fmt.Sprintf("history_unknown: %s; all firing resumes at %s",
+			cmp.Or(last.Cause, "an earlier process lost its history"), formatTime(last.End)), blockedTypes...)
 	}
-	if status.BarsMovedAttestations {
-		reasons = append(reasons, "history_unknown: a reorg has moved attestations out of a downtime in which a standby may have run; all firing resumes at "+formatTime(epochEnd))
+	if additionEnd.After(last.End) {
+		core.AddNotReadyReason(status, "history_unknown: added validators are fenced; all firing resumes at "+
+			formatTime(additionEnd))
 	}
-	if status.IsLockUnusable {
-		reasons = append(reasons, fmt.Sprintf("epoch_locked: the lock of epoch %d names a duty set that is damaged or that a reorg has replaced; attestations resume at %s",
-			status.Epoch, formatTime(epochEnd)))
+	if firingStatus.BarsMovedAttestations {
+		core.AddNotReadyReason(status, "history_unknown: a reorg has moved attestations out of a downtime in which a "+
+			"standby may have run; all firing resumes at "+formatTime(epochEnd), duty.Attester)
 	}
-	return reasons
+	if firingStatus.IsLockUnusable {
+		core.AddNotReadyReason(status, fmt.Sprintf("epoch_locked: the lock of epoch %d names a duty set that is damaged "+
+			"or that a reorg has replaced; attestations resume at %s", firingStatus.Epoch, formatTime(epochEnd)), duty.Attester)
+	}
 }
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }

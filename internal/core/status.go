@@ -35,21 +35,25 @@ func (m *Machine) GetStatus() duty.NodeStatus {
 			}
 		}
 	}
-	if m.spec != nil {
-		status.NotReadyReasons = m.listNotReadyReasons()
-	} else if err := m.findChainConflict(); err != nil {
-		status.NotReadyReasons = []string{"starting: " + err.Error()}
-	} else {
-		status.NotReadyReasons = []string{"starting: no beacon node has provided the chain's genesis and spec"}
+	m.setReadiness(&status)
+	return status
+}
+
+func (m *Machine) setReadiness(status *duty.NodeStatus) {
+	status.Ready = true
+	status.ReadyTypes = ListTypes()
+	for _, reason := range m.listNotReadyReasons() {
+		AddNotReadyReason(status, reason, ListTypes()...)
+	}
+	for _, endpoint := range m.listUnresolvedEndpoints() {
+		reason := fmt.Sprintf("unresolved: %s duties of epoch %d", endpoint, m.getEpoch())
+		AddNotReadyReason(status, reason, listEndpointTypes(endpoint)...)
 	}
 	for _, dutyType := range status.DisabledTypes {
-		if offset, isSet := m.config.DutyOffsets[dutyType]; isSet {
-			status.NotReadyReasons = append(status.NotReadyReasons,
-				fmt.Sprintf("disabled: the configured offset %s and max-drift %s leave %s duties no window", offset, m.config.MaxDrift, dutyType))
-		}
+		reason := fmt.Sprintf("disabled: offset %s and max-drift %s leave %s duties no window",
+			m.spec.Offset(dutyType, m.getEpoch()), m.config.MaxDrift, dutyType)
+		AddNotReadyReason(status, reason, dutyType)
 	}
-	status.Ready = len(status.NotReadyReasons) == 0
-	return status
 }
 
 // GetFiringStatus returns the state of the store, the fences and the lock.
@@ -185,7 +189,14 @@ func (m *Machine) listEpochStatuses() []duty.EpochStatus {
 	return statuses
 }
 
+// listNotReadyReasons lists what affects every duty type.
 func (m *Machine) listNotReadyReasons() (reasons []string) {
+	if m.spec == nil {
+		if err := m.findChainConflict(); err != nil {
+			return []string{"starting: " + err.Error()}
+		}
+		return []string{"starting: no beacon node has provided the chain's genesis and spec"}
+	}
 	if m.hasSlotDurationChanged() {
 		return []string{"chain: " + describeSlotDurationChange(m.spec)}
 	}
@@ -198,20 +209,17 @@ func (m *Machine) listNotReadyReasons() (reasons []string) {
 	if age := m.getHeadAge(); uint64(age) > m.spec.SlotsPerEpoch {
 		reasons = append(reasons, fmt.Sprintf("old_head: the head of the chain in use is %d slots old, so the duties may not be the chain's", age))
 	}
-	switch registry := m.schedule.GetRegistry(); {
-	case len(registry.GetIndices()) > 0:
-		reasons = append(reasons, m.listUnresolvedReasons()...)
-	case !m.schedule.IsLookupCurrent():
+	if len(m.schedule.GetRegistry().GetIndices()) == 0 && !m.schedule.IsLookupCurrent() {
 		reasons = append(reasons, "validators: the lookup has not finished")
 	}
 	return reasons
 }
 
-// listUnresolvedReasons names the sets of the current epoch for which firing lacks a duty. A set that is only unverified
+// listUnresolvedEndpoints names the sets of the current epoch for which firing lacks a duty. A set that is only unverified
 // fires, and so counts only while the upstreams' first answers are awaited. An added validator counts once its fence has ended,
 // or has barred only attestations for the time of a lease.
-func (m *Machine) listUnresolvedReasons() (reasons []string) {
-	if len(m.votes) == 0 {
+func (m *Machine) listUnresolvedEndpoints() (endpoints []dutyset.Endpoint) {
+	if len(m.votes) == 0 || len(m.schedule.GetRegistry().GetIndices()) == 0 || m.hasSlotDurationChanged() {
 		return nil
 	}
 	status, epoch := m.firer.GetStatus(), m.getEpoch()
@@ -227,8 +235,8 @@ func (m *Machine) listUnresolvedReasons() (reasons []string) {
 		entry := m.schedule.FindEntry(endpoint, epoch)
 		awaitsUpstreams := entry.Reason != "" && status.Uptime < chainview.AnswerTimeout || entry.Choice != nil && entry.Choice.State == quorum.Suspended
 		if entry.Set == nil || awaitsUpstreams || len(entry.Set.ListOmitted(m.schedule.GetRegistry())) > 0 || !hasAddedValidators && !m.coversAllValidators(entry.Set) {
-			reasons = append(reasons, fmt.Sprintf("unresolved: %s duties of epoch %d", endpoint, epoch))
+			endpoints = append(endpoints, endpoint)
 		}
 	}
-	return reasons
+	return endpoints
 }

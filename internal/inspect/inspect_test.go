@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ import (
 func newNodes(states string, validatorState duty.ValidatorState) (nodes []*nodeState) {
 	for index, state := range []byte(states) {
 		node := &nodeState{Operator: Operator{URL: strconv.Itoa(index), Up: state != '-', Ready: state != '-' && state != '!'}, timeout: time.Minute}
+		node.ReadyTypes = listReadyTypes(&duty.NodeStatus{Ready: node.Ready})
 		node.hasValidators = node.Up && state != '+'
 		if node.hasEvents = node.hasValidators; node.hasValidators {
 			node.validators = []duty.ValidatorStatus{{Index: new(duty.ValidatorIndex(7)), Cluster: "alpha", State: validatorState}}
@@ -126,9 +128,45 @@ func TestMarginCountsNoOperatorThatDisablesATypeWhichAnotherFires(t *testing.T) 
 		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
 		for _, node := range nodes[:disabledCount] {
 			node.status.DisabledTypes = []duty.Type{duty.SyncMessage}
+			node.Ready = false
+			node.ReadyTypes = slices.DeleteFunc(node.ReadyTypes, func(t duty.Type) bool { return t == duty.SyncMessage })
 		}
 		if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != expected {
 			t.Errorf("%d operators disable a type: %+v, expected margin %d", disabledCount, quorum.Clusters[0], expected)
+		}
+	}
+}
+
+func TestMarginIsThatOfTheWorstTypeAndValidator(t *testing.T) {
+	blockType := func(node *nodeState, dutyType duty.Type) {
+		node.Ready = false
+		node.ReadyTypes = slices.DeleteFunc(node.ReadyTypes, func(t duty.Type) bool { return t == dutyType })
+	}
+	for name, test := range map[string]struct {
+		changeNodes    func([]*nodeState)
+		expectedMargin int
+	}{
+		"different types": {func(n []*nodeState) { blockType(n[0], duty.Proposer); blockType(n[1], duty.Attester) }, 0},
+		"one type":        {func(n []*nodeState) { blockType(n[0], duty.Proposer); blockType(n[1], duty.Proposer) }, -1},
+		"a type and a validator": {
+			func(n []*nodeState) { blockType(n[0], duty.Proposer); n[1].validators[0].Fenced = true }, -1,
+		},
+		"additions of other validators": {func(n []*nodeState) { n[0].Ready, n[1].Ready = false, false }, 1},
+		"different missing validators": {func(n []*nodeState) {
+			for index, node := range n {
+				for _, added := range []int{0, 1} {
+					if validator := node.validators[0]; added != index {
+						validator.Index = new(duty.ValidatorIndex(added))
+						node.validators = append(node.validators, validator)
+					}
+				}
+			}
+		}, 0},
+	} {
+		quorum, nodes := Quorum{Threshold: 3}, newNodes("aaaa", duty.ValidatorActive)
+		test.changeNodes(nodes)
+		if quorum.summarizeNodes(nodes); quorum.Clusters[0].Margin != test.expectedMargin {
+			t.Errorf("%s: %+v, expected margin %d", name, quorum.Clusters[0], test.expectedMargin)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type Operator struct {
 	Error           string   `json:"error,omitempty"`
 	Ready           bool     `json:"ready"`
 	NotReadyReasons []string `json:"not_ready_reasons,omitempty"`
+	// ReadyTypes lists the duty types for which the operator counts in a margin.
+	ReadyTypes []duty.Type `json:"ready_types,omitempty"`
 	// Fenced is true while the node bars duties of any validator, such as one that has just been added.
 	Fenced      bool      `json:"fenced"`
 	FencedUntil time.Time `json:"fenced_until,omitzero"`
@@ -57,7 +59,7 @@ func (n *nodeState) fetchStatus(ctx context.Context) (duty.NodeStatus, error) {
 	return n.client.GetStatus(ctx)
 }
 
-// recheckStatus clears Up and Ready if they no longer hold. It never sets them, because the node's roots and validators are older.
+// recheckStatus clears Up, Ready and ReadyTypes where they no longer hold. It never sets them, because the node's roots and validators are older.
 func (n *nodeState) recheckStatus(ctx context.Context) error {
 	if !n.Up {
 		return nil
@@ -66,7 +68,20 @@ func (n *nodeState) recheckStatus(ctx context.Context) error {
 	if n.Up = err == nil; !n.Up || !status.Ready {
 		n.Ready, n.NotReadyReasons = false, status.NotReadyReasons
 	}
+	readyTypes := listReadyTypes(&status)
+	n.ReadyTypes = slices.DeleteFunc(n.ReadyTypes, func(t duty.Type) bool { return !slices.Contains(readyTypes, t) })
 	return err
+}
+
+// listReadyTypes also serves a node of release 0.3.0, which sends no ready_types and can be ready with a disabled type.
+func listReadyTypes(status *duty.NodeStatus) (types []duty.Type) {
+	for dutyType := range duty.TypeCount {
+		isReady := status.Ready || slices.Contains(status.ReadyTypes, dutyType)
+		if isReady && !slices.Contains(status.DisabledTypes, dutyType) {
+			types = append(types, dutyType)
+		}
+	}
+	return types
 }
 
 // readEvent fails if the node is down, which the subscription hides by reconnecting.
@@ -94,6 +109,7 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	}
 	n.status, n.Up = status, true
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
+	n.ReadyTypes = listReadyTypes(&status)
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
 	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
 		return fmt.Errorf("read its validators: %w", err)

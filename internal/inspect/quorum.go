@@ -67,8 +67,8 @@ type Cluster struct {
 	// Operators holds the URLs of the nodes that are up and list a validator of the cluster. A node that is down cannot say which
 	// clusters it serves, and counts for none.
 	Operators []string `json:"operators"`
-	// Available holds those of Operators that are ready, not on another chain or root than most of the ready ones, and can
-	// fire for the active validator, or the duty type, for which the fewest of those can. A type that all disable does not count.
+	// Available holds those of Operators that are on the most common chain and root, and are ready for the duty type and
+	// active validator for which the fewest of those are. A type that all disable does not count.
 	Available []string `json:"available"`
 }
 
@@ -144,7 +144,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 	for _, node := range nodes {
 		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
 		q.Operators = append(q.Operators, node.Operator)
-		if node.Ready && !node.hasValidators {
+		if len(node.ReadyTypes) > 0 && !node.hasValidators {
 			unlistedCount++
 		}
 		for _, validator := range node.validators {
@@ -232,26 +232,12 @@ func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 
 // newCluster takes from holders the nodes that can fire for each validator.
 func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState) Cluster {
-	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool { return !node.Ready })
+	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool { return len(node.ReadyTypes) == 0 })
 	ready = deleteDissenters(ready, (*nodeState).getGenesisRoot)
 	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
 		ready = deleteDissenters(ready, func(node *nodeState) duty.Root { return node.findRoot(dutyType, q.Epoch) })
 	}
-	available := ready
-	// limitAvailable takes the operators that can fire one kind of duty.
-	limitAvailable := func(canFire func(*nodeState) bool) {
-		if able := slices.DeleteFunc(slices.Clone(ready), func(node *nodeState) bool { return !canFire(node) }); len(able) < len(available) {
-			available = able
-		}
-	}
-	for _, index := range activeIndices {
-		limitAvailable(func(node *nodeState) bool { return slices.Contains(holders[index], node) })
-	}
-	for dutyType := range duty.TypeCount {
-		if isEnabled := func(node *nodeState) bool { return !slices.Contains(node.status.DisabledTypes, dutyType) }; slices.ContainsFunc(ready, isEnabled) {
-			limitAvailable(isEnabled)
-		}
-	}
+	available := findFewestAvailable(ready, activeIndices, holders)
 	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}
 	cluster.Margin = len(cluster.Available) - q.Threshold
 	switch {
@@ -265,6 +251,29 @@ func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []dut
 		cluster.State = ClusterQuorumLost
 	}
 	return cluster
+}
+
+// findFewestAvailable returns those of nodes that can fire the duty type and validator for which the fewest can.
+func findFewestAvailable(
+	nodes []*nodeState, indices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState,
+) []*nodeState {
+	fewest := nodes
+	var able []*nodeState
+	for dutyType := range duty.TypeCount {
+		isEnabled := func(node *nodeState) bool { return !slices.Contains(node.status.DisabledTypes, dutyType) }
+		if !slices.ContainsFunc(nodes, isEnabled) {
+			continue
+		}
+		for _, index := range indices {
+			able = slices.DeleteFunc(append(able[:0], nodes...), func(node *nodeState) bool {
+				return !slices.Contains(node.ReadyTypes, dutyType) || !slices.Contains(holders[index], node)
+			})
+			if len(able) < len(fewest) {
+				fewest = slices.Clone(able)
+			}
+		}
+	}
+	return fewest
 }
 
 func listURLs(nodes []*nodeState) []string {

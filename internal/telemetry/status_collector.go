@@ -72,6 +72,12 @@ func (c *statusCollector) addDutyGauges() {
 		collectResolvedEpochs, "type", "epoch")
 	c.addRootGauge("dutyd_dependent_root_info", "Always 1. The labels hold the root under which the current epoch's attestations fire.", duty.Attester)
 	c.addRootGauge("dutyd_proposer_root_info", "Always 1. The labels hold the root of the current epoch's proposals, which is an epoch newer before Fulu.", duty.Proposer)
+	c.addGaugeVector("dutyd_duty_type_ready", "1 if the node can fire the type's duties, apart from those of fenced additions.",
+		func(s *duty.NodeStatus, emit emitFunc) {
+			for dutyType := range duty.TypeCount {
+				emit(convertBoolToGauge(slices.Contains(s.ReadyTypes, dutyType)), dutyType.String())
+			}
+		}, "type")
 	c.addGaugeVector("dutyd_duty_type_disabled", "1 if the type's offset and max-drift leave it no firing window.", func(s *duty.NodeStatus, emit emitFunc) {
 		for dutyType := range duty.TypeCount {
 			emit(convertBoolToGauge(slices.Contains(s.DisabledTypes, dutyType)), dutyType.String())
