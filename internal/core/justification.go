@@ -19,6 +19,8 @@ type justification struct {
 type finalityRetry struct {
 	headSlot duty.Slot
 	backoff  dispatch.Backoff
+	// checkpoint is the block that a positive answer has named, until its ancestry is known. It is zero otherwise.
+	checkpoint duty.Root
 }
 
 // updateJustification starts again for each epoch and root.
@@ -26,6 +28,39 @@ func (m *Machine) updateJustification() {
 	if j := &m.justification; len(m.votes) > 0 && (j.retries == nil || j.epoch != m.getEpoch() || j.root != m.votes[0].choice.Root) {
 		*j = justification{epoch: m.getEpoch(), root: m.votes[0].choice.Root, retries: make([]finalityRetry, len(m.upstreams))}
 	}
+	for upstream := range m.justification.retries {
+		m.resolveCheckpoint(upstream)
+	}
+}
+
+// resolveCheckpoint accepts the upstream's justified block if it descends from the root in use. A load balancer can
+// answer from another backend, and an answer can overtake the events of a reorg. Where no upstream serves the block's
+// header, only an event that names another first block of its epoch refutes it.
+func (m *Machine) resolveCheckpoint(upstream int) {
+	j := &m.justification
+	retry := &j.retries[upstream]
+	if retry.checkpoint.IsZero() || j.isJustified {
+		return
+	}
+	boundary := m.getAttesterBoundary()
+	ancestor, isPending := m.resolveAncestor(upstream, retry.checkpoint, boundary, m.getAgreeingUpstreams())
+	if isPending {
+		return
+	}
+	retry.checkpoint = duty.Root{}
+	if ancestor.IsZero() {
+		j.isJustified = !m.upstreams[upstream].servesHeaders && !m.views.HasFirstBlock(upstream, boundary, j.root)
+	} else {
+		j.isJustified = ancestor == j.root
+	}
+	m.postponeFinalityRequest(upstream)
+}
+
+// postponeFinalityRequest doubles the distance from the epoch's start at which the upstream is asked again.
+func (m *Machine) postponeFinalityRequest(upstream int) {
+	j := &m.justification
+	firstSlot := m.spec.FirstSlot(j.epoch)
+	j.retries[upstream].headSlot = 2*max(m.views.GetHead(upstream).Slot, firstSlot) - firstSlot + 1
 }
 
 // canShowJustification reports whether the upstream's head is in the epoch and has the root in use. A node that has just
@@ -42,10 +77,13 @@ func (m *Machine) addFinalityNeed() {
 	}
 	need := dispatch.Need{Request: exchange.Request{Kind: exchange.FetchFinality, Epoch: j.epoch}}
 	for upstream, retry := range j.retries {
-		headSlot := m.views.GetHead(upstream).Slot
+		if !retry.checkpoint.IsZero() {
+			return // Its header decides whether another answer is needed.
+		}
+		isDue := m.views.GetHead(upstream).Slot >= retry.headSlot
 		if retryAt := retry.backoff.GetRetryTime(); retryAt > m.now.Elapsed {
 			m.needs.deadline = min(m.needs.deadline, retryAt)
-		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && headSlot >= retry.headSlot {
+		} else if m.votes[0].choice.Supporters.Contains(upstream) && m.canShowJustification(upstream) && isDue {
 			need.Sources = append(need.Sources, upstream)
 		}
 	}
@@ -62,28 +100,17 @@ func (m *Machine) applyFinality(attempt *dispatch.Attempt, response *exchange.Re
 	if attempt.Epoch != j.epoch || j.retries == nil || !m.canShowJustification(attempt.Upstream) {
 		return
 	}
-	retry, firstSlot := &j.retries[attempt.Upstream], m.spec.FirstSlot(j.epoch)
+	retry := &j.retries[attempt.Upstream]
 	switch {
 	case response.Err != nil:
 		retry.headSlot = m.spec.FirstSlot(j.epoch + 1)
-	case response.Finality.JustifiedEpoch+1 < j.epoch, response.Finality.JustifiedEpoch+1 == j.epoch && m.isOfOtherBranch(attempt.Upstream, response.Root):
-		retry.headSlot = 2*m.views.GetHead(attempt.Upstream).Slot - firstSlot + 1
+	case response.Finality.JustifiedEpoch+1 < j.epoch:
+		m.postponeFinalityRequest(attempt.Upstream)
 	case response.Finality.IsOptimistic:
 		retry.backoff.AddFailure(m.now.Elapsed, m.random, dispatch.MinBackoff, m.spec.SlotDuration)
-	default:
+	case response.Finality.JustifiedEpoch == 0, response.Root == j.root: // The genesis checkpoint has a zero root.
 		j.isJustified = true
+	default:
+		retry.checkpoint = response.Root
 	}
-}
-
-// isOfOtherBranch reports whether events show that the justified block checkpoint does not descend from the root in use.
-// A load balancer can answer from another backend, and an answer can overtake the events of a reorg.
-func (m *Machine) isOfOtherBranch(upstream int, checkpoint duty.Root) bool {
-	root, boundary := m.justification.root, m.votes[0].boundary
-	if boundary == 0 || checkpoint == root {
-		return false
-	}
-	if ancestor := (scheduleChain{m}).FindAncestor(boundary, checkpoint); !ancestor.IsZero() {
-		return ancestor != root
-	}
-	return m.views.HasFirstBlock(upstream, boundary, root)
 }

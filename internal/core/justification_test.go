@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/internal/exchange"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 func assertJustified(t *testing.T, expected bool, commands ...string) {
@@ -39,6 +38,5 @@ func TestCheckpointThatNoEventHasNamedCostsNoFurtherRequest(t *testing.T) {
 }
 
 func TestJustificationOfAnotherBranchPermitsNoLockWithoutEvents(t *testing.T) {
-	knownbug.ExpectFailure(t, "justification-of-another-backend", "is true, expected false")
 	assertJustified(t, false, "init 1", "import 351 0:a", "set 0 justified-lag=2", "hold finality", "import 352 0:a", "answer finality head=b352 justified-lag=1", "release")
 }

@@ -4,6 +4,7 @@
 // The machine only connects its subpackages, which cannot see each other's state:
 //
 //	identity   which upstreams serve this chain, and its spec
+//	blocktree  the ancestry of recent blocks
 //	chainview  each upstream's head and dependent roots
 //	quorum     the root in use, from those views
 //	schedule   the duty sets under those roots
@@ -29,6 +30,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/core/chainview"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/dutytable"
@@ -85,6 +87,9 @@ type Machine struct {
 	views *chainview.Views
 	// votes holds those of the previous and the current epoch's boundary. It is empty until a clock is in use.
 	votes []rootVote
+	// blocks outlasts the upstreams and the chain. headerRequests holds the headers that are needed for it.
+	blocks         blocktree.Tree
+	headerRequests []headerRequest
 
 	upstreams     []upstreamState
 	heldInputs    []heldInput

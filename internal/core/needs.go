@@ -42,6 +42,7 @@ func (m *Machine) listNeeds() []dispatch.Need {
 	m.addBranchCheckNeeds()
 	m.addFinalityNeed()
 	m.addPastSetNeeds()
+	m.addHeaderNeeds()
 	return list.needs
 }
 

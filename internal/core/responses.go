@@ -5,6 +5,7 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/dutytable"
 	"bifrost.internal/dutyd/internal/core/identity"
@@ -34,6 +35,8 @@ type upstreamState struct {
 	rootsVoidedAt clock.Instant
 	// isReturning is true from the loss of its vote on the attestations' root until it has a lease on every boundary.
 	isReturning bool
+	// servesHeaders is true once the upstream has served a header by root. A 404 is then no refusal of the route.
+	servesHeaders bool
 	// failedCheckCount is the number of branch checks in a row that have failed.
 	failedCheckCount int
 	// doubtedLookupCount is the number of lookups in a row whose omissions can be those of a backend that is behind.
@@ -57,11 +60,17 @@ func (m *Machine) applyResponse(response *exchange.Response) {
 		return
 	}
 	advice := m.dispatcher.CompleteAttempt(m.now.Elapsed, attempt, response)
+	if attempt.Kind == exchange.FetchHeaderByRoot { // A healthy upstream lacks the blocks of other branches.
+		m.applyHeaderResponse(attempt, response)
+		return
+	}
 	m.recordRequestOutcome(attempt, response, advice)
 	if response.Err != nil {
 		m.applyFailure(attempt, response, advice)
 		return
 	}
+	head := &response.Head
+	m.blocks.AddHeader(blocktree.Header{Slot: head.Slot, Block: head.Block, Parent: head.Parent})
 	if m.applyCheckResponse(attempt, response) {
 		return
 	}

@@ -172,6 +172,7 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 		m.views.ApplyEarlyEvent(event, receivedAt)
 		return
 	}
+	m.addEventLinks(event)
 	slotEnd := m.spec.SlotStart(event.Slot + 1)
 	earliestEnd := max(min(m.now.GetInstant(m.now.Latest, slotEnd), receivedAt), 1)
 	switch {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bifrost.internal/dutyd/internal/core/blocktree"
 	"bifrost.internal/dutyd/internal/core/dispatch"
 	"bifrost.internal/dutyd/internal/core/quorum"
 )
@@ -15,6 +16,8 @@ type ReplaceUpstreams struct{ Names []string }
 func (m *Machine) replaceUpstreams(names []string) {
 	m.config.UpstreamNames, m.upstreams, m.heldInputs = names, make([]upstreamState, len(names)), nil
 	m.dispatcher, m.justification.retries = dispatch.New(len(names), m.random), make([]finalityRetry, len(names))
+	m.headerRequests = nil
+	m.blocks.RemoveLinks(blocktree.AllUpstreams)
 	m.identity.ResetUpstreams(len(names), m.now.Elapsed)
 	m.clock.ResetUpstreams(len(names))
 	m.schedule.ResetUpstreams(len(names))
