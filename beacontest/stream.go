@@ -94,7 +94,10 @@ func (v *view) closesStream(previous *view) bool {
 			return earlier.Kind == FaultRestarted && earlier.Start == fault.Start
 		})
 	})
-	return hasRestarted || v.hasFault(FaultCutOff) || v.hasFault(FaultStreamDropped) || v.hasEffect(changesIdentity) != previous.hasEffect(changesIdentity)
+	hasChangedIdentity := v.hasFault(FaultOtherChain) != previous.hasFault(FaultOtherChain) ||
+		v.hasFault(FaultWrongSpec) != previous.hasFault(FaultWrongSpec)
+	isDropped := v.hasFault(FaultCutOff) || v.hasFault(FaultStreamDropped)
+	return hasRestarted || hasChangedIdentity || isDropped
 }
 
 func (s *stream) announceHead(oldHead Block) {
