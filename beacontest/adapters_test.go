@@ -61,6 +61,7 @@ func recordSession(t *testing.T, node *beacontest.Node, client upstream.Client) 
 		func(c ctx) (any, error) { return client.GetAttesterDuties(c, 3, indices, addDuty) },
 		func(c ctx) (any, error) { return client.GetAttesterDuties(c, 9, indices, addDuty) },
 		func(c ctx) (any, error) { return client.GetPTCDuties(c, 3, indices, addDuty) },
+		func(c ctx) (any, error) { return client.GetPTCDuties(c, 4, indices, addDuty) },
 		func(c ctx) (any, error) { return nil, client.GetSyncDuties(c, 3, indices, addDuty) },
 		func(c ctx) (any, error) {
 			topics := []upstream.Topic{upstream.HeadTopic, upstream.HeadV2Topic, upstream.ChainReorgTopic}

@@ -16,6 +16,9 @@ import (
 // ErrConnectionClosed means that the node closed the connection, with or without a response.
 var ErrConnectionClosed = errors.New("connection closed by the simulated node")
 
+// errNoResponse is the result of a request whose connection stays open and silent.
+var errNoResponse = errors.New("the simulated node does not respond")
+
 // Clock is the time of a client.
 type Clock interface {
 	// Now returns the time since genesis.
@@ -131,10 +134,35 @@ func fetch[T any](ctx context.Context, c *client, endpoint Endpoint, rowCount in
 	if state.hasFault(FaultOversizedBody) {
 		return response, fmt.Errorf("%w: the body is oversized", upstream.ErrInvalidResponse)
 	}
-	if response, err = answer(state); err == nil && state.hasFault(FaultTruncatedBody) {
+	response, err = answer(state)
+	switch {
+	case errors.Is(err, errNoResponse):
+		return *new(T), c.waitForCancellation(ctx)
+	case err == nil && state.hasFault(FaultStalledBody):
+		return *new(T), fmt.Errorf("%w: %w", upstream.ErrInvalidResponse, c.waitForCancellation(ctx))
+	case err == nil && state.hasFault(FaultTruncatedBody):
 		return *new(T), fmt.Errorf("%w: the body is truncated", upstream.ErrInvalidResponse)
 	}
 	return response, err
+}
+
+func (c *client) waitForCancellation(ctx context.Context) error {
+	return cmp.Or(c.clock.SleepUntil(ctx, Never), ErrConnectionClosed)
+}
+
+// limitRows returns addRow, or under FaultStalledBody a function that passes it only the first half of rowCount rows.
+func limitRows[Row any](s nodeState, rowCount int, addRow func(*Row) error) func(*Row) error {
+	if !s.hasFault(FaultStalledBody) {
+		return addRow
+	}
+	remainingCount := (rowCount + 1) / 2
+	return func(row *Row) error {
+		remainingCount--
+		if remainingCount < 0 {
+			return nil
+		}
+		return addRow(row)
+	}
 }
 
 func (c *client) GetGenesis(ctx context.Context) (upstream.Genesis, error) {
@@ -168,7 +196,9 @@ func (c *client) GetFinalityCheckpoints(ctx context.Context) (upstream.FinalityC
 }
 
 func (c *client) PostValidators(ctx context.Context, ids []upstream.ValidatorID, addRow func(*upstream.Validator) error) error {
-	_, err := fetch(ctx, c, EndpointValidators, len(ids), func(s nodeState) (any, error) { return nil, s.lookUpValidators(ids, addRow) })
+	_, err := fetch(ctx, c, EndpointValidators, len(ids), func(s nodeState) (any, error) {
+		return nil, s.lookUpValidators(ids, limitRows(s, len(ids), addRow))
+	})
 	return err
 }
 
@@ -206,6 +236,6 @@ func (c *client) fetchDuties(ctx context.Context, request dutyRequest, addRow up
 		if err != nil {
 			return duty.Root{}, err
 		}
-		return root, s.listDuties(&request, addRow)
+		return root, s.listDuties(&request, limitRows(s, request.countRows(c.node), addRow))
 	})
 }

@@ -53,6 +53,19 @@ var (
 	FaultEmptySyncIndices   = defineFault("empty_sync_indices", failsDuties)   // Sync committee members have no positions.
 	FaultWrongDependentRoot = defineFault("wrong_dependent_root", failsDuties) // Duty responses name the root of one epoch earlier.
 	FaultRejectsExited      = defineFault("rejects_exited", 0)                 // An attester request, or one to Endpoint, that names an exited validator gets StatusCode (500).
+
+	// FaultUnderstatedReorg sends only chain_reorg for a reorg, and its depth is 1 plus the number of new blocks above
+	// the old head's slot. Nimbus did both before 26.8.
+	FaultUnderstatedReorg = defineFault("understated_reorg", impairsStream)
+	// FaultExchangedEventRoots exchanges the two dependent roots of each head event.
+	FaultExchangedEventRoots = defineFault("exchanged_event_roots", impairsStream)
+	// FaultEmptyPayloadCommittee answers a payload committee request without rows until the head is in its epoch.
+	FaultEmptyPayloadCommittee = defineFault("empty_payload_committee", failsDuties)
+	// FaultEarlyRequestHangs never answers a request to Endpoint (proposer) that arrives before its epoch on the node's
+	// clock, not even after End.
+	FaultEarlyRequestHangs = defineFault("early_request_hangs", failsDuties)
+	// FaultStalledBody sends the first half of a response and never the rest, not even after End. Streams continue.
+	FaultStalledBody = defineFault("stalled_body", failsRequests)
 )
 
 // Fault is a failure mode that is active during [Start, End). Faults may overlap.
@@ -106,19 +119,21 @@ func (k FaultKind) listVariants(config *ChainConfig) []Fault {
 	slot, epoch := config.SlotDuration, config.SlotsPerEpoch
 	forks := []Fault{{Depth: 2*epoch + 1, Probability: 1}, {Depth: 2*epoch + 1, Probability: 0.3}, {Depth: epoch + epoch/4, Probability: 1}, {Depth: 2, Probability: 1}}
 	if variants, ok := map[FaultKind][]Fault{
-		FaultError:           {{StatusCode: 500}, {StatusCode: 503}, {StatusCode: 429}, {StatusCode: 400}},
-		FaultSlow:            {{Delay: 900 * time.Millisecond}, {Delay: 1500 * time.Millisecond}, {Delay: 3 * time.Second}},
-		FaultRateLimited:     {{Rate: 20}, {Rate: 100}},
-		FaultLagging:         {{Delay: 5 * slot}, {Delay: slot / 4}, {Delay: 2 * slot}, {Delay: 28 * slot}, {Delay: 48 * slot}},
-		FaultRestarted:       {{Depth: 2 * epoch}, {Depth: 5}},
-		FaultMinorityFork:    forks,
-		FaultOptimisticFork:  forks,
-		FaultOldBranch:       {{Delay: slot / 2}, {Delay: slot / 10}},
-		FaultBriefOptimistic: {{Delay: 400 * time.Millisecond}},
-		FaultBriefSyncing:    {{Delay: 400 * time.Millisecond}},
-		FaultWrongClock:      {{Step: 1200 * time.Millisecond}, {Step: -1200 * time.Millisecond}, {Step: time.Minute}, {Step: -time.Minute}, {Step: 4 * time.Hour}},
-		FaultStreamLossy:     {{Probability: 0.5}, {Probability: 0.1}, {Probability: 0.9}},
-		FaultFutureHead:      {{Depth: 1000}, {Depth: 3}},
+		FaultError:                 {{StatusCode: 500}, {StatusCode: 503}, {StatusCode: 429}, {StatusCode: 400}},
+		FaultSlow:                  {{Delay: 900 * time.Millisecond}, {Delay: 1500 * time.Millisecond}, {Delay: 3 * time.Second}},
+		FaultRateLimited:           {{Rate: 20}, {Rate: 100}},
+		FaultLagging:               {{Delay: 5 * slot}, {Delay: slot / 4}, {Delay: 2 * slot}, {Delay: 28 * slot}, {Delay: 48 * slot}},
+		FaultRestarted:             {{Depth: 2 * epoch}, {Depth: 5}},
+		FaultMinorityFork:          forks,
+		FaultOptimisticFork:        forks,
+		FaultOldBranch:             {{Delay: slot / 2}, {Delay: slot / 10}},
+		FaultBriefOptimistic:       {{Delay: 400 * time.Millisecond}},
+		FaultBriefSyncing:          {{Delay: 400 * time.Millisecond}},
+		FaultWrongClock:            {{Step: 1200 * time.Millisecond}, {Step: -1200 * time.Millisecond}, {Step: time.Minute}, {Step: -time.Minute}, {Step: 4 * time.Hour}},
+		FaultStreamLossy:           {{Probability: 0.5}, {Probability: 0.1}, {Probability: 0.9}},
+		FaultEmptyPayloadCommittee: {{Endpoint: EndpointPTC}},
+		FaultEarlyRequestHangs:     {{Endpoint: EndpointProposer}, {Endpoint: EndpointAttester}},
+		FaultFutureHead:            {{Depth: 1000}, {Depth: 3}},
 	}[k]; ok {
 		return variants
 	}
@@ -144,6 +159,7 @@ func (f *Fault) applyDefaults(config *ChainConfig) {
 	f.End, f.StatusCode, f.Depth = cmp.Or(f.End, Never), cmp.Or(f.StatusCode, defaults.StatusCode), cmp.Or(f.Depth, defaults.Depth)
 	f.Probability, f.Rate = cmp.Or(f.Probability, defaults.Probability), cmp.Or(f.Rate, defaults.Rate)
 	f.Delay, f.Step = cmp.Or(f.Delay, defaults.Delay), cmp.Or(f.Step, defaults.Step)
+	f.Endpoint = cmp.Or(f.Endpoint, defaults.Endpoint)
 }
 
 func (f *Fault) validate() error {

@@ -89,7 +89,8 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint End
 	if err != nil {
 		return newStatusError(http.StatusBadRequest, "%v", err)
 	}
-	state, err := (&client{n, hostClock{node: n}}).sendRequest(r.Context(), endpoint, rowCount)
+	c := &client{n, hostClock{node: n}}
+	state, err := c.sendRequest(r.Context(), endpoint, rowCount)
 	w.Header()["Date"] = nil // Otherwise net/http sends the host's time.
 	if state.view != nil && !n.config.OmitsDate {
 		w.Header().Set("Date", state.getDate().Format(http.TimeFormat))
@@ -98,18 +99,30 @@ func (n *Node) serveRequest(w http.ResponseWriter, r *http.Request, endpoint End
 		return err
 	}
 	w.Header().Set("Content-Type", "application/json")
+	var stalledBody bytes.Buffer
 	e := &encoder{Writer: bufio.NewWriterSize(w, min(chunkBytes, 512*(1+rowCount)))}
+	if state.hasFault(FaultStalledBody) {
+		e.Reset(&stalledBody)
+	}
 	for size := 0; state.hasFault(FaultOversizedBody) && size < oversizedBodyBytes && err == nil; size += chunkBytes {
 		_, err = w.Write(padding)
 	}
 	fmt.Fprint(e, "{")
-	if err := encode(e, state); err != nil {
+	if err := encode(e, state); errors.Is(err, errNoResponse) {
+		return c.waitForCancellation(r.Context())
+	} else if err != nil {
 		return err
 	}
 	if !state.hasFault(FaultTruncatedBody) {
 		fmt.Fprint(e, "}")
 	}
-	return e.Flush()
+	if err := e.Flush(); err != nil || stalledBody.Len() == 0 {
+		return err
+	}
+	// A failed write means that the client has disconnected, which cancels the request's context.
+	_, _ = w.Write(stalledBody.Next(stalledBody.Len() / 2))
+	_ = http.NewResponseController(w).Flush()
+	return c.waitForCancellation(r.Context())
 }
 
 func (n *Node) serveEvents(w http.ResponseWriter, r *http.Request) error {

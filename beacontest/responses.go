@@ -148,9 +148,17 @@ func (r *dutyRequest) countRows(node *Node) int {
 	return len(r.indices)
 }
 
+// isUnanswered reports whether FaultEarlyRequestHangs applies to request.
+func (s nodeState) isUnanswered(request *dutyRequest) bool {
+	return s.hasFault(FaultEarlyRequestHangs) && request.epoch > s.chain.GetEpoch(s.getCurrentSlot())
+}
+
 // getDependentRoot returns the root that the response names, or the error with which a node rejects the request.
 func (s nodeState) getDependentRoot(request *dutyRequest) (duty.Root, error) {
 	dutyType, currentEpoch := endpointDutyTypes[request.endpoint], s.chain.GetEpoch(s.getCurrentSlot())
+	if s.isUnanswered(request) {
+		return duty.Root{}, errNoResponse
+	}
 	if err := s.validateDutyRequest(request, currentEpoch); err != nil || dutyType == duty.SyncMessage {
 		return duty.Root{}, err
 	}
@@ -197,6 +205,10 @@ func (s nodeState) validateDutyRequest(request *dutyRequest, currentEpoch duty.E
 
 // listDuties calls addRow for each row of the response to a valid request, until it returns an error.
 func (s nodeState) listDuties(request *dutyRequest, addRow upstream.AddDutyFunc) (err error) {
+	isBeforeEpoch := s.chain.GetEpoch(s.head.Slot) < request.epoch
+	if request.endpoint == EndpointPTC && isBeforeEpoch && s.hasFault(FaultEmptyPayloadCommittee) {
+		return nil
+	}
 	dutyType, isInconsistent := endpointDutyTypes[request.endpoint], s.hasFault(FaultInconsistentBody)
 	duties := s.chain.GetDuties(dutyType, request.epoch, s.chain.GetDependentRoot(dutyType, request.epoch, s.head))
 	var row duty.Definition

@@ -106,10 +106,17 @@ func (s *stream) announceHead(oldHead Block) {
 		Slot: head.Slot, Block: head.Root, IsOptimistic: isOptimistic,
 		OldHead: oldHead.Root, Depth: uint64(oldHead.Slot - chain.GetCommonAncestor(oldHead, head).Slot),
 	}
+	isUnderstated := s.view.hasFault(FaultUnderstatedReorg)
+	if reorg.Depth > 0 && isUnderstated {
+		reorg.Depth = 1
+		for block := head; block.Slot > oldHead.Slot; block = chain.GetParent(block) {
+			reorg.Depth++
+		}
+	}
 	if reorg.Depth > 0 && !s.node.config.SendsHeadFirst {
 		s.addEvent(upstream.ChainReorgTopic, reorg)
 	}
-	if reorg.Depth == 0 || !s.view.hasFault(FaultReorgWithoutHead) {
+	if reorg.Depth == 0 || !isUnderstated && !s.view.hasFault(FaultReorgWithoutHead) {
 		if fault := s.view.findFault(FaultFutureHead); fault != nil && fault.Start != s.futureHeadStart {
 			s.futureHeadStart, head = fault.Start, chain.getLastBlock(head.branch, head.Slot+duty.Slot(fault.Depth))
 		}
@@ -117,6 +124,9 @@ func (s *stream) announceHead(oldHead Block) {
 		event := upstream.Event{
 			Slot: head.Slot, Block: head.Root, IsOptimistic: isOptimistic,
 			PreviousRoot: chain.GetBoundaryRoot(head, max(epoch, 1)-1), CurrentRoot: chain.GetBoundaryRoot(head, epoch),
+		}
+		if s.view.hasFault(FaultExchangedEventRoots) {
+			event.PreviousRoot, event.CurrentRoot = event.CurrentRoot, event.PreviousRoot
 		}
 		s.addEvent(upstream.HeadTopic, event)
 		s.addEvent(upstream.HeadV2Topic, event)

@@ -52,5 +52,10 @@ faults:
   - {kind: upstream, targets: [12], slot: 127, mode: oversized_body, endpoint: attester, duration: 4s}
   - {kind: upstream, targets: [12], slot: 129, mode: stream_dropped}
   - {kind: upstream, targets: [12], slot: 129, mode: rate_limited}
+  - {kind: upstream, targets: [1], slot: 121, mode: understated_reorg}
+  - {kind: upstream, targets: [2], slot: 129, mode: stalled_body, duration: 2s}
+  - {kind: upstream, targets: [4], slot: 127, mode: exchanged_event_roots, duration: 4s}
+  - {kind: upstream, targets: [8], slot: 110, mode: empty_payload_committee}
+  - {kind: upstream, targets: [9], slot: 110, mode: early_request_hangs}
   # Depth 5 replaces the last block of epoch 15, on which the duties of epoch 17 (from slot 136) depend.
   - {kind: reorg, slot: 130, offset: 900ms, depth: 5}

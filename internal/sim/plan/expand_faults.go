@@ -28,11 +28,13 @@ func (p *Plan) expandFaults(random *rand.Rand) error {
 		}
 		for _, config := range p.Scenario.RandomFaults {
 			if slices.Contains(config.Kinds, FaultReorg) == isReorgPass {
-				p.addRandomFaults(random, config)
+				p.addRandomFaults(random, config, listPrimaryModes())
 			}
 		}
 		sortFaults(p.Faults)
 	}
+	p.addSupplementaryRandomFaults()
+	sortFaults(p.Faults)
 	_, err := p.NewNodes(time.Unix(0, 0))
 	return err
 }
@@ -122,8 +124,8 @@ func (p *Plan) findDueTime(trigger Trigger, operator int, notBefore time.Duratio
 }
 
 // addRandomFaults cycles through the shuffled kinds, so that a short run still has each of them.
-func (p *Plan) addRandomFaults(random *rand.Rand, config RandomFaultConfig) {
-	kinds, modes := slices.Clone(config.Kinds), beacontest.ListFaultKinds()
+func (p *Plan) addRandomFaults(random *rand.Rand, config RandomFaultConfig, modes []beacontest.FaultKind) {
+	kinds := slices.Clone(config.Kinds)
 	shuffleSlice(random, kinds)
 	shuffleSlice(random, modes)
 	// The last two slots have no random fault, so that the run observes each recovery.

@@ -34,6 +34,7 @@ func GenerateScenario(seed, slotCount uint64) (*Scenario, error) {
 	generator := newEpisodeGenerator(p, random)
 	generator.addPermanentFault()
 	generator.addEpisodes()
+	p.addSupplementaryFaults()
 	sortFaults(p.Faults)
 	return p.GetFixedScenario(), nil
 }
@@ -113,7 +114,7 @@ func newEpisodeGenerator(p *Plan, random *rand.Rand) *episodeGenerator {
 	voteModes := []beacontest.FaultKind{
 		beacontest.FaultMinorityFork, beacontest.FaultMinorityFork, beacontest.FaultRestarted, beacontest.FaultFrozen, beacontest.FaultLagging, beacontest.FaultStreamStalled,
 	}
-	g.modes = [][]beacontest.FaultKind{drawSubset(random, beacontest.ListFaultKinds()), drawSubset(random, voteModes)}
+	g.modes = [][]beacontest.FaultKind{drawSubset(random, listPrimaryModes()), drawSubset(random, voteModes)}
 	g.kinds = [][]FaultKind{drawSubset(random, listKinds(TargetOperator)), append(listKinds(TargetChain), FaultReorg), {FaultUpstream}, listKinds(TargetUpstream)[:1+random.IntN(2)]}
 	if len(p.Scenario.TimeServers) > 0 {
 		g.kinds = append(g.kinds, listKinds(TargetTimeServer))
