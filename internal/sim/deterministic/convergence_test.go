@@ -91,7 +91,7 @@ func addServerBehaviors(random *rand.Rand, reference, scenario *plan.Scenario, u
 // newConvergenceScenarios draws faults for faultySlotCount slots. From convergedSlot on, half of the seeds depend on a
 // single upstream, which the node must therefore not have excluded.
 func newConvergenceScenarios(t *testing.T, seed uint64) (reference, scenario *plan.Scenario, convergedSlot duty.Slot) {
-	scenario, err := plan.GenerateScenario(seed, faultySlotCount)
+	scenario, err := plan.GeneratePrimaryScenario(seed, faultySlotCount)
 	require.NoError(t, err)
 	random, endSlot := rand.New(rand.NewPCG(seed, 1)), scenario.FirstSlot+faultySlotCount
 	endFaults(scenario, duty.Slot(endSlot))

@@ -83,7 +83,7 @@ func TestLimits(t *testing.T) {
 func TestOverlappingFaultsLoseNoFiring(t *testing.T) {
 	knownbug.ExpectFailure(t, "overlapping-faults-lose-firings", `has the failures \[`+lostFiringRules+`\]`)
 	for _, seed := range []uint64{7600185, 7600673, 7600683} {
-		scenario, err := plan.GenerateScenario(seed, 200)
+		scenario, err := plan.GeneratePrimaryScenario(seed, 200)
 		require.NoError(t, err)
 		require.NoError(t, runChecked(scenario))
 	}

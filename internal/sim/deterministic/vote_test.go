@@ -29,7 +29,7 @@ var (
 // chain's faults. It also returns the drawn faults of upstreams, without their targets.
 func newVoteScenario(t *testing.T, seed uint64, upstreamCount int) (scenario *plan.Scenario, upstreamFaults []plan.FaultConfig) {
 	t.Helper()
-	scenario, err := plan.GenerateScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
+	scenario, err := plan.GeneratePrimaryScenario(seed/2*8+uint64(upstreamCount-1)*2+seed%2, 150)
 	require.NoError(t, err)
 	scenario.Daemon.KnowsNetwork, scenario.Upstreams.SameOrder, scenario.TimeServers = true, true, nil
 	scenario.Faults = slices.DeleteFunc(scenario.Faults, func(fault plan.FaultConfig) bool {

@@ -19,6 +19,25 @@ const (
 // GenerateScenario draws a chain, settings, upstreams and faults for four operators from seed. Any eight consecutive
 // seeds have each combination of 2 s or 12 s slots with one to four upstreams.
 func GenerateScenario(seed, slotCount uint64) (*Scenario, error) {
+	p, err := generatePlan(seed, slotCount)
+	if err != nil {
+		return nil, err
+	}
+	p.addSupplementaryFaults()
+	sortFaults(p.Faults)
+	return p.GetFixedScenario(), nil
+}
+
+// GeneratePrimaryScenario is GenerateScenario without the supplementary modes, for tests that must keep their faults.
+func GeneratePrimaryScenario(seed, slotCount uint64) (*Scenario, error) {
+	p, err := generatePlan(seed, slotCount)
+	if err != nil {
+		return nil, err
+	}
+	return p.GetFixedScenario(), nil
+}
+
+func generatePlan(seed, slotCount uint64) (*Plan, error) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newDefaultScenario()
 	s.Name, s.Seed, s.SlotCount = fmt.Sprint("seed-", seed), seed, slotCount
@@ -34,9 +53,8 @@ func GenerateScenario(seed, slotCount uint64) (*Scenario, error) {
 	generator := newEpisodeGenerator(p, random)
 	generator.addPermanentFault()
 	generator.addEpisodes()
-	p.addSupplementaryFaults()
 	sortFaults(p.Faults)
-	return p.GetFixedScenario(), nil
+	return p, nil
 }
 
 func (s *Scenario) drawChain(random *rand.Rand) {
