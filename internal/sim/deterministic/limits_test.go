@@ -42,7 +42,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
 	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
-	"all_upstreams_switch_chains_briefly":                   {bugName: "misrouted-sync-response", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
 	"slew_follows_a_corrected_clock":                        {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
 	"slew_undoes_a_rejected_step":                           {bugName: "slew-undoes-a-rejected-step", ruleNames: lostFiringRules},
 	"reboot_beside_a_hung_majority":                         {bugName: "reboot-beside-a-hung-majority", ruleNames: lostFiringRules},
