@@ -131,7 +131,7 @@ paths:
   /v1/reload:
     post:
       operationId: reloadValidators
-      summary: Read the beacon nodes and the validator list again. An invalid list yields 422, and the previous list stays in use.
+      summary: Read the token, the beacon nodes and the validator list again. An invalid list yields 422, and the previous list stays in use.
       responses:
         "200":
           description: The difference from the previous list.
@@ -371,6 +371,7 @@ components:
         added: {$ref: "#/components/schemas/ValidatorList"}
         removed: {$ref: "#/components/schemas/ValidatorList"}
         pending: {$ref: "#/components/schemas/ValidatorList"}
+        restart_required: {type: array, description: The changed settings that take effect only at the next start., items: {type: string}}
     Warnings:
       type: array
       description: Conditions that endanger duties but do not stop their firing.

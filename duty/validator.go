@@ -24,4 +24,6 @@ type ValidatorChanges struct {
 	Added, Removed []Validator
 	// Pending holds the validators of the new list that the chain has not confirmed or scheduled for activation.
 	Pending []Validator
+	// RestartRequired names the changed settings that a daemon's reload has not applied. The library leaves it empty.
+	RestartRequired []string `json:"restart_required"`
 }

@@ -37,9 +37,13 @@ func (v *Validator) UnmarshalJSON(data []byte) error {
 
 // MarshalJSON encodes the HTTP API's response, in which an empty list is [] and not null.
 func (c ValidatorChanges) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string][]Validator{
+	fields := map[string]any{
 		"added":   append([]Validator{}, c.Added...),
 		"removed": append([]Validator{}, c.Removed...),
 		"pending": append([]Validator{}, c.Pending...),
-	})
+	}
+	if len(c.RestartRequired) > 0 {
+		fields["restart_required"] = c.RestartRequired
+	}
+	return json.Marshal(fields)
 }

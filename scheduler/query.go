@@ -67,3 +67,11 @@ func (s *Scheduler) GetChainSpec() (spec duty.ChainSpec, ok bool) {
 	}
 	return duty.ChainSpec{}, false
 }
+
+// GetReportedChainSpec is GetChainSpec with the chain's own offsets instead of Config.DutyOffsets.
+func (s *Scheduler) GetReportedChainSpec() (spec duty.ChainSpec, ok bool) {
+	if known := s.actor.GetSnapshot().ReportedSpec; known != nil {
+		return *known, true
+	}
+	return duty.ChainSpec{}, false
+}

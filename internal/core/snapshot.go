@@ -24,6 +24,8 @@ type content struct {
 	// Spec is nil until the chain is known.
 	Spec     *duty.ChainSpec
 	Registry *dutyset.Registry
+	// ReportedSpec is Spec without Config.DutyOffsets.
+	ReportedSpec *duty.ChainSpec
 
 	isStarted bool
 	// isLookupRecent is true if the validators that the last lookup did not find have no duties.
@@ -61,6 +63,9 @@ func (m *Machine) getForkLeaseEnd() (leaseEnd clock.Instant) {
 // updateSnapshot emits a new snapshot if the step changed it.
 func (m *Machine) updateSnapshot() {
 	next := Snapshot{Version: m.snapshot.Version, content: content{Spec: m.spec, Registry: m.schedule.GetRegistry(), isStarted: len(m.votes) > 0}}
+	if m.spec != nil {
+		next.ReportedSpec, _ = m.identity.GetReportedSpec()
+	}
 	if next.isStarted {
 		next.epoch, next.isLookupRecent, next.possibleGloasEpoch = m.getEpoch(), m.schedule.IsLookupRecent(), m.identity.GetPossibleGloasEpoch()
 		next.forkLeaseEnd = m.getForkLeaseEnd()

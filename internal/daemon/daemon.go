@@ -97,8 +97,11 @@ func (d *daemon) openAPI() error {
 	if d.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return fmt.Errorf("--listen: %w", markTransient(err))
 	}
+	d.reloader.token.Replace(token)
+	d.reloader.isLoopback = address.IP.IsLoopback()
 	d.api = httpapi.Options{
-		Scheduler: d.scheduler, AuthToken: token, Metrics: newMetricsHandler(d.registry, newClusterCollector(d.scheduler)), Reload: d.reloads.requestReload, Logger: d.logger,
+		Token: &d.reloader.token, ReadNextToken: d.reloader.readNextToken,
+		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry, newClusterCollector(d.scheduler)), Reload: d.reloads.requestReload, Logger: d.logger,
 	}
 	return nil
 }

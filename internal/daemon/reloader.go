@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/internal/settings"
 	"bifrost.internal/dutyd/scheduler"
 )
@@ -18,6 +19,9 @@ type reloader struct {
 	options   *Options
 	scheduler *startingScheduler
 	logger    *slog.Logger
+	token     httpapi.Token
+	// isLoopback is true if the listener of this process needs no token.
+	isLoopback bool
 	// hasFailed is true from a failed reload until a successful one.
 	hasFailed atomic.Bool
 	// reloaded holds the last valid settings that a reload has read, or nil.
@@ -44,6 +48,10 @@ func (r *reloader) reloadFiles() (changes duty.ValidatorChanges, err error) {
 		return changes, err
 	}
 	r.logger.Info("validators reloaded", "total", current.GetStatus().Validators.Total, "added", len(changes.Added), "removed", len(changes.Removed), "pending", len(changes.Pending))
+	changes.RestartRequired = r.reloaded.Load().listRestartSettings(r.options)
+	if len(changes.RestartRequired) > 0 {
+		r.logger.Warn("changed settings are not in use until a restart", "settings", changes.RestartRequired)
+	}
 	return changes, nil
 }
 
@@ -52,7 +60,15 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	if err != nil {
 		return err
 	}
-	if err := next.checkNextStart(r.options, current.GetStatus().Chain); err != nil {
+	// The token comes first, so that no other error delays its revocation.
+	if err := r.reloadToken(next.AuthTokenFile); err != nil {
+		return fmt.Errorf("--auth-token-file: %w; the previous token stays in use", err)
+	}
+	var chain *duty.ChainSpec
+	if spec, isKnown := current.GetReportedChainSpec(); isKnown {
+		chain = &spec
+	}
+	if err := next.checkNextStart(r.options, chain); err != nil {
 		return err
 	}
 	urls := next.Scheduler.BeaconNodes
@@ -62,6 +78,28 @@ func (r *reloader) reloadSettings(current *scheduler.Scheduler) error {
 	}
 	r.reloaded.Store(next)
 	return current.SetBeaconNodes(urls, headers)
+}
+
+func (r *reloader) reloadToken(path string) error {
+	token, err := settings.ReadToken(path)
+	if err != nil {
+		return err
+	}
+	if token == "" && !r.isLoopback {
+		return fmt.Errorf("it is not set, but this process listens on %q, which needs a token", r.options.ListenAddress)
+	}
+	if r.token.Replace(token) {
+		r.logger.Info("auth token replaced, and its event streams ended", "path", path)
+	}
+	return nil
+}
+
+func (r *reloader) readNextToken() (string, error) {
+	next, err := r.options.ReadSettings()
+	if err != nil {
+		return "", err
+	}
+	return settings.ReadToken(next.AuthTokenFile)
 }
 
 func (r *reloader) reloadFaults() {

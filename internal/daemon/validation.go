@@ -3,7 +3,6 @@ package daemon
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"slices"
 	"strings"
@@ -41,7 +40,7 @@ func (o *Options) checkDirectories() error {
 }
 
 // checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
-// this process. An I/O error of a file or directory that it already uses is not reported, so that a failing disk fails no reload.
+// this process. chain has its own offsets. A directory that is already in use is not checked, so that a failing disk fails no reload.
 func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
 	if o.ValidatorsPath == "" {
 		return errors.New("validators is not set")
@@ -53,8 +52,6 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 		if _, _, err := o.readAPISettings(); err != nil {
 			return err
 		}
-	} else if _, err := settings.ReadToken(o.AuthTokenFile); err != nil && !errors.As(err, new(*fs.PathError)) {
-		return fmt.Errorf("--auth-token-file: %w", err)
 	}
 	hasSameStore := o.Scheduler.DataDir == running.Scheduler.DataDir
 	if !hasSameStore || o.Scheduler.RuntimeDir != running.Scheduler.RuntimeDir {
@@ -66,20 +63,14 @@ func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error 
 	if chain == nil || (!hasSameStore && !hasSameUpstreams) {
 		return nil
 	}
-	return checkChainSettings(&o.Scheduler, &running.Scheduler, *chain)
+	return checkChainSettings(&o.Scheduler, *chain)
 }
 
-// checkChainSettings checks next against spec, which has the offsets of running.
-func checkChainSettings(next, running *scheduler.Config, spec duty.ChainSpec) error {
+func checkChainSettings(next *scheduler.Config, spec duty.ChainSpec) error {
 	network, err := identity.ParseNetwork(next.Network)
 	if root := network.GenesisValidatorsRoot; err != nil || (!root.IsZero() && root != spec.GenesisValidatorsRoot) {
 		return errors.Join(err, fmt.Errorf("network is %q, but the data directory is of %s", next.Network, identity.NewChain(&spec)))
 	}
-	for dutyType := range duty.TypeCount {
-		// The chain's own offset is unknown where running overrides it, and counts as 0.
-		if offset, isSet := next.DutyOffsets[dutyType]; isSet || running.DutyOffsets[dutyType] != 0 {
-			spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
-		}
-	}
-	return dutytable.CheckWindows(&spec, next.MaxDrift)
+	_, err = dutytable.ApplyOffsets(spec, next.DutyOffsets, next.MaxDrift)
+	return err
 }

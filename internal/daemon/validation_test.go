@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,7 +10,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/scheduler"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -38,19 +38,18 @@ func newRunningOptions(t *testing.T) (Options, *duty.ChainSpec) {
 	}}
 	require.NoError(t, os.WriteFile(options.AuthTokenFile, []byte("token"), 0o600))
 	chain := &duty.ChainSpec{SlotDuration: 2 * time.Second, SlotsPerEpoch: 32}
-	chain.Offsets[duty.Aggregator], chain.GloasOffsets[duty.Aggregator] = time.Second, time.Second
+	chain.Offsets[duty.Aggregator], chain.GloasOffsets[duty.Aggregator] = 1333*time.Millisecond, 1333*time.Millisecond
 	require.NoError(t, options.checkNextStart(&options, chain))
 	return options, chain
 }
 
-func TestReloadRefusesAnInvalidTokenButNotAnUnreadableOne(t *testing.T) {
-	running, chain := newRunningOptions(t)
-	require.NoError(t, os.WriteFile(running.AuthTokenFile, []byte("two words"), 0o600))
-	if running.checkNextStart(&running, chain) == nil {
-		t.Error("an invalid token was accepted")
+func TestReloadKeepsTheTokenOfANonLoopbackListener(t *testing.T) {
+	running, _ := newRunningOptions(t)
+	r := &reloader{options: &running, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, r.reloadToken(running.AuthTokenFile))
+	if r.reloadToken("") == nil || r.token.Replace("token") {
+		t.Error("the token was removed")
 	}
-	require.NoError(t, os.Remove(running.AuthTokenFile))
-	require.NoError(t, running.checkNextStart(&running, chain))
 }
 
 func TestReloadChecksTheWindowsOfANewDirectoryOnTheSameUpstreams(t *testing.T) {
@@ -66,7 +65,6 @@ func TestReloadChecksTheWindowsOfANewDirectoryOnTheSameUpstreams(t *testing.T) {
 
 // The chain's own offset of 1,333 ms has no window under a max-drift of 700 ms.
 func TestReloadRefusesTheRemovalOfANeededOffset(t *testing.T) {
-	knownbug.ExpectFailure(t, "reload-accepts-a-removed-offset", "the removal was accepted")
 	running, chain := newRunningOptions(t)
 	next := running
 	next.Scheduler.DutyOffsets = nil

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -10,17 +8,31 @@ import (
 )
 
 func (s *server) checkAccess(writer http.ResponseWriter, request *http.Request) error {
-	if s.AuthToken == "" {
-		return checkLocalOrigin(request)
+	err := s.Token.CheckAccess(request)
+	if err == nil || s.Token.getValue() == "" {
+		return err
 	}
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	// Comparing digests makes the time independent of the common prefix and of a length mismatch.
-	actual, expected := sha256.Sum256([]byte(strings.TrimLeft(token, " "))), sha256.Sum256([]byte(s.AuthToken))
-	if subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && strings.EqualFold(scheme, "Bearer") {
+	// "dutyd reload" reads the token file, so after a replacement it sends the token that it is about to install.
+	if request.Pattern == reloadPath && s.hasNextToken(request) {
 		return nil
 	}
 	writer.Header().Set("WWW-Authenticate", `Bearer realm="dutyd"`)
-	return newError(http.StatusUnauthorized, "the Authorization header has no valid bearer token")
+	return err
+}
+
+// hasNextToken reads the files for one request at a time, because the caller is not authenticated.
+func (s *server) hasNextToken(request *http.Request) bool {
+	if s.ReadNextToken == nil {
+		return false
+	}
+	select {
+	case s.tokenSemaphore <- struct{}{}:
+		defer func() { <-s.tokenSemaphore }()
+	case <-request.Context().Done():
+		return false
+	}
+	token, err := s.ReadNextToken()
+	return err == nil && token != "" && hasBearerToken(request, token)
 }
 
 // checkLocalOrigin refuses what a web page can send to a loopback address: a cross-origin request, or a request

@@ -34,6 +34,11 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		writer.Header().Set("Connection", "close") // A subscriber that retries would keep a connection that is for queries.
 		return err
 	}
+	// A replacement of the token between checkAccess and addStream has not ended this stream.
+	if err := s.Token.CheckAccess(request); err != nil {
+		opened.closeOnError(err)
+		return nil
+	}
 	if _, _, err := http.NewResponseController(writer).Hijack(); err != nil {
 		opened.closeOnError(err)
 		return nil

@@ -124,7 +124,7 @@ func (f *fixture) startServer() *fixture {
 }
 
 func (f *fixture) newClient() *client.Client {
-	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.AuthToken, HTTPClient: f.httpClient})
+	apiClient, err := client.New("http://"+f.address, client.Options{AuthToken: f.Token.getValue(), HTTPClient: f.httpClient})
 	require.NoError(f.t, err)
 	return apiClient
 }

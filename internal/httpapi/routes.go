@@ -6,7 +6,10 @@ import (
 	"strings"
 )
 
-const eventsPath = "/v1/events"
+const (
+	eventsPath = "/v1/events"
+	reloadPath = "/v1/reload"
+)
 
 // handlerFunc returns an error only if it has written nothing. See writeError for the status code.
 type handlerFunc func(http.ResponseWriter, *http.Request) error
@@ -37,7 +40,7 @@ func (s *server) listRoutes() []route {
 		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, hasParameters: true})
 	}
 	if s.Reload != nil {
-		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: "/v1/reload", handle: s.handleReload})
+		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})
 	}
 	return routes
 }

@@ -56,8 +56,10 @@ type Scheduler interface {
 // Options configures Serve. Only Scheduler is required.
 type Options struct {
 	Scheduler Scheduler
-	// AuthToken is the bearer token. It is required unless the listener is on a loopback address.
-	AuthToken string
+	// Token must hold a value unless the listener is on a loopback address.
+	Token *Token
+	// ReadNextToken returns the token that Reload would install. It authorizes only POST /v1/reload.
+	ReadNextToken func() (string, error)
 	// Metrics serves GET /metrics.
 	Metrics http.Handler
 	// Reload serves POST /v1/reload. It must be safe for concurrent use.
@@ -85,13 +87,16 @@ type server struct {
 	chunks       chunkPool
 	// resultBuffers holds *[resultBytes]byte.
 	resultBuffers sync.Pool
+	// tokenSemaphore admits one call of ReadNextToken.
+	tokenSemaphore chan struct{}
 }
 
 // Serve answers requests until ctx is cancelled, then closes the listener and every connection and returns nil.
 // It does not wait for a handler or a replay, whose disk read can hang.
 func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	defer listener.Close()
-	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.AuthToken == "" {
+	options.Token = cmp.Or(options.Token, &Token{})
+	if address, isTCP := listener.Addr().(*net.TCPAddr); isTCP && !address.IP.IsLoopback() && options.Token.getValue() == "" {
 		return fmt.Errorf("listen address %s is not a loopback address and needs an auth token", address)
 	}
 	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
@@ -113,8 +118,10 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 
 func newServer(options Options, limits limits) *server {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.Token = cmp.Or(options.Token, &Token{})
 	return &server{
-		Options: options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: newLowPriorityQueue(1, timeSlice)},
+		tokenSemaphore: make(chan struct{}, 1),
+		Options:        options, limits: limits, streams: streamGroup{streams: map[uint64]*stream{}, backoffWork: newLowPriorityQueue(1, timeSlice)},
 		bulkWork: newLowPriorityQueue(runtime.GOMAXPROCS(0), timeSlice), statusWork: newLowPriorityQueue(1, timeSlice), metricsWork: newLowPriorityQueue(1, timeSlice),
 		replayWork: newLowPriorityQueue(1, catchUpTimeSlice), acceptWork: newLowPriorityQueue(1, timeSlice), subscribeWork: newLowPriorityQueue(1, catchUpTimeSlice),
 		aheadWarning:  rate.Sometimes{Interval: time.Minute},
@@ -138,6 +145,7 @@ func (s *server) serveListener(ctx context.Context, listener net.Listener) error
 	if err := s.streams.startWatcher(); err != nil {
 		return fmt.Errorf("watch event streams: %w", err)
 	}
+	s.Token.streams.Store(&s.streams)
 	ctx, cancel := context.WithCancel(ctx)
 	httpServer := &http.Server{
 		Handler:        s.newHandler(),

@@ -40,7 +40,7 @@ func (f *fixture) expectSuccess(target string, headers ...string) {
 
 func TestClientReceivesSchedulerResults(t *testing.T) {
 	f := newFixture(t)
-	f.AuthToken = "secret"
+	f.Token.Replace("secret")
 	apiClient, ctx, publicKey := f.startServer().newClient(), t.Context(), duty.PublicKey{0xab}
 	expectResult := func(expected any) func(any, error) {
 		return func(actual any, err error) {
@@ -115,7 +115,7 @@ func TestFailuresReportTheirCause(t *testing.T) {
 
 func TestTokenProtectsEveryRouteExceptHealthChecks(t *testing.T) {
 	f := newFixture(t)
-	f.AuthToken = "secret"
+	f.Token.Replace("secret")
 	for _, route := range f.startServer().listRoutes() {
 		if route.pattern == "/livez" || route.pattern == "/readyz" {
 			f.expectSuccess(route.pattern)

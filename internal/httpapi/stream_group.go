@@ -12,7 +12,10 @@ import (
 	"time"
 )
 
-var errDisconnected = errors.New("the subscriber closed the connection")
+var (
+	errDisconnected  = errors.New("the subscriber closed the connection")
+	errTokenReplaced = errors.New("a reload has replaced the token")
+)
 
 // streamGroup limits and closes the event streams, which net/http does not track after a hijack.
 type streamGroup struct {
@@ -105,23 +108,30 @@ func (g *streamGroup) removeStream(ended *stream) bool {
 	return found
 }
 
-// closeStreams uses every processor. The kernel would close the sockets of an exiting process on one.
+// closeStreams ends all streams, and refuses new ones.
 func (g *streamGroup) closeStreams() {
 	g.mutex.Lock()
 	g.isClosed = true
-	remaining := slices.Collect(maps.Values(g.streams))
 	g.mutex.Unlock()
 	if g.disconnects != nil {
 		g.disconnects.closePoller()
 	}
+	g.endStreams(http.ErrServerClosed)
+	g.watcher.Wait()
+}
+
+// endStreams uses every processor. The kernel would close the sockets of an exiting process on one.
+func (g *streamGroup) endStreams(cause error) {
+	g.mutex.Lock()
+	remaining := slices.Collect(maps.Values(g.streams))
+	g.mutex.Unlock()
 	var closers sync.WaitGroup
 	for part := range slices.Chunk(remaining, len(remaining)/runtime.GOMAXPROCS(0)+1) {
 		closers.Go(func() {
 			for _, open := range part {
-				open.closeOnError(http.ErrServerClosed)
+				open.closeOnError(cause)
 			}
 		})
 	}
 	closers.Wait()
-	g.watcher.Wait()
 }

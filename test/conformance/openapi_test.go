@@ -21,6 +21,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/eventlog"
 	"bifrost.internal/dutyd/internal/eventlog/eventlogtest"
+	"bifrost.internal/dutyd/internal/httpapi"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
@@ -76,7 +77,8 @@ func (f *fixture) expectDocumentedResponse(operation *openapi3.Operation, respon
 
 func TestOpenAPIDescribesEveryResponse(t *testing.T) {
 	f := newFixture(t)
-	f.AuthToken = "secret"
+	f.Token = &httpapi.Token{}
+	f.Token.Replace("secret")
 	paths := f.startServer().loadDocument().Paths.Map()
 	for path, item := range paths {
 		for method, operation := range item.Operations() {

@@ -88,6 +88,17 @@ func HasWindow(spec *duty.ChainSpec, dutyType duty.Type, epoch duty.Epoch, maxDr
 // ErrNoWindow is wrapped by the errors of CheckWindows.
 var ErrNoWindow = errors.New("have no window")
 
+// ApplyOffsets returns spec with offsets in every fork, and the result of CheckWindows for that.
+func ApplyOffsets(
+	spec duty.ChainSpec, offsets map[duty.Type]time.Duration, maxDrift time.Duration,
+) (duty.ChainSpec, error) {
+	for dutyType, offset := range offsets {
+		spec.Offsets[dutyType] = offset
+		spec.GloasOffsets[dutyType] = offset
+	}
+	return spec, CheckWindows(&spec, maxDrift)
+}
+
 // CheckWindows refuses a configuration in which a required duty type cannot fire, in any scheduled fork.
 func CheckWindows(spec *duty.ChainSpec, maxDrift time.Duration) error {
 	for _, epoch := range [...]duty.Epoch{0, duty.FarFutureEpoch - 1} {

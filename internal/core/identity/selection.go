@@ -188,11 +188,7 @@ func (t *Tracker) adoptSpec(reported *duty.ChainSpec) error {
 	if t.reported != nil && *reported == *t.reported {
 		return nil
 	}
-	spec := *reported
-	for dutyType, offset := range t.config.DutyOffsets {
-		spec.Offsets[dutyType], spec.GloasOffsets[dutyType] = offset, offset
-	}
-	err := dutytable.CheckWindows(&spec, t.config.MaxDrift)
+	spec, err := dutytable.ApplyOffsets(*reported, t.config.DutyOffsets, t.config.MaxDrift)
 	if err == nil {
 		t.reported, t.spec = reported, &spec
 	}

@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+	"sync/atomic"
+)
+
+// Token is the bearer token of one server. The zero value holds none. It is safe for concurrent use.
+type Token struct {
+	value atomic.Pointer[string]
+	// streams is nil until a server uses the token.
+	streams atomic.Pointer[streamGroup]
+}
+
+// Replace makes value the only valid token, and ends the streams that another one has opened. "" stands for no token.
+func (t *Token) Replace(value string) (hasChanged bool) {
+	hasChanged = value != t.getValue()
+	t.value.Store(&value)
+	if streams := t.streams.Load(); hasChanged && streams != nil {
+		streams.endStreams(errTokenReplaced)
+	}
+	return hasChanged
+}
+
+func (t *Token) getValue() string {
+	if value := t.value.Load(); value != nil {
+		return *value
+	}
+	return ""
+}
+
+// CheckAccess returns an error unless request has the token, or there is none and request is not from a web page.
+func (t *Token) CheckAccess(request *http.Request) error {
+	value := t.getValue()
+	if value == "" {
+		return checkLocalOrigin(request)
+	}
+	if !hasBearerToken(request, value) {
+		return newError(http.StatusUnauthorized, "the Authorization header has no valid bearer token")
+	}
+	return nil
+}
+
+func hasBearerToken(request *http.Request, token string) bool {
+	scheme, presented, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	// Comparing digests makes the time independent of the common prefix and of a length mismatch.
+	actual, expected := sha256.Sum256([]byte(strings.TrimLeft(presented, " "))), sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(actual[:], expected[:]) == 1 && strings.EqualFold(scheme, "Bearer")
+}
