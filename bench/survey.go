@@ -54,7 +54,7 @@ func (w *worker) startPeerDaemon() *daemon {
 
 func (w *worker) surveyRoutes(d *daemon, inputs *strings.Replacer) {
 	for _, target := range []string{
-		"/livez", "/readyz", "/metrics", "/metrics?clusters=true", "/v1/status", "/v1/validators", "/v1/validators?cluster=SMALL",
+		"/livez", "/readyz", "/metrics", "/v1/status", "/v1/validators", "/v1/validators?cluster=SMALL",
 		"/v1/duties/attester/NEXT/KEY", "/v1/duties/attester/NEXT?cluster=LARGE", "/v1/duties/aggregator/NEXT", "/v1/duties/sync_message/NEXT",
 	} {
 		start := time.Now()

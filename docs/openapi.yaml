@@ -167,8 +167,6 @@ paths:
     get:
       operationId: getMetrics
       summary: Read the Prometheus metrics.
-      parameters:
-        - {name: clusters, in: query, description: Add a series per cluster., schema: {type: boolean, default: false}, example: true}
       responses:
         "200":
           description: The Prometheus text format.

@@ -179,6 +179,17 @@ func TestProposalThatWasLostTwoEpochsAgoIsNamedOnce(t *testing.T) {
 	runRestartsAfterALostProposal(t, boundarySlot+32+4)
 }
 
+func TestSlotWithAnUnknownProposerIsCountedDuringTheOutage(t *testing.T) {
+	runWithFixture(t, 1, nil, func(t *testing.T, f *fixture) {
+		recorder, end := f.recordTelemetry(), f.getChain().GetSlotStart(startSlot+4)
+		require.NoError(t, f.nodes[0].AddFault(beacontest.Fault{Kind: beacontest.FaultError, Endpoint: "proposer", End: end}))
+		f.startScheduler()
+		f.sleepUntil(startSlot+3, 0)
+		harness.AssertContains(t, recorder.readMetrics(), "dutyd_proposer_unknown_slots_total 3\n")
+		f.sleepUntil(startSlot+10, 0)
+	})
+}
+
 func TestProposalsOfAnOutageAcrossAnEpochStartAreNamedOnce(t *testing.T) {
 	const endSlot = boundarySlot + 4
 	for _, fuluEpoch := range []duty.Epoch{0, duty.FarFutureEpoch} {

@@ -1,8 +1,8 @@
 package main
 
 import (
+	"io"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,11 +29,6 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 		t.Errorf("states are %v, expected %v", states, expected)
 	}
 	harness.AssertContains(t, n.runCommand("validators --cluster gamma"), "-      unknown  gamma", depositKey, "deposit")
-	_, metrics := harness.FetchURL(url + "/metrics?clusters=true")
-	harness.AssertContains(t, metrics, `dutyd_cluster_active_validators{cluster_id="alpha"} 2`, `dutyd_cluster_active_validators{cluster_id="gamma"} 0`, "dutyd_ready 1")
-	if _, metrics := harness.FetchURL(url + "/metrics"); strings.Contains(metrics, "alpha") {
-		t.Error("the metrics name a cluster without clusters=true")
-	}
 
 	// The list has every validator of the chain, so each slot has a proposal. Cluster gamma has none.
 	all := decodeJSON[inspect.Upcoming](t, n.runCommand("duties --json"))
@@ -47,22 +42,25 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	}
 }
 
-func TestClusterChecksumDependsOnlyOnTheSetOfValidators(t *testing.T) {
+func TestExporterNeedsATokenOffLoopback(t *testing.T) {
 	t.Parallel()
-	beaconURL := harness.ServeHandler(t, harness.NewBeaconNode(t))
-	var samples []string
-	for _, list := range []string{"0,alpha\n3,alpha\n", "3,alpha\n1,beta\n0,alpha\n", "1,alpha\n2,alpha\n"} {
-		n := newNode(t, beaconURL)
-		n.writeFile("validators.txt", list)
-		n.runCommand("init")
-		_, url := n.startDaemon("")
-		harness.WaitForOK(t, url+"/readyz")
-		_, metrics := harness.FetchURL(url + "/metrics?clusters=true")
-		samples = append(samples, regexp.MustCompile(`dutyd_cluster_validators_checksum\{cluster_id="alpha"\} .*`).FindString(metrics))
+	n := newNodeWithUpstream(t)
+	n.runCommand("init")
+	_, url := n.startDaemon("")
+	quorum := "quorum --threshold 1 " + url
+	harness.AssertContains(t, n.runFailingCommand(quorum+" --exporter-listen 0.0.0.0:0"), "needs --exporter-token-file")
+	n.writeFile("token", "secret")
+	exporter := harness.StartProcess(t, n.newCommand(quorum+" --exporter-listen 127.0.0.1:0 --exporter-token-file token"))
+	metricsURL := exporter.WaitForURL() + "/metrics"
+	if statusCode, _ := harness.FetchURL(metricsURL); statusCode != http.StatusUnauthorized {
+		t.Errorf("status %d without the token, expected 401", statusCode)
 	}
-	if samples[0] != samples[1] || samples[0] == samples[2] {
-		t.Errorf("samples are %q, expected only the first two to be equal", samples)
-	}
+	harness.WaitUntil(t, "a margin", func() bool {
+		response := harness.SendRequest(t, http.DefaultClient, http.MethodGet, metricsURL, "Authorization", "Bearer secret")
+		body, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(body), `dutyd_quorum_margin{cluster_id="alpha"} 0`)
+	})
+	exporter.Stop(syscall.SIGTERM)
 }
 
 func TestQuorumFailsWhenTheMarginIsGone(t *testing.T) {

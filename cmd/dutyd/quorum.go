@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bifrost.internal/dutyd/client"
+	"bifrost.internal/dutyd/internal/daemon"
 	"bifrost.internal/dutyd/internal/display"
 	"bifrost.internal/dutyd/internal/inspect"
 	"bifrost.internal/dutyd/internal/settings"
@@ -22,12 +24,14 @@ func newQuorumCommand() *cobra.Command {
 	var options inspect.QuorumOptions
 	var tokenFile, explicitTokenFile string
 	var tokenFiles []string
+	var exporter daemon.ExporterOptions
 	command := &cobra.Command{
 		Use:   "quorum URL...",
 		Short: "Print each cluster's margin across several operators, and the recent duties without a quorum",
 		Long: `Print each cluster's margin across several operators, and the recent duties without a quorum.
 
-It only reads. The exit status is 1 if a cluster with duties cannot lose another operator.`,
+It only reads. The exit status is 1 if a cluster with duties cannot lose another operator.
+With --exporter-listen it keeps running, and serves the margins to Prometheus at /metrics.`,
 		Example: "  dutyd quorum http://10.0.0.1:3700 http://10.0.0.2:3700 http://10.0.0.3:3700 http://10.0.0.4:3700 --auth-token-files a,b,c,d",
 		// The token of the configuration file belongs to this host's daemon, so other operators must not receive it.
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
@@ -45,6 +49,10 @@ It only reads. The exit status is 1 if a cluster with duties cannot lose another
 			if err != nil {
 				return err
 			}
+			if exporter.ListenAddress != "" {
+				exporter.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+				return daemon.RunQuorumExporter(command.Context(), inspect.NewMonitor(targets, options), exporter)
+			}
 			session.output = command.OutOrStdout()
 			quorum, err := inspect.FetchQuorum(command.Context(), targets, options)
 			return cmp.Or(printResult(&session, display.FormatQuorum, quorum, err), quorum.CheckMargins())
@@ -55,6 +63,9 @@ It only reads. The exit status is 1 if a cluster with duties cannot lose another
 	flags.Uint64Var(&options.SlotCount, "slot-count", 32, "`COUNT` of past slots that are checked for duties without a quorum")
 	flags.Var(settings.NewDurationValue(&options.Timeout, 3*time.Second), "timeout", "`DURATION` after which an operator that has not answered counts as down")
 	flags.Var(settings.NewStringsValue(&tokenFiles), "auth-token-files", "comma-separated token `FILES`, one per URL")
+	flags.StringVar(&exporter.ListenAddress, "exporter-listen", "", "`HOST:PORT` at which to serve the margins as metrics")
+	flags.StringVar(&exporter.TokenFile, "exporter-token-file", "",
+		"`FILE` that holds the bearer token of --exporter-listen; a non-loopback address needs it")
 	addAuthTokenFlag(flags, &tokenFile)
 	addClusterFlag(flags, &options.Cluster)
 	addJSONFlag(flags, &session.isJSON)

@@ -1,159 +1,53 @@
 # The durations assume 12 s slots and 32 slots per epoch. Each runbook_url is relative to the repository or release
 # archive: replace "docs/" with the address at which you serve that directory.
 groups:
-  # The view of "dutyd quorum", for a Prometheus that scrapes the operators of each cluster in the job "dutyd".
-  # A series that ends during a restart of Prometheus stays visible for 5 minutes. The comparisons of timestamps omit those.
+  # These read the exporter, "dutyd quorum --exporter-listen". The second evaluation excludes a reorg, a reload or the
+  # end of a fence that one operator has seen before the others.
   - name: dutyd-quorum
     rules:
-      # The number of operators that must fire a duty.
-      - record: dutyd:threshold
-        expr: vector(3)
-      - record: dutyd:operator:scrape_time
-        expr: max by (instance) (timestamp(up{job="dutyd"}))
-      # 0 for an operator that is not ready, cannot be scraped, or has left the list of targets in the last hour.
-      - record: dutyd:operator:ready
-        expr: |
-          max by (instance) (dutyd_ready{job="dutyd"} unless timestamp(dutyd_ready{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time)
-          or 0 * max by (instance) (last_over_time(up{job="dutyd"}[1h]))
-      # The targets whose clusters are known: when they were last ready, none of their validators awaited its activation.
-      - record: dutyd:operator:known
-        expr: |
-          dutyd:operator:ready == 1 unless on (instance) dutyd_validators{job="dutyd",state=~"pending|unknown"} > 0
-          or (dutyd:operator:known and dutyd:operator:ready == 0)
-      # 1 for a target with active validators whose last scrape lacks the parameter clusters=true, and 0 for the others.
-      - record: dutyd:operator:unclustered
-        expr: |
-          group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0
-            and timestamp(dutyd_validators{job="dutyd",state="active"}) >= on (instance) group_left () dutyd:operator:scrape_time)
-          unless max by (instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"})) >= dutyd:operator:scrape_time
-          or 0 * dutyd:operator:ready
-      # 1 for each operator of a cluster with an active validator. One that is down keeps a cluster until no other has an active
-      # validator of it, and either a former member still lists it, as after an exit, or the threshold has dropped it. Without the
-      # scrape parameter clusters=true, all operators form one cluster without an ID.
-      - record: dutyd:cluster_operator:member
-        expr: |
-          group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} > 0)
-          or group by (instance) (dutyd_validators{job="dutyd",state="active"} > 0 unless on (instance) dutyd_cluster_active_validators)
-          or dutyd:operator:unclustered == 1
-          or (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 0 unless on (cluster_id) ((
-            dutyd_cluster_active_validators{job="dutyd"} == 0 and on (instance) dutyd:operator:ready == 1
-              and on (cluster_id, instance) dutyd:cluster_operator:known
-            or count by (cluster_id) (dutyd:cluster_operator:known and on (instance) dutyd:operator:ready == 1
-              unless dutyd:cluster_operator:member) >= scalar(dutyd:threshold)
-          ) unless on (cluster_id) dutyd_cluster_active_validators{job="dutyd"} > 0))
-      # The members, and the targets that were members and have dropped a cluster which another still serves.
-      - record: dutyd:cluster_operator:known
-        expr: |
-          dutyd:cluster_operator:member
-          or ((dutyd:cluster_operator:known or last_over_time(dutyd:cluster_operator:former[1h]))
-            and on (instance) dutyd:operator:ready and on (cluster_id) dutyd:cluster_operator:member)
-      # Only the latter. They are few, so a range can keep them through a downtime of Prometheus.
-      - record: dutyd:cluster_operator:former
-        expr: dutyd:cluster_operator:known unless dutyd:cluster_operator:member
-      # The targets that list a cluster without an active validator, or did when they were last ready.
-      - record: dutyd:cluster_operator:idle
-        expr: |
-          group by (cluster_id, instance) (dutyd_cluster_active_validators{job="dutyd"} == 0)
-          or (dutyd:cluster_operator:idle and on (instance) dutyd:operator:ready == 0)
-      # The active validators for which an operator can fire.
-      - record: dutyd:cluster_operator:validators
-        expr: |
-          max by (cluster_id, instance) (
-            dutyd_cluster_active_validators{job="dutyd"} - dutyd_cluster_fenced_validators{job="dutyd"}
-            or dutyd_cluster_active_validators{job="dutyd"})
-      # The slot of each ready member.
-      - record: dutyd:cluster_operator:slot
-        expr: dutyd:cluster_operator:member * on (instance) group_left () max by (instance) (dutyd_slot{job="dutyd"} and on (instance) dutyd:operator:ready == 1)
-      # The number of duty types that each ready target disables.
-      - record: dutyd:operator:disabled_types
-        expr: sum by (instance) (max by (instance, type) (dutyd_duty_type_disabled{job="dutyd"})) and dutyd:operator:ready == 1
-      # 1 for a ready member, but 0 for those that are over an epoch from the others, as on another chain, disable more duty types
-      # or can fire for fewer validators than another ready one. The range covers the time between the
-      # scrapes, in which an activation or an exit can fall.
-      - record: dutyd:cluster_operator:available
-        expr: |
-          (dutyd:cluster_operator:member and on (instance) dutyd:operator:ready == 1)
-          unless abs(dutyd:cluster_operator:slot - on (cluster_id) group_left quantile by (cluster_id) (0.5, dutyd:cluster_operator:slot)) > 32
-          unless (
-            dutyd:cluster_operator:member * on (instance) group_left () dutyd:operator:disabled_types
-            > on (cluster_id) group_left min by (cluster_id) (dutyd:cluster_operator:member * on (instance) group_left () dutyd:operator:disabled_types))
-          unless (
-            max_over_time(dutyd:cluster_operator:validators[15s])
-            < on (cluster_id) group_left max by (cluster_id) (
-              min_over_time(dutyd:cluster_operator:validators[15s]) and on (instance) dutyd:operator:ready == 1))
-          unless on (cluster_id, instance) (
-            max by (cluster_id, instance) (timestamp(dutyd_cluster_active_validators{job="dutyd"})) < on (instance) group_left () dutyd:operator:scrape_time
-            and on (cluster_id) timestamp(dutyd_cluster_active_validators{job="dutyd"}) >= on (instance) group_left () dutyd:operator:scrape_time)
-          or 0 * dutyd:cluster_operator:member
-      # Available operators per cluster and root. Operators are scraped at different times, so only the roots of one
-      # epoch are compared.
-      - record: dutyd:cluster_root:operators
-        expr: |
-          sum by (cluster_id, epoch_number, root) (
-            dutyd:cluster_operator:available
-            * on (instance) group_left (epoch_number, root) (dutyd_dependent_root_info{job="dutyd"}
-              unless timestamp(dutyd_dependent_root_info{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time))
-          or label_replace(sum by (cluster_id, epoch_number, root) (
-            dutyd:cluster_operator:available
-            * on (instance) group_left (epoch_number, root) (dutyd_proposer_root_info{job="dutyd"}
-              unless timestamp(dutyd_proposer_root_info{job="dutyd"}) < on (instance) group_left () dutyd:operator:scrape_time)), "type", "proposer", "", "")
-      # Available operators that are not on the root of most, for attestations or for proposals.
-      - record: dutyd:cluster:dissenting_operators
-        expr: |
-          max by (cluster_id) (sum by (cluster_id, type) (
-            sum without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())
-            - max without (root) (dutyd:cluster_root:operators and timestamp(dutyd:cluster_root:operators) == time())))
-          or 0 * group by (cluster_id) (dutyd:cluster_operator:member)
-      # Available operators that can fire for as many validators as most of the others, but not for the same ones. A target
-      # has two checksums after a restart of Prometheus that changes its labels.
-      - record: dutyd:cluster:mismatched_operators
-        expr: |
-          count by (cluster_id) (dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1)
-          - max by (cluster_id) (count_values by (cluster_id) (
-            "checksum", dutyd_cluster_validators_checksum{job="dutyd"} and on (cluster_id, instance) dutyd:cluster_operator:available == 1))
-          unless on (cluster_id) changes(dutyd_cluster_validators_checksum{job="dutyd"}[15s]) > 0
-          unless on (cluster_id) count by (cluster_id, instance) (dutyd_cluster_validators_checksum{job="dutyd"}) > 1
-          or 0 * dutyd:cluster:dissenting_operators
-      # Operators that the cluster can still lose. It is absent if fewer than the threshold are scraped, as when an
-      # operator monitors only its own node. A target whose clusters are unknown can belong to any cluster. It is also
-      # absent while a cluster's operators change between a scrape with and one without series per cluster.
-      - record: dutyd:cluster:margin
-        expr: |
-          (
-            sum by (cluster_id) (dutyd:cluster_operator:available)
-            - dutyd:cluster:dissenting_operators - dutyd:cluster:mismatched_operators - scalar(dutyd:threshold)
-          ) and (
-            count by (cluster_id) (dutyd:cluster_operator:known
-              or (dutyd:cluster_operator:idle and on (instance) dutyd:cluster_operator:known))
-            + scalar(count(dutyd:operator:ready == 0 unless dutyd:operator:known unless on (instance) dutyd:cluster_operator:known) or vector(0))
-            >= scalar(dutyd:threshold)
-          ) unless on (cluster_id) (dutyd_cluster_active_validators{job="dutyd",cluster_id!=""} and on (instance) dutyd:operator:unclustered == 1)
-          unless on (cluster_id) (dutyd:cluster_operator:former{cluster_id=""} and on (instance) dutyd_cluster_active_validators{job="dutyd"}
-            and on () dutyd:operator:unclustered == 1)
       - alert: DutydMarginLost
-        expr: dutyd:cluster:margin <= 0
+        expr: min by (cluster_id) (dutyd_quorum_margin) <= 0
+        for: 6s
         labels: {severity: warning}
         annotations: {summary: "The cluster cannot lose another operator.", runbook_url: "docs/operations.md#dutydmarginlost"}
-      # The second evaluation excludes a reorg that falls between the scrapes of two operators.
       - alert: DutydQuorumLost
-        expr: dutyd:cluster:margin < 0
+        expr: min by (cluster_id) (dutyd_quorum_margin) < 0
         for: 6s
         labels: {severity: critical}
         annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
       - alert: DutydOperatorSplit
-        expr: dutyd:cluster:dissenting_operators > 0
+        expr: max by (cluster_id) (dutyd_quorum_dissenting_operators) > 0
         for: 6s
         labels: {severity: critical}
         annotations: {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
+      # The range also covers an exporter that is only at times down, incomplete or late.
+      - alert: DutydQuorumUnknown
+        expr: |
+          avg_over_time(up{job="dutyd-quorum"}[2m]) < 0.75 or avg_over_time(dutyd_quorum_complete[2m]) < 0.75
+          or quantile_over_time(0.75, dutyd_quorum_report_age_seconds[2m]) > 12
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A lost quorum would raise its alert late or never.", runbook_url: "docs/operations.md#dutydquorumunknown"}
   - name: dutyd
     rules:
+      # 0 for a node that is not ready or cannot be scraped.
+      - record: dutyd:operator:ready
+        expr: max by (instance) (dutyd_ready{job="dutyd"} or up{job="dutyd"} == 0)
+      # Each successful scrape would reset the first term, and each failed one resets the "for" of the other alerts. So
+      # the second term covers a node that has come back three times.
       - alert: DutydDown
-        expr: up{job="dutyd"} == 0
+        expr: up{job="dutyd"} == 0 or changes(up{job="dutyd"}[10m]) >= 6
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Prometheus cannot scrape dutyd.", runbook_url: "docs/operations.md#dutyddown"}
+      # A restart can fall between two scrapes.
+      - alert: DutydCrashLoop
+        expr: changes(process_start_time_seconds{job="dutyd"}[10m]) >= 3
+        labels: {severity: critical}
+        annotations: {summary: "dutyd has restarted three times in 10 minutes.", runbook_url: "docs/operations.md#dutydcrashloop"}
+      # The ranges bridge failed scrapes. Additions of validators can follow each other, and leave every type ready.
       - alert: DutydNotReady
-        expr: dutyd_ready == 0
+        expr: last_over_time(dutyd_ready[2m]) == 0 unless min without (type) (last_over_time(dutyd_duty_type_ready[2m])) == 1
         for: 8m
         labels: {severity: critical}
         annotations: {summary: "dutyd has not been ready for longer than a fence lasts.", runbook_url: "docs/operations.md#dutydnotready"}
@@ -171,6 +65,12 @@ groups:
           or dutyd_duties_unconfirmed_total{type="proposer"} > 0 and on (instance) dutyd:process:recent
         labels: {severity: critical}
         annotations: {summary: "A proposal did not fire.", runbook_url: "docs/operations.md#dutydmissedproposal"}
+      - alert: DutydUnknownProposer
+        expr: |
+          increase(dutyd_proposer_unknown_slots_total[10m]) > 0
+          or dutyd_proposer_unknown_slots_total > 0 and on (instance) dutyd:process:recent
+        labels: {severity: warning}
+        annotations: {summary: "A slot ended with an unknown proposer, so a proposal can be lost.", runbook_url: "docs/operations.md#dutydunknownproposer"}
       - alert: DutydMissedDuty
         expr: |
           sum without (type) (
@@ -190,7 +90,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The next epoch's duties are still unresolved.", runbook_url: "docs/operations.md#dutydnextepochunresolved"}
       - alert: DutydClock
-        expr: dutyd_clock_problem == 1 and ignoring (kind) dutyd_warning{kind="clock_suspect"} == 1
+        expr: max without (kind) (dutyd_warning{kind="clock_suspect"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The upstreams or the time sources contradict the wall clock.", runbook_url: "docs/operations.md#dutydclock"}

@@ -248,31 +248,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: dutyd, instance: bad, severity: warning}
             exp_annotations: {summary: "The data directory has less than 1 GiB of free space.", runbook_url: "docs/operations.md#dutydlowdiskspace"}
-  # Cluster x loses two operators: c is down, and d leaves the list of targets. Cluster y has never reached its fourth.
+  # Cluster x has lost its quorum, y its margin, and z has an operator on a fork. The others are healthy but for one sample.
   - interval: 1m
     input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="awaiting-deposit"}', values: "0x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1 1 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "1 1 stale"}
-      - {series: 'up{job="dutyd",instance="e"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="e"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="e",cluster_id="y"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="e",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="f"}', values: "0x10"}
+      - {series: 'dutyd_quorum_margin{job="dutyd-quorum",instance="e",cluster_id="x"}', values: "1x8 -1 -1"}
+      - {series: 'dutyd_quorum_margin{job="dutyd-quorum",instance="e",cluster_id="y"}', values: "0x10"}
+      - {series: 'dutyd_quorum_margin{job="dutyd-quorum",instance="e",cluster_id="reorg"}', values: "1x9 -1"}
+      - {series: 'dutyd_quorum_dissenting_operators{job="dutyd-quorum",instance="e",cluster_id="z"}', values: "1x10"}
+      - {series: 'dutyd_quorum_dissenting_operators{job="dutyd-quorum",instance="e",cluster_id="reorg"}', values: "0x9 2"}
     alert_rule_test:
       - alertname: DutydMarginLost
         eval_time: 10m
@@ -285,543 +268,74 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: &DutydQuorumLost {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
-      - alertname: DutydOperatorSplit
-        eval_time: 10m
-        exp_alerts: []
-  # Three operators are on a fork.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xb"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="7",root="0xb"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="7",root="0xb"}', values: "1x10"}
-    alert_rule_test:
-      - alertname: DutydMarginLost
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {cluster_id: x, severity: warning}
-            exp_annotations: *DutydMarginLost
-      - alertname: DutydQuorumLost
-        eval_time: 10m
-        exp_alerts: []
+            exp_annotations: {summary: "Too few operators can fire the cluster's duties.", runbook_url: "docs/operations.md#dutydquorumlost"}
       - alertname: DutydOperatorSplit
         eval_time: 10m
         exp_alerts:
-          - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: &DutydOperatorSplit {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
-  # The operators agree on the attestations, and are split on the proposals.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="a",epoch_number="7",root="0xc"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="b",epoch_number="7",root="0xc"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="c",epoch_number="7",root="0xd"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_proposer_root_info{job="dutyd",instance="d",epoch_number="7",root="0xd"}', values: "1x10"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # One operator is already in the next epoch, one confirms no root, and cluster z is monitored by one of its operators only.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="z"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="8",root="0xb"}', values: "1x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4x10"}
-    alert_rule_test:
-      - alertname: DutydMarginLost
-        eval_time: 10m
-        exp_alerts: []
-      - alertname: DutydQuorumLost
-        eval_time: 10m
-        exp_alerts: []
-      - alertname: DutydOperatorSplit
-        eval_time: 10m
-        exp_alerts: []
-  # Without clusters=true, two operators have never answered.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "4x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="7",root="0xa"}', values: "1x10"}
-      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "4x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "0x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "0x10"}
-    alert_rule_test:
-      - alertname: DutydMarginLost
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: *DutydMarginLost
-      - alertname: DutydQuorumLost
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {severity: critical}
-            exp_annotations: *DutydQuorumLost
-      - alertname: DutydOperatorSplit
-        eval_time: 10m
-        exp_alerts: []
-  # Operator c has fenced a validator, and d does not list one.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "7x10"}
-      - {series: 'dutyd_cluster_fenced_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1x10"}
-    alert_rule_test:
-      - alertname: DutydQuorumLost
-        eval_time: 10m
-        exp_alerts:
-          - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: *DutydQuorumLost
-  # Operator d lists a wrong index instead of a right one. From minute 5 on, so does c.
-  - interval: 1m
-    input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "71x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "71x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "71x4 93x5"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="d",cluster_id="x"}', values: "93x10"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 4m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # One validator exits as another is activated, between the scrapes of operators b and c.
+          - exp_labels: {cluster_id: z, severity: critical}
+            exp_annotations: {summary: "The cluster's operators follow different forks.", runbook_url: "docs/operations.md#dutydoperatorsplit"}
   - interval: 6s
     input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x20"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x20"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "71x9 93x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x20"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x20"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "71x9 93x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x20"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x20"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "71x10 93x9"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x20"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x20"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="d",cluster_id="x"}', values: "71x10 93x9"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 1m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 1}]
-      - expr: dutyd:cluster:margin
-        eval_time: 2m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 1}]
-  # A restart of Prometheus ends series without a staleness marker. Operator c stops and d drops the cluster during one.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x4"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x4"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 0x3"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 2m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # An epoch starts during such a restart, and operators c and d then follow a fork. A split before the restart no longer counts.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x4"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="1",root="0x1"}', values: "1"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="a",epoch_number="2",root="0x2"}', values: "_ 1x3"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x4"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="1",root="0x1"}', values: "1"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="b",epoch_number="2",root="0x2"}', values: "_ 1x3"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x4"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="1",root="0x1"}', values: "1"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="c",epoch_number="2",root="0x3"}', values: "_ 1x3"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x4"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="1",root="0x1"}', values: "1"}
-      - {series: 'dutyd_dependent_root_info{job="dutyd",instance="d",epoch_number="2",root="0x3"}', values: "_ 1x3"}
-      - {series: 'dutyd:cluster_root:operators{cluster_id="x",epoch_number="0",root="0x4"}', values: "2"}
-      - {series: 'dutyd:cluster_root:operators{cluster_id="x",epoch_number="0",root="0x5"}', values: "2"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 2m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # Each target gets another label during such a restart.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1"}
-      - {series: 'dutyd_slot{job="dutyd",instance="a"}', values: "5"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="a",zone="z"}', values: "_ 1x3"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a",zone="z"}', values: "_ 1x3"}
-      - {series: 'dutyd_slot{job="dutyd",instance="a",zone="z"}', values: "_ 5x3"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "_ 8x3"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1"}
-      - {series: 'dutyd_slot{job="dutyd",instance="b"}', values: "5"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="b",zone="z"}', values: "_ 1x3"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b",zone="z"}', values: "_ 1x3"}
-      - {series: 'dutyd_slot{job="dutyd",instance="b",zone="z"}', values: "_ 5x3"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "_ 8x3"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1"}
-      - {series: 'dutyd_slot{job="dutyd",instance="c"}', values: "5"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="c",zone="z"}', values: "_ 1x3"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c",zone="z"}', values: "_ 1 1 0 0"}
-      - {series: 'dutyd_slot{job="dutyd",instance="c",zone="z"}', values: "_ 5x3"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "_ 8x3"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 2m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]
-      - expr: dutyd:cluster:margin
-        eval_time: 4m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # All operators drop the cluster during such a restart.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x12"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x12"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x12"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x12"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x12"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x12"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8"}
+      - {series: 'up{job="dutyd-quorum",instance="down"}', values: "0x100"}
+      - {series: 'dutyd_quorum_complete{job="dutyd-quorum",instance="incomplete"}', values: "0x100"}
+      - {series: 'dutyd_quorum_report_age_seconds{job="dutyd-quorum",instance="late"}', values: "0+6x100"}
+      - {series: 'up{job="dutyd-quorum",instance="restarted"}', values: "1x85 0 0 1x12"}
+      - {series: 'dutyd_quorum_complete{job="dutyd-quorum",instance="restarted"}', values: "1x87 0 1x11"}
+      - {series: 'dutyd_quorum_report_age_seconds{job="dutyd-quorum",instance="restarted"}', values: "5x100"}
     alert_rule_test:
-      - {alertname: DutydQuorumLost, eval_time: 3m}
-      - {alertname: DutydQuorumLost, eval_time: 8m}
-  # Such a restart removes the scrape parameter clusters, and operators c and d, which were down, then return.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x9"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x9"}
-      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "8x9"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8 8"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x9"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x9"}
-      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "8x9"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8 8"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 0 1x7"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 stale 1x7"}
-      - {series: 'dutyd_validators{job="dutyd",instance="c",state="active"}', values: "8 stale 8x7"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 0 1x7"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 stale 1x7"}
-      - {series: 'dutyd_validators{job="dutyd",instance="d",state="active"}', values: "8 stale 8x7"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8 stale"}
-    promql_expr_test:
-      - {expr: "dutyd:cluster:margin", eval_time: 3m, exp_samples: [{labels: "dutyd:cluster:margin", value: 1}]}
-      - {expr: "dutyd:cluster:margin", eval_time: 9m, exp_samples: [{labels: "dutyd:cluster:margin", value: 1}]}
-  # Each target gets another label during such a restart, and a validator exits.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "7x4"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",cluster_id="x"}', values: "88"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="a",zone="z",cluster_id="x"}', values: "_ 77x3"}
-      - {series: 'up{job="dutyd",instance="b",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "7x4"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",cluster_id="x"}', values: "88"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="b",zone="z",cluster_id="x"}', values: "_ 77x3"}
-      - {series: 'up{job="dutyd",instance="c",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c",zone="z"}', values: "1x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "7x4"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",cluster_id="x"}', values: "88"}
-      - {series: 'dutyd_cluster_validators_checksum{job="dutyd",instance="c",zone="z",cluster_id="x"}', values: "_ 77x3"}
-    promql_expr_test:
-      - {expr: "dutyd:cluster:margin", eval_time: 3m, exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}]}
-  # Operator d is on another chain.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_slot{job="dutyd",instance="a"}', values: "800+5x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_slot{job="dutyd",instance="b"}', values: "801+5x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_slot{job="dutyd",instance="c"}', values: "800+5x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_slot{job="dutyd",instance="d"}', values: "400+5x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples:
-          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
-  # Operator d disables a duty type that the others fire, and all four disable one that only another cluster fires.
-  - interval: 1m
-    input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="e"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="e",cluster_id="y"}', values: "8x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="e",type="payload_attester"}', values: "0x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="e",type="sync_message"}', values: "0x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="a",type="payload_attester"}', values: "1x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="a",type="sync_message"}', values: "0x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="b",type="payload_attester"}', values: "1x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="b",type="sync_message"}', values: "0x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="c",type="payload_attester"}', values: "1x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="c",type="sync_message"}', values: "0x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="d",type="payload_attester"}', values: "1x10"}
-      - {series: 'dutyd_duty_type_disabled{job="dutyd",instance="d",type="sync_message"}', values: "1x10"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples:
-          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
-  # Operator d is not ready, and has missed an exit.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "7x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "7x10"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "7x10"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "0x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "8x10"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples:
-          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: 0}
-  # Operators c and d drop cluster x, and all four drop cluster y.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4 4 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4 4 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
-    alert_rule_test:
-      - alertname: DutydQuorumLost
+      - alertname: DutydQuorumUnknown
         eval_time: 10m
         exp_alerts:
-          - exp_labels: {cluster_id: x, severity: critical}
-            exp_annotations: *DutydQuorumLost
-  # An operator has a process for each of three clusters. It empties two lists, and stops those processes.
+          - exp_labels: {job: dutyd-quorum, instance: down, severity: critical}
+            exp_annotations: &DutydQuorumUnknown {summary: "A lost quorum would raise its alert late or never.", runbook_url: "docs/operations.md#dutydquorumunknown"}
+          - exp_labels: {job: dutyd-quorum, instance: incomplete, severity: critical}
+            exp_annotations: *DutydQuorumUnknown
+          - exp_labels: {job: dutyd-quorum, instance: late, severity: critical}
+            exp_annotations: *DutydQuorumUnknown
+  # Every second scrape of "bad" fails. The restarts of "fast" fall between the scrapes, and it is ready at each.
   - interval: 1m
     input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x10"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x3 0x6"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x3 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x3 0x6"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x3 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="z"}', values: "4 4 stale"}
-    promql_expr_test:
-      - expr: min_over_time(dutyd:cluster:margin[4m])
-        eval_time: 10m
-        exp_samples: []
-  # While operator d is down, the validators of cluster x exit, and the others drop cluster y.
-  - interval: 1m
-    input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "4x3 0x6"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="y"}', values: "4x3 stale"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "4x3 0x6"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="y"}', values: "4x3 stale"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "4x3 0x6"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4x3 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "4 4 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
-    promql_expr_test:
-      - expr: min_over_time(dutyd:cluster:margin[4m])
-        eval_time: 10m
-        exp_samples: []
-  # Operators c and d stop before the cluster's first validator activates.
-  - interval: 1m
-    input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "0x4 1x5"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "0x4 1x5"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
-      - {series: 'dutyd_validators{job="dutyd",instance="c",state="pending"}', values: "1 1 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_validators{job="dutyd",instance="d",state="pending"}', values: "1 1 stale"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples:
-          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}
-  # The same, and c and d also serve cluster y. Only a and d of the operators of cluster z are scraped.
-  - interval: 1m
-    input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "0x4 1x5"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="z"}', values: "0x4 1x5"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "0x4 1x5"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'dutyd_validators{job="dutyd",instance="c",state="pending"}', values: "1 1 stale"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "0 0 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="y"}', values: "4 4 stale"}
-      - {series: 'dutyd_validators{job="dutyd",instance="d",state="pending"}', values: "1 1 stale"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "0 0 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="z"}', values: "0 0 stale"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples: [{labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -1}]
-  # Operators a, b and c upgrade from release 0.1.0, which has no series per cluster.
-  - interval: 1m
-    input_series:
-      - {series: 'up{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x4"}
-      - {series: 'dutyd_validators{job="dutyd",instance="a",state="active"}', values: "8x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "_ 8x3"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1x4"}
-      - {series: 'dutyd_validators{job="dutyd",instance="b",state="active"}', values: "8x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "_ 8x3"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1x4"}
-      - {series: 'dutyd_validators{job="dutyd",instance="c",state="active"}', values: "8x4"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "_ 8x3"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1x4"}
-      - {series: 'dutyd_validators{job="dutyd",instance="d",state="active"}', values: "8x4"}
+      - {series: 'up{job="dutyd",instance="bad"}', values: "1 0 1 0 1 0 1 0 1 0 1"}
+      - {series: 'dutyd_ready{job="dutyd",instance="bad"}', values: "0 stale 0 stale 0 stale 0 stale 0 stale 0"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="fast"}', values: "0+60x10"}
+      - {series: 'up{job="dutyd",instance="upgraded"}', values: "1x3 0 1 1 0 1x2"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="upgraded"}', values: "0x3 stale 290 290 stale 470x2"}
+      - {series: 'dutyd_ready{job="dutyd",instance="additions"}', values: "0x10"}
+      - {series: 'dutyd_duty_type_ready{job="dutyd",instance="additions",type="attester"}', values: "1x10"}
+      - {series: 'dutyd_ready{job="dutyd",instance="disabled"}', values: "0x10"}
+      - {series: 'dutyd_duty_type_ready{job="dutyd",instance="disabled",type="attester"}', values: "1x10"}
+      - {series: 'dutyd_duty_type_ready{job="dutyd",instance="disabled",type="sync_message"}', values: "0x10"}
     alert_rule_test:
-      - {alertname: DutydQuorumLost, eval_time: 4m}
-  # Three operators are down, and the fourth adds their cluster and looks it up.
+      - alertname: DutydDown
+        eval_time: 10m
+        exp_alerts:
+          - {exp_labels: {job: dutyd, instance: bad, severity: critical}, exp_annotations: *DutydDown}
+      - alertname: DutydNotReady
+        eval_time: 10m
+        exp_alerts:
+          - {exp_labels: {job: dutyd, instance: bad, severity: critical}, exp_annotations: *DutydNotReady}
+          - {exp_labels: {job: dutyd, instance: disabled, severity: critical}, exp_annotations: *DutydNotReady}
+      - alertname: DutydCrashLoop
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: fast, severity: critical}
+            exp_annotations: {summary: "dutyd has restarted three times in 10 minutes.", runbook_url: "docs/operations.md#dutydcrashloop"}
+  # The process "gap" counts its downtime's slots before its first scrape.
   - interval: 1m
     input_series:
-      - {series: 'dutyd_ready{job="dutyd",instance="a"}', values: "1x10"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="a",cluster_id="x"}', values: "_x4 0 0 1x4"}
-      - {series: 'up{job="dutyd",instance="b"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="b"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="b",cluster_id="x"}', values: "1 1 stale"}
-      - {series: 'up{job="dutyd",instance="c"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="c"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="c",cluster_id="x"}', values: "1 1 stale"}
-      - {series: 'up{job="dutyd",instance="d"}', values: "1 1 0x8"}
-      - {series: 'dutyd_ready{job="dutyd",instance="d"}', values: "1 1 stale"}
-      - {series: 'dutyd_cluster_active_validators{job="dutyd",instance="d",cluster_id="x"}', values: "1 1 stale"}
-    promql_expr_test:
-      - expr: dutyd:cluster:margin
-        eval_time: 10m
-        exp_samples:
-          - {labels: 'dutyd:cluster:margin{cluster_id="x"}', value: -2}
+      - {series: 'dutyd_proposer_unknown_slots_total{job="dutyd",instance="outage"}', values: "0x18 1 2"}
+      - {series: 'dutyd_proposer_unknown_slots_total{job="dutyd",instance="gap"}', values: "_x17 40x2"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="gap"}', values: "_x17 1000x2"}
+      - {series: 'dutyd_proposer_unknown_slots_total{job="dutyd",instance="earlier"}', values: "40x20"}
+      - {series: 'process_start_time_seconds{job="dutyd",instance="earlier"}', values: "0x20"}
+    alert_rule_test:
+      - alertname: DutydUnknownProposer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {job: dutyd, instance: outage, severity: warning}
+            exp_annotations: &DutydUnknownProposer {summary: "A slot ended with an unknown proposer, so a proposal can be lost.", runbook_url: "docs/operations.md#dutydunknownproposer"}
+          - exp_labels: {job: dutyd, instance: gap, severity: warning}
+            exp_annotations: *DutydUnknownProposer
   # Two consecutive processes each count one miss before their first scrape. A crash hides the outcome of a proposal.
   - interval: 1m
     input_series:

@@ -5,11 +5,13 @@ global:
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: dutyd
-    # Adds a series per cluster, from which the quorum rules learn each cluster's operators.
-    params: {clusters: ["true"]}
     # With --auth-token-file, add: authorization: {credentials_file: /path/to/token}
     # For operators with different tokens, copy this job under other names and keep the label below.
     static_configs:
-      # List every operator of your clusters to get the quorum alerts.
       - targets: ["127.0.0.1:3700"]
         labels: {job: dutyd}
+  # "dutyd quorum --exporter-listen". Delete this job if you cannot read the APIs of a cluster's other operators.
+  - job_name: dutyd-quorum
+    scrape_interval: 3s
+    static_configs:
+      - targets: ["127.0.0.1:3701"]

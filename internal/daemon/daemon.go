@@ -101,7 +101,7 @@ func (d *daemon) openAPI() error {
 	d.reloader.isLoopback = address.IP.IsLoopback()
 	d.api = httpapi.Options{
 		Token: &d.reloader.token, ReadNextToken: d.reloader.readNextToken,
-		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry, newClusterCollector(d.scheduler)), Reload: d.reloads.requestReload, Logger: d.logger,
+		Scheduler: d.scheduler, Metrics: newMetricsHandler(d.registry), Reload: d.reloads.requestReload, Logger: d.logger,
 	}
 	return nil
 }

@@ -22,27 +22,19 @@ func newMetricsRegistry(version string, logs *logWriter, reloader *reloader) *pr
 		}, func() float64 { return float64(logs.droppedCount.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "dutyd_reload_failed", Help: "1 from a failed reload until a successful one.",
-		}, func() float64 {
-			if reloader.hasFailed.Load() {
-				return 1
-			}
-			return 0
-		}),
+		}, func() float64 { return convertBoolToGauge(reloader.hasFailed.Load()) }),
 	)
 	return registry
 }
 
-// newMetricsHandler adds the series of clusters only on request, because a node can serve 10,000 of them. It does not
-// compress, because a gzip writer allocates about 1 MiB.
-func newMetricsHandler(registry *prometheus.Registry, clusters prometheus.Collector) http.Handler {
-	clusterRegistry, options := prometheus.NewRegistry(), promhttp.HandlerOpts{DisableCompression: true}
-	clusterRegistry.MustRegister(clusters)
-	withoutClusters, withClusters := promhttp.HandlerFor(registry, options), promhttp.HandlerFor(prometheus.Gatherers{registry, clusterRegistry}, options)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if request.URL.Query().Get("clusters") == "true" {
-			withClusters.ServeHTTP(writer, request)
-		} else {
-			withoutClusters.ServeHTTP(writer, request)
-		}
-	})
+// newMetricsHandler does not compress, because a gzip writer allocates about 1 MiB.
+func newMetricsHandler(registry *prometheus.Registry) http.Handler {
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+func convertBoolToGauge(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
 }

@@ -10,26 +10,24 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/exchange"
+	"bifrost.internal/dutyd/internal/inspect"
 	"bifrost.internal/dutyd/internal/telemetry"
-	"bifrost.internal/dutyd/scheduler"
 	"bifrost.internal/dutyd/test/harness"
 	"bifrost.internal/dutyd/test/require"
 )
 
 func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
-	created, err := scheduler.New(scheduler.Config{BeaconNodes: []string{"http://beacon.test"}, Validators: []duty.Validator{{Index: 1, Cluster: "alpha"}}})
-	require.NoError(t, err)
-	starting := &startingScheduler{created: make(chan struct{})}
-	starting.setScheduler(created)
-	registry.MustRegister(newClusterCollector(starting))
+	exporter := newQuorumCollector()
+	exporter.report.Store(&quorumReport{Quorum: inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{}}}})
+	registry.MustRegister(exporter)
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{
 			Upstreams: []duty.UpstreamStatus{{}}, Epochs: []duty.EpochStatus{{Type: duty.Attester, DependentRoot: duty.Root{1}}, {Type: duty.Proposer, DependentRoot: duty.Root{2}}},
 			Clock: duty.ClockStatus{Sources: []duty.TimeSourceStatus{{State: duty.TimeSourceSelected}}},
 		}
 	})
-	_, err = observer.Register(registry)
+	_, err := observer.Register(registry)
 	require.NoError(t, err)
 	observer.ObserveRequest("upstream", exchange.Request{}, exchange.Response{}, 0)
 	families, err := registry.Gather()

@@ -19,20 +19,25 @@ func (o *Options) readAPISettings() (token string, address *net.TCPAddr, err err
 	if token, err = settings.ReadToken(o.AuthTokenFile); err != nil {
 		return "", nil, fmt.Errorf("--auth-token-file: %w", err)
 	}
-	if strings.Contains(o.ListenAddress, "://") { // The resolver would quote its path, which can be a key.
-		return "", nil, errors.New("--listen: expected HOST:PORT, not a URL")
-	}
-	if address, err = net.ResolveTCPAddr("tcp", o.ListenAddress); err != nil {
-		host, _, _ := net.SplitHostPort(o.ListenAddress)
-		if lookupErr, isLookupError := errors.AsType[*net.DNSError](err); isLookupError && lookupErr.Name == host {
-			err = markTransient(err) // A host, unlike a port, can resolve later in the boot.
-		}
+	if address, err = resolveListenAddress(o.ListenAddress); err != nil {
 		return "", nil, fmt.Errorf("--listen: %w", err)
 	}
 	if !address.IP.IsLoopback() && token == "" {
 		return "", nil, fmt.Errorf("--listen: %q is not a loopback address and needs --auth-token-file", o.ListenAddress)
 	}
 	return token, address, nil
+}
+
+func resolveListenAddress(text string) (*net.TCPAddr, error) {
+	if strings.Contains(text, "://") { // The resolver would quote its path, which can be a key.
+		return nil, errors.New("expected HOST:PORT, not a URL")
+	}
+	address, err := net.ResolveTCPAddr("tcp", text)
+	host, _, _ := net.SplitHostPort(text)
+	if lookupErr, isLookupError := errors.AsType[*net.DNSError](err); isLookupError && lookupErr.Name == host {
+		err = markTransient(err) // A host, unlike a port, can resolve later in the boot.
+	}
+	return address, err
 }
 
 func (o *Options) checkDirectories() error {

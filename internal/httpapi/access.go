@@ -8,7 +8,7 @@ import (
 )
 
 func (s *server) checkAccess(writer http.ResponseWriter, request *http.Request) error {
-	err := s.Token.CheckAccess(request)
+	err := s.Token.checkRequest(request)
 	if err == nil || s.Token.getValue() == "" {
 		return err
 	}

@@ -35,7 +35,7 @@ func (s *server) handleEvents(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	// A replacement of the token between checkAccess and addStream has not ended this stream.
-	if err := s.Token.CheckAccess(request); err != nil {
+	if err := s.Token.checkRequest(request); err != nil {
 		opened.closeOnError(err)
 		return nil
 	}

@@ -37,7 +37,7 @@ func (s *server) listRoutes() []route {
 		{methods: readMethods, pattern: "/readyz", handle: s.handleReadiness, isPublic: true},
 	}
 	if s.Metrics != nil {
-		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics, hasParameters: true})
+		routes = append(routes, route{methods: readMethods, pattern: "/metrics", handle: s.handleMetrics})
 	}
 	if s.Reload != nil {
 		routes = append(routes, route{methods: []string{http.MethodPost}, pattern: reloadPath, handle: s.handleReload})

@@ -78,7 +78,7 @@ func TestInvalidRequestsGetJSONErrors(t *testing.T) {
 		"/v1/events?cluster=" + strings.Repeat("a", 257):               "the limit is 256",
 		"/v1/events?lastEventId=12":                                    "parameter lastEventId",
 		"/v1/events?notices=all":                                       `unknown notice "all"`,
-		"/metrics?clusters=1":                                          "expected true or false",
+		"/metrics?clusters=1":                                          `unknown parameter "clusters"`,
 		"/v1/events?from_slot=x":                                       "from_slot",
 		"/v1/events?to_slot=":                                          "to_slot",
 		"/v1/events?from_slot=2&to_slot=1":                             "from_slot 2 is greater than to_slot 1",

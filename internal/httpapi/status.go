@@ -3,7 +3,6 @@ package httpapi
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 
@@ -43,13 +42,6 @@ func (s *server) handleReadiness(writer http.ResponseWriter, _ *http.Request) er
 }
 
 func (s *server) handleMetrics(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "clusters")
-	if err != nil {
-		return err
-	}
-	if value := query.Get("clusters"); query.Has("clusters") && value != "true" && value != "false" {
-		return fmt.Errorf("parameter clusters is %.40q, expected true or false", value)
-	}
 	response := bufferedResponse{ResponseWriter: writer}
 	s.metricsWork.runTask(func() { s.Metrics.ServeHTTP(&response, request) })
 	_, _ = response.body.WriteTo(writer) // An error means that the client has disconnected.

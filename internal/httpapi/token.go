@@ -32,8 +32,19 @@ func (t *Token) getValue() string {
 	return ""
 }
 
-// CheckAccess returns an error unless request has the token, or there is none and request is not from a web page.
-func (t *Token) CheckAccess(request *http.Request) error {
+// ProtectHandler applies the access rules of the API to handler.
+func (t *Token) ProtectHandler(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if err := t.checkRequest(request); err != nil {
+			writeError(writer, err)
+			return
+		}
+		handler.ServeHTTP(writer, request)
+	})
+}
+
+// checkRequest returns an error unless request has the token, or there is none and request is not from a web page.
+func (t *Token) checkRequest(request *http.Request) error {
 	value := t.getValue()
 	if value == "" {
 		return checkLocalOrigin(request)

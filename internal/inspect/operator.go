@@ -35,12 +35,24 @@ type Operator struct {
 // nodeState holds the responses of one node.
 type nodeState struct {
 	Operator
-	client     *client.Client
-	timeout    time.Duration
-	status     duty.NodeStatus
+	client  *client.Client
+	timeout time.Duration
+	status  duty.NodeStatus
+	listState
+}
+
+// listState holds what stays valid while the node's listVersion is unchanged.
+type listState struct {
+	version    listVersion
 	validators []duty.ValidatorStatus
 	// hasValidators is false if the node is down or its list could not be read.
 	hasValidators bool
+	eventState
+}
+
+type eventState struct {
+	// lastEventSlot is the last slot that was requested.
+	lastEventSlot duty.Slot
 	// events holds the duty events of the report's slots. hasEvents is false if they could not be read.
 	events    []duty.Event
 	hasEvents bool
@@ -99,7 +111,8 @@ func (n *nodeState) readEvent(ctx context.Context, subscription *client.Subscrip
 }
 
 func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) error {
-	sentAt := time.Now()
+	previous, sentAt := n.listState, time.Now()
+	n.listState = listState{}
 	status, err := n.fetchStatus(ctx)
 	if err != nil {
 		return err
@@ -111,11 +124,39 @@ func (n *nodeState) fetchState(ctx context.Context, options *QuorumOptions) erro
 	n.Ready, n.NotReadyReasons = status.Ready, status.NotReadyReasons
 	n.ReadyTypes = listReadyTypes(&status)
 	n.Fenced, n.FencedUntil = !status.Store.FencedUntil.IsZero(), status.Store.FencedUntil
-	if n.validators, err = n.client.ListValidators(ctx, options.Cluster); err != nil {
+	n.version = getListVersion(&status)
+	if previous.hasValidators && previous.version == n.version {
+		n.listState = previous
+		return nil
+	}
+	if n.validators, err = n.fetchValidators(ctx, options.Cluster); err != nil {
 		return fmt.Errorf("read its validators: %w", err)
 	}
 	n.hasValidators = true
 	return nil
+}
+
+// fetchValidators fails once the node is down, instead of waiting for transferTimeout.
+func (n *nodeState) fetchValidators(ctx context.Context, cluster string) ([]duty.ValidatorStatus, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var validators []duty.ValidatorStatus
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		validators, err = n.client.ListValidators(ctx, cluster)
+		result <- err
+	}()
+	for {
+		select {
+		case err := <-result:
+			return validators, err
+		case <-time.After(n.timeout):
+			if err := n.recheckStatus(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
 }
 
 func (n *nodeState) fetchEvents(ctx context.Context, cluster string, firstSlot, lastSlot duty.Slot) error {

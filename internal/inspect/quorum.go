@@ -70,28 +70,63 @@ type Cluster struct {
 	// Available holds those of Operators that are on the most common chain and root, and are ready for the duty type and
 	// active validator for which the fewest of those are. A type that all disable does not count.
 	Available []string `json:"available"`
+	// Dissenting holds those of Operators that can fire, but on another chain or root than the most common one.
+	Dissenting []string `json:"dissenting,omitempty"`
 }
 
 // FetchQuorum reads all targets concurrently. A target that does not answer is reported as down.
 func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (Quorum, error) {
+	quorum, nodes, err := fetchNodes(ctx, targets, &options, nil)
+	if err != nil {
+		return Quorum{}, err
+	}
+	quorum.summarizeNodes(nodes)
+	firstSlot := quorum.getFirstSlot(&options)
+	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
+	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(listStartedNodes(nodes)) == len(nodes) {
+		return Quorum{}, NewUnknownClusterError(options.Cluster)
+	}
+	return quorum, nil
+}
+
+func (q *Quorum) getFirstSlot(options *QuorumOptions) duty.Slot {
+	return q.Slot - min(duty.Slot(options.SlotCount), q.Slot)
+}
+
+// listStartedNodes omits a node without a chain or a confirmed clock. It publishes no events, so its subscription would
+// run into transferTimeout.
+func listStartedNodes(nodes []*nodeState) []*nodeState {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool {
+		return !node.hasValidators || node.status.Chain == nil || !node.status.Clock.Confirmed
+	})
+}
+
+// fetchNodes returns a report without a summary. It reuses what has not changed since previous, which can be nil.
+func fetchNodes(
+	ctx context.Context, targets []Target, options *QuorumOptions, previous []*nodeState,
+) (Quorum, []*nodeState, error) {
 	nodes := make([]*nodeState, len(targets))
 	for index, target := range targets {
 		nodes[index] = &nodeState{Operator: Operator{URL: target.URL}, client: target.Client, timeout: options.Timeout}
+		if previous != nil {
+			nodes[index].listState = previous[index].listState
+		}
 	}
-	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, &options) })
+	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.fetchState(ctx, options) })
 	quorum := Quorum{Threshold: options.Threshold}
-	// A node without a chain or a confirmed clock publishes no events, so its subscription would run into transferTimeout.
-	started := slices.DeleteFunc(slices.Clone(nodes), func(node *nodeState) bool {
-		return !node.hasValidators || node.status.Chain == nil || !node.status.Clock.Confirmed
-	})
+	started := listStartedNodes(nodes)
 	if len(started) > 0 {
 		slices.SortFunc(started, func(a, b *nodeState) int { return cmp.Compare(a.status.Slot, b.status.Slot) })
 		median := &started[(len(started)-1)/2].status
 		quorum.Slot, quorum.Epoch = median.Slot, median.Epoch
 	}
-	firstSlot := quorum.Slot - min(duty.Slot(options.SlotCount), quorum.Slot)
+	firstSlot := quorum.getFirstSlot(options)
 	if quorum.Slot > 0 { // The margin needs recent events also if SlotCount is 0.
 		fetchConcurrently(ctx, started, func(ctx context.Context, node *nodeState) error {
+			if node.hasEvents && node.lastEventSlot == quorum.Slot-1 {
+				return nil
+			}
+			node.eventState = eventState{lastEventSlot: quorum.Slot - 1}
 			if node.status.Slot+1 < quorum.Slot {
 				return fmt.Errorf("its clock is in slot %d, so its events are not read", node.status.Slot)
 			}
@@ -99,15 +134,7 @@ func FetchQuorum(ctx context.Context, targets []Target, options QuorumOptions) (
 		})
 	}
 	fetchConcurrently(ctx, nodes, func(ctx context.Context, node *nodeState) error { return node.recheckStatus(ctx) })
-	if err := checkNodesAreDistinct(nodes); err != nil {
-		return Quorum{}, err
-	}
-	quorum.summarizeNodes(nodes)
-	quorum.DutiesWithoutQuorum = slices.DeleteFunc(quorum.DutiesWithoutQuorum, func(s Shortfall) bool { return s.Slot < firstSlot })
-	if len(quorum.Clusters) == 0 && options.Cluster != "" && len(started) == len(nodes) {
-		return Quorum{}, NewUnknownClusterError(options.Cluster)
-	}
-	return quorum, nil
+	return quorum, nodes, checkNodesAreDistinct(nodes)
 }
 
 // checkNodesAreDistinct returns an error if two URLs serve the same event. An event's ID identifies the process that created it.
@@ -139,6 +166,11 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
+	q.DutiesWithoutQuorum = listShortfalls(nodes, q.summarizeClusters(nodes), q.Threshold)
+}
+
+// summarizeClusters sets Operators and Clusters, and returns the result of listMembers.
+func (q *Quorum) summarizeClusters(nodes []*nodeState) map[string][]*nodeState {
 	members, activeIndices := listMembers(nodes), map[string][]duty.ValidatorIndex{}
 	holders, isSyncMember, unlistedCount := listHolders(nodes), findSyncMembers(nodes), 0
 	for _, node := range nodes {
@@ -161,7 +193,7 @@ func (q *Quorum) summarizeNodes(nodes []*nodeState) {
 		}
 		q.Clusters = append(q.Clusters, cluster)
 	}
-	q.DutiesWithoutQuorum = listShortfalls(nodes, members, q.Threshold)
+	return members
 }
 
 // findSyncMembers returns the validators with a recent sync message. They keep that duty after their exit.
@@ -233,12 +265,15 @@ func listHolders(nodes []*nodeState) map[duty.ValidatorIndex][]*nodeState {
 // newCluster takes from holders the nodes that can fire for each validator.
 func (q *Quorum) newCluster(id string, members []*nodeState, activeIndices []duty.ValidatorIndex, holders map[duty.ValidatorIndex][]*nodeState) Cluster {
 	ready := slices.DeleteFunc(slices.Clone(members), func(node *nodeState) bool { return len(node.ReadyTypes) == 0 })
+	dissenting := slices.Clone(ready)
 	ready = deleteDissenters(ready, (*nodeState).getGenesisRoot)
 	for _, dutyType := range []duty.Type{duty.Attester, duty.Proposer} {
 		ready = deleteDissenters(ready, func(node *nodeState) duty.Root { return node.findRoot(dutyType, q.Epoch) })
 	}
 	available := findFewestAvailable(ready, activeIndices, holders)
 	cluster := Cluster{ID: id, Operators: listURLs(members), Available: listURLs(available)}
+	dissenting = slices.DeleteFunc(dissenting, func(node *nodeState) bool { return slices.Contains(ready, node) })
+	cluster.Dissenting = listURLs(dissenting)
 	cluster.Margin = len(cluster.Available) - q.Threshold
 	switch {
 	case len(activeIndices) == 0 && len(cluster.Available) > 0:

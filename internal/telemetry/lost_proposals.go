@@ -27,6 +27,15 @@ func (l *lostProposals) observeDuty(event *record.Record) {
 	}
 }
 
+// hasUnknownProposer is false for an event that stands only for added validators, or that an earlier process has counted.
+func (l *lostProposals) hasUnknownProposer(event *record.Record) bool {
+	header := &event.Header
+	if event.IsRepublished || header.Reason == duty.ReasonHistoryUnknown {
+		return false
+	}
+	return header.Type == duty.Proposer && event.Rows == nil && header.Slot >= l.nextUnreportedSlot
+}
+
 // ReportLostProposals logs and counts each managed proposer of a slot that was missed as unresolved and that
 // queryDuties now answers. Call it periodically, from the goroutine of ObserveEvent.
 func (t *Telemetry) ReportLostProposals(queryDuties func(duty.Type, duty.Slot) duty.SetResult) {

@@ -16,8 +16,8 @@ import (
 type metrics struct {
 	collectors []prometheus.Collector
 
-	slots, fired, late, unverified, missed, unconfirmed, lostProposals, rootChanges, requests *prometheus.CounterVec
-	firingLag, syncDuration, requestDuration                                                  *prometheus.HistogramVec
+	slots, fired, late, unverified, missed, unconfirmed, lostProposals, unknownProposers, rootChanges, requests *prometheus.CounterVec
+	firingLag, syncDuration, requestDuration                                                                    *prometheus.HistogramVec
 }
 
 func newMetrics(getStatus func() duty.NodeStatus) *metrics {
@@ -32,6 +32,8 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 	m.missed = m.addCounter("dutyd_duties_missed_total", "Duties that did not fire. A slot whose duties never resolved counts as one.", "type", "reason")
 	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total", "Durable duties whose outcome a crash hid.", "type")
 	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total", "Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
+	m.unknownProposers = m.addCounter("dutyd_proposer_unknown_slots_total",
+		"Slots that ended with an unknown proposer, in an outage or in a gap.")
 	m.rootChanges = m.addCounter("dutyd_dependent_root_changes_total", "Resolved duty sets that a reorg replaced.", "type")
 	m.requests = m.addCounter("dutyd_upstream_requests_total", "Completed upstream requests, retries and hedges included.", "upstream", "kind", "result")
 	m.firingLag = m.addHistogram("dutyd_firing_lag_seconds", "Time from the due time until the record was durable, per fired event.", latencyBuckets, "type")
@@ -45,6 +47,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 func (m *metrics) initializeSeries() {
 	m.slots.WithLabelValues()
 	m.lostProposals.WithLabelValues()
+	m.unknownProposers.WithLabelValues()
 	missedReasons := []duty.Reason{
 		duty.ReasonDeadline, duty.ReasonUnresolved, duty.ReasonAlreadyFired, duty.ReasonStoreError,
 		duty.ReasonHistoryUnknown, duty.ReasonReorg, duty.ReasonCancelled, duty.ReasonEpochLocked, duty.ReasonDowntime, duty.ReasonUnknownValidator,

@@ -64,6 +64,9 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 		return
 	}
 	t.lostProposals.observeDuty(&event)
+	if t.lostProposals.hasUnknownProposer(&event) {
+		t.ObserveUnknownSlots(1)
+	}
 	// Added validators whose duties are still unknown probably have none in this slot. ReportLostProposals finds out, also
 	// for the events that an earlier process has counted.
 	if event.Rows == nil && (event.Header.Reason == duty.ReasonHistoryUnknown || event.IsRepublished) {
@@ -83,6 +86,11 @@ func (t *Telemetry) ObserveEvent(event record.Record) {
 	case event.Header.Late:
 		t.metrics.late.WithLabelValues(event.Header.Type.String()).Add(float64(countDuties(&event)))
 	}
+}
+
+// ObserveUnknownSlots counts slots that have ended with an unknown proposer.
+func (t *Telemetry) ObserveUnknownSlots(slotCount uint64) {
+	t.metrics.unknownProposers.WithLabelValues().Add(float64(slotCount))
 }
 
 // ObserveStatus logs how status differs from the previous one. Changes of a flapping condition are logged by a

@@ -14,7 +14,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"bifrost.internal/dutyd/test/harness"
-	"bifrost.internal/dutyd/test/knownbug"
 	"bifrost.internal/dutyd/test/require"
 )
 
@@ -44,23 +43,9 @@ func TestEachAlertIsTestedAndLinksToItsRunbookItem(t *testing.T) {
 	}
 }
 
-func TestMarginOfOperatorsThatLackDifferentValidators(t *testing.T) {
-	knownbug.ExpectFailure(t, "prometheus-margin-compares-counts", `got: .*dutyd:cluster:margin.* -1`)
-	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/different_lists.yaml")
-}
-
-func TestQuorumAlertFollowsAListChangeWithinTwoSlots(t *testing.T) {
-	knownbug.ExpectFailure(t, "late-quorum-alert", `got: .*alertstate="pending"`)
-	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/removed_validator.yaml")
-}
-
-func TestLostQuorumOutlastsADowntimeOfPrometheus(t *testing.T) {
-	harness.RunCommand(t, ".", "promtool", "test", "rules", "testdata/prometheus_downtime.yaml")
-}
-
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	binary, directory, arguments := buildDaemon(t), t.TempDir(), []string{"verify"}
-	for _, name := range []string{"dutyd.service", "dutyd-time-sync.service"} {
+	for _, name := range []string{"dutyd.service", "dutyd-time-sync.service", "dutyd-quorum.service"} {
 		unit := strings.ReplaceAll(readRepositoryFile(t, "deploy/systemd/"+name), "/usr/local/bin/dutyd", binary)
 		arguments = append(arguments, harness.WriteFile(t, directory, name, unit))
 	}
@@ -93,15 +78,7 @@ func TestQueriesReturnSamplesOfARun(t *testing.T) {
 	for range 3 {
 		operators = append(operators, startOperator(t, binary, upstream, harness.ValidatorList))
 	}
-	// Two more operators have an idle cluster, and one of them drops the cluster without an ID.
-	pendingDeposit := "0x" + strings.Repeat("ab", 48) + ",pending\n"
-	for range 2 {
-		operators = append(operators, startOperator(t, binary, upstream, "1\n"+pendingDeposit))
-	}
 	server, queries := startPrometheus(t, operators...), listDashboardQueries(t, operators[0].address)
-	server.waitForSample(fmt.Sprintf(`dutyd:cluster_operator:known{cluster_id="",instance=%q}`, operators[4].address))
-	harness.WriteFile(t, operators[4].directory, "validators", pendingDeposit)
-	require.NoError(t, operators[4].newCommand("reload").Run())
 	for _, rule := range listRules(t) {
 		queries = append(queries, regexp.MustCompile(`\b(dutyd[_:][\w:]+|up\b)(\{[^}]*\})?`).FindAllString(rule.Expr, -1)...)
 	}

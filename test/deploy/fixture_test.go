@@ -83,7 +83,7 @@ func (o *operator) reboot() {
 
 // runQuorum returns the report of "dutyd quorum" and its exit status.
 func runQuorum(t *testing.T, operators []*operator) (quorum inspect.Quorum, exitStatus int) {
-	command := operators[0].newCommand("quorum", "--json")
+	command := operators[0].newCommand("quorum", "--json", "--timeout", "500ms")
 	for _, o := range operators {
 		command.Args = append(command.Args, o.getURL())
 	}
@@ -94,7 +94,7 @@ func runQuorum(t *testing.T, operators []*operator) (quorum inspect.Quorum, exit
 	return quorum, command.ProcessState.ExitCode()
 }
 
-// prometheusServer runs the files of deploy/prometheus, with their intervals and "for" durations divided by timeScale.
+// prometheusServer runs the files of deploy/prometheus beside a quorum exporter, with their intervals and "for" durations divided by timeScale.
 type prometheusServer struct {
 	t   *testing.T
 	url string
@@ -111,11 +111,15 @@ func scaleDurations(t *testing.T, text string) string {
 
 func startPrometheus(t *testing.T, operators ...*operator) prometheusServer {
 	var targets []string
+	exporter := operators[0].newCommand("quorum", "--exporter-listen", "127.0.0.1:0", "--timeout", "500ms")
 	for _, o := range operators {
 		targets = append(targets, o.address)
+		exporter.Args = append(exporter.Args, o.getURL())
 	}
+	exporterAddress := strings.TrimPrefix(harness.StartProcess(t, exporter).WaitForURL(), "http://")
 	directory, address := t.TempDir(), harness.FindFreeAddress(t)
 	config := strings.ReplaceAll(readRepositoryFile(t, "deploy/prometheus/prometheus.yaml"), "127.0.0.1:3700", strings.Join(targets, `", "`))
+	config = strings.ReplaceAll(config, "127.0.0.1:3701", exporterAddress)
 	harness.WriteFile(t, directory, "alerts.yaml", scaleDurations(t, readRepositoryFile(t, "deploy/prometheus/alerts.yaml")))
 	harness.StartProcess(t, exec.Command("prometheus", "--config.file", harness.WriteFile(t, directory, "prometheus.yaml", scaleDurations(t, config)),
 		"--storage.tsdb.path", filepath.Join(directory, "data"), "--web.listen-address", address))

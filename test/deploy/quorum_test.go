@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -51,7 +52,7 @@ func startCluster(t *testing.T, binary string, otherLists ...string) *cluster {
 		harness.StartProcess(t, o.newCommand("watch")).WaitForOutput("slot")
 	}
 	c.prometheusServer = startPrometheus(t, scraped...)
-	c.waitForSample(`dutyd:cluster:margin{cluster_id="alpha"} == 1`)
+	c.waitForSample(`dutyd_quorum_margin{cluster_id="alpha"} == 1`)
 	return c
 }
 
@@ -70,14 +71,30 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 				operators[2].process.Kill()
 				operators[3].process.Kill()
 			},
-			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return !last.Up }, "sum(up) == 2",
+			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return !last.Up }, "sum(up{job=\"dutyd\"}) == 2",
 		},
 		"two operators rebooted": {
 			func(_ *testing.T, operators []*operator) {
 				operators[2].reboot()
 				operators[3].reboot()
 			},
-			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return last.Up && last.Fenced }, "sum(up) == 4 and sum(dutyd_store_fenced) == 2",
+			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return last.Up && last.Fenced }, "sum(up{job=\"dutyd\"}) == 4 and sum(dutyd_store_fenced) == 2",
+		},
+		"two operators paused": {
+			func(_ *testing.T, operators []*operator) {
+				operators[2].process.SendSignal(syscall.SIGSTOP)
+				operators[3].process.SendSignal(syscall.SIGSTOP)
+			},
+			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return !last.Up }, "sum(dutyd_quorum_operator_up) == 2",
+		},
+		"two operators drop the cluster": {
+			func(t *testing.T, operators []*operator) {
+				for _, o := range operators[2:] {
+					harness.WriteFile(t, o.directory, "validators", "# none\n")
+					require.NoError(t, o.newCommand("reload").Run())
+				}
+			},
+			"DutydQuorumLost", -1, func(last, _ inspect.Operator) bool { return last.Ready }, "sum(dutyd_ready) == 4",
 		},
 		"three operators on a fork": {
 			func(t *testing.T, operators []*operator) {
@@ -114,7 +131,7 @@ func TestQuorumLossIsReportedWithinTwoSlots(t *testing.T) {
 				c.waitForSample(fmt.Sprintf(`ALERTS{alertname=%q,alertstate="firing",cluster_id="alpha"}`, alert))
 				assertDelay(alert)
 			}
-			c.waitForSample(fmt.Sprintf("%s and on () dutyd:cluster:margin == %d", test.cause, test.expectedMargin))
+			c.waitForSample(fmt.Sprintf("%s and on () dutyd_quorum_margin == %d", test.cause, test.expectedMargin))
 			if test.expectedMargin < 0 {
 				stagedSlot := c.chain.GetSlot(c.chain.GetElapsed(stagedAt))
 				harness.WaitUntil(t, "an attestation without a quorum", func() bool {
@@ -140,6 +157,29 @@ func (c *cluster) findValidatorWithoutProposal() duty.ValidatorIndex {
 		index++
 	}
 	return index
+}
+
+func TestQuorumAlertFollowsAListChangeWithinTwoSlots(t *testing.T) {
+	c := startCluster(t, buildDaemon(t))
+	removeValidator := func(o *operator, index int) {
+		list := strings.Replace(c.validators, fmt.Sprintf("\n%d,alpha", index), "", 1)
+		harness.WriteFile(t, o.directory, "validators", list)
+		require.NoError(t, o.newCommand("reload").Run())
+	}
+	// Three operators can still fire for each validator.
+	removeValidator(c.operators[2], 2)
+	removeValidator(c.operators[3], 3)
+	c.waitForSample(`dutyd_quorum_margin{cluster_id="alpha"} == 0`)
+	time.Sleep(2 * slotDuration)
+	if alerts := c.runQuery(`last_over_time(ALERTS{alertname="DutydQuorumLost"}[1m])`); len(alerts) > 0 {
+		t.Fatalf("alerts at a margin of 0: %v", alerts)
+	}
+	changedAt := time.Now()
+	removeValidator(c.operators[1], 3)
+	c.waitForSample(`ALERTS{alertname="DutydQuorumLost",alertstate="firing",cluster_id="alpha"}`)
+	if delay := time.Since(changedAt); delay > 2*slotDuration {
+		t.Errorf("the alert took %s, expected at most two slots", delay)
+	}
 }
 
 func TestHealthyRunWithAReloadAndAPendingDepositRaisesNoAlert(t *testing.T) {

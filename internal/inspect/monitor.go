@@ -1,0 +1,133 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+)
+
+const (
+	// readsPerSlot leaves most of the two slots in which a lost quorum must alert to Prometheus.
+	readsPerSlot = 6
+	// defaultSlotDuration applies while no operator knows the chain.
+	defaultSlotDuration = 12 * time.Second
+)
+
+// Monitor computes the margins repeatedly. It reads a list again only if its node's status shows a change, and the
+// events once per slot. It is not safe for concurrent use.
+type Monitor struct {
+	targets []Target
+	options QuorumOptions
+	// nodes and clusters are those of the previous report.
+	nodes    []*nodeState
+	clusters []Cluster
+	// wasListed holds the URLs whose validators have ever been read.
+	wasListed map[string]bool
+}
+
+// NewMonitor returns a monitor that has not read any target.
+func NewMonitor(targets []Target, options QuorumOptions) *Monitor {
+	return &Monitor{targets: targets, options: options, wasListed: map[string]bool{}}
+}
+
+// FetchMargins is FetchQuorum without DutiesWithoutQuorum. It also reports a cluster whose last operators have gone
+// down. After an error, the report can lack a cluster or its margin, and the rest of it is valid.
+func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
+	quorum, nodes, err := fetchNodes(ctx, m.targets, &m.options, m.nodes)
+	m.nodes = nodes
+	if err != nil {
+		return Quorum{}, err
+	}
+	quorum.summarizeClusters(nodes)
+	isUnread := map[string]bool{}
+	for _, node := range nodes {
+		isUnread[node.URL] = !node.hasValidators
+		if node.hasValidators {
+			m.wasListed[node.URL] = true
+		}
+	}
+	quorum.addUnreadClusters(m.clusters, isUnread)
+	m.clusters = quorum.Clusters
+	return quorum, m.checkCompleteness(&quorum)
+}
+
+// addUnreadClusters adds those of previous that had duties, and of whose operators none has answered with a list.
+func (q *Quorum) addUnreadClusters(previous []Cluster, isUnread map[string]bool) {
+	isListed := map[string]bool{}
+	for _, cluster := range q.Clusters {
+		isListed[cluster.ID] = true
+	}
+	for _, cluster := range previous {
+		hasAnswered := slices.ContainsFunc(cluster.Operators, func(url string) bool { return !isUnread[url] })
+		if isListed[cluster.ID] || cluster.State == ClusterIdle || hasAnswered {
+			continue
+		}
+		lost := Cluster{ID: cluster.ID, State: ClusterQuorumLost, Margin: -q.Threshold, Operators: cluster.Operators}
+		if q.countUnlistedOperators(isUnread) >= q.Threshold {
+			lost.State = ClusterUnknown
+		}
+		q.Clusters = append(q.Clusters, lost)
+	}
+	slices.SortFunc(q.Clusters, func(a, b Cluster) int { return strings.Compare(a.ID, b.ID) })
+}
+
+// countUnlistedOperators counts the operators that can fire, but whose list could not be read.
+func (q *Quorum) countUnlistedOperators(isUnread map[string]bool) (count int) {
+	for _, operator := range q.Operators {
+		if isUnread[operator.URL] && len(operator.ReadyTypes) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func (m *Monitor) checkCompleteness(quorum *Quorum) error {
+	// They can be all operators of a cluster that no other one lists.
+	if count := len(m.targets) - len(m.wasListed); count >= min(m.options.Threshold, len(m.targets)) {
+		return fmt.Errorf("%d operators have never answered with their validators", count)
+	}
+	if len(quorum.Clusters) == 0 {
+		return errors.New("no operator has answered with a validator")
+	}
+	for _, cluster := range quorum.Clusters {
+		if cluster.State == ClusterUnknown {
+			return fmt.Errorf("the margin of cluster %q depends on a list that could not be read", cluster.ID)
+		}
+	}
+	return nil
+}
+
+// GetInterval returns the time to wait before the next FetchMargins.
+func (m *Monitor) GetInterval() time.Duration {
+	for _, node := range m.nodes {
+		if chain := node.status.Chain; chain != nil && chain.SlotDuration > 0 {
+			return chain.SlotDuration / readsPerSlot
+		}
+	}
+	return defaultSlotDuration / readsPerSlot
+}
+
+// listVersion differs between two statuses of a node if its response to /v1/validators can differ.
+type listVersion struct {
+	// snapshotVersion starts again with each process, so counts and fenceEnd show a change across a restart.
+	snapshotVersion uint64
+	counts          duty.ValidatorCounts
+	epoch           duty.Epoch
+	fenceEnd        int64
+	// fencedSlot is the current slot during a fence, because fenceEnd is only that of the last of several.
+	fencedSlot duty.Slot
+}
+
+func getListVersion(status *duty.NodeStatus) listVersion {
+	version := listVersion{snapshotVersion: status.SnapshotVersion, counts: status.Validators, epoch: status.Epoch}
+	if end := status.Store.FencedUntil; !end.IsZero() {
+		version.fenceEnd = end.UnixNano()
+		version.fencedSlot = status.Slot
+	}
+	return version
+}
