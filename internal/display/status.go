@@ -38,7 +38,7 @@ func listSummaryRows(status *duty.NodeStatus) [][]string {
 		{"Reboot", describeReboot(&status.Store)},
 	}
 	if !status.Ready && len(status.ReadyTypes) > 0 {
-		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprint(status.ReadyTypes)})
+		rows = slices.Insert(rows, 1, []string{"Ready for", fmt.Sprintf("only %v", status.ReadyTypes)})
 	}
 	if len(status.DisabledTypes) > 0 {
 		rows = append(rows, []string{"Disabled", fmt.Sprintf("%v: offset and max-drift leave no window", status.DisabledTypes)})

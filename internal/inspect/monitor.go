@@ -26,6 +26,8 @@ type Monitor struct {
 	// nodes and clusters are those of the previous report.
 	nodes    []*nodeState
 	clusters []Cluster
+	// summaryInputs is the result of formatSummaryInputs for clusters.
+	summaryInputs string
 	// wasListed holds the URLs whose validators have ever been read.
 	wasListed map[string]bool
 }
@@ -43,6 +45,14 @@ func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
 	if err != nil {
 		return Quorum{}, err
 	}
+	quorum.summarizeOperators(nodes)
+	// The summary takes about a second for 120,000 validators on four operators.
+	inputs := formatSummaryInputs(nodes, quorum.Epoch)
+	if inputs == m.summaryInputs {
+		quorum.Clusters = m.clusters
+		return quorum, m.checkCompleteness(&quorum)
+	}
+	m.summaryInputs = inputs
 	quorum.summarizeClusters(nodes)
 	isUnread := map[string]bool{}
 	for _, node := range nodes {
@@ -54,6 +64,16 @@ func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
 	quorum.addUnreadClusters(m.clusters, isUnread)
 	m.clusters = quorum.Clusters
 	return quorum, m.checkCompleteness(&quorum)
+}
+
+// formatSummaryInputs identifies everything that summarizeClusters reads.
+func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
+	var text strings.Builder
+	for _, node := range nodes {
+		fmt.Fprintln(&text, node.ReadyTypes, node.status.DisabledTypes, node.hasValidators, node.version, node.hasEvents,
+			node.lastEventSlot, node.getGenesisRoot(), node.DependentRoot, node.findRoot(duty.Proposer, epoch))
+	}
+	return text.String()
 }
 
 // addUnreadClusters adds those of previous that had duties, and of whose operators none has answered with a list.

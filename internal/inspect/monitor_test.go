@@ -105,6 +105,7 @@ func TestMonitorFollowsChanges(t *testing.T) {
 		"dropped while one is down":     {{"xy,xy,xy,xy", "x=1 y=1"}, {"xy,xy,xy,-", "x=0 y=0"}, {"y,y,y,-", "y=0"}},
 		"exit while one is down":        {{"x,x,x,x", "x=1"}, {"X,X,X,-", "x=idle"}},
 		"exit seen by two":              {{"x,x,x,x", "x=1"}, {"X,X,x,x", "x=1"}},
+		"activated while two are down":  {{"X,X,X,X", "x=idle"}, {"X,X,-,-", "x=idle"}, {"x,x,-,-", "x=-1"}},
 		"added while three are down":    {{",x,x,x", "x=0"}, {",-,-,-", "x=-3"}, {"x,-,-,-", "x=-2"}},
 		"down from the start":           {{"-,-,-,-", "incomplete"}, {"y,-,-,-", "y=-2 incomplete"}, {"y,y,-,-", "y=-1"}},
 		"lists fail": {

@@ -166,16 +166,22 @@ func fetchConcurrently(ctx context.Context, nodes []*nodeState, fetch func(conte
 
 // summarizeNodes sets Operators, Clusters and DutiesWithoutQuorum.
 func (q *Quorum) summarizeNodes(nodes []*nodeState) {
+	q.summarizeOperators(nodes)
 	q.DutiesWithoutQuorum = listShortfalls(nodes, q.summarizeClusters(nodes), q.Threshold)
 }
 
-// summarizeClusters sets Operators and Clusters, and returns the result of listMembers.
+func (q *Quorum) summarizeOperators(nodes []*nodeState) {
+	for _, node := range nodes {
+		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
+		q.Operators = append(q.Operators, node.Operator)
+	}
+}
+
+// summarizeClusters sets Clusters, and returns the result of listMembers.
 func (q *Quorum) summarizeClusters(nodes []*nodeState) map[string][]*nodeState {
 	members, activeIndices := listMembers(nodes), map[string][]duty.ValidatorIndex{}
 	holders, isSyncMember, unlistedCount := listHolders(nodes), findSyncMembers(nodes), 0
 	for _, node := range nodes {
-		node.DependentRoot = node.findRoot(duty.Attester, q.Epoch)
-		q.Operators = append(q.Operators, node.Operator)
 		if len(node.ReadyTypes) > 0 && !node.hasValidators {
 			unlistedCount++
 		}

@@ -10,3 +10,4 @@
 - **Regression:** A second model tester showed that the rule compared the operators of different clusters. Prometheus now compares the number of disabled types inside a cluster, with [the limits of such counts](margin-ignores-fenced-validators.md).
 - **Second fix:** A node is not ready if a type with an offset from its own `duty-offsets` is disabled. That costs the readiness of an operator who disabled a type on purpose. `TestNodeIsNotReadyIfItsOffsetDisablesAType` in `scheduler` covers it. With the chain's own offset the node stays ready (the expected failure `TestNodeIsNotReadyIfMaxDriftDisablesAType`).
 - **Undone:** Making that node not ready too passes the test. A model tester then ran four default operators at 2 s slots across Gloas: both margins went to -3 and `quorum_lost`, although every other duty had its quorum. Readiness is one bit, so a margin cannot tell a type that all disable from a failed node.
+- **Closed** by [the exporter and readiness per type](../quorum-exporter.md).

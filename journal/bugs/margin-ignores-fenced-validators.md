@@ -10,3 +10,4 @@
 - **Later:** A second model tester showed that an operator that was not ready set the count for the others, which is fixed. **Open:** Prometheus has counts, not lists. It misses operators that lack equally many validators or have all fenced the same ones, and overstates the loss if they lack different ones. The exact margin needs a series per validator. `TestMarginOfOperatorsThatLackDifferentValidators` in `test/deploy` is expected to fail.
 - **Wrong guess:** Taking any recent firing as proof that a fenced validator is not new. A new validator's other duties fire before its fence ends, so the healthy addition in `test/deploy` exited with 1 again. Only attestations count.
 - **Second fix:** A checksum per cluster shows operators with equally many but different validators, as after one mistyped index. Only those with the most common checksum count. It costs one more series per cluster and operator, and shows the difference 15 s late, so that an exit between two scrapes raises nothing. `TestClusterChecksumDependsOnlyOnTheSetOfValidators` in `cmd/dutyd` and two rule tests cover it.
+- **Closed** by [the exporter and readiness per type](../quorum-exporter.md).

@@ -8,4 +8,4 @@
 - **Test:** `TestReloadRefusesWhatAStartWouldRefuse` in `cmd/dutyd`.
 - **Later:** A model tester found ten more invalid files that passed. A reload now also checks the address, the named files, the directories, the network and the windows under the chain in use.
 - **Later still:** A third model tester found three more. A reload now reads the token under an unchanged path too, and ignores only its I/O errors. It checks the windows for a new data directory, unless the network or the upstreams change with it. The tests are in `internal/daemon/validation_test.go`.
-- **Open:** `reload-accepts-a-removed-offset`. The scheduler exposes its chain only with the overrides applied, so a reload does not know the offset that a removal restores. Exposing it would add to the public API; refusing every removal would refuse valid files.
+- **Last:** A removed offset passed, because the scheduler exposed its chain only with the overrides applied. `GetReportedChainSpec` now exposes the chain's own, and the start and the reload both call `dutytable.ApplyOffsets`.
