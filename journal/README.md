@@ -52,7 +52,7 @@ the fix, its cost and its test.
 | | [Earlier benchmarks](earlier-benchmarks.md) | The figures of the commits before release 0.2.0 |
 | | [Daemon footprint](daemon-footprint.md) | The fixed memory cost of a process |
 | | [Accept queue](accept-queue.md) | A short listen backlog keeps queries fast after a pause |
-| [Quorum exporter](quorum-exporter.md) | The margin in Prometheus, readiness per type, and crash loops |
+| | [Quorum exporter](quorum-exporter.md) | The margin in Prometheus, readiness per type, and crash loops |
 | | [Stalled streams](stalled-streams.md) | A limit on the retransmission timeout of event streams |
 | | [Validator files](validator-files.md) | Which irregular input is accepted, and which is an error |
 | | [Logging](logging.md) | Logs that neither flood nor block |
