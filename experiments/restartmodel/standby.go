@@ -1,0 +1,370 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// The standby model has two hosts, of which at most one runs. Commits are atomic here, because model.go covers their steps.
+// Root r assigns the validator to slot r.
+const (
+	takeoverTicks    = 2
+	standbyFirstTick = -5
+	// longAgoTick dates an init that precedes the first start by more than an epoch.
+	longAgoTick = -100
+	primary     = 0
+	standby     = 1
+)
+
+var hostNames = [...]string{"primary", "standby"}
+
+type hostStore struct {
+	// rootInUse and lockedSlot are noSlot if the store has no attester set, or no lock, of epoch e.
+	rootInUse, lockedSlot int8
+	// knownRoots has a bit per stored root, and downtimeSlots a bit per slot of a downtime that no lock exempts.
+	knownRoots, downtimeSlots uint8
+	// blockedRoots has a bit per root under which the fence of a downtime across the epoch's start permits no attestation.
+	blockedRoots      uint8
+	firstUnfencedSlot int8
+	// barsEpoch is true after an attestation or a fence of the epoch.
+	barsEpoch           bool
+	wasDownAtEpochStart bool
+	needsSingleRoot     bool
+	isNeverUsed         bool
+}
+
+var (
+	emptyHostStore  = hostStore{rootInUse: noSlot, lockedSlot: noSlot}
+	barredHostStore = hostStore{rootInUse: noSlot, lockedSlot: noSlot, barsEpoch: true}
+)
+
+type host struct {
+	store                    hostStore
+	hasMarker, isInterrupted bool
+	stoppedAt                int8
+}
+
+type standbyState struct {
+	tick, fireCount, canonicalRoot int8
+	visitedRoots                   uint8
+	// lastHost is the running host. takeoverRemainder is the part of its takeover delay that has not elapsed.
+	lastHost, takeoverRemainder int8
+	isRunning, hasBackup        bool
+	awaitsVerifiedRoot          bool
+	hosts                       [2]host
+	backup                      hostStore
+}
+
+// downtimeRules lists deviations from the rules of release 0.3.0.
+type downtimeRules struct {
+	locksOnlyAtStop bool
+	// fencesByDueInstant bars the duties that are due by 2 x max-drift after the start, instead of whole slots.
+	fencesByDueInstant bool
+	// trustsStoredSet bars no epoch whose attester set is stored.
+	trustsStoredSet bool
+	// barsEpochWithoutSet bars an epoch without a stored set after any downtime, also one inside that epoch.
+	barsEpochWithoutSet bool
+	// skipsFirstStartFence sets no fence at the first start after init. trustsRecentInit omits only its epoch part.
+	skipsFirstStartFence, trustsRecentInit bool
+	// barsEpochOnRootChange bars the epoch if the node was down at its start, and knows two roots.
+	barsEpochOnRootChange bool
+	// requiresVerifiedRoot lets such a node attest only once an upstream has confirmed its root to this process.
+	requiresVerifiedRoot bool
+	omitsTakeoverDelay   bool
+	// permitsOnlyStoredRoot lets such a node attest only under the root that was in use before the downtime. A first
+	// start has no such root, and can use any.
+	permitsOnlyStoredRoot bool
+	// storesSetBeforeFence lets a process store a fetched set, and crash before its fence is durable.
+	storesSetBeforeFence bool
+}
+
+type standbyOrigin int8
+
+const (
+	withoutInit standbyOrigin = iota
+	afterOldInit
+	afterRecentInit
+)
+
+type standbyFaults struct {
+	slotCount int8
+	// keepsMarker[h] lets host h start with its marker after the other host has run, against the manual.
+	keepsMarker [2]bool
+	origin      standbyOrigin
+	// rootCount bounds the distinct roots. revertsReorgs lets the chain return to an earlier one.
+	rootCount     int
+	revertsReorgs bool
+	// firesStoredSet[h] lets host h fire its stored set after a reorg, because no upstream answers. An upstream that
+	// confirms an orphaned root is equal to a reverted reorg.
+	firesStoredSet                 [2]bool
+	hasEarlierOffset, takesBackups bool
+}
+
+type standbyModel struct {
+	downtimeRules
+	standbyFaults
+}
+
+type standbyVisitor func(successor standbyState, label string, hostIndex, argument int8)
+
+func (m *standbyModel) listInitialStates() (states []standbyState) {
+	for root := range m.slotCount {
+		s := standbyState{tick: standbyFirstTick, canonicalRoot: root, visitedRoots: 1 << root, isRunning: true}
+		s.hosts[primary], s.hosts[standby] = host{store: emptyHostStore, hasMarker: true}, host{store: emptyHostStore}
+		if h := &s.hosts[standby]; m.origin != withoutInit {
+			h.store.isNeverUsed, h.hasMarker, h.stoppedAt = true, true, standbyFirstTick-takeoverTicks
+			if m.origin == afterOldInit {
+				h.stoppedAt = longAgoTick
+			}
+		}
+		states = append(states, s)
+	}
+	return states
+}
+
+func (m *standbyModel) getOffset(hostIndex int8) int8 {
+	if m.hasEarlierOffset && hostIndex == standby {
+		return 0
+	}
+	return defaultOffset
+}
+
+func (m *standbyModel) visitSuccessors(s standbyState, visit standbyVisitor) {
+	if s.tick+1 < m.slotCount*ticksPerSlot {
+		next := s
+		next.tick, next.takeoverRemainder = s.tick+1, max(s.takeoverRemainder-1, 0)
+		visit(next, "t=%[2]d", 0, next.tick)
+	}
+	m.visitReorgs(s, visit)
+	if !s.isRunning {
+		m.visitStarts(s, primary, visit)
+		m.visitStarts(s, standby, visit)
+	}
+	if m.takesBackups && !s.hasBackup && s.isRunning {
+		next := s
+		next.hasBackup, next.backup = true, s.hosts[s.lastHost].store
+		visit(next, "back up the %[1]s", s.lastHost, 0)
+	}
+	if s.isRunning {
+		m.visitRunningSteps(s, visit)
+	}
+}
+
+func (m *standbyModel) visitReorgs(s standbyState, visit standbyVisitor) {
+	visitedCount := 0
+	for root := range m.slotCount {
+		visitedCount += int(s.visitedRoots >> root & 1)
+	}
+	for root := range m.slotCount {
+		isVisited := s.visitedRoots&(1<<root) != 0
+		if root != s.canonicalRoot && (isVisited && m.revertsReorgs || !isVisited && visitedCount < m.rootCount) {
+			next := s
+			next.canonicalRoot, next.visitedRoots = root, s.visitedRoots|1<<root
+			visit(next, "reorg to slot %[2]d", 0, root)
+		}
+	}
+}
+
+// visitStarts visits each start of a host, under each clock error and after each fault of its store.
+func (m *standbyModel) visitStarts(s standbyState, hostIndex int8, visit standbyVisitor) {
+	visitStart := func(h host, label string) {
+		next := s
+		next.hosts[hostIndex] = h
+		for clockError := int8(-maxDrift); clockError <= maxDrift; clockError++ {
+			visit(m.startHost(next, hostIndex, s.tick+clockError), label, hostIndex, clockError)
+		}
+	}
+	if s.hosts[hostIndex].hasMarker {
+		visitStart(s.hosts[hostIndex], "%[1]s starts with its marker (clock %+[2]d)")
+	}
+	if m.storesSetBeforeFence {
+		next := s
+		store := &next.hosts[hostIndex].store
+		store.rootInUse = s.canonicalRoot
+		store.knownRoots |= 1 << s.canonicalRoot
+		visit(next, "%[1]s starts, stores slot %[2]d and crashes before its fence", hostIndex, s.canonicalRoot)
+	}
+	visitStart(host{store: emptyHostStore}, "%[1]s starts empty (clock %+[2]d)")
+	visitStart(host{store: s.hosts[hostIndex].store}, "%[1]s starts without its marker (clock %+[2]d)")
+	visitStart(host{store: s.hosts[1-hostIndex].store}, "%[1]s starts with a copy of the other store (clock %+[2]d)")
+	if s.hasBackup {
+		visitStart(host{store: s.backup}, "%[1]s starts with the backup (clock %+[2]d)")
+	}
+}
+
+// normalizeState merges states that permit the same firings.
+func (m *standbyModel) normalizeState(s *standbyState) {
+	if m.revertsReorgs && m.rootCount == int(m.slotCount) {
+		s.visitedRoots = 1<<m.slotCount - 1
+	}
+	for index := range s.hosts {
+		h := &s.hosts[index]
+		switch isRunning := s.isRunning && int(s.lastHost) == index; {
+		case h.store.barsEpoch || h.store.firstUnfencedSlot == m.slotCount:
+			if *h = (host{store: barredHostStore}); isRunning {
+				s.takeoverRemainder = 0
+			}
+		case !h.hasMarker:
+			*h = host{store: h.store}
+		case !isRunning && s.tick-h.stoppedAt >= takeoverTicks:
+			if h.isInterrupted = false; h.stoppedAt < 0 {
+				h.stoppedAt = min(h.stoppedAt, standbyFirstTick)
+			}
+		}
+	}
+	if !s.isRunning {
+		s.lastHost = primary
+	}
+}
+
+// countBarredSlots returns the number of slots whose instant at offset precedes dueBefore.
+func (m *standbyModel) countBarredSlots(dueBefore, offset int8) (slotCount int8) {
+	for slotCount < m.slotCount && slotCount*ticksPerSlot+offset < dueBefore {
+		slotCount++
+	}
+	return slotCount
+}
+
+func (m *standbyModel) startHost(s standbyState, hostIndex, estimate int8) standbyState {
+	h := &s.hosts[hostIndex]
+	store, latest := &h.store, estimate+maxDrift
+	dueBefore := latest + maxDrift + 1
+	isFirstStart, isExempt := store.isNeverUsed, store.lockedSlot != noSlot
+	s.takeoverRemainder = takeoverTicks
+	switch {
+	case !h.hasMarker:
+		store.firstUnfencedSlot = max(store.firstUnfencedSlot, m.countBarredSlots(dueBefore, 0))
+		store.barsEpoch = store.barsEpoch || latest >= 0 && !isExempt
+	case s.tick-h.stoppedAt < takeoverTicks && !h.isInterrupted, isFirstStart && m.skipsFirstStartFence:
+		s.takeoverRemainder = 0
+	default:
+		endSlot := m.countBarredSlots(dueBefore, 0)
+		if m.fencesByDueInstant {
+			endSlot = m.countBarredSlots(dueBefore, m.getOffset(hostIndex))
+		}
+		store.firstUnfencedSlot = max(store.firstUnfencedSlot, endSlot)
+		if latest < 0 || isExempt {
+			break
+		}
+		downSince := estimate - maxDrift - (s.tick - h.stoppedAt)
+		isTrusted := m.trustsStoredSet && store.rootInUse != noSlot || m.trustsRecentInit && isFirstStart && h.stoppedAt != longAgoTick
+		store.barsEpoch = store.barsEpoch || (downSince < 0 || m.barsEpochWithoutSet) && !isTrusted
+		store.wasDownAtEpochStart = store.wasDownAtEpochStart || m.requiresVerifiedRoot && downSince < 0
+		store.needsSingleRoot = store.needsSingleRoot || m.barsEpochOnRootChange && downSince < 0
+		if m.permitsOnlyStoredRoot && downSince < 0 && store.rootInUse != noSlot {
+			store.blockedRoots |= ^uint8(1 << store.rootInUse)
+		}
+		for slot := max(downSince, 0) / ticksPerSlot; slot < endSlot; slot++ {
+			store.downtimeSlots |= 1 << slot
+		}
+	}
+	if m.omitsTakeoverDelay {
+		s.takeoverRemainder = 0
+	}
+	store.isNeverUsed, h.hasMarker, h.isInterrupted, h.stoppedAt = false, true, false, 0
+	store.applyRootChange()
+	s.isRunning, s.lastHost = true, hostIndex
+	s.awaitsVerifiedRoot = m.requiresVerifiedRoot && m.firesStoredSet[hostIndex] && store.wasDownAtEpochStart
+	if other := &s.hosts[1-hostIndex]; !m.keepsMarker[1-hostIndex] && !other.store.isNeverUsed {
+		*other = host{store: other.store}
+	}
+	return s
+}
+
+// applyRootChange bars the validator if a known root that is not in use assigns it to a downtime.
+func (store *hostStore) applyRootChange() {
+	if store.rootInUse != noSlot {
+		replacedRoots := store.knownRoots &^ (1 << store.rootInUse)
+		store.barsEpoch = store.barsEpoch || replacedRoots&store.downtimeSlots != 0 || replacedRoots != 0 && store.needsSingleRoot
+	}
+}
+
+func stopHost(s standbyState) standbyState {
+	h := &s.hosts[s.lastHost]
+	if h.stoppedAt, h.isInterrupted = s.tick, s.takeoverRemainder > 0; h.isInterrupted {
+		h.stoppedAt -= takeoverTicks - s.takeoverRemainder
+	}
+	s.isRunning, s.takeoverRemainder, s.awaitsVerifiedRoot = false, 0, false
+	return s
+}
+
+func (m *standbyModel) visitRunningSteps(s standbyState, visit standbyVisitor) {
+	visit(stopHost(s), "%[1]s stops", s.lastHost, 0)
+	store := s.hosts[s.lastHost].store
+	if store.barsEpoch {
+		return
+	}
+	slot := store.rootInUse
+	if slot != s.canonicalRoot || s.awaitsVerifiedRoot {
+		next := s
+		next.awaitsVerifiedRoot = false
+		fetched := &next.hosts[s.lastHost].store
+		fetched.rootInUse, fetched.knownRoots = s.canonicalRoot, store.knownRoots|1<<s.canonicalRoot
+		fetched.applyRootChange()
+		visit(next, "%[1]s fetches slot %[2]d", s.lastHost, s.canonicalRoot)
+	}
+	if slot == noSlot || slot != s.canonicalRoot && !m.firesStoredSet[s.lastHost] || s.takeoverRemainder > 0 || s.awaitsVerifiedRoot {
+		return
+	}
+	if s.tick >= 0 && store.lockedSlot == noSlot {
+		next := s
+		if next.hosts[s.lastHost].store.lockedSlot = slot; m.locksOnlyAtStop {
+			visit(stopHost(next), "%[1]s stops and locks slot %[2]d", s.lastHost, slot)
+			if m.takesBackups && !s.hasBackup {
+				next.hasBackup, next.backup = true, next.hosts[s.lastHost].store
+				visit(stopHost(next), "%[1]s stops, locks slot %[2]d and is backed up", s.lastHost, slot)
+			}
+		} else {
+			visit(next, "%[1]s locks slot %[2]d", s.lastHost, slot)
+		}
+	}
+	if store.blockedRoots&(1<<slot) != 0 {
+		return
+	}
+	isPermitted := store.lockedSlot == noSlot || slot == store.lockedSlot || slot > store.lockedSlot && store.lockedSlot >= store.firstUnfencedSlot
+	for clockError := int8(-maxDrift); clockError <= maxDrift; clockError++ {
+		sinceSlotStart := s.tick + clockError - slot*ticksPerSlot
+		isInWindow := sinceSlotStart >= max(m.getOffset(s.lastHost), maxDrift) && sinceSlotStart+maxDrift < ticksPerSlot
+		if isInWindow && isPermitted && slot >= store.firstUnfencedSlot {
+			next := s
+			next.fireCount++
+			next.hosts[s.lastHost].store = barredHostStore
+			visit(next, "%[1]s FIRES in slot %[2]d", s.lastHost, slot)
+		}
+	}
+}
+
+// findCounterexample searches breadth first. It returns a shortest trace to a second firing, or nil.
+func (m *standbyModel) findCounterexample() (trace []string, stateCount int) {
+	const noParent = -1
+	states, visited := m.listInitialStates(), map[standbyState]struct{}{}
+	parents := slices.Repeat([]int32{noParent}, len(states))
+	for index := 0; index < len(states); index++ {
+		if states[index].fireCount < 2 {
+			m.visitSuccessors(states[index], func(successor standbyState, _ string, _, _ int8) {
+				m.normalizeState(&successor)
+				if _, exists := visited[successor]; !exists {
+					visited[successor] = struct{}{}
+					states, parents = append(states, successor), append(parents, int32(index))
+				}
+			})
+			continue
+		}
+		for isLaterStepATick := false; parents[index] != noParent; index = int(parents[index]) {
+			var step string
+			m.visitSuccessors(states[parents[index]], func(successor standbyState, label string, hostIndex, argument int8) {
+				if m.normalizeState(&successor); successor == states[index] && step == "" {
+					step = fmt.Sprintf(label, hostNames[hostIndex], argument)
+				}
+			})
+			isTick := states[index].tick != states[parents[index]].tick
+			if !isTick || !isLaterStepATick {
+				trace = append(trace, step)
+			}
+			isLaterStepATick = isTick
+		}
+		slices.Reverse(trace)
+		return trace, len(states)
+	}
+	return nil, len(states)
+}
