@@ -22,6 +22,7 @@ the fix, its cost and its test.
 | | [Store format 2](store-format-2.md) | Key tables, durable outcomes, and writers that never delay a commit |
 | | [Epoch lock](epoch-lock.md) | Attesting after a reboot without trusting the disk, with a counterexample per rule |
 | | [Downtime report](downtime-report.md) | Missed duties are derived from the stored sets |
+| | [Restart rules](restart-rules.md) | A downtime across an epoch's start keeps the attestations of the stored root |
 | | [Start time](start-time.md) | From exec to the first firing |
 | Upstreams | [Votes and leases](votes-and-leases.md) | How release 0.1.0 chose the root in use, and for how long it was verified |
 | | [Views and the vote](upstream-views.md) | The rules that replaced those, and their remaining limits |

@@ -30,6 +30,9 @@ func (h *host) handOver(successor *host, clockErrorTicks int) {
 	successor.startProcess(clockErrorTicks)
 }
 
+// deleteMarker is the manual's step for a host that returns from a standby.
+func (h *host) deleteMarker() { h.fileSystem.RestoreSnapshot(runtimeDirectory, nil) }
+
 // findRepeatedProposal returns a slot in which the hosts have fired two distinct proposal events.
 func findRepeatedProposal(hosts ...*host) (slot duty.Slot, isFound bool) {
 	ids := map[duty.Slot]duty.EventID{}
@@ -90,19 +93,29 @@ func TestStandbyWithAnEarlierOffsetIsNotRepeated(t *testing.T) {
 	primary.assertEvents(duty.Attester, "2 missed history_unknown [1 2]")
 }
 
-func TestDowntimeAcrossAnEpochStartBarsItsAttestations(t *testing.T) {
-	primary := newHost(t)
-	primary.script.attesterSlot = 5
-	standby := primary.newStandby()
-	standby.script.attesterSlot = 1 // The primary never has the set of this root.
-	primary.startProcess(0)
-	primary.handOver(standby, 0)
-	standby.advanceTo(2 * slotDuration)
-	standby.handOver(primary, 0)
-	primary.advanceTo(3 * slotDuration)
-	primary.restartProcess()
-	primary.advanceTo(slotsPerEpoch * slotDuration)
-	primary.assertAttestationCount(testValidator, 1)
+// The standby attests in slot 1 under a root whose set the primary has not stored.
+func TestStandbyAcrossAnEpochStartIsNotRepeated(t *testing.T) {
+	for name, prepareReturn := range map[string]func(primary *host){
+		"the marker is deleted, and the stored root is in use": (*host).deleteMarker,
+		"a third root is in use":                               func(primary *host) { primary.script.attesterSlot = 6 },
+		"no upstream confirms the stored root":                 func(primary *host) { primary.script.pendingSince = 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			primary := newHost(t)
+			primary.script.attesterSlot = 5
+			standby := primary.newStandby()
+			standby.script.attesterSlot = 1
+			primary.startProcess(0)
+			primary.handOver(standby, 0)
+			standby.advanceTo(2 * slotDuration)
+			prepareReturn(primary)
+			standby.handOver(primary, 0)
+			primary.advanceTo(3 * slotDuration)
+			primary.restartProcess()
+			primary.advanceTo(slotsPerEpoch * slotDuration)
+			primary.assertAttestationCount(testValidator, 1)
+		})
+	}
 }
 
 // The standby is not fenced for the epoch, but it stops too soon for the primary to notice it.
@@ -156,16 +169,31 @@ func TestQuickRestartCostsNoDuty(t *testing.T) {
 	}
 }
 
+// Hosts that keep their markers can attest twice under two roots, so those traces have one root.
 func TestRandomHandoversNeverRepeatADuty(t *testing.T) {
+	t.Run("any roots, deleted markers", func(t *testing.T) { runRandomHandovers(t, false) })
+	t.Run("one root, kept markers", func(t *testing.T) { runRandomHandovers(t, true) })
+}
+
+func runRandomHandovers(t *testing.T, keepsMarkers bool) {
 	var attestingTraceCount int
 	for seed := range uint64(*traceCount) {
-		active, random := newHost(t, enableProposals), rand.New(rand.NewPCG(seed, 1))
-		idle := active.newStandby()
+		selectSlot := func(slotIndex int) int {
+			if keepsMarkers {
+				return int(seed % 3)
+			}
+			return slotIndex
+		}
+		active := newHost(t, enableProposals, func(h *host) { h.script.attesterSlot = selectSlot(h.script.attesterSlot) })
+		random, idle := rand.New(rand.NewPCG(seed, 1)), active.newStandby()
 		active.startProcess(0)
 		for stepCount := 0; stepCount < 80 && active.now < 3*slotDuration; stepCount++ {
 			switch clockErrorTicks := random.IntN(3) - 1; random.IntN(16) {
 			case 0, 1:
 				idle.spec.Offsets[duty.Attester] = convertTicks(random.IntN(3))
+				if !keepsMarkers {
+					idle.deleteMarker()
+				}
 				active.handOver(idle, clockErrorTicks)
 				active, idle = idle, active
 			case 2:
@@ -175,9 +203,9 @@ func TestRandomHandoversNeverRepeatADuty(t *testing.T) {
 					idle.restoreBackup(active.takeBackup())
 				}
 			case 3, 4:
-				active.offerLock(random.IntN(3), clockErrorTicks)
+				active.offerLock(selectSlot(random.IntN(3)), clockErrorTicks)
 			case 5, 6, 7, 8:
-				active.offerAttestation(int(max(active.now, 0) / slotDuration))
+				active.offerAttestation(selectSlot(int(max(active.now, 0) / slotDuration)))
 			default:
 				active.advanceTo(active.now + time.Duration(1+random.IntN(4))*tick/2)
 			}

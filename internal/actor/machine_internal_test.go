@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
@@ -56,6 +57,8 @@ type scriptedMachine struct {
 	version       uint64
 	// knownSets holds the sets of the previous step, or those of the store.
 	knownSets []stored.Set
+	// savedSets holds the sets of the last State effect.
+	savedSets []stored.Set
 }
 
 func newScriptedMachine(h *host, config core.Config) machine {
@@ -95,11 +98,16 @@ func (m *scriptedMachine) Step(_ clock.Sample, input core.Input) *core.Effects {
 		}
 		m.builtFrom, m.builtRegistry = m.script, m.registry
 		m.version++
-		effects.State, effects.Snapshot = &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: m.sets}, core.NewSnapshot(m.registry)
+		m.savedSets, effects.Snapshot = nil, core.NewSnapshot(m.registry)
 		effects.Snapshot.Spec, effects.Snapshot.Version = &m.spec, m.version
 	}
 	m.firer.ProcessDueWork()
 	m.knownSets = m.sets
+	sets := slices.Clone(m.sets)
+	m.firer.MarkSetsOfDowntime(sets)
+	if !slices.Equal(sets, m.savedSets) {
+		m.savedSets, effects.State = sets, &stored.State{Spec: &m.spec, IsSpecConfirmed: true, Sets: sets}
+	}
 	effects.Effects, effects.WakeAfter = m.firer.GetEffects(), min(m.firer.NextDeadline().Sub(effects.Reading.Elapsed), time.Second)
 	return effects
 }

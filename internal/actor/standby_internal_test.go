@@ -108,7 +108,7 @@ func TestEpochThatAStandbyFenceBarsIsNotLocked(t *testing.T) {
 		h.runUntil(stoppedAt)
 		h.killProcess()
 		h.advanceTo(3 * slotDuration)
-		h.script.isJustified = true
+		h.script.attesterSlot, h.script.isJustified = 6, true
 		h.runUntil(5 * slotDuration)
 		if cost := h.actor.GetStatus().Store.RebootCost; (cost == "") != isLocked {
 			t.Errorf("after a stop at %s, RebootCost is %q, expected a lock: %t", stoppedAt, cost, isLocked)
@@ -121,6 +121,7 @@ func TestStoredFenceOfADowntimeKeepsItsCause(t *testing.T) {
 	h.runUntil(-slotDuration)
 	h.killProcess()
 	h.advanceTo(slotDuration)
+	h.script.attesterSlot = 6
 	h.runUntil(3 * slotDuration)
 	h.restartProcess()
 	h.assertNotReadyReason("history_unknown: a standby may have run")

@@ -174,6 +174,7 @@ func (m *Machine) saveState() {
 	next, sets := stored.State{HeadSlot: m.savedState.HeadSlot, LookupDate: m.schedule.GetLookupDate()}, m.savedState.Sets
 	if len(m.votes) > 0 {
 		next.HeadSlot, sets = max(next.HeadSlot, scheduleChain{m}.GetHeadSlot()), m.schedule.AppendStoredSets(buffer[:0])
+		m.firer.MarkSetsOfDowntime(sets)
 	}
 	next.Spec, next.IsSpecConfirmed = m.identity.GetReportedSpec()
 	hasNewSpec := next.Spec != m.savedState.Spec || next.IsSpecConfirmed != m.savedState.IsSpecConfirmed

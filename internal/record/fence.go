@@ -10,7 +10,8 @@ import (
 
 // Fence bars the duties that an earlier process or another node could have fired.
 type Fence struct {
-	// DueBefore bars each duty whose slot starts earlier.
+	// DueBefore bars each duty whose slot starts earlier. With IsDueOnly, that holds for attestations, and another duty
+	// is blocked only if it is due earlier.
 	DueBefore time.Time
 	// LastEpoch bars the attestations of that epoch and of earlier ones. Two epochs later the fence bars nothing.
 	LastEpoch duty.Epoch
@@ -24,6 +25,11 @@ type Fence struct {
 	FirstSlot duty.Slot
 	// Exemption is the lock whose attestations the rule of LastEpoch does not bar. It is zero if there is none.
 	Exemption LockID
+	// PermittedRoot is, with IsDueOnly, the root of the attester set of LastEpoch that was in use before the downtime, or
+	// zero. The rule of LastEpoch does not apply to that set once an upstream has confirmed the root to the process.
+	PermittedRoot duty.Root
+	// PermitsAnyRoot replaces PermittedRoot at a first start, which has no stored set.
+	PermitsAnyRoot bool
 	// Clock is the clock that dated the fence. It is zero in a fence of format 1.
 	Clock FenceClock
 }

@@ -21,6 +21,7 @@ func (f *Fence) coversFence(other *Fence) bool {
 	if !isLater || f.IsDueOnly != other.IsDueOnly || f.Exemption != other.Exemption {
 		return false
 	}
-	coversDowntime := f.FirstSlot <= other.FirstSlot || f.LastEpoch > other.LastEpoch
+	permitsSameRoots := f.PermittedRoot == other.PermittedRoot && f.PermitsAnyRoot == other.PermitsAnyRoot
+	coversDowntime := f.FirstSlot <= other.FirstSlot && permitsSameRoots || f.LastEpoch > other.LastEpoch
 	return coversDowntime && slices.Equal(f.Indices, other.Indices) && slices.Equal(f.PublicKeys, other.PublicKeys)
 }

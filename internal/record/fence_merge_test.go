@@ -22,6 +22,8 @@ func TestMergeFencesDropsOnlyCoveredFences(t *testing.T) {
 		"other boot":                {func(f *Fence) { f.Clock.BootID++ }, 2},
 		"other kind":                {func(f *Fence) { f.IsDueOnly = false }, 2},
 		"other exemption":           {func(f *Fence) { f.Exemption.Epoch = 5 }, 2},
+		"other permitted root":      {func(f *Fence) { f.PermittedRoot[0] = 1 }, 2},
+		"any root is permitted":     {func(f *Fence) { f.PermitsAnyRoot = true }, 2},
 		"named by index":            {func(f *Fence) { f.Indices = []duty.ValidatorIndex{1} }, 2},
 		"named by public key":       {func(f *Fence) { f.PublicKeys = []duty.PublicKey{{1}} }, 2},
 	} {

@@ -114,7 +114,8 @@ func (s *Store) loadSets(ctx context.Context, start *stored.Start, sets []manife
 	for _, set := range sets {
 		if duties := loadSet(record.SetDigest(set.Digest)).duties; duties != nil {
 			start.Sets = append(start.Sets, stored.Set{Endpoint: set.Endpoint, Epoch: set.Epoch, Root: set.Root,
-				IsFinal: set.IsFinal, IsOrphaned: set.IsOrphaned, Duties: duties, Digest: record.SetDigest(set.Digest)})
+				IsFinal: set.IsFinal, IsOrphaned: set.IsOrphaned, IsOfDowntime: set.IsOfDowntime,
+				Duties: duties, Digest: record.SetDigest(set.Digest)})
 		}
 	}
 	for _, lock := range s.state.Locks {

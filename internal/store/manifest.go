@@ -60,12 +60,13 @@ type manifestLookup struct {
 }
 
 type manifestSet struct {
-	Endpoint   dutyset.Endpoint `json:"endpoint"`
-	Epoch      duty.Epoch       `json:"epoch"`
-	Root       duty.Root        `json:"root"`
-	IsFinal    bool             `json:"final"`
-	IsOrphaned bool             `json:"orphaned"`
-	Digest     duty.Root        `json:"digest"`
+	Endpoint     dutyset.Endpoint `json:"endpoint"`
+	Epoch        duty.Epoch       `json:"epoch"`
+	Root         duty.Root        `json:"root"`
+	IsFinal      bool             `json:"final"`
+	IsOrphaned   bool             `json:"orphaned"`
+	IsOfDowntime bool             `json:"of_downtime,omitempty"`
+	Digest       duty.Root        `json:"digest"`
 }
 
 // manifestWriter holds what the last write stored.

@@ -80,7 +80,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 			set.Digest, hasFile = saver.manifest.findSyncedDigest(&set)
 		}
 		if hasFile {
-			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, duty.Root(set.Digest)})
+			m.Sets = append(m.Sets, manifestSet{set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, duty.Root(set.Digest)})
 		}
 	}
 	err = errors.Join(err, s.saveKeyTables(state.List.Registry), s.copyLockableSets(sets))

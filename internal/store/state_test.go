@@ -72,7 +72,7 @@ func requireSameState(t *testing.T, actual, expected stored.State) {
 		indices, clusters, publicKeys := state.List.Registry.GetColumns()
 		values := []any{state.Spec, state.IsSpecConfirmed, state.HeadSlot, state.List.SourceDigest, indices, clusters, publicKeys}
 		for _, set := range state.Sets {
-			values = append(values, set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.Duties.Encode())
+			values = append(values, set.Endpoint, set.Epoch, set.Root, set.IsFinal, set.IsOrphaned, set.IsOfDowntime, set.Duties.Encode())
 		}
 		return values
 	}
@@ -82,10 +82,10 @@ func requireSameState(t *testing.T, actual, expected stored.State) {
 func TestStartLoadsWhatWasDurableAtAPowerLoss(t *testing.T) {
 	for seed := range uint64(20) {
 		n, state := newMemoryNode(t, seed), newState(t, 100)
-		state.Sets = append(state.Sets, stored.Set{Epoch: 1, IsOrphaned: true, Duties: state.Sets[0].Duties.ReplaceDependentRoot(duty.Root{1})})
+		state.Sets = append(state.Sets, stored.Set{Epoch: 1, IsOrphaned: true, IsOfDowntime: true, Duties: state.Sets[0].Duties.ReplaceDependentRoot(duty.Root{1})})
 		result := n.commitState(state)
 		lock := record.LockID{Set: result.Sets[0].Digest, Offset: 4 * time.Second}
-		fences := []record.Fence{{DueBefore: getSlotStart(1), IsDueOnly: true, Exemption: lock, Clock: record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5}}}
+		fences := []record.Fence{{DueBefore: getSlotStart(1), IsDueOnly: true, PermittedRoot: duty.Root{7}, PermitsAnyRoot: true, Exemption: lock, Clock: record.FenceClock{BootID: 1 << 63, ClockID: -4, Counter: -5}}}
 		require.NoError(t, n.Commit(record.Commit{Fences: fences, Locks: []record.Lock{{LockID: lock}}, Earliest: getSlotStart(2)}))
 		require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{{LockID: lock, IsConfirmed: true}}}))
 		for range 2 { // The second start reads the commits' content from a checkpoint.

@@ -14,13 +14,15 @@ import (
 // fenceRetentionEpochs is how long a fence is kept after its LastEpoch, in case another clock dates it again.
 const fenceRetentionEpochs = 2
 
-// fence bars duties whose history is unknown. It has no times until a clock is in use. It bars whole slots: whatever its
-// offsets and its max-drift, another process fires only in a slot that has certainly begun.
+// fence bars duties whose history is unknown. It has no times until a clock is in use. Except after a downtime, it
+// bars whole slots: whatever its offsets and its max-drift, another process fires only in a slot that has certainly begun.
 type fence struct {
 	record.Fence
 	commit commitNumber
 	// cause says why the fence was requested. The store keeps only that of a downtime.
 	cause string
+	// permission says whether PermittedRoot or PermitsAnyRoot applies in this process.
+	permission rootPermission
 	// checkedSets holds the sets that fenceMovedAttestations has applied to the fence's present DueBefore.
 	checkedSets []*dutyset.Set
 	// awaitsDates is true from a step in which the fence is recent and a lead is pending or deferred, until that has been applied.
@@ -101,6 +103,7 @@ func (f *Firer) assignFenceTimes() {
 				}
 				fence.DueBefore, fence.LastEpoch, fence.commit = dueBefore, f.getLastEpoch(requestedAt), f.storage.requestCommit()
 				fence.checkedSets = nil
+				f.assignPermittedRoot(fence)
 				f.restrictionVersion++
 			}
 		}
@@ -277,10 +280,15 @@ func (f *Firer) isExempt(fence *fence) bool {
 	return fence.Exemption.Epoch == fence.LastEpoch && slices.ContainsFunc(f.locks, func(l lock) bool { return l.LockID == fence.Exemption })
 }
 
-// barsEpoch reports whether the fence bars all attestations of its last epoch. A standby that takes over inside an epoch
+// barsEpoch reports whether the fence bars all attestations of its last epoch under the root in use.
+func (f *Firer) barsEpoch(fence *fence) bool {
+	return f.coversEpoch(fence) && fence.permission != permissionGranted
+}
+
+// coversEpoch reports whether another process can have attested in the fence's last epoch under an unknown root. A standby that takes over inside an epoch
 // is fenced for that epoch or bound by this store's lock, but one that took over earlier can have attested under any root.
 // A fence from before genesis has no epoch.
-func (f *Firer) barsEpoch(fence *fence) bool {
+func (f *Firer) coversEpoch(fence *fence) bool {
 	ranAtEpochStart := fence.IsDueOnly && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)
 	return !ranAtEpochStart && !f.isExempt(fence) && fence.DueBefore.After(f.spec.GenesisTime)
 }
@@ -288,7 +296,12 @@ func (f *Firer) barsEpoch(fence *fence) bool {
 // getFenceEnd returns the start of the first slot in which the fence bars no duty of dutyType.
 func (f *Firer) getFenceEnd(fence *fence, dutyType duty.Type) time.Time {
 	slot := f.spec.SlotAt(fence.DueBefore)
-	if f.spec.SlotStart(slot).Before(fence.DueBefore) {
+	firstInstant := f.spec.SlotStart(slot)
+	// An attestation is slashable, and a standby can have an earlier offset.
+	if fence.IsDueOnly && !dutytable.IsUniquePerEpoch(dutyType) {
+		firstInstant = f.getIdealTime(dutyType, slot)
+	}
+	if firstInstant.Before(fence.DueBefore) {
 		slot++
 	}
 	if dutytable.IsUniquePerEpoch(dutyType) && f.barsEpoch(fence) {

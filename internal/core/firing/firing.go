@@ -165,6 +165,7 @@ type chainState struct {
 // New returns a Firer whose cursor has not started.
 func New(config Config, schedule Schedule) *Firer {
 	f := &Firer{config: config, schedule: schedule, list: listState{id: config.Start.ListID, savedRegistry: config.Start.List.Registry}}
+	f.marker.storedRoots = listAttesterRoots(config.Start.Sets)
 	f.applySavedSets(config.Start.Sets)
 	f.config.Start.State = stored.State{}
 	return f
@@ -256,6 +257,7 @@ func (f *Firer) ProcessDueWork() {
 		f.deferDateLead()
 	}
 	if f.cursor.state != cursorUnset {
+		f.updateRootPermissions()
 		f.fenceMovedAttestations()
 		f.advanceCursor()
 		f.submitBackgroundWork()

@@ -102,7 +102,7 @@ func (f *Firer) updateLocks() {
 	if f.findLock(epoch) != nil || !f.schedule.IsPreviousEpochJustified(epoch) {
 		return
 	}
-	// Release 0.2.0 lets no fence of a downtime bar an epoch, and the lock would exempt it from the fence of a rollback.
+	// The lock would name a root that the fence of a downtime does not permit, and bind the store to it.
 	if slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.IsDueOnly && fence.LastEpoch >= epoch && f.barsEpoch(&fence) }) {
 		return
 	}

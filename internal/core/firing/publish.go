@@ -41,6 +41,9 @@ func (f *Firer) canPublishNewEvent() bool {
 // getVoteDelay returns how long the duties of a type and slot still wait for the vote on their root. The stored root,
 // or that of the fastest upstream, may be orphaned, and a record under it would reserve the identities for good.
 func (f *Firer) getVoteDelay(dutyType duty.Type, slot duty.Slot) time.Duration {
+	if f.awaitsRootConfirmation(dutyType, slot) {
+		return f.getDeadlineDelay(slot)
+	}
 	pendingSince := f.schedule.GetPendingSince(dutyType, slot)
 	if pendingSince == 0 {
 		return 0

@@ -29,6 +29,8 @@ type markerState struct {
 	stoppedAt clock.Counter
 	// isContinuous is true if no other process can have fired since the previous process of this store.
 	isContinuous bool
+	// storedRoots holds the root of each epoch's attester set that was in use before the downtime.
+	storedRoots map[duty.Epoch]duty.Root
 }
 
 // measureDowntime runs in the first step. The time between an init and the first start counts as a downtime too.
@@ -106,6 +108,7 @@ func (f *Firer) requestStandbyFence() {
 	f.marker.isContinuous = false
 	stoppedAt := f.now.Accepted.Earliest.Add(f.marker.stoppedAt.Sub(f.now.Counter) - f.getUncountedDowntime())
 	standby := record.Fence{IsDueOnly: true, FirstSlot: f.spec.SlotAt(stoppedAt), Exemption: f.findExemption()}
+	standby.PermitsAnyRoot = f.isRecentInit(f.now.Accepted.Earliest.Sub(stoppedAt))
 	f.requestFence(standby, f.startedAt, standbyCause)
 }
 
@@ -115,7 +118,7 @@ func (f *Firer) requestStandbyFence() {
 // The new fence is stored no later than a record under B, so it outlasts the set of A and further restarts.
 func (f *Firer) fenceMovedAttestations() {
 	for index := range f.fences {
-		if standby := &f.fences[index]; !standby.IsDueOnly || f.barsEpoch(standby) || f.isExempt(standby) {
+		if standby := &f.fences[index]; !standby.IsDueOnly || f.isExempt(standby) || f.barsEveryRoot(standby) {
 			continue
 		}
 		for _, set := range f.schedule.ListKnownSets() {

@@ -65,9 +65,9 @@ func (f *Firer) GetStatus() Status {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]
 		if end := f.getFenceEnd(fence, duty.Attester); !fence.IsOfAttestation() && end.After(f.now.Estimate) && end.After(f.spec.EpochStart(status.Epoch)) {
-			status.Fences = append(status.Fences, FenceStatus{end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), fence.cause, new(fence.Fence).CoversValidator})
+			status.Fences = append(status.Fences, FenceStatus{end, f.getFenceEnd(fence, duty.Proposer), fence.IsGlobal(), f.describeFence(fence), new(fence.Fence).CoversValidator})
 		}
-		if fence.IsGlobal() && f.getFenceEnd(fence, duty.Proposer).After(f.spec.SlotStart(f.cursor.slot)) {
+		if fence.IsGlobal() && f.barsEveryType(fence, f.cursor.slot) {
 			status.IsSlotFenced = true
 		}
 	}
@@ -78,4 +78,13 @@ func (f *Firer) GetStatus() Status {
 	}
 	status.BarsMovedAttestations = inUse != nil && f.barsMovedAttestations(inUse)
 	return status
+}
+
+func (f *Firer) barsEveryType(fence *fence, slot duty.Slot) bool {
+	for dutyType := range duty.TypeCount {
+		if !f.getFenceEnd(fence, dutyType).After(f.spec.SlotStart(slot)) {
+			return false
+		}
+	}
+	return true
 }

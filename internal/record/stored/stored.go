@@ -48,7 +48,9 @@ type Set struct {
 	// IsFinal is true if a head has passed the epoch boundary of Root, and IsOrphaned if the vote has replaced Root.
 	// A sync committee has no root, and is final if the upstreams that have not served it cannot outvote those that have.
 	IsFinal, IsOrphaned bool
-	Duties              *dutyset.Set
+	// IsOfDowntime is true if the set has come into use at a time that the next start would count as downtime.
+	IsOfDowntime bool
+	Duties       *dutyset.Set
 	// Digest is set by the store.
 	Digest record.SetDigest
 }

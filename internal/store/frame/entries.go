@@ -174,21 +174,31 @@ func readLockID(d *codec.Decoder) record.LockID {
 
 // EncodeFence returns the body of a fence entry.
 func EncodeFence(fence *record.Fence) []byte {
+	hasRoot := !fence.PermittedRoot.IsZero()
+	flags := codec.PackFlags(fence.IsDueOnly, fence.PermitsAnyRoot, hasRoot)
 	body := codec.AppendTimes(nil, fence.DueBefore)
-	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), codec.PackFlags(fence.IsDueOnly), fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
+	body = codec.AppendUvarints(body, uint64(fence.LastEpoch), flags, fence.Clock.BootID, uint64(fence.Clock.ClockID), uint64(fence.Clock.Counter))
 	body = appendPublicKeys(codec.AppendDeltas(appendLockID(body, fence.Exemption), fence.Indices), fence.PublicKeys)
-	return codec.AppendUvarints(body, uint64(fence.FirstSlot))
+	body = codec.AppendUvarints(body, uint64(fence.FirstSlot))
+	if hasRoot {
+		body = append(body, fence.PermittedRoot[:]...)
+	}
+	return body
 }
 
 // ReadFence decodes the result of EncodeFence.
 func ReadFence(d *codec.Decoder) (fence record.Fence) {
 	d.ReadTimes(&fence.DueBefore)
 	fence.LastEpoch = duty.Epoch(d.ReadUvarint())
-	d.ReadFlags(&fence.IsDueOnly)
+	var hasRoot bool
+	d.ReadFlags(&fence.IsDueOnly, &fence.PermitsAnyRoot, &hasRoot)
 	fence.Clock = record.FenceClock{BootID: d.ReadUvarint(), ClockID: int64(d.ReadUvarint()), Counter: time.Duration(d.ReadUvarint())}
 	fence.Exemption, fence.Indices, fence.PublicKeys = readLockID(d), codec.ReadDeltas[duty.ValidatorIndex](d), readPublicKeys(d)
 	if !d.IsAtEnd() {
 		fence.FirstSlot = duty.Slot(d.ReadUvarint())
+	}
+	if hasRoot {
+		d.ReadBytes(fence.PermittedRoot[:])
 	}
 	return fence
 }

@@ -1,0 +1,131 @@
+package actor
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+)
+
+// newHostAfterDowntime returns a stopped host in slot 2, which has stored a set with attestations in slot 5 before the epoch.
+func newHostAfterDowntime(t *testing.T) *host {
+	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
+	h.script.attesterSlot = 5
+	h.runUntil(-slotDuration)
+	h.killProcess()
+	h.advanceTo(2 * slotDuration)
+	return h
+}
+
+func TestDowntimeAcrossAnEpochStartPermitsOnlyTheConfirmedStoredRoot(t *testing.T) {
+	for name, test := range map[string]struct {
+		run      func(*host)
+		expected string
+	}{
+		"confirmed root": {func(*host) {}, "5 fired [1 2]"},
+		"second restart": {func(h *host) {
+			h.runUntil(3 * slotDuration)
+			h.killProcess()
+		}, "5 fired [1 2]"},
+		"crash in the takeover delay": {func(h *host) {
+			h.runUntil(h.now + tick)
+			h.killProcess()
+		}, "5 fired [1 2]"},
+		"outage after the confirmation": {func(h *host) {
+			h.runUntil(3 * slotDuration)
+			h.script.pendingSince = 1
+		}, "5 fired [1 2]"},
+		"confirmation after the due time": {func(h *host) {
+			h.script.pendingSince = 1
+			h.runUntil(5*slotDuration + 2*tick + tick/2)
+			h.script.pendingSince = 0
+			h.wakeProcess()
+		}, "5 fired [1 2]"},
+		"no confirmation": {func(h *host) { h.script.pendingSince = 1 }, "5 missed history_unknown [1 2]"},
+		"confirmation to an earlier process": {func(h *host) {
+			h.runUntil(3 * slotDuration)
+			h.killProcess()
+			h.script.pendingSince = 1
+		}, "5 missed history_unknown [1 2]"},
+		"reorg in the downtime": {func(h *host) { h.script.attesterSlot = 6 }, "6 missed history_unknown [1 2]"},
+		"reorg after the confirmation": {func(h *host) {
+			h.runUntil(3 * slotDuration)
+			h.script.attesterSlot = 6
+		}, "6 missed history_unknown [1 2]"},
+		"reorg in the downtime, and a second restart": {func(h *host) {
+			h.script.attesterSlot = 6
+			h.runUntil(3 * slotDuration)
+			h.killProcess()
+			h.advanceTo(4 * slotDuration)
+		}, "6 missed history_unknown [1 2]"},
+		"new root is stored, and the fence is not": {func(h *host) {
+			h.script.attesterSlot = 6
+			h.fileSystem.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.Write && strings.HasSuffix(path, ".log") {
+					return syscall.EIO
+				}
+				return nil
+			})
+			h.runUntil(3 * slotDuration)
+			h.killProcess()
+			h.fileSystem.SetHook(nil)
+		}, "6 missed history_unknown [1 2]"},
+		"attestation of the downtime moves back": {func(h *host) {
+			h.script.attesterSlot = 1
+			h.runUntil(3 * slotDuration)
+			h.script.attesterSlot = 5
+		}, "5 missed history_unknown [1 2]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHostAfterDowntime(t)
+			test.run(h)
+			h.runUntil(7 * slotDuration)
+			h.assertEvents(duty.Attester, test.expected)
+		})
+	}
+}
+
+func TestNodeIsNotReadyUntilTheStoredRootIsConfirmed(t *testing.T) {
+	h := newHostAfterDowntime(t)
+	h.script.pendingSince = 1
+	h.runUntil(4 * slotDuration)
+	h.assertNotReadyReason("history_unknown: a standby may have run while this node was stopped, so attestations wait until")
+	h.script.pendingSince = 0
+	h.wakeProcess()
+	h.assertNotReadyReason("")
+}
+
+func TestFirstStartKeepsTheEpochAfterARecentInit(t *testing.T) {
+	const startTime = 2 * slotDuration
+	for initAge, expected := range map[time.Duration]string{
+		slotsPerEpoch*slotDuration - tick: "5 fired [1 2]",
+		slotsPerEpoch*slotDuration + tick: "5 missed history_unknown [1 2]",
+	} {
+		h := newHost(t, func(h *host) { h.now, h.skipsFirstStart = startTime-initAge, true })
+		h.script.attesterSlot = 5
+		h.advanceTo(startTime)
+		h.runUntil(7 * slotDuration)
+		h.assertEvents(duty.Attester, expected)
+	}
+}
+
+// The start is 250 ms before slot 3, so its fence ends 750 ms into that slot. Both types are due 1 s into it.
+func TestDowntimeBlocksAttestationsByWholeSlotsAndOtherTypesByDueTime(t *testing.T) {
+	for offset, expectedProposal := range map[time.Duration]string{
+		2 * tick: "3 fired [1]",
+		tick:     "3 missed history_unknown [1]",
+	} {
+		h := newHost(t, enableProposals, func(h *host) { h.spec.Offsets[duty.Proposer] = offset })
+		h.script.attesterSlot = 3
+		h.runUntil(slotDuration)
+		h.killProcess()
+		h.advanceTo(3*slotDuration - tick/2)
+		h.published = nil
+		h.runUntil(4 * slotDuration)
+		h.assertEvents(duty.Proposer, expectedProposal)
+		h.assertEvents(duty.Attester, "3 missed history_unknown [1 2]")
+	}
+}

@@ -1,0 +1,119 @@
+package firing
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/core/dutytable"
+	"bifrost.internal/dutyd/internal/dutyset"
+	"bifrost.internal/dutyd/internal/record/stored"
+)
+
+// rootPermission is the state of the exception from the fence of a downtime that contains an epoch's start. A standby can
+// have attested in that downtime. If the root from before the downtime is still the chain's, the standby had the same
+// assignment, so only the attestations of the downtime's slots are spent. experiments/restartmodel checks this rule.
+type rootPermission uint8
+
+const (
+	// permissionPending lasts until an upstream confirms the permitted root to this process.
+	permissionPending rootPermission = iota
+	permissionGranted
+	// permissionDenied lasts while another root is in use.
+	permissionDenied
+)
+
+// listAttesterRoots returns the root of each epoch's attester set that was in use before the downtime.
+func listAttesterRoots(sets []stored.Set) map[duty.Epoch]duty.Root {
+	roots := map[duty.Epoch]duty.Root{}
+	for _, set := range sets {
+		if set.Endpoint == dutyset.AttesterEndpoint && !set.IsOrphaned && !set.IsOfDowntime {
+			roots[set.Epoch] = set.Root
+		}
+	}
+	return roots
+}
+
+// MarkSetsOfDowntime sets IsOfDowntime in the attester sets that have come into use since this start, until its fence is
+// durable and its takeover delay has ended. After a crash before then, the next process counts this run as downtime.
+func (f *Firer) MarkSetsOfDowntime(sets []stored.Set) {
+	isDowntime := !f.canRefreshMarker() || f.getTakeoverDelay() > 0
+	for index := range sets {
+		set := &sets[index]
+		isNew := set.Endpoint == dutyset.AttesterEndpoint && set.Root != f.marker.storedRoots[set.Epoch]
+		set.IsOfDowntime = isDowntime && isNew
+	}
+}
+
+// isRecentInit reports whether this is the first start of the store, and downtime, the time since its init, is under an epoch.
+func (f *Firer) isRecentInit(downtime time.Duration) bool {
+	epochDuration := f.spec.SlotDuration * time.Duration(f.spec.SlotsPerEpoch)
+	return f.config.Start.ListOrigin == stored.ListNeverUsed && downtime < epochDuration
+}
+
+// assignPermittedRoot follows each change of the fence's LastEpoch. The stored sets precede only the last downtime, so the
+// fence of an earlier process keeps its root.
+func (f *Firer) assignPermittedRoot(fence *fence) {
+	if fence.IsDueOnly && fence.Clock.Counter == time.Duration(f.startedAt) {
+		fence.PermittedRoot = f.marker.storedRoots[fence.LastEpoch]
+	}
+	fence.permission = permissionPending
+}
+
+func (f *fence) hasPermittedRoot() bool { return f.PermitsAnyRoot || !f.PermittedRoot.IsZero() }
+
+// barsEveryRoot reports whether the fence bars all attestations of its last epoch, whatever the upstreams answer.
+func (f *Firer) barsEveryRoot(fence *fence) bool {
+	return f.coversEpoch(fence) && !fence.hasPermittedRoot()
+}
+
+// updateRootPermissions compares each fence's permitted root with the root in use.
+func (f *Firer) updateRootPermissions() {
+	for index := range f.fences {
+		fence := &f.fences[index]
+		if !fence.hasPermittedRoot() || fence.LastEpoch < f.getEpoch() {
+			continue
+		}
+		if permission := f.getRootPermission(fence); permission != fence.permission {
+			fence.permission = permission
+			f.restrictionVersion++
+		}
+	}
+}
+
+func (f *Firer) getRootPermission(fence *fence) rootPermission {
+	duties := f.schedule.GetDuties(duty.Attester, f.spec.FirstSlot(fence.LastEpoch))
+	switch {
+	case duties.Set == nil:
+		return fence.permission
+	case !fence.PermitsAnyRoot && duties.Set.DependentRoot != fence.PermittedRoot:
+		return permissionDenied
+	case duties.IsVerified || fence.permission == permissionGranted:
+		return permissionGranted
+	}
+	return permissionPending
+}
+
+// isPermissionPending reports whether only a missing confirmation makes the fence bar the attestations of its last epoch.
+func (f *Firer) isPermissionPending(fence *fence) bool {
+	return fence.permission == permissionPending && fence.hasPermittedRoot() && f.coversEpoch(fence)
+}
+
+// awaitsRootConfirmation reports whether the duties of a type and slot can still fire once an upstream answers. They are
+// reported as missed only at their deadline.
+func (f *Firer) awaitsRootConfirmation(dutyType duty.Type, slot duty.Slot) bool {
+	return dutytable.IsUniquePerEpoch(dutyType) && slices.ContainsFunc(f.fences, func(fence fence) bool {
+		isAfterDowntime := fence.LastEpoch == f.spec.EpochOf(slot) && !f.spec.SlotStart(slot).Before(fence.DueBefore)
+		return isAfterDowntime && f.isPermissionPending(&fence)
+	})
+}
+
+// describeFence returns the cause of the fence, and what can end it early.
+func (f *Firer) describeFence(fence *fence) string {
+	if !f.isPermissionPending(fence) {
+		return fence.cause
+	}
+	const format = "%s, so attestations wait until a beacon node confirms the root of epoch %d"
+	return fmt.Sprintf(format, fence.cause, fence.LastEpoch)
+}

@@ -1,0 +1,60 @@
+# What a restart with a marker blocks
+
+## Problem
+
+Release 0.3.0 assumed that a standby may have run in any downtime of 1 s. It blocked whole slots, and the whole epoch's attestations if the downtime
+contained the epoch's start. With 12 s slots, a restart of 5 s at the wrong moment lost 384 s of attestations, and so did a first start that followed
+`init` across a boundary. Other clients lose at most a slot. The defence is against an operator who skips the manual's step, and it broke P5 for one who does not.
+
+## Options
+
+`experiments/restartmodel` has each rule set. "Repeats" means that the search finds a second attestation.
+
+| Sequence | 0.3.0 | Proposed | Amended | In use |
+|-|-|-|-|-|
+| The manual is followed, with any roots, offsets and restores | safe | safe | safe | safe |
+| Markers are kept, with one root | safe | safe | safe | safe |
+| The primary keeps its marker; one reorg | safe | safe | safe | safe |
+| The same; two reorgs to new roots, or its upstreams are down | safe | repeats | safe | safe |
+| The same; the standby has an earlier attester offset | safe | repeats | repeats | safe |
+| The same; the standby attests under a root that the primary never sees | safe | repeats | repeats | repeats |
+| Both keep markers; three handovers around the epoch's start, and a reorg | safe | safe with one reorg | repeats | repeats |
+| The standby was initialized over an epoch ago | safe | repeats | safe | safe |
+| The standby was initialized recently; one root | safe | repeats | safe | safe |
+| The same; one reorg | safe | repeats | repeats | repeats |
+
+- **Proposed** trusts any stored set, sets no fence at a first start, and locks only at a graceful stop. It attested twice on real processes.
+- **Amended** blocks by due instant, needs an upstream's confirmation, and blocks the epoch for good once the store knows two roots.
+- **In use** differs from it in two ways. Attestations are blocked by whole slots, which removes the repeat with an earlier offset and costs at most one
+  slot. And the fence stores the one permitted root, instead of a flag that a second root has been seen. That needs no further commit at a reorg, and an
+  orphan from before the downtime does not cost the epoch. If a reorg is reverted, the older rule for moved attestations blocks those that the other root
+  put into the downtime. The largest safe case has 7.4 million states.
+
+Each rule has a mutant with a counterexample: the takeover delay, the confirmation, the single root, whole slots, and the next one.
+
+## A wrong guess: any stored set precedes the downtime
+
+The first version read the permitted root from the manifest. But the manifest has its own writer. A process can fetch a set and save it, and then crash
+before its fence is durable, or inside its takeover delay. The next start counts that run as downtime, and took the new set for an old one.
+`TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest` found the second form, and the model has the first as a mutant.
+
+Saving such a set as orphaned would have needed no new field, but a restart inside an outage would then not fire it. So the manifest marks it `of_downtime`
+until the run no longer counts as downtime. That costs one more manifest write per fenced start.
+
+An attestation that waits for the confirmation is reported as missed at its deadline, not at its due time. Otherwise an upstream that answers 1 s late would cost the slot.
+
+## Result
+
+`TestEveryDutyFiresFromSixSecondsAfterARestart` runs 180 restarts in virtual time: 12 s slots, starts across a whole epoch, downtimes of 0.1 s to 192 s, clocks
+at ±500 ms and an upstream p99 of 3 s. Every duty that is due 6 s after its start fires.
+
+## Tests that changed
+
+Each is of a behaviour that this design gives up, and keeps its fault.
+
+| Test | Before | Now |
+|-|-|-|
+| `TestDowntimeAcrossAnEpochStartBarsItsAttestations`, now `TestStandbyAcrossAnEpochStartIsNotRepeated` | No repeat after a standby under an unseen root | The same with the manual's step, under a third root, and without a confirmation |
+| `TestRandomHandoversNeverRepeatADuty` | Any roots, markers kept | Any roots with the manual's step, and one root with markers kept |
+| `TestEpochThatAStandbyFenceBarsIsNotLocked`, `TestStoredFenceOfADowntimeKeepsItsCause` | The downtime alone blocked the epoch | A reorg in the downtime blocks it |
+| `TestDowntimeIncludesAPauseOfTheCounter` | A pause of 19 slots after `init` blocked the epoch | It blocks one slot, and an added pause of 51 slots blocks the epoch |
