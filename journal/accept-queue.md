@@ -43,3 +43,17 @@ The slowest of 20 queries in the first 60 ms after a resume, with 512 abandoned 
 
 The second was chosen. Backlog 128 is faster, but a client that opens a few hundred connections at once is more common than a
 pause, and an overflow costs it a second. The raw loop gained nothing: the rest is the kernel's work to close each socket.
+
+## A backlog of 4,096
+
+Tried again for `connection-burst-waits-a-second`. The slowest of ten queries after a resume with a full queue of abandoned connections,
+five alternating runs on a loaded host with `GOMAXPROCS=2`:
+
+| Option | ms |
+|-|-|
+| Backlog 511 | 14 to 21 |
+| Backlog 4,096, with a descriptor table of 8,192 | 135 to 179 |
+| Also raw `accept4` for abandoned connections, and their `close` at a low priority afterwards | 37 to 48 |
+
+The last is in `experiments/acceptqueue`. It was not adopted: it leaves no slack under the 50 ms of a query, and it holds up to 4,096 descriptors outside the
+connection limit, which the store can need. A backlog of 2,048 with a bound on those descriptors is the next thing to measure.

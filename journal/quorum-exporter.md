@@ -24,7 +24,8 @@ list in each status. `DutydNotReady` reads the types, so that a series of additi
 | Also skip the summary while its inputs are unchanged | Chosen. With four operators and 10,000 clusters, on a loaded host, it took 0.3 to 0.4 s at 40,000 validators, 0.9 to 1.2 s at 120,000 and 4.5 to 5.0 s at 400,000. It now runs about once per slot. |
 
 Time until the alert fires, with real processes, Prometheus and 2 s slots, in one run on a loaded host: two operators killed 1.06 slots, rebooted 1.30, paused 1.47,
-dropping the cluster 0.80, three on a fork 1.29. The alert was not timed with real processes at 10,000 clusters. At 400,000 validators the summary can push it beyond two slots;
+dropping the cluster 0.80, three on a fork 1.29. With 12 s slots, 120,000 validators in 10,000 clusters, and two of the four nodes on 0.3.0, one run took
+14.3 s after two lists lost a validator, and 21.1 s after two nodes were paused. The exporter used a tenth of a core and 340 MiB. At 400,000 validators the summary can push it beyond two slots;
 the next step there is to replace the maps by index in `listMembers` and `listHolders` with sorted slices.
 
 `DutydMarginLost` now needs two evaluations too, because the operators' fences end up to 1 s apart.

@@ -7,10 +7,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/inspect"
 	"bifrost.internal/dutyd/test/harness"
+	"bifrost.internal/dutyd/test/require"
 )
 
 func TestValidatorsAndUpcomingDuties(t *testing.T) {
@@ -40,6 +43,30 @@ func TestValidatorsAndUpcomingDuties(t *testing.T) {
 	for _, command := range []string{"duties", "validators", "quorum " + url} {
 		harness.AssertContains(t, n.runFailingCommand(command+" --cluster delta"), `no listed validator has cluster ID "delta"`)
 	}
+}
+
+// At 2 s slots, the default max-drift leaves payload attestations no window.
+func TestTypeThatAllDisableCostsReadinessButNoMargin(t *testing.T) {
+	t.Parallel()
+	config := beacontest.NewChainConfig(1, time.Now().Add(-200*time.Second).Truncate(time.Second), 4)
+	config.SlotDuration, config.SlotsPerEpoch, config.GloasEpoch = 2*time.Second, 4, 1
+	upstream, err := beacontest.New(beacontest.Config{Chain: config})
+	require.NoError(t, err)
+	beaconURL, quorum := harness.ServeHandler(t, upstream), "quorum --threshold 1"
+	for range 2 {
+		n := newNode(t, beaconURL)
+		n.runCommand("init")
+		_, url := n.startDaemon("")
+		harness.WaitUntil(t, "a disabled type as the only reason", func() bool {
+			status := decodeJSON[duty.NodeStatus](t, n.runCommand("status --json"))
+			return len(status.NotReadyReasons) == 1 && strings.HasPrefix(status.NotReadyReasons[0], "disabled: ")
+		})
+		if statusCode, body := harness.FetchURL(url + "/readyz"); statusCode != http.StatusServiceUnavailable {
+			t.Errorf("/readyz has status %d and body %s, expected 503", statusCode, body)
+		}
+		quorum += " " + url
+	}
+	harness.AssertContains(t, newNode(t, beaconURL).runCommand(quorum), "healthy")
 }
 
 func TestExporterNeedsATokenOffLoopback(t *testing.T) {

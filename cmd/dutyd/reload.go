@@ -8,7 +8,10 @@ import (
 
 func newReloadCommand() *cobra.Command {
 	var session clientSession
-	command := &cobra.Command{Use: "reload", Short: "Reread the token, the beacon nodes and the validator list, and print the added, removed and pending validators", Args: rejectArguments}
+	command := &cobra.Command{
+		Use: "reload", Args: rejectArguments,
+		Short: "Reread the token, the beacon nodes and the validator list, and print the changes",
+	}
 	return session.bindCommand(command, func(command *cobra.Command, _ []string) error {
 		changes, err := session.Reload(command.Context())
 		return printResult(&session, display.FormatChanges, changes, err)

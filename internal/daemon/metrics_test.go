@@ -19,7 +19,8 @@ import (
 func TestManualListsEveryMetric(t *testing.T) {
 	registry := newMetricsRegistry("version", &logWriter{}, &reloader{})
 	exporter := newQuorumCollector()
-	exporter.report.Store(&quorumReport{Quorum: inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{}}}})
+	quorum := inspect.Quorum{Operators: []inspect.Operator{{}}, Clusters: []inspect.Cluster{{}}}
+	exporter.report.Store(&quorumReport{Quorum: quorum})
 	registry.MustRegister(exporter)
 	observer := telemetry.New(slog.New(slog.DiscardHandler), func() duty.NodeStatus {
 		return duty.NodeStatus{

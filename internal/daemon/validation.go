@@ -45,7 +45,8 @@ func (o *Options) checkDirectories() error {
 }
 
 // checkNextStart returns an error for settings that a start would refuse. running and chain, which can be nil, are those of
-// this process. chain has its own offsets. A directory that is already in use is not checked, so that a failing disk fails no reload.
+// this process. chain has its own offsets. A directory that is already in use is not checked,
+// so that a failing disk fails no reload.
 func (o *Options) checkNextStart(running *Options, chain *duty.ChainSpec) error {
 	if o.ValidatorsPath == "" {
 		return errors.New("validators is not set")

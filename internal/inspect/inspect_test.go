@@ -152,7 +152,9 @@ func TestMarginIsThatOfTheWorstTypeAndValidator(t *testing.T) {
 			func(n []*nodeState) { blockType(n[0], duty.Proposer); n[1].validators[0].Fenced = true }, -1,
 		},
 		"additions of other validators": {func(n []*nodeState) { n[0].Ready, n[1].Ready = false, false }, 1},
-		"a wrong index":                 {func(n []*nodeState) { n[3].validators[0].Index = new(duty.ValidatorIndex(8)) }, -2},
+		"a wrong index": {
+			func(n []*nodeState) { n[3].validators[0].Index = new(duty.ValidatorIndex(8)) }, -2,
+		},
 		"different missing validators": {func(n []*nodeState) {
 			for index, node := range n {
 				for _, added := range []int{0, 1} {

@@ -71,7 +71,8 @@ func (n *nodeState) fetchStatus(ctx context.Context) (duty.NodeStatus, error) {
 	return n.client.GetStatus(ctx)
 }
 
-// recheckStatus clears Up, Ready and ReadyTypes where they no longer hold. It never sets them, because the node's roots and validators are older.
+// recheckStatus clears Up, Ready and ReadyTypes where they no longer hold. It never sets them,
+// because the node's roots and validators are older.
 func (n *nodeState) recheckStatus(ctx context.Context) error {
 	if !n.Up {
 		return nil

@@ -94,7 +94,8 @@ func runQuorum(t *testing.T, operators []*operator) (quorum inspect.Quorum, exit
 	return quorum, command.ProcessState.ExitCode()
 }
 
-// prometheusServer runs the files of deploy/prometheus beside a quorum exporter, with their intervals and "for" durations divided by timeScale.
+// prometheusServer runs the files of deploy/prometheus beside a quorum exporter,
+// with their intervals and "for" durations divided by timeScale.
 type prometheusServer struct {
 	t   *testing.T
 	url string
