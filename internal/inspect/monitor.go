@@ -70,8 +70,9 @@ func (m *Monitor) FetchMargins(ctx context.Context) (Quorum, error) {
 func formatSummaryInputs(nodes []*nodeState, epoch duty.Epoch) string {
 	var text strings.Builder
 	for _, node := range nodes {
-		fmt.Fprintln(&text, node.ReadyTypes, node.status.DisabledTypes, node.hasValidators, node.version, node.hasEvents,
-			node.lastEventSlot, node.getGenesisRoot(), node.DependentRoot, node.findRoot(duty.Proposer, epoch))
+		fmt.Fprintf(&text, "%d %d ", node.ReadyTypes, node.status.DisabledTypes)
+		fmt.Fprintln(&text, node.hasValidators, node.version, node.hasEvents, node.lastEventSlot,
+			node.getGenesisRoot(), node.DependentRoot, node.findRoot(duty.Proposer, epoch))
 	}
 	return text.String()
 }

@@ -18,10 +18,10 @@ import (
 // fakeOperator has a state with a character per validator: x and y are active in that cluster, and X has exited from x.
 // The state "-" is down, "+" fails its list, and "~" hangs from its list request on.
 type fakeOperator struct {
-	state                 atomic.Value
-	version               atomic.Uint64
-	listCount, eventCount atomic.Int64
-	isHung                atomic.Bool
+	state                        atomic.Value
+	version                      atomic.Uint64
+	listCount, eventCount        atomic.Int64
+	isHung, isNotReady, isOnFork atomic.Bool
 }
 
 func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -35,8 +35,13 @@ func (o *fakeOperator) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	case state == "-" || (state == "+" && path == "/v1/validators"):
 		writer.WriteHeader(http.StatusBadGateway)
 	case path == "/v1/status":
+		root := duty.Root{1}
+		if o.isOnFork.Load() {
+			root = duty.Root{2}
+		}
 		_ = json.NewEncoder(writer).Encode(duty.NodeStatus{
-			Ready: true, Slot: 5, SnapshotVersion: o.version.Load(), Clock: duty.ClockStatus{Confirmed: true},
+			Ready: !o.isNotReady.Load(), Epochs: []duty.EpochStatus{{Type: duty.Proposer, DependentRoot: root}},
+			Slot: 5, SnapshotVersion: o.version.Load(), Clock: duty.ClockStatus{Confirmed: true},
 			Chain: &duty.ChainSpec{SlotDuration: time.Second, SlotsPerEpoch: 4},
 		})
 	case path == "/v1/validators":
@@ -139,5 +144,15 @@ func TestMonitorReadsOnlyWhatHasChanged(t *testing.T) {
 			t.Errorf("operator %d served %d lists and %d replays, expected %d of each",
 				index, o.listCount.Load(), o.eventCount.Load(), expected)
 		}
+	}
+}
+
+func TestMonitorFollowsReadinessAndRootsUnderUnchangedLists(t *testing.T) {
+	monitor, operators := startMonitor(t, 4)
+	for _, expected := range []string{"x=1", "x=0", "x=-1"} {
+		if actual := describeMargins(t, monitor, operators, "x,x,x,x"); actual != expected {
+			t.Errorf("report %q, expected %q", actual, expected)
+		}
+		operators[3].isOnFork.Store(operators[2].isNotReady.Swap(true))
 	}
 }
