@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/plan"
 )
@@ -14,12 +13,6 @@ const (
 	sourceUncertainty = 20 * time.Millisecond
 	// maxPollInterval is the longest time for which a wrong answer stays in use: NTP's default, 2^10 s.
 	maxPollInterval = 1024 * time.Second
-	// keptClockRatePPM is the rate at which the interval of the last accepted clock widens.
-	keptClockRatePPM = 200
-	// maxClockRecordAge is the age that the record of the accepted clock can have when its process stops.
-	maxClockRecordAge = time.Minute
-	// minUpstreamDrift is the error that an upstream's clock may have even if max-drift is smaller.
-	minUpstreamDrift = 500 * time.Millisecond
 )
 
 // timeSourceModel says which clock intervals the operators can have. With faults of time servers they can have both.
@@ -116,17 +109,16 @@ func (s clockSegment) findPeriodWithin(limit time.Duration) interval {
 // clockTimeline describes an operator's wall clock.
 type clockTimeline struct {
 	segments []clockSegment
-	// kept holds, after each step of over twice max-drift, the clock before it, until the wall clock is inside its interval.
-	kept []clockSegment
-	// beyondDrift is when its error exceeds max-drift. wrong also lasts, after a step of over twice max-drift, until a
-	// current head has accepted the clock, and after a correction while most upstreams keep the former error.
+	// beyondDrift is when its error exceeds max-drift. wrong also covers the recovery from a step of over twice that.
 	beyondDrift, wrong intervalSet
-	// unaccepted runs from a boot until a current head has accepted the clock.
-	unaccepted intervalSet
-	// spanningDates is when slow Date headers since a boot can delay slots and duties, or make them miss their deadline.
-	spanningDates intervalSet
-	// maxDateLag is the greatest delay that a span of the Date headers can cause.
-	maxDateLag time.Duration
+	// cursorAhead is when a fast clock can have moved the slot cursor ahead of true time.
+	cursorAhead intervalSet
+	// unconfirmed runs from a boot until a healthy upstream with a right clock has been there for the recovery time.
+	unconfirmed intervalSet
+	// contradicted is the part of unconfirmed that follows a wrong clock of an upstream by at most the recovery time.
+	contradicted intervalSet
+	// unbounded is the part of unconfirmed in which a right clock gives the input of one that is too fast to be used.
+	unbounded intervalSet
 	// stepping is when a step may have been applied.
 	stepping intervalSet
 }
@@ -134,15 +126,11 @@ type clockTimeline struct {
 func (m *model) buildClockTimeline(t *timeline) {
 	c, maxDrift := &t.clock, m.scenario.Daemon.MaxDrift
 	edges := []time.Duration{min(m.scenario.GetLaunchTime(), m.truth.period.start), m.truth.period.end}
-	boots := []time.Duration{-infinity}
 	for _, fault := range t.faults {
-		switch {
-		case fault.Kind == plan.FaultClockStep && fault.External:
+		if fault.Kind == plan.FaultClockStep && fault.External {
 			c.beyondDrift = append(c.beyondDrift, interval{fault.Start, fault.End})
-		case fault.Kind == plan.FaultClockStep:
+		} else if fault.Kind == plan.FaultClockStep {
 			c.stepping = mergeIntervals(c.stepping, []interval{{fault.Start, fault.startedBy + 1}, {fault.End, fault.endedBy + 1}})
-		case fault.Kind.GetTraits().LosesMarker || fault.Kind == plan.FaultStandby:
-			boots = append(boots, fault.Start)
 		}
 		if fault.Kind == plan.FaultClockStep || fault.Kind == plan.FaultClockSlew {
 			edges = append(edges, min(max(fault.Start, edges[0]), edges[1]), min(max(fault.End, edges[0]), edges[1]))
@@ -151,96 +139,87 @@ func (m *model) buildClockTimeline(t *timeline) {
 	slices.Sort(edges)
 	edges = slices.Compact(edges)
 	for index, end := range edges[1:] {
-		segment := clockSegment{interval{edges[index], end}, m.plan.GetClockError(t.operator, edges[index]), m.plan.GetClockError(t.operator, end-1)}
+		start := edges[index]
+		segment := clockSegment{interval{start, end}, m.plan.GetClockError(t.operator, start), m.plan.GetClockError(t.operator, end-1)}
 		c.segments = append(c.segments, segment)
 		// The margin covers the rounding of the rate.
-		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(intervalSet{segment.findPeriodWithin(maxDrift + baseTolerance/2)}))
+		within := intervalSet{segment.findPeriodWithin(maxDrift + baseTolerance/2)}
+		c.beyondDrift = mergeIntervals(c.beyondDrift, intervalSet{segment.interval}.subtract(within))
+		lead := min(max(segment.startError, segment.endError), m.getEpochStart(maxCursorLead))
+		c.cursorAhead.addIf(lead > 2*maxDrift, interval{start, end + lead + maxDrift})
 	}
-	evidence := t.upstreams.current.intersect(t.responsive.subtract(t.partitioned))
-	var disputed intervalSet
+	reachable := t.responsive.subtract(mergeIntervals(t.partitioned, c.beyondDrift, c.stepping))
+	m.addClockRecoveries(t, t.upstreams.punctual.intersect(reachable))
+	m.addBoots(t, reachable)
+}
+
+// addClockRecoveries sets wrong. The correction of a wrong clock gives the input of a wrong step of a right one, until
+// evidence tells them apart.
+func (m *model) addClockRecoveries(t *timeline, evidence intervalSet) {
+	c := &t.clock
+	c.wrong = slices.Clone(c.beyondDrift)
 	for _, period := range c.beyondDrift {
-		// A correction against the Date of most upstreams cannot be told from a wrong step of a right clock. Duties
-		// can be missed then, but must not fire outside their slot.
-		// A Date fits a clock within both drifts, its truncation to seconds and the request's latency.
-		maxError := max(m.plan.GetClockError(t.operator, period.start).Abs(), m.plan.GetClockError(t.operator, period.end-1).Abs()) + 2*maxDrift + time.Second + m.plan.RequestBound
-		if shared := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool {
-			return state.ClockError.Abs() > maxDrift && state.ClockError.Abs() <= maxError && (state.ClockError > 0) == (m.plan.GetClockError(t.operator, period.end-1) > 0)
-		})); shared.contains(period.end - 1) {
-			disputed = mergeIntervals(disputed, []interval{{period.end, m.findSettledAt(t, evidence, shared.findNextEdge(period.end-1))}})
+		var maxError time.Duration
+		for _, segment := range c.selectSegments(period) {
+			maxError = max(maxError, segment.startError.Abs(), segment.endError.Abs())
+		}
+		hasLargeStep := maxError > 2*m.scenario.Daemon.MaxDrift || slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
+			return fault.Kind == plan.FaultClockStep && fault.Step.Abs() > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{fault.Start, fault.End})
+		})
+		c.wrong.addIf(hasLargeStep, interval{period.end, m.findRecoveryEnd(t, evidence, period.end)})
+		// A primary meets a step during its standby when it returns.
+		for _, fault := range t.faults {
+			isMetLater := hasLargeStep && fault.Kind == plan.FaultStandby && fault.IsActive(period.end)
+			c.wrong.addIf(isMetLater, interval{fault.End, m.findRecoveryEnd(t, evidence, fault.End)})
 		}
 	}
-	c.wrong = mergeIntervals(c.beyondDrift, disputed)
-	evidence = evidence.subtract(mergeIntervals(c.wrong, c.stepping))
-	for index, segment := range c.segments[1:] {
-		if keptError := c.segments[index].endError; (segment.startError - keptError).Abs() > 2*maxDrift {
-			c.wrong = mergeIntervals(c.wrong, []interval{{segment.start, m.findSettledAt(t, evidence, segment.start)}})
-			// A primary meets a step during its standby when it returns.
-			for _, fault := range t.faults {
-				c.wrong.addIf(fault.Kind == plan.FaultStandby && fault.IsActive(segment.start), interval{fault.End, m.findSettledAt(t, evidence, fault.End)})
-			}
-			var inside intervalSet
-			for _, later := range c.segments[index+1:] {
-				inside.extend(clockSegment{later.interval, later.startError - keptError, later.endError - keptError}.findPeriodWithin(maxDrift))
-			}
-			if keptError.Abs() <= maxDrift+baseTolerance {
-				c.kept = append(c.kept, clockSegment{interval{segment.start, inside.findNextEdge(-infinity)}, keptError, keptError})
-			}
+}
+
+// addBoots sets unconfirmed, contradicted and unbounded. A clock that has not run since the last commit can be wrong
+// by any amount, and must not move the cursor by over maxCursorLead epochs.
+func (m *model) addBoots(t *timeline, reachable intervalSet) {
+	c, maxLead := &t.clock, m.getEpochStart(maxCursorLead)
+	var recentHeads, wrongUpstreamClocks intervalSet
+	for _, u := range t.upstreams.members {
+		for _, state := range u.states {
+			limit := m.truth.GetSlotStart(state.lowestSlot+1) + maxLead
+			recentHeads.addIf(state.isAvailable && limit > state.start, interval{state.start, min(state.end, limit)})
+		}
+	}
+	for _, period := range t.upstreams.wrongClock {
+		wrongUpstreamClocks.extend(interval{period.start, period.end + m.longRecoveryTime})
+	}
+	// Each boot has the time until which the disk can lack commits.
+	boots := append([]loss{{at: -infinity, keptUntil: -infinity}}, t.historyLosses...)
+	for _, fault := range t.faults {
+		if fault.Kind == plan.FaultStandby {
+			boots = append(boots, loss{at: fault.End, keptUntil: fault.Start})
 		}
 	}
 	for _, boot := range boots {
-		start := t.runs[min(findSpan(t.runs, boot-1)+1, len(t.runs)):]
-		if len(start) > 0 {
-			unaccepted := interval{start[0].start, m.findSettledAt(t, evidence, start[0].start)}
-			c.unaccepted = mergeIntervals(c.unaccepted, []interval{unaccepted})
-			for _, period := range m.findSlowDatePeriods(t, unaccepted.start).selectOverlapping(unaccepted) {
-				c.spanningDates = mergeIntervals(c.spanningDates, []interval{{max(period.start, unaccepted.start), m.findSettledAt(t, evidence, period.end)}})
-				c.maxDateLag = max(c.maxDateLag, m.getDateLag(t, period))
+		run, _ := t.responsive.findFirstFit(boot.at, 0)
+		unconfirmed := interval{run.start, m.findRecoveryEnd(t, t.upstreams.punctual.intersect(reachable), run.start)}
+		c.unconfirmed.addIf(true, unconfirmed)
+		// The head must be seen, which takes an available upstream for the recovery time.
+		seenAt := infinity
+		for _, period := range recentHeads.intersect(reachable).selectAfter(run.start) {
+			start := max(period.start, run.start)
+			end := m.findRecoveryEnd(t, t.upstreams.available.intersect(reachable), start)
+			if recentHeads.overlaps(interval{end - m.scenario.Chain.SlotDuration, end}) {
+				seenAt = end
+				break
 			}
 		}
-	}
-}
-
-// getDateLag returns by how much the earliest time that a Date header of period allows can precede the operator's wall clock.
-func (m *model) getDateLag(t *timeline, period interval) time.Duration {
-	var upstreamLag, operatorLead time.Duration
-	for _, member := range t.upstreams.members {
-		for _, state := range selectSpans(member.states, period) {
-			upstreamLag = max(upstreamLag, -state.ClockError)
+		committing := reachable.subtract(mergeIntervals(t.diskBlocked, c.wrong, c.unbounded, c.contradicted))
+		committedAt := committing.findLastEnd(min(boot.at, boot.keptUntil) - 1)
+		// The lead is counted in whole epochs, from a commit in the last slot.
+		bounded := m.getEpochStart(m.getEpochAt(committedAt-m.scenario.Chain.SlotDuration)+maxCursorLead) - 2*m.scenario.Daemon.MaxDrift
+		if committedAt == -infinity {
+			bounded = -infinity
 		}
+		c.unbounded.addIf(max(bounded, run.start) < seenAt, interval{max(bounded, run.start), seenAt})
+		c.contradicted = c.unconfirmed.intersect(wrongUpstreamClocks)
 	}
-	for _, segment := range t.clock.selectSegments(period) {
-		operatorLead = max(operatorLead, segment.startError, segment.endError)
-	}
-	// A Date is truncated to seconds, and as old as its request.
-	return upstreamLag + operatorLead + time.Second + m.plan.RequestBound
-}
-
-// getDateDelay returns the part of window in which a span of the Date headers can hold a duty.
-func (c *clockTimeline) getDateDelay(window intervalSet) intervalSet {
-	if len(window) == 0 {
-		return nil
-	}
-	return c.spanningDates.intersect(intervalSet{{window[0].start, window[0].start + c.maxDateLag}})
-}
-
-// findSlowDatePeriods returns when more upstreams have a Date that excludes the clock of a boot as fast than are fit without
-// one. No operator can tell their slow clocks from a fast one of its own, whose early firings a successor would repeat.
-func (m *model) findSlowDatePeriods(t *timeline, bootedAt time.Duration) intervalSet {
-	limit := m.plan.GetClockError(t.operator, bootedAt) - m.scenario.Daemon.MaxDrift - max(m.scenario.Daemon.MaxDrift, minUpstreamDrift)
-	// An earlier Date rejects the clock or counts as a cache's. It is truncated to seconds, and as old as its request.
-	floor := limit - 2*m.scenario.Chain.SlotDuration - 3*time.Second - time.Second - m.plan.RequestBound
-	// A slow Date has two votes, any other fit member none, and an unfit one has one.
-	var votes []intervalSet
-	for index, slow := range t.upstreams.selectPeriods(func(state *upstreamState) bool {
-		return state.HasFault(beacontest.FaultWrongClock) && state.ClockError < limit && state.ClockError >= floor
-	}) {
-		member := t.upstreams.members[index]
-		if !member.sendsDate {
-			slow = nil
-		}
-		votes = append(votes, slow, intervalSet{{-infinity, infinity}}.subtract(member.fit.subtract(slow)))
-	}
-	return findMajority(votes)
 }
 
 // selectSegments includes a segment that ends at the start of period.
@@ -314,7 +293,7 @@ func (m *model) listWindows(t *timeline, dutyType duty.Type, slot duty.Slot) (wi
 	}
 	// Until its time sources have answered and a head has accepted its clock, every process uses the plain interval.
 	if recent := (interval{period.start - m.lease, period.end}); sources.canBePlain || !t.active.covers(recent) ||
-		t.clock.stepping.overlaps(recent) || t.clock.unaccepted.overlaps(period) {
+		t.clock.stepping.overlaps(recent) || t.clock.unconfirmed.overlaps(period) {
 		windows = append(windows, plain)
 	}
 	if m.getSourceError(slot) > 0 {
@@ -335,16 +314,6 @@ func (m *model) getDueBounds(t *timeline, dutyType duty.Type, slot duty.Slot) in
 	for _, segment := range t.clock.selectSegments(interval{period.start - m.delays.start, period.end}) {
 		dueTime := segment.findTime(m.getWallWindow(dutyType, slot).start)
 		bounds = interval{min(bounds.start, dueTime), max(bounds.end, dueTime)}
-	}
-	for _, kept := range t.clock.kept {
-		if dueTime := m.getWallWindow(dutyType, slot).start - kept.startError; kept.overlaps(period) {
-			validAt := kept.start
-			if slices.ContainsFunc(t.runs, func(run interval) bool { return kept.start < run.start && run.start < period.end }) {
-				validAt -= maxClockRecordAge // A later process continues the clock from its record.
-			}
-			margin := plan.Clock{RatePPM: keptClockRatePPM}.GetErrorAfter(period.end - validAt)
-			bounds = interval{min(bounds.start, dueTime-margin), max(bounds.end, dueTime+margin)}
-		}
 	}
 	return bounds
 }

@@ -125,7 +125,7 @@ func (c *checker) removeRepeatedReads(observations []*observation) []*observatio
 				continue
 			}
 			// Recovery can give an outcome to a record that an earlier read showed without one.
-			if earlier.Status == duty.Unconfirmed {
+			if earlier.Status == duty.Unconfirmed || event.subscriber == fromStore && c.isInterruptedCommit(earlier) {
 				*earlier = *event
 			}
 			if earlier.NodeFiredAt == event.NodeFiredAt || event.Status == duty.Unconfirmed {
@@ -158,10 +158,10 @@ func (c *checker) isRelistedRecord(earlier, later *observation, voided []*observ
 }
 
 // isInterruptedCommit reports whether a listing between a kill and a change of the disk, before the end of the record's slot, shows
-// it undecided. Such a record can be unsynced or saved ahead, and the next process can then fire its duties. A second delivery is
+// it. Such a record can be unsynced or saved ahead, and the next process can then fire its duties. A second delivery is
 // found in the stream.
 func (c *checker) isInterruptedCommit(event *observation) bool {
-	return event.Status == duty.Unconfirmed && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
+	return event.isDurable() && slices.ContainsFunc(c.operators[event.operator].faults, func(fault appliedFault) bool {
 		replacesDisk := fault.Kind.GetTraits().LosesData || fault.Kind == plan.FaultStandby
 		// A fence follows any other loss than that of the interrupted commit, and bars each duty that was due.
 		isUnfenced := fault.Kind == plan.FaultRestore || replacesDisk && c.scenario.Daemon.CommitLead > 0

@@ -37,7 +37,7 @@ type markerState struct {
 
 // getStoringPeriods returns when a process can date a fence and commit it.
 func (t *timeline) getStoringPeriods() intervalSet {
-	return t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.spanningDates, t.clock.unaccepted))
+	return t.responsive.subtract(mergeIntervals(t.diskBlocked, t.clock.wrong, t.clock.unconfirmed))
 }
 
 // addDowntimeFences follows the marker through the runs. The fences of history losses must have been added.
@@ -124,33 +124,30 @@ func (m *model) addFence(t *timeline, added fence) {
 	t.fences = append(t.fences, added)
 }
 
-// getDateLead returns by how much Date headers can postpone a fence that is requested in period. Unless most upstreams
-// contradict them, no operator can tell their fast clocks from a slow one of its own, on which it would repeat duties.
+// getDateLead returns by how much upstreams with fast clocks can postpone a fence that is requested in period. Unless
+// a majority contradicts them, they give the input of a slow clock of the operator, on which it would repeat duties.
 func (m *model) getDateLead(t *timeline, period interval) (lead time.Duration) {
-	maxHeadAge := 2*m.scenario.Chain.SlotDuration + 3*time.Second
-	ownError := m.plan.GetClockError(t.operator, period.end)
-	period.end += maxHeadAge
-	// A Date is truncated to seconds, and is as old as its request. One that certainly leads by over maxHeadAge is ignored.
-	maxDrift, dateWidth := m.scenario.Daemon.MaxDrift, time.Second+m.plan.RequestBound
-	isAhead := func(state *upstreamState) bool {
-		return state.ClockError > max(maxDrift, ownError) && state.ClockError-ownError <= maxHeadAge+dateWidth+maxDrift+m.getFenceMargin()
-	}
-	contradicting := t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit && !isAhead(state) })
-	for index, u := range t.upstreams.members {
+	period.end += m.longRecoveryTime
+	var rightClocks []intervalSet
+	for _, u := range t.upstreams.members {
 		if !u.sendsDate {
-			contradicting[index] = nil
+			rightClocks = append(rightClocks, nil)
 			continue
 		}
+		rightClocks = append(rightClocks, u.available.subtract(u.wrongClock))
 		for _, state := range selectSpans(u.states, period) {
-			if isAhead(state) {
-				lead = max(lead, state.ClockError-ownError+dateWidth)
+			for _, fault := range state.Faults {
+				if fault.Kind == beacontest.FaultWrongClock && fault.Step > 0 {
+					// A Date is truncated to seconds, and is as old as its request.
+					lead = max(lead, fault.Step+2*m.scenario.Daemon.MaxDrift+time.Second+m.plan.RequestBound)
+				}
 			}
 		}
 	}
-	if findMajority(contradicting).covers(period) {
+	if findMajority(rightClocks).covers(period) {
 		return 0
 	}
-	return min(lead, maxHeadAge)
+	return min(lead, 2*m.lease)
 }
 
 // getFenceMargin returns how far a fence reaches past the latest time of its request.
@@ -168,7 +165,7 @@ func (m *model) getFencedPeriod(t *timeline, dutyType duty.Type, slot duty.Slot)
 		latest := f.end + min(max(m.plan.GetClockError(t.operator, f.end), -maxDrift), maxDrift) + maxDrift
 		isEpochReached := dutyType == duty.Attester && m.getEpochAt(latest) >= epoch
 		isEpochBarred := isEpochReached && !f.barsEpoch && f.downSince < m.getEpochStart(epoch) ||
-			isEpochReached && f.barsEpoch && m.getSettlement(t, m.getSettlementKey(dutyType, slot)).lockedAt > f.keptUntil
+			isEpochReached && f.barsEpoch && m.getSettlement(t, dutyType, slot).lockedAt > f.keptUntil
 		if m.getSlotInterval(slot).start <= f.end+2*maxDrift+m.getFenceMargin() || isEpochBarred {
 			start = min(start, f.start)
 		}
@@ -183,7 +180,7 @@ func (m *model) listLockableRoots(t *timeline, key setKey, root duty.Root, insta
 		return nil
 	}
 	boundary, firstSlot := m.truth.getBoundary(key), m.truth.GetFirstSlot(key.epoch)
-	settled := m.getSettlement(t, m.getSettlementKey(key.dutyType, firstSlot)).settled
+	settled := m.getSettlement(t, key.dutyType, firstSlot).settled
 	return t.listOtherRoots(boundary, root, interval{m.getEpochStart(key.epoch), instant}, func(state *upstreamState, served duty.Root, shown interval) bool {
 		// A checkpoint names no dependent root, so behind a balancer it can come from another backend than the root.
 		return slices.ContainsFunc(state.Heads, func(head beacontest.Block) bool {

@@ -49,9 +49,7 @@ func (c *checker) checkFiring(event *observation) {
 		return
 	}
 	use := rootUse{c.timelines[event.operator], c.truth.getSetKey(event.Type, event.Slot), event.Slot, event.DependentRoot, c.getSlotInterval(event.Slot), event.source}
-	if !c.isMisnamed(use) {
-		c.checkDefinitions(event)
-	}
+	c.checkDefinitions(event)
 	// The promises assume a wall clock within max-drift.
 	if use.clock.beyondDrift.overlaps(use.period) || use.clock.stepping.overlaps(use.period) && use.clock.wrong.overlaps(use.period) ||
 		c.operators[event.operator].earlySlots.contains(use.period.start) || c.mayHaveSlowClock(event) {

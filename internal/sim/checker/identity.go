@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
@@ -51,7 +52,7 @@ func (c *checker) checkIdentities(operator int, observations []*observation) {
 			c.checkSingleOutcome(event, subscriber, delivered)
 		}
 		for _, event := range bySubscriber[fromStore] {
-			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) {
+			if validator, isMissing := delivered.findMissing(event, isSubscribed); isMissing && event.isFired() && c.mustBeDelivered(subscriber, event) && !c.mayHideAbort(event, missed) {
 				c.addViolation("P1 stored_not_delivered", operator, event.Slot, "%s: %s never received validator %d",
 					c.describeEvent(event), c.plan.Subscribers[subscriber].Name, validator)
 			}
@@ -65,8 +66,7 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		isReported := false
 		for _, validator := range event.Validators {
 			key := getIdentity(event, validator)
-			// After a crash, a stream can report as unconfirmed what it has delivered as fired.
-			if earlier := index[key]; earlier != nil && event.subscriber != fromStore && event.Status == duty.Unconfirmed && event.Slot == earlier.Slot {
+			if earlier := index[key]; earlier != nil && c.isRedelivery(earlier, event) {
 				continue
 			} else if earlier != nil && !isReported {
 				isReported = true
@@ -76,6 +76,32 @@ func (c *checker) indexIdentities(operator int, events []*observation) identityI
 		}
 	}
 	return index
+}
+
+// isRedelivery reports whether a stream can have sent one record as earlier and as later. After a restart it repeats a
+// slot's firings for a cursor that the store lacks, and a record that was saved ahead can have lost its outcome.
+func (c *checker) isRedelivery(earlier, later *observation) bool {
+	if later.subscriber == fromStore || later.Slot != earlier.Slot {
+		return false
+	}
+	hasRestarted := c.timelines[later.operator].getRunStart(later.at) > earlier.at-c.delays.delivery ||
+		c.plan.Subscribers[later.subscriber].Delay > 0 && c.timelines[later.operator].getRunStart(later.at) > c.getSlotInterval(later.Slot).start
+	isSameRecord := later.NodeFiredAt == earlier.NodeFiredAt && later.DependentRoot == earlier.DependentRoot
+	return later.Status == duty.Unconfirmed || hasRestarted && isSameRecord
+}
+
+// mayHideAbort reports whether a stored firing can have been aborted by a frame that was not durable when its process
+// ended, or when the store was copied or listed. missed holds the operator's misses of the same type and epoch.
+func (c *checker) mayHideAbort(event *observation, missed []*observation) bool {
+	t, slot := c.timelines[event.operator], c.getSlotInterval(event.Slot)
+	isReported := slices.ContainsFunc(missed, func(miss *observation) bool { return miss.Voided && miss.Slot == event.Slot })
+	isDelayed := t.diskBlocked.overlaps(slot) || t.getSyncLatency(slot) > 0 || t.paused.overlaps(slot)
+	commitTime := minActionTime + storeSyncCount*t.getSyncLatency(slot)
+	commit, _ := t.responsive.subtract(t.diskBlocked).findFirstFit(slot.end, commitTime)
+	pending := interval{slot.start, commit.start + commitTime}
+	isPending := func(at time.Duration) bool { return pending.overlaps(interval{at, at}) }
+	isInterrupted := slices.ContainsFunc(t.losses, func(end loss) bool { return isPending(end.at) || isPending(end.keptUntil) })
+	return (isReported || isDelayed) && (isInterrupted || isPending(event.at))
 }
 
 // checkSingleOutcome rejects a report, by the store or to subscriber, that a duty missed which subscriber got as fired.

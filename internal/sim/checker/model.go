@@ -17,18 +17,14 @@ const (
 	minActionTime = 100 * time.Millisecond
 	// maxFiringDelay is the delay above which a required firing counts as lost.
 	maxFiringDelay = 1100 * time.Millisecond
-	// probeTimeout is the time in which a healthy upstream answers a probe, and a lease's excess over one slot.
-	probeTimeout = 3 * time.Second
-	// lagLimit is the number of slots by which an upstream must be behind another to lose its vote.
+	// responseTimeout is the time in which a healthy upstream answers, and a lease's excess over one slot.
+	responseTimeout = 3 * time.Second
+	// lagLimit is the number of slots by which an upstream must be behind a healthy one to be disregarded.
 	lagLimit = 8
-	// stallDelay is the time after which an upstream that has not imported a block loses a tie.
-	stallDelay = time.Second
 	// eventLatency bounds the transport and the processing of an upstream's event.
 	eventLatency = 100 * time.Millisecond
 	// storeSyncCount is the number of syncs until a set, a lock or a fence is stored: two, each behind one in progress.
 	storeSyncCount = 4
-	// maxPrefetchWindow follows the first 3% of an epoch. Operators spread their fetches of the next epoch over it.
-	maxPrefetchWindow = 45 * time.Second
 	// maxCursorLead is the number of epochs by which a wrong clock may move the slot cursor ahead of true time.
 	maxCursorLead = 2
 )
@@ -54,9 +50,9 @@ type model struct {
 	clusterIndices []int32
 
 	lease time.Duration
-	// A set settles in shortSettleTime while no upstream has a fault, and otherwise in longSettleTime.
-	shortSettleTime, longSettleTime time.Duration
-	timeSources                     timeSourceModel
+	// The recovery time is shortRecoveryTime while no upstream has a fault, and otherwise longRecoveryTime.
+	shortRecoveryTime, longRecoveryTime time.Duration
+	timeSources                         timeSourceModel
 	// faultyEndpoints has the endpoint of each committee type to which a fault of the plan is restricted.
 	faultyEndpoints [duty.TypeCount]beacontest.Endpoint
 	// timelines is indexed by operator.
@@ -64,8 +60,8 @@ type model struct {
 }
 
 func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node) (*model, error) {
-	m := &model{plan: p, scenario: p.Scenario, isUpgrade: observed.IsUpgrade, lease: p.Scenario.Chain.SlotDuration + probeTimeout, timeSources: newTimeSourceModel(p)}
-	m.shortSettleTime, m.longSettleTime = 3*p.RequestBound, m.lease+probeTimeout+4*p.RequestBound
+	m := &model{plan: p, scenario: p.Scenario, isUpgrade: observed.IsUpgrade, lease: p.Scenario.Chain.SlotDuration + responseTimeout, timeSources: newTimeSourceModel(p)}
+	m.shortRecoveryTime, m.longRecoveryTime = 3*p.RequestBound, m.lease+responseTimeout+4*p.RequestBound
 	if !observed.IsVirtualTime {
 		m.delays = hostDelays{start: 500 * time.Millisecond, signal: 20 * time.Millisecond, delivery: 50 * time.Millisecond}
 	}
@@ -89,7 +85,7 @@ func newModel(p *plan.Plan, observed *history.History, nodes []*beacontest.Node)
 			return nil, err
 		}
 	}
-	m.truth = newGroundTruth(p, nodes, interval{max(m.scenario.GetLaunchTime()-m.longSettleTime, 0), m.scenario.GetEndTime() + m.longSettleTime})
+	m.truth = newGroundTruth(p, nodes, interval{max(m.scenario.GetLaunchTime()-m.longRecoveryTime, 0), m.scenario.GetEndTime() + m.longRecoveryTime})
 	return m, nil
 }
 

@@ -67,34 +67,9 @@ func (c *checker) checkUnsignalledExit(exit processRecord) {
 	case t.external.contains(exit.At):
 	case run.getLength() <= c.delays.start+maxFiringDelay && hasReadError:
 		c.report.KnownBugs["start-exits-on-read-error"]++
-	case !c.isRefusedStart(t, exit.At):
+	case !t.isRefusedStart(exit.At):
 		c.addViolation("run unexpected_exit", exit.Operator, slot, "the process exited with code %d at %s without a signal", exit.ExitCode, c.formatOffset(slot, exit.At))
 	}
-}
-
-// isRefusedStart reports whether a process that exits at instant cannot tell its situation from a wrong configuration:
-// none of its upstreams has its genesis, and its disk can lack the spec and the duties with which it would go on.
-func (m *model) isRefusedStart(t *timeline, instant time.Duration) bool {
-	run := interval{t.getRunStart(instant), instant}
-	hasOtherGenesis := func(state *upstreamState) bool { return state.hasOtherBlocks }
-	hasNoUpstream := !slices.ContainsFunc(t.upstreams.selectPeriods(hasOtherGenesis), func(set intervalSet) bool { return !set.overlaps(run) })
-	isCorrupted := slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
-		return fault.Kind == plan.FaultCorrupt && fault.Start <= run.start && !t.storing.intersect(t.upstreams.fit).overlaps(interval{fault.End + m.longSettleTime, run.start})
-	})
-	if isCorrupted && t.otherChain.overlaps(run) { // The disk itself is bound to another genesis.
-		return true
-	}
-	mayLackSpec := slices.ContainsFunc(append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...), func(event loss) bool {
-		storing := t.storing.intersect(t.upstreams.fit)
-		for _, fault := range t.faults {
-			if fault.Kind == plan.FaultStandby && event.at < fault.Start && fault.End <= run.start {
-				storing = storing.subtract(intervalSet{{fault.Start, fault.End}}) // That process has stored the spec on its own disk.
-			}
-		}
-		stored, _ := storing.findFirstFit(event.at, m.longSettleTime)
-		return event.isNewDisk && event.at <= run.start && stored.start+m.longSettleTime > run.start
-	})
-	return (m.scenario.Daemon.KnowsNetwork && mayLackSpec || isCorrupted) && hasNoUpstream && !t.upstreams.fit.covers(interval{run.start, run.start + m.shortSettleTime})
 }
 
 func (c *checker) checkCancellation(signal processRecord, later []processRecord) {

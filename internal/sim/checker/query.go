@@ -33,6 +33,18 @@ func (c *checker) checkQuery(source *sourceState, query *history.Query) {
 		c.addQueryViolation("P3 wrong_answer", query, "the status is none of the three results")
 	} else if query.Status != duty.Unresolved && !t.otherChain.overlaps(period) {
 		c.checkAnswer(use, query)
+		c.recordAnswer(use, query)
+	}
+}
+
+// recordAnswer notes that the process has resolved a set. With a changing list, an answer covers only a part of it.
+func (c *checker) recordAnswer(use rootUse, query *history.Query) {
+	if query.Status != duty.Assigned || use.root.IsZero() || len(c.timelines[use.operator].variants) > 0 {
+		return
+	}
+	set, prompt := answeredSet{use.key, use.root}, c.getPromptSettlement(use.timeline, query.Type, query.Slot)
+	if !prompt.settled.contains(use.answerTimes[set]) {
+		use.answerTimes[set] = query.ReceivedAt
 	}
 }
 
@@ -52,8 +64,12 @@ func (c *checker) checkAvailability(source *sourceState, query *history.Query) {
 // violation only without a cause.
 func (c *checker) checkResolution(use rootUse, query *history.Query) {
 	period := c.widenPeriod(use.period)
+	settled := c.getSettledPeriods(use.timeline, use.key, query.Slot, period)
+	if query.Reason == duty.ReasonUnverified { // The process has fetched the set.
+		settled = c.getPromptSettlement(use.timeline, query.Type, query.Slot).getPeriods(use.key)
+	}
 	if c.getSlotInterval(query.Slot).end <= period.end+2*c.scenario.Daemon.MaxDrift || c.findSeat(query.Operator, query.Validator) < 0 ||
-		!c.truth.IsEnabled(query.Type, use.key.epoch) || !use.active.covers(period) || !c.isSettled(use.timeline, query.Type, query.Slot, period) {
+		!c.truth.IsEnabled(query.Type, use.key.epoch) || !use.active.covers(period) || !settled.covers(period) {
 		return
 	}
 	summary := &c.report.UnresolvedWhileSettled
@@ -69,13 +85,13 @@ func (c *checker) checkResolution(use rootUse, query *history.Query) {
 // hasUnresolvedCause reports whether the operator can have been unable to confirm a settled set during period. A fault
 // of one upstream is a cause only if no fault-free one has had a block within a lease, or if an upstream has shown another root.
 func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period interval) bool {
-	recent := interval{period.start - c.longSettleTime, period.end}
-	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && c.canCursorLead(use.timeline, period) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
+	recent := interval{period.start - c.longRecoveryTime, period.end}
+	if !use.active.covers(recent) || query.Reason == duty.ReasonPruned && use.clock.cursorAhead.overlaps(period) || use.clock.stepping.overlaps(recent) || slices.ContainsFunc(c.plan.Faults, func(fault plan.Fault) bool {
 		changesCluster := fault.HasTarget(query.Operator) && slices.ContainsFunc(fault.Validators, func(v duty.ValidatorIndex) bool {
 			return query.IsSlotQuery || c.getCluster(v) == c.getCluster(query.Validator)
 		})
 		isRecentReorg := (fault.Kind == plan.FaultReorg || fault.Kind == plan.FaultRevert) &&
-			period.overlaps(interval{fault.Start, fault.Start + c.getSettleTime(use.timeline, period.start)})
+			period.overlaps(interval{fault.Start, fault.Start + c.getRecoveryTime(use.timeline, period.start)})
 		return isRecentReorg || changesCluster && recent.overlaps(interval{fault.Start, fault.End})
 	}) {
 		return true
@@ -92,8 +108,8 @@ func (c *checker) hasUnresolvedCause(use rootUse, query *history.Query, period i
 	needsProbe := c.truth.GetSlotStart(head.Slot)+c.lease <= period.end
 	// After a fault, only the next block may confirm a head that the upstream has returned to.
 	if recent.start = min(recent.start, c.truth.GetSlotStart(head.Slot)); !use.upstreamFaults.overlaps(recent) {
-		// A probe takes up to two requests, and must return within probeTimeout to renew a lease before its end.
-		return needsProbe && 2*c.plan.RequestBound >= probeTimeout
+		// A probe takes up to two requests, and must return within responseTimeout to renew a lease before its end.
+		return needsProbe && 2*c.plan.RequestBound >= responseTimeout
 	}
 	boundary := min(c.truth.getBoundary(use.key), c.getEpochAt(period.start))
 	return use.upstreams.hasOtherRoot(boundary, getSpan(c.truth.listBoundaryRoots(boundary), period.start).root, recent) ||
@@ -133,7 +149,7 @@ func (c *checker) checkAnswer(use rootUse, query *history.Query) {
 	}
 	if problem := c.describeStaleAnswer(use); problem != "" {
 		c.addQueryViolation("P3 stale_answer", query, "%s", problem)
-	} else if (query.Status != status || query.Digest != sum) && !c.isMisnamed(use) {
+	} else if query.Status != status || query.Digest != sum {
 		c.addQueryViolation("P3 wrong_answer", query, "the digest is %08x, expected %s with digest %08x", query.Digest, status, sum)
 	}
 }

@@ -9,10 +9,6 @@ import (
 	"bifrost.internal/dutyd/duty"
 )
 
-// maxProbeRequestCount is the number of requests in a row that confirm an unannounced root: two probes of two requests
-// each, and the proof of the chain.
-const maxProbeRequestCount = 5
-
 // missClass says why a firing did not happen. docs/checker.md defines each.
 type missClass string
 
@@ -71,7 +67,7 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 		return result
 	}
 	if fails("clock_fault", usable) || fails("operator_down", usable.intersect(t.running)) || fails("operator_paused", usable.subtract(t.paused)) ||
-		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.getDateDelay(window))) ||
+		fails("validator_unlisted", usable.subtract(t.unlisted)) || fails("clock_fault", usable.subtract(t.clock.wrong).subtract(t.clock.contradicted)) ||
 		fails("chain_unknown", usable.subtract(t.otherChain)) {
 		return result
 	}
@@ -80,68 +76,57 @@ func (m *model) judgeWindow(t *timeline, dutyType duty.Type, slot duty.Slot, roo
 	if length += syncTime; fails("disk_fault", usable.subtract(t.diskBlocked)) || fails("history_unknown", usable.subtract(m.getFencedPeriod(t, dutyType, slot))) {
 		return result
 	}
-	able, settled := usable, m.getSettlement(t, m.getSettlementKey(dutyType, slot)).getPeriods(key)
-	if fails("unsettled_after_reorg", usable.intersect(intervalSet{root.interval})) || fails("unsettled_upstream_fault", usable.intersect(settled)) ||
-		fails("clock_fault", usable.subtract(m.getUnacceptedPeriods(t, slot, period))) {
-		if result.exemption == "unsettled_upstream_fault" {
-			result.exemption = m.classifyUnsettled(t, key, slot, root, able)
-		}
+	able, settled := usable, m.getSettledPeriods(t, key, slot, period)
+	if fails("unsettled_after_reorg", usable.intersect(intervalSet{root.interval})) {
+		return result
+	}
+	if fails("unsettled_upstream_fault", usable.intersect(settled)) {
+		result.exemption = m.classifyUnsettled(t, key, slot, root, able)
+		return result
+	}
+	if fails("clock_fault", usable.subtract(t.clock.unbounded)) {
 		return result
 	}
 	first, _ := usable.findFirstFit(-infinity, length)
-	recent := interval{first.start - m.longSettleTime, first.end}
-	delay := maxFiringDelay + m.getVoteTime(t, key, root.root, recent)
+	recent := interval{first.start - m.longRecoveryTime, first.end}
+	// While an upstream shows another root, the operator may wait for evidence until its deadline.
+	delay := maxFiringDelay
+	if key.hasRoot() && t.upstreamFaults.overlaps(recent) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, recent) {
+		delay = period.getLength()
+	}
 	long, _ := usable.findFirstFit(-infinity, delay+syncTime)
 	result.requiredAt, result.lateAt, result.isDisturbed = first.start, long.start+delay+syncTime, first.start > result.dueTime || syncTime > 0
 	before := interval{result.dueTime - m.scenario.Daemon.CommitLead, first.start}
-	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longSettleTime, before.end})
+	isContested := key.hasRoot() && !settled.covers(before) && t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root.root, interval{before.start - m.longRecoveryTime, before.end})
 	result.mayHaveRecord = isContested || t.clock.wrong.overlaps(before) || slices.ContainsFunc(t.losses, func(event loss) bool { return before.overlaps(interval{event.at, event.at}) })
 	// A firing may wait for up to delay while the upstreams cannot confirm its root. Until a fault interrupts
 	// that wait or slows the sync after it beyond minActionTime, the run equals one without the fault, in which the wait is no loss.
-	mayWait := t.upstreamFaults.overlaps(recent) || t.clock.spanningDates.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
+	mayWait := t.upstreamFaults.overlaps(recent) || !t.active.covers(recent) || root.start > recent.start
 	if last, _ := usable.findFirstFit(window.getBounds().end-length, length); mayWait && long.start == infinity && (last.start == infinity || syncTime >= minActionTime) {
 		result.exemption = "interrupted"
-	} else if key.hasRoot() && long.start == infinity && t.upstreams.unproven.overlaps(interval{usable.getBounds().end - length, usable.getBounds().end}) {
-		result.exemption = "unsettled_upstream_fault" // A contradicted root does not fire at the end of its window either.
 	}
 	return result
 }
 
-// getVoteTime returns how long the vote on root can last beyond maxFiringDelay. It is zero unless an upstream has
-// shown another root during period. The vote then awaits the slowest upstream's probe, or its timeout.
-func (m *model) getVoteTime(t *timeline, key setKey, root duty.Root, period interval) (voteTime time.Duration) {
-	if !key.hasRoot() || !t.upstreams.hasOtherRoot(m.truth.getBoundary(key), root, period) {
-		return 0
+// getSettledPeriods returns when a set is settled. One with which the process has answered a query was resolved,
+// however early that was.
+func (m *model) getSettledPeriods(t *timeline, key setKey, slot duty.Slot, period interval) intervalSet {
+	settled := m.getSettlement(t, key.dutyType, slot).getPeriods(key)
+	answeredAt, isAnswered := t.answerTimes[answeredSet{key, m.truth.getRootPeriod(key, period.start).root}]
+	if !isAnswered || settled.covers(period) {
+		return settled
 	}
-	for _, u := range t.upstreams.members {
-		for _, state := range selectSpans(u.states, period) {
-			voteTime = max(voteTime, maxProbeRequestCount*min(state.ExtraLatency, probeTimeout))
-			// Such an upstream can leave a probe unanswered, or answer with a root that is not believed at once.
-			if !state.isFit || len(state.Heads) > 1 || state.abandonedSlot > 0 {
-				voteTime = max(voteTime, probeTimeout)
-			}
-		}
-	}
-	return voteTime
-}
-
-// getUnacceptedPeriods returns when, after a boot, no known head lets the clock be used for slot.
-func (m *model) getUnacceptedPeriods(t *timeline, slot duty.Slot, period interval) intervalSet {
-	if !t.clock.unaccepted.overlaps(period) {
-		return nil
-	}
-	hasRecentHead := m.getSettlement(t, m.getSettlementKey(duty.Attester, slot)).final
-	// A head of the previous epoch accepts the clock until this epoch may have ended.
-	limit := m.getEpochStart(m.truth.GetEpoch(slot)+1) - m.scenario.Daemon.MaxDrift - m.plan.GetClockError(t.operator, period.end)
-	return t.clock.unaccepted.subtract(hasRecentHead.subtract(t.upstreams.misdated).intersect(intervalSet{{-infinity, limit}}))
+	resolved := intervalSet{{answeredAt, t.running.subtract(t.unlisted).findNextEdge(answeredAt)}}
+	prompt := m.getPromptSettlement(t, key.dutyType, slot).settled
+	return mergeIntervals(settled, resolved.intersect(prompt.selectOverlapping(interval{answeredAt, answeredAt})))
 }
 
 // classifyUnsettled names the reason for which a set was not settled while the process was able to act.
 func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root rootPeriod, able intervalSet) missClass {
 	boundary := m.getSettlementKey(key.dutyType, slot).boundary
-	prompt := m.getSettlement(t, settlementKey{boundary, m.getEpochStart(boundary), m.faultyEndpoints[key.dutyType]}).getPeriods(key)
+	prompt := m.getPromptSettlement(t, key.dutyType, slot).getPeriods(key)
 	end := able.getBounds().end
-	recent := interval{end - m.getSettleTime(t, end) - minActionTime, end}
+	recent := interval{end - m.getRecoveryTime(t, end) - minActionTime, end}
 	_, settlesWithoutPrefetch := able.intersect(prompt).findFirstFit(-infinity, minActionTime)
 	switch {
 	case settlesWithoutPrefetch:
@@ -159,7 +144,10 @@ func (m *model) classifyUnsettled(t *timeline, key setKey, slot duty.Slot, root 
 // describeSettlement states why the operator had to hold a set at instant.
 func (m *model) describeSettlement(t *timeline, dutyType duty.Type, slot duty.Slot, instant time.Duration) string {
 	key, settlementKey := m.truth.getSetKey(dutyType, slot), m.getSettlementKey(dutyType, slot)
-	settled := m.getSettlement(t, settlementKey).getPeriods(key)
+	settled := m.getSettlementByKey(t, settlementKey).getPeriods(key)
+	if !settled.contains(instant) {
+		settled = m.getPromptSettlement(t, dutyType, slot).exclusive
+	}
 	return fmt.Sprintf("the set of root %.10s is settled since %s; the process started at %s; %s", m.truth.getRootPeriod(key, instant).root,
 		m.formatTime(settled.findStart(instant)), m.formatTime(t.getRunStart(instant)), t.upstreams.describeStates(settlementKey.boundary, instant))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"bifrost.internal/dutyd/beacontest"
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/sim/history"
 )
@@ -24,28 +23,23 @@ func (c *checker) widenPeriod(period interval) interval {
 	return interval{period.start - c.tolerance, period.end + c.tolerance}
 }
 
-// isOverruled reports whether a root was used while the set was settled under another one.
+func (c *checker) isCanonical(use rootUse) bool {
+	return c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period))
+}
+
+// isOverruled reports whether another root than the canonical one was used while the upstreams excluded that.
 func (c *checker) isOverruled(use rootUse) bool {
-	period := c.widenPeriod(use.period)
-	return !c.truth.isCanonicalDuring(use.key, use.root, period) && c.isSettled(use.timeline, use.key.dutyType, use.slot, period)
+	return !c.isCanonical(use) &&
+		c.getPromptSettlement(use.timeline, use.key.dutyType, use.slot).exclusive.covers(c.widenPeriod(use.period))
 }
 
-// isMisnamed reports whether an upstream has served other duties under the root, so that it does not determine them.
-func (c *checker) isMisnamed(use rootUse) bool {
-	boundary := c.truth.getBoundary(use.key)
-	requested := interval{c.getEpochStart(boundary) - c.getEpochStart(maxCursorLead), use.period.end}
-	return !c.truth.isCanonicalDuring(use.key, use.root, use.period) && use.upstreams.hasState(requested, func(state *upstreamState) bool {
-		return state.HasFault(beacontest.FaultWrongDependentRoot) && slices.Contains(state.listRoots(boundary).misnamed, use.root)
-	})
-}
-
-// findLastConfirmation returns the last time from which an upstream can have confirmed the root, or -infinity if that
-// precedes since.
-func (c *checker) findLastConfirmation(use rootUse, since time.Duration) time.Duration {
+// findLastServed returns the last time at which an upstream can have named the root, or -infinity if that precedes since.
+func (c *checker) findLastServed(use rootUse, since time.Duration) time.Duration {
 	// An event can be delivered until the end of its slot.
-	period, last := interval{since - c.scenario.Chain.SlotDuration - 2*c.scenario.Daemon.MaxDrift, use.period.end + c.tolerance}, -infinity
+	period := interval{since - c.scenario.Chain.SlotDuration - 2*c.scenario.Daemon.MaxDrift, use.period.end + c.tolerance}
+	last := -infinity
 	for index := 0; index < len(use.upstreams.members) && last < period.end; index++ {
-		last = max(last, use.upstreams.members[index].findLastConfirmation(c.truth.getBoundary(use.key), use.root, period))
+		last = max(last, use.upstreams.members[index].findLastServed(c.truth.getBoundary(use.key), use.root, period))
 	}
 	return last
 }
@@ -56,91 +50,113 @@ func (c *checker) describeStaleAnswer(use rootUse) string {
 		return ""
 	}
 	leaseStart := use.period.start - c.tolerance - c.lease - eventLatency
-	// An event that waited during a pause cannot be told from one that was sent at the end of its slot.
+	// An event that waited during a pause gives the input of one that was sent at the end of its slot.
 	if use.paused.overlaps(interval{leaseStart, use.period.start}) {
 		leaseStart -= c.scenario.Chain.SlotDuration + 2*c.scenario.Daemon.MaxDrift
 	}
-	confirmedAt := c.findLastConfirmation(use, leaseStart)
-	switch {
-	case confirmedAt < leaseStart:
-		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start))
-	case c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)):
+	switch servedAt := c.findLastServed(use, leaseStart); {
+	case servedAt < leaseStart:
+		return fmt.Sprintf("no upstream has served root %.10s for a lease of %s; %s", use.root, c.lease, c.describeUpstreams(use))
+	case c.isCanonical(use):
 		return ""
 	case c.isOverruled(use):
-		return fmt.Sprintf("it names root %.10s, but %s", use.root, c.describeSettlement(use.timeline, use.key.dutyType, use.slot, use.period.start))
+		settlement := c.describeSettlement(use.timeline, use.key.dutyType, use.slot, use.period.start)
+		return fmt.Sprintf("it names root %.10s, but %s", use.root, settlement)
+	default:
+		return c.describeNotice(use, servedAt, false)
 	}
-	for index, u := range use.upstreams.members {
-		// Only an upstream that leaves a root ends the others' leases on it, and a response ends its own only.
-		hasLeft := u.findLastConfirmation(c.truth.getBoundary(use.key), use.root, interval{confirmedAt - c.lease, use.period.end}) == confirmedAt
-		if toldAt := c.findNoticeTime(use, index, confirmedAt, len(use.upstreams.members) == 1, 0); hasLeft && toldAt < use.period.start {
-			return c.describeNotice(use, confirmedAt, toldAt)
-		}
-	}
-	return ""
 }
 
-// describeOrphanedFiring returns why a firing under the root is wrong even if its set is not settled, or "" if it is not:
-// no upstream has ever served it, or none still does and most of them, with all that recently did, have told the process so.
+// describeOrphanedFiring returns why a firing under the root is wrong under any outcome, or "" if it is not.
 func (c *checker) describeOrphanedFiring(use rootUse) string {
-	if c.truth.isCanonicalDuring(use.key, use.root, c.widenPeriod(use.period)) {
+	if c.isCanonical(use) {
 		return ""
 	}
-	confirmedAt := c.findLastConfirmation(use, -infinity)
-	if confirmedAt == -infinity {
+	servedAt := c.findLastServed(use, -infinity)
+	if servedAt == -infinity {
 		return fmt.Sprintf("no upstream has ever served root %.10s", use.root)
 	}
-	lastToldAt, toldCount := -infinity, 0
-	for index, u := range use.upstreams.members {
-		// A response that disagrees causes a probe, which takes up to two requests.
-		if toldAt := c.findNoticeTime(use, index, confirmedAt, true, 2*(c.plan.RequestBound+getSpan(u.states, confirmedAt).ExtraLatency)); toldAt < use.period.start {
-			lastToldAt, toldCount = max(lastToldAt, toldAt), toldCount+1
-		} else if recent := (interval{use.period.start - c.longSettleTime, use.period.end}); u.findLastConfirmation(c.truth.getBoundary(use.key), use.root, recent) >= recent.start {
-			return ""
-		}
-	}
-	if 2*toldCount > len(use.upstreams.members) {
-		return c.describeNotice(use, confirmedAt, lastToldAt)
-	}
-	return ""
+	return c.describeNotice(use, servedAt, true)
 }
 
-// findNoticeTime returns the time by which one upstream had told the running process of the canonical root, after the
-// last confirmation of the root in use. A response counts only if acceptsResponse, and after responseDelay.
-func (c *checker) findNoticeTime(use rootUse, index int, confirmedAt time.Duration, acceptsResponse bool, responseDelay time.Duration) time.Duration {
-	u, toldAt := use.upstreams.members[index], infinity
-	if !u.faulty.overlaps(interval{confirmedAt - c.longSettleTime, confirmedAt}) && use.active.covers(interval{confirmedAt - c.shortSettleTime, use.period.start}) &&
-		!use.partitioned.overlaps(interval{confirmedAt - c.longSettleTime, confirmedAt}) {
-		toldAt = confirmedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{confirmedAt, use.period.start})
+// describeNotice says when the process was told that the root is orphaned, or returns "" if that was not before its use.
+// No upstream has served the root after servedAt.
+//
+// An upstream that has served the root and is silent gives the input of a healthy one beside a fork, until its response
+// is overdue. Only a firing may wait for that, if the upstream that served the root last has reported the reorg.
+func (c *checker) describeNotice(use rootUse, servedAt time.Duration, isFiring bool) string {
+	firstToldAt, lastServerToldAt, allServersToldAt := infinity, infinity, -infinity
+	recent := interval{use.period.start - c.longRecoveryTime, use.period.end}
+	for index, u := range use.upstreams.members {
+		toldAt := c.findNoticeTime(use, index, servedAt, isFiring)
+		firstToldAt = min(firstToldAt, toldAt)
+		ownServedAt := u.findLastServed(c.truth.getBoundary(use.key), use.root, interval{min(recent.start, servedAt-1), recent.end})
+		if ownServedAt == servedAt {
+			lastServerToldAt = min(lastServerToldAt, toldAt)
+		}
+		if ownServedAt >= recent.start {
+			allServersToldAt = max(allServersToldAt, toldAt)
+		}
 	}
-	boundary, upstream := c.truth.getBoundary(use.key), c.plan.Operators[use.operator].Upstreams[index]
+	overdueAt := firstToldAt + max(responseTimeout, 2*c.plan.RequestBound) + eventLatency
+	toldAt := min(max(firstToldAt, allServersToldAt), overdueAt)
+	if !isFiring {
+		toldAt = min(toldAt, lastServerToldAt)
+	}
+	if toldAt >= use.period.start {
+		return ""
+	}
+	return fmt.Sprintf("no upstream has served root %.10s since %s, and the process had been told by %s; %s",
+		use.root, c.formatTime(servedAt), c.formatTime(toldAt), c.describeUpstreams(use))
+}
+
+// findNoticeTime returns the time after servedAt by which one upstream had told the running process of the canonical
+// root, or infinity.
+func (c *checker) findNoticeTime(use rootUse, index int, servedAt time.Duration, isFiring bool) time.Duration {
+	u, toldAt := use.upstreams.members[index], infinity
+	// A firing may go on for the two requests that check an event without roots, or a response of one backend.
+	checkTime := 2 * (c.plan.RequestBound + getSpan(u.states, servedAt).ExtraLatency)
+	// Real processes leave no record of their input, so this takes the chain_reorg event from the ground truth.
+	before, boundary := interval{servedAt - c.longRecoveryTime, servedAt}, c.truth.getBoundary(use.key)
+	hasStream := !u.omittingReorgs.overlaps(before) && !use.partitioned.overlaps(before)
+	leavesRoot := u.findLastServed(boundary, use.root, interval{servedAt - 1, servedAt}) == servedAt
+	if hasStream && leavesRoot && use.active.covers(interval{servedAt - c.shortRecoveryTime, use.period.start}) {
+		toldAt = servedAt + eventLatency + c.tolerance + use.source.stalls.measureOverlap(interval{servedAt, use.period.start})
+		if isFiring && u.faulty.overlaps(before) {
+			toldAt += checkTime
+		}
+	}
+	listNotices := func(root duty.Root) []history.Notice {
+		upstream := c.plan.Operators[use.operator].Upstreams[index]
+		return c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: root}]
+	}
 	canonical := c.truth.getRootPeriod(use.key, use.period.start)
-	// A root that returns, or whose boundary no head has passed, can equally come from a backend that is behind.
-	isConclusive := !c.truth.isCanonicalDuring(use.key, canonical.root, interval{-infinity, canonical.start - 1})
-	notices := c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: canonical.root}]
 	// A stream delivers in order, so an event that arrives before one with the root in use was also sent before it.
-	namedAt := max(confirmedAt, canonical.start)
-	for _, notice := range c.notices[history.Notice{Operator: use.operator, Upstream: upstream, Boundary: boundary, Root: use.root}] {
-		if notice.IsEvent && notice.ReceivedAt <= confirmedAt+eventLatency {
+	namedAt := max(servedAt, canonical.start)
+	for _, notice := range listNotices(use.root) {
+		if notice.IsEvent && notice.ReceivedAt <= servedAt+eventLatency {
 			namedAt = max(namedAt, notice.ReceivedAt)
 		}
 	}
+	// A response with a root that returns, or whose boundary no head has passed, fits a backend that is behind too.
+	isNewRoot := !c.truth.isCanonicalDuring(use.key, canonical.root, interval{-infinity, canonical.start - 1})
+	notices := listNotices(canonical.root)
 	position := slices.IndexFunc(notices, func(notice history.Notice) bool {
-		if notice.ReceivedAt <= max(confirmedAt, canonical.start) || notice.IsEvent && notice.ReceivedAt <= namedAt {
-			return false
-		}
-		since := interval{notice.ReceivedAt - c.shortSettleTime, use.period.start}
-		return use.active.covers(since) && u.fit.covers(since) && (notice.IsEvent || acceptsResponse && isConclusive) &&
-			min(getSpan(u.states, since.start).lowestSlot, getSpan(u.states, notice.ReceivedAt).lowestSlot) >= c.truth.GetFirstSlot(boundary)
+		since := interval{notice.ReceivedAt - c.shortRecoveryTime, use.period.start}
+		headSlot := min(getSpan(u.states, since.start).lowestSlot, getSpan(u.states, notice.ReceivedAt).lowestSlot)
+		isCredible := use.active.covers(since) && u.available.covers(since) && headSlot >= c.truth.GetFirstSlot(boundary)
+		return isCredible && notice.ReceivedAt > namedAt && (notice.IsEvent || isNewRoot)
 	})
-	if position >= 0 && notices[position].IsEvent {
-		toldAt = min(toldAt, notices[position].ReceivedAt)
-	} else if position >= 0 {
-		toldAt = min(toldAt, notices[position].ReceivedAt+responseDelay)
+	if position < 0 {
+		return toldAt
 	}
-	return toldAt
+	receivedAt := notices[position].ReceivedAt
+	if !notices[position].IsEvent && (isFiring || len(use.upstreams.members) > 1) {
+		receivedAt += checkTime
+	}
+	return min(toldAt, receivedAt)
 }
 
-func (c *checker) describeNotice(use rootUse, confirmedAt, toldAt time.Duration) string {
-	return fmt.Sprintf("no upstream has served root %.10s since %s, and the process had been told by %s; %s",
-		use.root, c.formatTime(confirmedAt), c.formatTime(toldAt), use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start))
+func (c *checker) describeUpstreams(use rootUse) string {
+	return use.upstreams.describeStates(c.truth.getBoundary(use.key), use.period.start)
 }

@@ -59,16 +59,21 @@ func (c *checker) checkStreamEvent(source *sourceState, event *history.Event) {
 	// Under wrong time sources or a fast clock, the previous slot's records can be written, and lost, before its start.
 	t, previous := c.timelines[subscriber.Operator], c.getPermittedPeriod(max(event.Slot, 1)-1)
 	unread := interval{previous.start, event.ReceivedAt}
-	if t.losesRecords(interval{unread.start - c.getCursorLead(t, previous), unread.end}) {
+	if t.losesRecords(interval{min(unread.start, t.clock.cursorAhead.findStart(unread.start)), unread.end}) {
 		stream.passedAt[event.Slot-1] = event.ReceivedAt
 	}
 	// A process with a fast clock moves the cursor past a slot that has yet to end. If it then stops, the next process
 	// can fire in that slot, and the stream cannot go back. checkSlotStatus reports the early event without a wrong clock.
-	isPassedBeforeRestart := c.canCursorLead(t, c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
+	isPassedBeforeRestart := t.clock.cursorAhead.overlaps(c.getSlotInterval(event.Slot)) && t.getRunStart(c.scenario.GetSlotStart(event.Slot)) >= event.ReceivedAt
 	if isPassedBeforeRestart || unread.getLength() >= c.scenario.Daemon.Retention {
 		stream.lostSlots = append(stream.lostSlots, event.Slot-1)
 	}
 	c.checkSlotStatus(source, subscriber, event)
+	valid := c.getSlotInterval(event.Slot)
+	if c.isDeliveredAfter(source, subscriber, valid, event.ReceivedAt) && c.owesSlot(t, event.Slot) && !stream.retries.overlaps(valid) {
+		c.addViolation("P1 slot_withheld", subscriber.Operator, event.Slot, "%s received the slot event at %s, after the slot's end",
+			subscriber.Name, c.formatOffset(event.Slot, event.ReceivedAt))
+	}
 }
 
 func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscriber, event *history.Event) {
@@ -76,7 +81,7 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 	if period := c.getSlotInterval(slot); event.ReceivedAt < c.getPermittedPeriod(slot).start-c.tolerance {
 		// A slow subscriber can receive the event after the clock was corrected.
 		hasWrongClock := t.clock.wrong.overlaps(interval{event.ReceivedAt - c.delays.delivery, event.ReceivedAt}) ||
-			subscriber.Delay > 0 && c.canCursorLead(t, period) || t.otherChain.contains(event.ReceivedAt)
+			subscriber.Delay > 0 && t.clock.cursorAhead.overlaps(period) || t.otherChain.contains(event.ReceivedAt)
 		if hasWrongClock && period.start-event.ReceivedAt <= c.getEpochStart(maxCursorLead) {
 			c.operators[operator].earlySlots = mergeIntervals(c.operators[operator].earlySlots, []interval{period})
 		} else {
@@ -91,9 +96,6 @@ func (c *checker) checkSlotStatus(source *sourceState, subscriber *plan.Subscrib
 		limit = due.end + duty.LateThreshold
 		for _, segment := range t.clock.selectSegments(interval{due.end, limit}) {
 			limit = max(limit, due.end+segment.findTime(due.end+duty.LateThreshold)-segment.findTime(due.end))
-		}
-		if t.clock.spanningDates.overlaps(c.getSlotInterval(slot)) {
-			limit = max(limit, min(limit+t.clock.maxDateLag, c.getPermittedPeriod(slot).end))
 		}
 	case duty.Late:
 		limit = c.getPermittedPeriod(slot).end
@@ -124,22 +126,6 @@ func (c *checker) isDeliveredAfter(source *sourceState, subscriber *plan.Subscri
 	})
 }
 
-// canCursorLead reports whether a fast clock can have moved the slot cursor into period, by at most maxCursorLead epochs.
-func (m *model) canCursorLead(t *timeline, period interval) bool {
-	return m.getCursorLead(t, period) > 0
-}
-
-// getCursorLead returns the largest error among those fast clocks, or zero.
-func (m *model) getCursorLead(t *timeline, period interval) (maxLead time.Duration) {
-	for _, segment := range t.clock.segments {
-		lead := min(max(segment.startError, segment.endError), m.getEpochStart(maxCursorLead))
-		if lead > 2*m.scenario.Daemon.MaxDrift && period.overlaps(interval{segment.start, segment.end + lead + m.scenario.Daemon.MaxDrift}) {
-			maxLead = max(maxLead, lead)
-		}
-	}
-	return maxLead
-}
-
 // losesRecords reports whether a fault in period deletes records, or serves the subscribers from another disk.
 func (t *timeline) losesRecords(period interval) bool {
 	return slices.ContainsFunc(t.faults, func(fault appliedFault) bool {
@@ -147,16 +133,27 @@ func (t *timeline) losesRecords(period interval) bool {
 	})
 }
 
-// checkStreamEnds requires a primary subscriber to reach the last slot throughout which its operator had to know the
-// chain and the time. Any other subscriber must reach its last slot if that is such a slot.
+// owesSlot reports whether the operator must deliver slot before its end, whatever its upstreams do: it has run for the
+// recovery time with a working disk and a right clock, and knows its chain.
+func (m *model) owesSlot(t *timeline, slot duty.Slot) bool {
+	period := m.getSlotInterval(slot)
+	recent := interval{period.start - m.getRecoveryTime(t, period.start), period.end}
+	for _, excluded := range []intervalSet{t.diskBlocked, t.external, t.chainUnknown, t.clock.wrong, t.clock.cursorAhead, t.clock.unbounded} {
+		if excluded.overlaps(interval{period.start - m.delays.start, period.end}) {
+			return false
+		}
+	}
+	return t.responsive.covers(recent)
+}
+
+// checkStreamEnds requires a primary subscriber to reach the last slot that its operator owed. Any other subscriber
+// must reach its last slot if that is such a slot.
 func (c *checker) checkStreamEnds() {
 	for index, subscriber := range c.plan.Subscribers {
 		t, stream := c.timelines[subscriber.Operator], &c.streams[index]
 		nextSlot := max(stream.nextSlot, stream.firstSlot)
 		for endSlot := stream.lastSlot + 1; endSlot > nextSlot && (subscriber.Primary || endSlot > stream.lastSlot); endSlot-- {
-			period := c.getSlotInterval(endSlot - 1)
-			period.start -= c.delays.start
-			if t.active.covers(period) && !t.clock.spanningDates.overlaps(period) && c.isSettled(t, duty.SyncMessage, endSlot-1, period) && !c.getUnacceptedPeriods(t, endSlot-1, period).overlaps(period) && !c.canCursorLead(t, period) {
+			if c.owesSlot(t, endSlot-1) {
 				c.addViolation("P1 stream_ended", subscriber.Operator, nextSlot, "%s never received slots %d to %d", subscriber.Name, nextSlot, endSlot-1)
 				break
 			}

@@ -53,9 +53,9 @@ type timeline struct {
 	upstreamFaults, partitioned, external intervalSet
 	// responsive is when a process can answer a client, active when it can also fetch, and storing when it can also sync.
 	responsive, active, storing intervalSet
-	// otherChain is when a process without a stored chain may follow another one.
-	otherChain intervalSet
-	clock      clockTimeline
+	// chainUnknown is when a process can lack the chain's parameters, and otherChain when it may follow another chain.
+	chainUnknown, otherChain intervalSet
+	clock                    clockTimeline
 
 	// losses holds each end of a process and each replacement of a disk.
 	losses []loss
@@ -65,6 +65,13 @@ type timeline struct {
 	// tallyIndex is the last position of the timeline in quorumCheck.tallies.
 	tallyIndex  int
 	settlements map[settlementKey]*settlement
+	// answerTimes holds the time of the first answer from each set that has a root, since that set could be settled.
+	answerTimes map[answeredSet]time.Duration
+}
+
+type answeredSet struct {
+	key  setKey
+	root duty.Root
 }
 
 // buildTimelines sets m.timelines from each operator's processes and faults.
@@ -95,6 +102,7 @@ func (m *model) getTimeline(operator int, validator duty.ValidatorIndex) *timeli
 func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *timeline {
 	t := &base
 	t.settlements = map[settlementKey]*settlement{}
+	t.answerTimes = map[answeredSet]time.Duration{}
 	for _, run := range t.runs {
 		// A process that starts at the instant at which another ends does not continue it.
 		t.running.extend(interval{run.start + max(m.delays.start, 1), run.end})
@@ -124,7 +132,7 @@ func (m *model) newTimeline(base timeline, isRemoved func(*plan.Fault) bool) *ti
 	}
 	t.upstreamFaults = mergeIntervals(t.upstreams.faulty, t.partitioned)
 	m.buildClockTimeline(t)
-	m.findOtherChainPeriods(t)
+	m.findChainPeriods(t)
 	t.active = t.responsive.subtract(mergeIntervals(t.unlisted, t.partitioned, t.clock.wrong, t.otherChain))
 	t.storing = t.active.subtract(t.diskBlocked)
 	m.buildFences(t)
@@ -163,7 +171,7 @@ func (m *model) addFault(t *timeline, fault appliedFault) {
 		t.losses = append(t.losses, loss{at: period.start, keptUntil: period.start})
 	}
 	replaceDisk := func(at, keptUntil time.Duration) {
-		replaced := loss{at, keptUntil, keptUntil == -infinity || !t.running.overlaps(interval{-infinity, keptUntil - m.longSettleTime})}
+		replaced := loss{at, keptUntil, keptUntil == -infinity || !t.running.overlaps(interval{-infinity, keptUntil - m.longRecoveryTime})}
 		t.losses, t.historyLosses = append(t.losses, replaced), append(t.historyLosses, replaced)
 	}
 	// In real time the process outlives fault.Start by some milliseconds, in which it still holds and stores its sets.
@@ -233,56 +241,20 @@ func (t *timeline) getRunStart(instant time.Duration) time.Duration {
 	return -infinity
 }
 
-// getSettleTime returns the time that a set needs to settle by instant.
-func (m *model) getSettleTime(t *timeline, instant time.Duration) time.Duration {
-	if t.upstreamFaults.overlaps(interval{instant - m.longSettleTime, instant}) {
-		return m.longSettleTime
+// getRecoveryTime returns the recovery time of a recovery that ends at instant.
+func (m *model) getRecoveryTime(t *timeline, instant time.Duration) time.Duration {
+	if t.upstreamFaults.overlaps(interval{instant - m.longRecoveryTime, instant}) {
+		return m.longRecoveryTime
 	}
-	return m.shortSettleTime
+	return m.shortRecoveryTime
 }
 
-// findSettledAt returns the first time at which evidence has held for the settle time, counted from earliest.
-func (m *model) findSettledAt(t *timeline, evidence intervalSet, earliest time.Duration) time.Duration {
-	short, _ := evidence.findFirstFit(earliest, m.shortSettleTime)
-	if end := short.start + m.shortSettleTime; m.getSettleTime(t, end) == m.shortSettleTime {
+// findRecoveryEnd returns the first time at which evidence has held for the recovery time, counted from earliest.
+func (m *model) findRecoveryEnd(t *timeline, evidence intervalSet, earliest time.Duration) time.Duration {
+	short, _ := evidence.findFirstFit(earliest, m.shortRecoveryTime)
+	if end := short.start + m.shortRecoveryTime; m.getRecoveryTime(t, end) == m.shortRecoveryTime {
 		return min(end, infinity)
 	}
-	long, _ := evidence.findFirstFit(earliest, m.longSettleTime)
-	return min(long.start+m.longSettleTime, infinity)
-}
-
-// findOtherChainPeriods covers each start without a stored chain at which no majority of the upstreams answers in time.
-// If one of them is on another chain before a majority does, no operator can tell which chain is right.
-// If most of them have another genesis, that chain stays for as long as the disk.
-func (m *model) findOtherChainPeriods(t *timeline) {
-	if len(t.upstreams.foreign) == 0 {
-		return
-	}
-	reachable := t.responsive.subtract(t.partitioned)
-	mostlyForeign := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isForeign }))
-	otherGenesis := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isForeign && state.hasOtherBlocks }))
-	for _, event := range append([]loss{{at: -infinity, isNewDisk: true}}, t.historyLosses...) {
-		start, _ := reachable.findFirstFit(event.at, 0)
-		evidence := findMajority(t.upstreams.selectPeriods(func(state *upstreamState) bool { return state.isFit })).intersect(reachable.subtract(t.diskBlocked))
-		// Without a majority the earliest URL decides, so a fit first upstream suffices unless most are foreign.
-		if selection := (interval{start.start, start.start + m.longSettleTime}); t.upstreams.members[0].fit.covers(selection) && !mostlyForeign.overlaps(interval{start.start, infinity}) {
-			evidence = mergeIntervals(evidence, intervalSet{selection}.intersect(reachable.subtract(t.diskBlocked)))
-		}
-		if !event.isNewDisk || evidence.covers(interval{start.start + max(probeTimeout-2*m.plan.RequestBound, 0), start.start + probeTimeout + maxFiringDelay}) &&
-			2*m.plan.RequestBound < probeTimeout {
-			continue
-		}
-		undecided := interval{start.start, m.findSettledAt(t, evidence, start.start)}
-		if otherGenesis.overlaps(undecided) {
-			undecided.end = infinity
-			for _, fault := range t.faults {
-				if fault.Start > event.at && (fault.Kind == plan.FaultWipe || fault.Kind == plan.FaultRestore && fault.Start-fault.BackupAge <= event.at) {
-					undecided.end = min(undecided.end, fault.Start)
-				} else if fault.Kind == plan.FaultStandby && fault.IsActive(event.at) {
-					undecided.end = min(undecided.end, fault.End)
-				}
-			}
-		}
-		t.otherChain.addIf(t.upstreams.foreign.overlaps(undecided), interval{event.at, undecided.end})
-	}
+	long, _ := evidence.findFirstFit(earliest, m.longRecoveryTime)
+	return min(long.start+m.longRecoveryTime, infinity)
 }

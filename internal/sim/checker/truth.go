@@ -30,8 +30,6 @@ type rootPeriod struct {
 type headPeriod struct {
 	interval
 	head beacontest.Block
-	// shortenedAt is when a reorg made the chain shorter than it had been, or infinity if it is not.
-	shortenedAt time.Duration
 }
 
 // groundTruth answers which roots were canonical when, which duties follow from them, and what each upstream served.
@@ -47,18 +45,34 @@ type groundTruth struct {
 func newGroundTruth(p *plan.Plan, nodes []*beacontest.Node, period interval) *groundTruth {
 	chain := nodes[0].GetChain()
 	truth := &groundTruth{Chain: chain, period: period, rootPeriods: map[duty.Epoch][]rootPeriod{}}
-	highestSlot, shortenedAt := duty.Slot(0), infinity
 	for at := period.start; at <= period.end; at = chain.GetNextHeadTime(at) {
-		head := chain.GetHead(at)
-		if shortenedAt = min(shortenedAt, at); head.Slot >= highestSlot {
-			highestSlot, shortenedAt = head.Slot, infinity
-		}
-		truth.heads = append(truth.heads, &headPeriod{interval{at, min(chain.GetNextHeadTime(at), infinity)}, head, shortenedAt})
+		head := &headPeriod{interval{at, min(chain.GetNextHeadTime(at), infinity)}, chain.GetHead(at)}
+		truth.heads = append(truth.heads, head)
 	}
 	for index, node := range nodes {
 		truth.upstreams = append(truth.upstreams, newUpstreamTimeline(p, index, node, truth))
 	}
 	return truth
+}
+
+// findCanonicalEnd returns the earliest time until which one of heads has been the canonical head, as of instant. It
+// returns -infinity if one of them was not within the last slot.
+func (g *groundTruth) findCanonicalEnd(heads []beacontest.Block, instant time.Duration) time.Duration {
+	slotDuration := g.GetSlotStart(1)
+	recent, end := selectSpans(g.heads, interval{instant - slotDuration, instant}), infinity
+	for _, head := range heads {
+		headEnd := -infinity
+		for _, period := range recent {
+			if period.head.Root == head.Root {
+				headEnd = period.end
+			}
+		}
+		if instant < g.period.start+slotDuration && head.Slot < g.heads[0].head.Slot {
+			headEnd = g.period.start // g.heads has no earlier head.
+		}
+		end = min(end, headEnd)
+	}
+	return end
 }
 
 func (g *groundTruth) getSetKey(dutyType duty.Type, slot duty.Slot) setKey {

@@ -19,24 +19,18 @@ type upstreamState struct {
 	chain *beacontest.Chain
 	// lowestSlot and highestSlot bound the heads that it has on any backend or endpoint.
 	lowestSlot, highestSlot duty.Slot
-	// headSince is when the upstream imported ImportedHead.
-	headSince time.Duration
-	// isFit says that it serves this chain's probes, proposers and attesters in time and is not optimistic. If it also
-	// has the canonical root and does not lag, it is healthy.
-	isFit bool
-	// isOptimistic excludes a flag that lasts for less than probeTimeout.
+	// isAvailable says that it answers for this chain within responseTimeout and is not optimistic.
+	isAvailable bool
+	// healthyUntil is, for an available upstream, one slot after its heads were last canonical. Otherwise it is -infinity.
+	healthyUntil time.Duration
+	// isOptimistic says that every backend has a lasting optimistic flag, or that those without one have no fault.
 	isOptimistic bool
-	// hasValidatedRival says that only one backend has the flag, while a fault can move the other's head.
-	hasValidatedRival bool
-	// abandonedSlot is the slot of a head that it has left, unannounced, for an older head, and zero from its next block
-	// on. Until then it cannot be told from a node that has restarted behind on that branch.
-	abandonedSlot duty.Slot
-	// headBeforeRestart is the highest head that it has left by restarting behind.
-	headBeforeRestart beacontest.Block
-	// hasOtherBlocks says that it has another genesis, and isForeign that a start without a stored chain can adopt its chain.
-	hasOtherBlocks, isForeign, isOnFork bool
-	// announcedUntil is the last time from which the head event at start can confirm a root, or -infinity if there is
-	// no such event. A stream that delays events can deliver it until its slot ends.
+	// hasOtherGenesis says that it has no block of this chain.
+	hasOtherGenesis, isOnFork bool
+	// startsWithBareReorg says that it starts with a chain_reorg event that no head event follows.
+	startsWithBareReorg bool
+	// announcedUntil is the last time at which the head event at start can arrive, or -infinity if there is none. A
+	// stream that delays events can deliver it until its slot ends.
 	announcedUntil time.Duration
 	// rootCache holds the last result of listRoots for an even and for an odd boundary.
 	rootCache [2]boundaryRoots
@@ -47,8 +41,12 @@ type boundaryRoots struct {
 	// served has the root of each element of State.Heads.
 	served   []duty.Root
 	imported duty.Root
-	// misnamed has the roots of another boundary that duty responses name instead.
-	misnamed []duty.Root
+	// incorrect has the roots of another boundary that duty responses name instead.
+	incorrect []duty.Root
+}
+
+func (r *boundaryRoots) servesOnly(root duty.Root) bool {
+	return len(r.served) > 0 && !slices.ContainsFunc(r.served, func(served duty.Root) bool { return served != root })
 }
 
 // upstreamTimeline is the ground truth of one upstream.
@@ -56,96 +54,143 @@ type upstreamTimeline struct {
 	name                      string
 	states                    []*upstreamState
 	servesFinality, sendsDate bool
-	// maxLatency bounds a request without a fault.
-	maxLatency  time.Duration
-	faulty, fit intervalSet
+	faulty, available         intervalSet
+	// punctual is when it is healthy and confirms a right clock.
+	punctual intervalSet
 	// announcing is when a stream gets each head at once.
 	announcing intervalSet
+	// omittingReorgs is when it has a fault under which a reorg need not cause a chain_reorg event.
+	omittingReorgs intervalSet
+	// otherGenesis is when it has no block of this chain, and wrongClock when its clock is beyond max-drift.
+	otherGenesis, wrongClock intervalSet
 }
 
 func newUpstreamTimeline(p *plan.Plan, index int, node *beacontest.Node, truth *groundTruth) *upstreamTimeline {
-	u := &upstreamTimeline{name: p.Upstreams[index].Name}
 	config := p.NewNodeConfig(index)
-	u.servesFinality, u.sendsDate = !slices.Contains(config.MissingEndpoints, beacontest.EndpointFinality), !config.OmitsDate
-	if u.maxLatency = p.RequestBound; config.LatencyP99 == 0 && config.Capacity.RequestsPerSecond == 0 {
-		u.maxLatency = config.LatencyP50 + eventLatency // The latency is constant.
+	u := &upstreamTimeline{
+		name: p.Upstreams[index].Name, sendsDate: !config.OmitsDate,
+		servesFinality: !slices.Contains(config.MissingEndpoints, beacontest.EndpointFinality),
 	}
 	for at, previous := truth.period.start, new(upstreamState); at <= truth.period.end; at = previous.end {
-		state := &upstreamState{State: node.GetState(at), chain: truth.Chain, headSince: at, announcedUntil: -infinity}
-		state.interval = interval{at, min(state.Until, infinity)}
-		state.lowestSlot, state.highestSlot = state.ImportedHead.Slot, state.ImportedHead.Slot
-		for _, head := range state.Heads {
-			state.lowestSlot, state.highestSlot = min(state.lowestSlot, head.Slot), max(state.highestSlot, head.Slot)
-		}
-		state.isOnFork = state.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork)
-		isSameHead := previous.ImportedHead.Root == state.ImportedHead.Root
-		if state.highestSlot < previous.highestSlot && (isSameHead || !state.AnnouncesAll) {
-			state.abandonedSlot = previous.highestSlot
-		}
-		state.headBeforeRestart = previous.headBeforeRestart
-		if state.HasFault(beacontest.FaultRestarted) && max(state.ImportedHead.Slot, state.headBeforeRestart.Slot) < previous.ImportedHead.Slot {
-			state.headBeforeRestart = previous.ImportedHead
-		}
+		state := newUpstreamState(node.GetState(at), at, truth)
 		switch {
-		case isSameHead:
-			state.headSince, state.abandonedSlot = previous.headSince, max(state.abandonedSlot, previous.abandonedSlot)
+		case previous.ImportedHead.Root == state.ImportedHead.Root:
 		case state.AnnouncesAll:
 			state.announcedUntil = at
 		case !state.isStreamSilent():
 			state.announcedUntil = max(at, truth.GetSlotStart(state.ImportedHead.Slot+1)+2*p.Scenario.Daemon.MaxDrift)
 		}
-		// With another slot duration an upstream still has this chain's blocks, and a connected operator keeps using it.
-		state.hasOtherBlocks = state.HasFault(beacontest.FaultOtherChain)
-		if state.IsOtherChain && !state.hasOtherBlocks && (!state.failsEveryRequest() || !state.isStreamSilent()) {
-			state.Heads = append(state.Heads, state.ImportedHead)
+		if len(u.states) > 0 && state.HasFault(beacontest.FaultReorgWithoutHead, beacontest.FaultUnderstatedReorg) {
+			former := previous.ImportedHead
+			state.startsWithBareReorg = truth.GetAncestor(state.ImportedHead, former.Slot).Root != former.Root
 		}
-		state.isForeign = state.IsOtherChain && (!p.Scenario.Daemon.KnowsNetwork || state.HasFault(beacontest.FaultWrongSpec))
-		state.isOptimistic = state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
-		state.hasValidatedRival = state.isOptimistic && slices.ContainsFunc(state.Faults, state.canMoveValidatedHead)
-		state.isFit = (state.AnswersAll || !slices.ContainsFunc(state.Faults, affectsVote)) && !state.isOptimistic && !state.IsOtherChain && 2*state.ExtraLatency <= probeTimeout
-		u.states, previous = append(u.states, state), state
+		if state.isAvailable {
+			state.healthyUntil = truth.findCanonicalEnd(state.Heads, at) + p.Scenario.Chain.SlotDuration
+		}
+		u.states = append(u.states, state)
 		u.faulty.addIf(len(state.Faults) > 0, state.interval)
+		u.available.addIf(state.isAvailable, state.interval)
 		u.announcing.addIf(state.AnnouncesAll, state.interval)
-		u.fit.addIf(state.isFit, state.interval)
+		u.omittingReorgs.addIf(slices.ContainsFunc(state.Faults, canOmitReorg), state.interval)
+		u.otherGenesis.addIf(state.hasOtherGenesis, state.interval)
+		u.wrongClock.addIf(state.HasFault(beacontest.FaultWrongClock), state.interval)
+		u.punctual.addIf(state.healthyUntil > at, interval{at, min(state.end, state.getPunctualEnd())})
+		previous = state
 	}
 	return u
+}
+
+func newUpstreamState(observed beacontest.State, at time.Duration, truth *groundTruth) *upstreamState {
+	state := &upstreamState{
+		State: observed, interval: interval{at, min(observed.Until, infinity)}, chain: truth.Chain,
+		lowestSlot: observed.ImportedHead.Slot, highestSlot: observed.ImportedHead.Slot,
+		healthyUntil: -infinity, announcedUntil: -infinity,
+		hasOtherGenesis: observed.HasFault(beacontest.FaultOtherChain),
+		isOnFork:        observed.HasFault(beacontest.FaultMinorityFork, beacontest.FaultOptimisticFork),
+	}
+	for _, head := range state.Heads {
+		state.lowestSlot = min(state.lowestSlot, head.Slot)
+		state.highestSlot = max(state.highestSlot, head.Slot)
+	}
+	// With another slot duration an upstream still serves this chain's blocks.
+	if state.IsOtherChain && !state.hasOtherGenesis && !state.isUnreachable() {
+		state.Heads = append(state.Heads, state.ImportedHead)
+	}
+	hasFlag := state.IsOptimistic && state.HasFault(beacontest.FaultOptimistic, beacontest.FaultOptimisticFork)
+	state.isOptimistic = hasFlag && !slices.ContainsFunc(state.Faults, state.canMoveValidatedHead)
+	answers := state.AnswersAll || !slices.ContainsFunc(state.Faults, affectsEverySet)
+	answers = answers && !state.HasFault(beacontest.FaultExchangedEventRoots)
+	isPrompt := 2*state.ExtraLatency <= responseTimeout
+	isValid := !hasFlag && !state.IsOtherChain
+	state.isAvailable = answers && isPrompt && isValid
+	return state
+}
+
+// getPunctualEnd returns until when a healthy upstream confirms a right clock. One whose own clock is wrong does so by a
+// head of the last lease, if that head would be over a lease from the time of its clock.
+func (s *upstreamState) getPunctualEnd() time.Duration {
+	end, lease := s.healthyUntil, s.chain.GetSlotStart(1)+responseTimeout
+	for _, fault := range s.Faults {
+		if fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() <= 2*lease {
+			return -infinity
+		} else if fault.Kind == beacontest.FaultWrongClock {
+			end = min(end, s.chain.GetSlotStart(s.lowestSlot+1)+lease)
+		}
+	}
+	return end
 }
 
 // canMoveValidatedHead reports whether fault can move the head of a backend that is not optimistic.
 func (s *upstreamState) canMoveValidatedHead(fault *beacontest.Fault) bool {
 	movingKinds := []beacontest.FaultKind{
-		beacontest.FaultMinorityFork, beacontest.FaultFrozen, beacontest.FaultSyncing, beacontest.FaultLagging, beacontest.FaultRestarted, beacontest.FaultOldBranch,
+		beacontest.FaultMinorityFork, beacontest.FaultFrozen, beacontest.FaultSyncing, beacontest.FaultLagging,
+		beacontest.FaultRestarted, beacontest.FaultOldBranch,
 	}
 	return slices.Contains(movingKinds, fault.Kind) && slices.ContainsFunc([]int{1, 2}, func(backend int) bool {
-		return cmp.Or(fault.Backend, backend) == backend && !slices.ContainsFunc(s.Faults, func(flag *beacontest.Fault) bool {
-			return (flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork) && cmp.Or(flag.Backend, backend) == backend
+		isFlagged := slices.ContainsFunc(s.Faults, func(flag *beacontest.Fault) bool {
+			isFlag := flag.Kind == beacontest.FaultOptimistic || flag.Kind == beacontest.FaultOptimisticFork
+			return isFlag && cmp.Or(flag.Backend, backend) == backend
 		})
+		return cmp.Or(fault.Backend, backend) == backend && !isFlagged
 	})
 }
 
-// failsEveryRequest reports whether one fault leaves no endpoint of any backend with a valid response.
-func (s *upstreamState) failsEveryRequest() bool {
-	kinds := []beacontest.FaultKind{beacontest.FaultHang, beacontest.FaultCutOff, beacontest.FaultError, beacontest.FaultTruncatedBody, beacontest.FaultOversizedBody}
-	return slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
+// isUnreachable reports whether no endpoint of any backend has a valid response, and no stream an event.
+func (s *upstreamState) isUnreachable() bool {
+	kinds := []beacontest.FaultKind{
+		beacontest.FaultHang, beacontest.FaultCutOff, beacontest.FaultError, beacontest.FaultTruncatedBody,
+		beacontest.FaultOversizedBody, beacontest.FaultStalledBody,
+	}
+	return s.isStreamSilent() && slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
 		return slices.Contains(kinds, fault.Kind) && fault.Endpoint == "" && fault.Backend == 0
 	})
 }
 
 func (s *upstreamState) isStreamSilent() bool {
+	kinds := []beacontest.FaultKind{beacontest.FaultHang, beacontest.FaultCutOff, beacontest.FaultStreamStalled}
 	return slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
-		isSilent := fault.Kind == beacontest.FaultHang || fault.Kind == beacontest.FaultCutOff || fault.Kind == beacontest.FaultStreamStalled
-		return isSilent && fault.Backend <= 1 && (fault.Endpoint == "" || fault.Endpoint == beacontest.EndpointEvents)
+		reachesStream := fault.Backend <= 1 && cmp.Or(fault.Endpoint, beacontest.EndpointEvents) == beacontest.EndpointEvents
+		return reachesStream && slices.Contains(kinds, fault.Kind)
 	})
 }
 
-// affectsVote reports whether a fault can reach a request that a probe or a set of proposers or attesters needs.
-func affectsVote(fault *beacontest.Fault) bool {
-	return !slices.Contains([]beacontest.Endpoint{beacontest.EndpointVersion, beacontest.EndpointFinality, beacontest.EndpointSync, beacontest.EndpointPTC}, fault.Endpoint)
+func canOmitReorg(fault *beacontest.Fault) bool {
+	return fault.Kind != beacontest.FaultReorgWithoutHead && fault.Kind != beacontest.FaultUnderstatedReorg
+}
+
+// affectsEverySet is false for a fault of an endpoint without which proposers and attesters can be resolved.
+func affectsEverySet(fault *beacontest.Fault) bool {
+	return !slices.Contains([]beacontest.Endpoint{
+		beacontest.EndpointVersion, beacontest.EndpointFinality, beacontest.EndpointSync, beacontest.EndpointPTC,
+		beacontest.EndpointHeaderByRoot,
+	}, fault.Endpoint)
 }
 
 // hasFaultAt reports whether a fault is restricted to endpoint.
 func (s *upstreamState) hasFaultAt(endpoint beacontest.Endpoint) bool {
-	return endpoint != "" && slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool { return fault.Endpoint == endpoint })
+	return endpoint != "" && slices.ContainsFunc(s.Faults, func(fault *beacontest.Fault) bool {
+		return fault.Endpoint == endpoint
+	})
 }
 
 // listRoots returns R(boundary) of each head.
@@ -153,29 +198,29 @@ func (s *upstreamState) listRoots(boundary duty.Epoch) *boundaryRoots {
 	roots := &s.rootCache[boundary%2]
 	if roots.boundary != boundary || roots.imported.IsZero() {
 		*roots = boundaryRoots{boundary: boundary, served: roots.served[:0]}
-		if !s.hasOtherBlocks {
+		if !s.hasOtherGenesis {
 			roots.imported = s.chain.GetBoundaryRoot(s.ImportedHead, boundary)
 		}
 		for _, head := range s.Heads {
 			roots.served = append(roots.served, s.chain.GetBoundaryRoot(head, boundary))
 			if s.HasFault(beacontest.FaultWrongDependentRoot) {
-				roots.misnamed = append(roots.misnamed, s.chain.GetBoundaryRoot(head, max(boundary, 1)-1))
+				roots.incorrect = append(roots.incorrect, s.chain.GetBoundaryRoot(head, max(boundary, 1)-1))
 			}
 		}
 	}
 	return roots
 }
 
-// findLastConfirmation returns the last time up to period.end from which a response or an event of the upstream can
-// confirm root as R(boundary). It returns -infinity if no state that overlaps period has that root.
-func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
+// findLastServed returns the last time up to period.end at which a response or an event of the upstream can name root
+// as R(boundary). It returns -infinity if no state that overlaps period has that root.
+func (u *upstreamTimeline) findLastServed(boundary duty.Epoch, root duty.Root, period interval) time.Duration {
 	last := -infinity
 	for _, state := range slices.Backward(selectSpans(u.states, period)) {
 		if last >= period.end {
 			break
 		}
 		roots := state.listRoots(boundary)
-		if slices.Contains(roots.served, root) || slices.Contains(roots.misnamed, root) {
+		if slices.Contains(roots.served, root) || slices.Contains(roots.incorrect, root) {
 			last = max(last, state.end)
 		}
 		if roots.imported == root {
@@ -188,68 +233,21 @@ func (u *upstreamTimeline) findLastConfirmation(boundary duty.Epoch, root duty.R
 // upstreamList is the upstreams of an operator, in its order of preference.
 type upstreamList struct {
 	members []*upstreamTimeline
-	// Each set is when any member has the property. A current one is fit and serves a head that accepts every clock
-	// within max-drift, a foreign one is on another chain, and the Date of a misdated one contradicts a correct clock.
-	faulty, fit, current, foreign, misdated intervalSet
-	// unproven is when members that have just switched to another chain would win the vote. Until their genesis
-	// arrives, their roots cannot be told from those of a deep reorg.
-	unproven intervalSet
+	// Each set is when any member has the property.
+	faulty, available, punctual, wrongClock intervalSet
 }
 
 func (m *model) newUpstreamList(indices []int) *upstreamList {
-	l, maxHeadAge := &upstreamList{}, 2*m.scenario.Chain.SlotDuration+probeTimeout-2*m.scenario.Daemon.MaxDrift
+	l := &upstreamList{}
 	for _, index := range indices {
-		u, current := m.truth.upstreams[index], intervalSet{}
-		for _, state := range u.states {
-			current.addIf(state.isFit, interval{state.start, min(state.end, m.truth.GetSlotStart(state.lowestSlot)+maxHeadAge)})
-		}
-		l.members, l.faulty, l.fit, l.current = append(l.members, u), mergeIntervals(l.faulty, u.faulty), mergeIntervals(l.fit, u.fit), mergeIntervals(l.current, current)
+		u := m.truth.upstreams[index]
+		l.members = append(l.members, u)
+		l.faulty = mergeIntervals(l.faulty, u.faulty)
+		l.available = mergeIntervals(l.available, u.available)
+		l.punctual = mergeIntervals(l.punctual, u.punctual)
+		l.wrongClock = mergeIntervals(l.wrongClock, u.wrongClock)
 	}
-	l.foreign = mergeIntervals(slices.Concat(l.selectPeriods(func(state *upstreamState) bool { return state.isForeign })...))
-	l.misdated = m.findMisdatedPeriods(l, maxHeadAge)
-	l.unproven = m.findUnprovenPeriods(l)
 	return l
-}
-
-// findMisdatedPeriods returns when a Date that is off by over maxError is not outnumbered by right ones.
-func (m *model) findMisdatedPeriods(l *upstreamList, maxError time.Duration) (misdated intervalSet) {
-	// A right Date has two votes, a wrong one none, and a member without a Date one.
-	var votes []intervalSet
-	for index, periods := range l.selectPeriods(func(state *upstreamState) bool {
-		return state.ClockError.Abs() > maxError || slices.ContainsFunc(state.Faults, func(fault *beacontest.Fault) bool {
-			return fault.Kind == beacontest.FaultWrongClock && fault.Step.Abs() > maxError
-		})
-	}) {
-		var wrong, right intervalSet
-		for _, period := range periods {
-			// Any backend can answer a probe, and its Date stands until the next one.
-			wrong = mergeIntervals(wrong, []interval{{period.start, min(period.end, infinity-m.lease) + m.lease}})
-		}
-		if l.members[index].sendsDate {
-			right = l.members[index].fit.subtract(wrong)
-		}
-		misdated, votes = mergeIntervals(misdated, wrong), append(votes, right, intervalSet{{-infinity, infinity}}.subtract(wrong))
-	}
-	return misdated.subtract(findMajority(votes))
-}
-
-// findUnprovenPeriods gives each switch to another chain the time for a header, a root and the genesis. A switch closes
-// an open stream, which causes a probe at once. Otherwise the next probe can be a lease away.
-func (m *model) findUnprovenPeriods(l *upstreamList) intervalSet {
-	switched := l.selectPeriods(func(state *upstreamState) bool { return state.hasOtherBlocks })
-	var tieWins, earlierFit intervalSet
-	for index, periods := range switched {
-		for position, period := range periods {
-			u, proofTime := l.members[index], m.lease+probeTimeout
-			if state := getSpan(u.states, period.start); state.AnswersAll && u.announcing.contains(period.start-1) {
-				proofTime = min(proofTime, 3*(u.maxLatency+state.ExtraLatency))
-			}
-			periods[position].end = min(period.end, period.start+proofTime)
-		}
-		tieWins, earlierFit = mergeIntervals(tieWins, periods.subtract(earlierFit)), mergeIntervals(earlierFit, l.members[index].fit)
-	}
-	fitMajority := findMajority(l.selectPeriods(func(state *upstreamState) bool { return state.isFit }))
-	return mergeIntervals(findMajority(switched), tieWins.subtract(fitMajority))
 }
 
 // selectPeriods returns, for each member, when its state satisfies predicate.
@@ -265,7 +263,9 @@ func (l *upstreamList) selectPeriods(predicate func(*upstreamState) bool) []inte
 
 // hasState reports whether a member has a state in period that satisfies predicate.
 func (l *upstreamList) hasState(period interval, predicate func(*upstreamState) bool) bool {
-	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool { return slices.ContainsFunc(selectSpans(u.states, period), predicate) })
+	return slices.ContainsFunc(l.members, func(u *upstreamTimeline) bool {
+		return slices.ContainsFunc(selectSpans(u.states, period), predicate)
+	})
 }
 
 // hasOtherRoot reports whether a member has shown another root than root as R(boundary) during period, or has
@@ -273,7 +273,8 @@ func (l *upstreamList) hasState(period interval, predicate func(*upstreamState) 
 func (l *upstreamList) hasOtherRoot(boundary duty.Epoch, root duty.Root, period interval) bool {
 	return l.hasState(period, func(state *upstreamState) bool {
 		roots := state.listRoots(boundary)
-		return state.isOnFork || roots.imported != root || len(roots.misnamed) > 0 || len(roots.served) > 0 && !roots.servesOnly(root)
+		servesOther := len(roots.incorrect) > 0 || len(roots.served) > 0 && !roots.servesOnly(root)
+		return state.isOnFork || roots.imported != root || servesOther
 	})
 }
 
@@ -282,11 +283,15 @@ func (l *upstreamList) describeStates(boundary duty.Epoch, instant time.Duration
 	var descriptions []string
 	for _, u := range l.members {
 		state := getSpan(u.states, instant)
-		description := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, state.listRoots(boundary).imported)
+		text := fmt.Sprintf("%s has head %d and root %.10s", u.name, state.ImportedHead.Slot, state.listRoots(boundary).imported)
 		for _, fault := range state.Faults {
-			description += fmt.Sprintf(" [%s since slot %d]", strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint)), state.chain.GetSlot(fault.Start))
+			name := strings.TrimSpace(fmt.Sprint(fault.Kind, " ", fault.Endpoint))
+			if fault.Backend != 0 {
+				name += fmt.Sprint(" on backend ", fault.Backend)
+			}
+			text += fmt.Sprintf(" [%s since slot %d]", name, state.chain.GetSlot(fault.Start))
 		}
-		descriptions = append(descriptions, description)
+		descriptions = append(descriptions, text)
 	}
 	return strings.Join(descriptions, ", ")
 }

@@ -205,7 +205,10 @@ func TestKnownBugsAreCountedByName(t *testing.T) {
 		modify func(*syntheticRun)
 	}{
 		"start-exits-on-read-error": {"{kind: kill, targets: [0], slot: 131}, {kind: read_error, targets: [0], slot: 131}", (*syntheticRun).addFailedStart},
-		"outage-before-prefetch":    {"{kind: upstream, mode: hang, targets: [0], slot: 100}", func(r *syntheticRun) { r.removeFirings(duty.Aggregator, 130, 0) }},
+		"outage-before-prefetch": {"{kind: upstream, mode: hang, targets: [0], slot: 100}", func(r *syntheticRun) {
+			removeRecords(r, func(*history.Query) bool { return true })
+			r.removeFirings(duty.Aggregator, 130, 0)
+		}},
 	} {
 		r := generateRun(t, "warmup=60s", "faults=["+test.faults+"]")
 		test.modify(r)

@@ -1,0 +1,191 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"bifrost.internal/dutyd/beacontest"
+	"bifrost.internal/dutyd/duty"
+)
+
+// This file applies the three outcomes of docs/checker.md to the ground truth of an operator's upstreams. It knows
+// which root is canonical and which upstreams are healthy, so it needs no vote.
+
+// member is the condition of one upstream for one boundary.
+type member struct {
+	state *upstreamState
+	roots *boundaryRoots
+	// Each time is infinity while its condition fails. servingSince: it is available, has only the canonical root and
+	// is under lagLimit behind. healthySince: it also keeps up. justifiedSince: it also shows the boundary as justified.
+	servingSince, healthySince, justifiedSince time.Duration
+	// conflict is when it last showed another root that outcome 2 does not disregard.
+	conflict recentCondition
+}
+
+// recentCondition is a condition and the last time at which it held.
+type recentCondition struct {
+	isActive bool
+	lastAt   time.Duration
+}
+
+func (r *recentCondition) update(now time.Duration, isActive bool) {
+	if r.isActive || isActive {
+		r.lastAt = now
+	}
+	r.isActive = isActive
+}
+
+// verdict is what the upstreams oblige an operator to do with the sets of one boundary.
+type verdict struct {
+	// meetsOutcome says that one of the three outcomes has applied for the recovery time.
+	meetsOutcome bool
+	// excludesOthers says that no outcome would elect another root, even if that root were canonical.
+	excludesOthers bool
+	// hasConflict says that an upstream shows another root now, even one that outcome 2 disregards.
+	hasConflict bool
+}
+
+// judgeUpstreams updates the members and returns the verdict at s.now.
+func (s *sweep) judgeUpstreams() (result verdict) {
+	var healthyCount, servingCount, conflictCount int
+	var healthySlot duty.Slot
+	for index, u := range s.upstreams.members {
+		s.updateMember(&s.members[index], u)
+		if current := &s.members[index]; s.hasElapsed(current.healthySince, s.longRecoveryTime) {
+			healthyCount++
+			healthySlot = max(healthySlot, current.state.lowestSlot)
+		} else if s.hasElapsed(current.servingSince, s.longRecoveryTime) {
+			servingCount++
+		}
+	}
+	// A healthy upstream that is lagLimit behind a fork gives the input of outcome 2, with the fork as the healthy one.
+	appearsToLag := false
+	for index, u := range s.upstreams.members {
+		current := &s.members[index]
+		hasConflict, isValidated := s.findConflict(current, u)
+		isDisregarded := !isValidated && healthyCount+servingCount > 0 || healthyCount > 0 && s.isLagging(current, healthySlot)
+		current.conflict.update(s.now, hasConflict && !isDisregarded)
+		result.hasConflict = result.hasConflict || hasConflict
+		s.isContested = s.isContested || hasConflict && current.state.highestSlot >= s.firstSlot
+		if s.isRecent(current.conflict) {
+			conflictCount++
+			appearsToLag = appearsToLag || s.leadsByLagLimit(current.state, healthySlot)
+		}
+	}
+	s.lag.update(s.now, appearsToLag && healthyCount > 0)
+	isMajority := func(count int) bool { return 2*count > len(s.members) }
+	// Without a block after the boundary, a healthy majority gives the input of a frozen one beside a healthy upstream.
+	s.majorityLag.update(s.now, s.lag.isActive && healthySlot < s.firstSlot)
+
+	first := &s.members[0]
+	hasHealthyFirst := s.hasElapsed(first.healthySince, s.longRecoveryTime) && !s.isRecent(s.lag)
+	hasHealthyMajority := isMajority(healthyCount) && !s.isRecent(s.majorityLag)
+	hasSoleRoot := conflictCount == 0 && (healthyCount > 0 || servingCount > 0 && !s.isContested)
+	result.meetsOutcome = hasHealthyFirst && len(s.members) == 2 || hasSoleRoot || hasHealthyMajority
+
+	otherWins := isMajority(conflictCount) || s.isRecent(first.conflict) && conflictCount >= healthyCount
+	result.excludesOthers = healthyCount > 0 && !otherWins && !s.isRecent(s.lag) || servingCount > 0 && conflictCount == 0
+	return result
+}
+
+func (s *sweep) isRecent(condition recentCondition) bool {
+	return condition.isActive || !s.hasElapsed(condition.lastAt, s.longRecoveryTime)
+}
+
+func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
+	if current.state == nil || current.state.end <= s.now {
+		current.state = getSpan(u.states, s.now)
+	}
+	state := current.state
+	s.scheduleStep(state.end)
+	current.roots = state.listRoots(s.key.boundary)
+	// A node serves the duties of an epoch only from the boundary on its own clock.
+	hasReachedBoundary := state.ClockError >= -responseTimeout || s.hasElapsed(s.getEpochStart(s.key.boundary), -state.ClockError)
+	answers := state.isAvailable && hasReachedBoundary && !state.hasFaultAt(s.key.endpoint)
+	hasRoot := current.roots.servesOnly(s.root.root) && current.roots.imported == s.root.root
+	keepsUp := !s.hasElapsed(state.healthyUntil, 0)
+	isServing := answers && hasRoot && (keepsUp || state.lowestSlot+lagLimit > s.head.Slot)
+	s.updateSince(&current.servingSince, isServing)
+	s.updateSince(&current.healthySince, isServing && keepsUp)
+	servesFinality := u.servesFinality && !state.hasFaultAt(beacontest.EndpointFinality)
+	isJustified := s.truth.GetEpoch(state.lowestSlot) > s.key.boundary && s.truth.GetJustifiedEpoch(state.ImportedHead) >= s.key.boundary
+	s.updateSince(&current.justifiedSince, isServing && servesFinality && isJustified)
+}
+
+// findConflict reports whether a response or an event of the upstream can name another root than the canonical one,
+// and whether it can do so without the optimistic flag and without contradicting itself.
+func (s *sweep) findConflict(current *member, u *upstreamTimeline) (hasConflict, isValidated bool) {
+	state, roots := current.state, current.roots
+	if state.hasOtherGenesis {
+		// Until its genesis arrives, the switch to another chain gives the input of a deep reorg.
+		hidesGenesis := !state.AnswersAll && !state.isStreamSilent()
+		return hidesGenesis || !s.hasElapsed(u.otherGenesis.findStart(s.now), eventLatency), true
+	}
+	isOther := func(root duty.Root) bool { return root != s.root.root }
+	// A chain_reorg names no dependent root, so it fits a reorg of any depth.
+	mayOrphan := state.startsWithBareReorg && !s.hasElapsed(state.start, eventLatency)
+	announcesOther := (isOther(roots.imported) || mayOrphan) && !state.isStreamSilent()
+	// The head events of a stream that has been open for the recovery time disprove an incorrect dependent root.
+	announced := interval{s.truth.GetSlotStart(state.ImportedHead.Slot) - s.longRecoveryTime, s.now}
+	namesOther := slices.ContainsFunc(roots.incorrect, isOther) &&
+		(!u.announcing.covers(announced) || !s.active.covers(announced))
+	if slices.ContainsFunc(roots.served, isOther) || announcesOther || namesOther {
+		return true, !state.isOptimistic
+	}
+	// Its own responses contradict such events.
+	return state.HasFault(beacontest.FaultExchangedEventRoots) && !state.isStreamSilent(), false
+}
+
+// isLagging reports whether outcome 2 disregards an upstream as behind. A majority that is behind on one other branch
+// gives the input of outcome 3, on a chain with empty slots.
+func (s *sweep) isLagging(current *member, healthySlot duty.Slot) bool {
+	if current.state.hasOtherGenesis || s.findOtherSlot(current.state)+lagLimit > healthySlot {
+		return false
+	}
+	for _, boundary := range []duty.Epoch{s.key.boundary, max(s.key.boundary, 1) - 1} {
+		canonical, counts := getSpan(s.truth.listBoundaryRoots(boundary), s.now).root, map[duty.Root]int{}
+		for _, other := range s.members {
+			roots := other.state.listRoots(boundary)
+			// A fork that a stream announces is a reorg to that backend's client, whatever the other backend answers.
+			isConsistent := roots.servesOnly(roots.imported) || other.state.isOnFork
+			if isConsistent && roots.imported != canonical && s.truth.GetEpoch(other.state.ImportedHead.Slot) >= boundary {
+				counts[roots.imported]++
+			}
+			if 2*counts[roots.imported] > len(s.members) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// findOtherSlot returns the highest slot of the upstream's heads that have another root than the canonical one.
+func (s *sweep) findOtherSlot(state *upstreamState) (slot duty.Slot) {
+	roots := state.listRoots(s.key.boundary)
+	if roots.imported != s.root.root || len(roots.incorrect) > 0 {
+		slot = state.ImportedHead.Slot
+	}
+	for index, head := range state.Heads {
+		if roots.served[index] != s.root.root {
+			slot = max(slot, head.Slot)
+		}
+	}
+	return slot
+}
+
+// leadsByLagLimit reports whether the healthy upstreams, whose head is at healthySlot, can appear lagLimit behind the
+// slot on an operator's clock while an upstream with another root does not.
+func (s *sweep) leadsByLagLimit(state *upstreamState, healthySlot duty.Slot) bool {
+	for index, u := range s.upstreams.members {
+		// Without a stream, the operator learns of a block only by a request.
+		if s.members[index].healthySince != infinity && !s.hasElapsed(s.getStart(u.announcing), s.lease) {
+			earlier := getSpan(u.states, s.now-s.lease)
+			s.scheduleStep(earlier.end + s.lease)
+			healthySlot = min(healthySlot, earlier.lowestSlot)
+		}
+	}
+	maxLead := 2 * s.scenario.Daemon.MaxDrift
+	isBehind := func(slot duty.Slot) bool { return s.hasElapsed(s.truth.GetSlotStart(slot+lagLimit), -maxLead) }
+	otherSlot := s.findOtherSlot(state)
+	return !state.hasOtherGenesis && (healthySlot+lagLimit <= otherSlot || isBehind(healthySlot) && !isBehind(otherSlot))
+}
