@@ -2,6 +2,7 @@ package slowlink
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -57,6 +58,9 @@ func readSlowly(_ http.ResponseWriter, request *http.Request) error {
 func (f *fixture) serveLookups(t *testing.T, usesHTTP2 bool, handle http.HandlerFunc) scheduler.Config {
 	server := httptest.NewUnstartedServer(f.newProxyHandler("head/validators", handle))
 	server.Config.ConnState = func(connection net.Conn, state http.ConnState) {
+		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
+			connection = encrypted.NetConn()
+		}
 		if state == http.StateNew {
 			_ = connection.(*net.TCPConn).SetReadBuffer(64 << 10) // The default would accept megabytes at once.
 		}
@@ -85,16 +89,21 @@ func checkFirstUploadSurvives(t *testing.T, usesHTTP2 bool) {
 	var hasStarted atomic.Bool
 	firstCtx, endFirst := context.WithCancel(f.ctx)
 	defer endFirst()
-	config := f.serveLookups(t, usesHTTP2, lookups.newHandler(readSlowly))
-	if !usesHTTP2 {
-		config.HTTPClient = &http.Client{Transport: &http.Transport{}}
-	}
-	// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees each request's context.
-	config.HTTPClient.Transport.(*http.Transport).Proxy = func(request *http.Request) (proxyURL *url.URL, err error) {
+	watchFirstLookup := func(request *http.Request) {
 		if path.Base(request.URL.Path) == "validators" && !hasStarted.Swap(true) {
 			context.AfterFunc(request.Context(), endFirst)
 		}
-		return proxyURL, err
+	}
+	config := f.serveLookups(t, usesHTTP2, func(writer http.ResponseWriter, request *http.Request) {
+		watchFirstLookup(request)
+		lookups.newHandler(readSlowly)(writer, request)
+	})
+	if !usesHTTP2 {
+		// The server would notice a cancellation only after the kernel's buffers have drained. Proxy sees the request first.
+		config.HTTPClient = &http.Client{Transport: &http.Transport{Proxy: func(request *http.Request) (proxyURL *url.URL, err error) {
+			watchFirstLookup(request)
+			return proxyURL, err
+		}}}
 	}
 	defer f.runScheduler(t, newScheduler(t, config, 40_000))()
 	select {
