@@ -121,9 +121,6 @@ func (m *Machine) advanceEpoch(epoch duty.Epoch) {
 	isFirstCall := len(m.votes) == 0
 	if isFirstCall || epoch > m.getEpoch() {
 		m.views.SetEpoch(epoch)
-		if len(m.votes) > 1 {
-			m.votes[1].choice.InheritSuspension(&m.votes[0].choice)
-		}
 		m.votes = slices.DeleteFunc(m.votes, func(v rootVote) bool { return v.boundary+1 < epoch })
 		for boundary := dutytable.GetPreviousEpoch(epoch) + duty.Epoch(len(m.votes)); boundary <= epoch; boundary++ {
 			m.votes = append(m.votes, newVote(boundary, len(m.upstreams)))

@@ -1,7 +1,11 @@
 // Package quorum chooses the root in use for one epoch boundary, by a pure function of the upstreams' reports, the
 // time and the previous choice.
 //
-// Invariant: the root in use changes only to one that a leased view holds.
+// Invariants:
+//
+//  1. The root in use changes only to one that a leased view holds.
+//  2. A suspended root stays suspended until a leased view wins the vote for it, or later answers refute all
+//     evidence against it. Time, flags and failures change nothing.
 package quorum
 
 import (
@@ -31,7 +35,7 @@ const (
 	// Disputed means that a view has moved to another root, and that no winning view has had a block since,
 	// or that the root is contested.
 	Disputed
-	// Suspended means that the root would lose the vote if the evidence against it were confirmed.
+	// Suspended means that evidence has contradicted the root, and that no later answer has confirmed it.
 	Suspended
 	// Orphaned means that the root descends from one that the vote has replaced.
 	Orphaned
@@ -64,19 +68,9 @@ type Choice struct {
 	Supporters, Voters UpstreamSet
 	// supportedSlot is the slot of the supporters' newest head.
 	supportedSlot duty.Slot
-	// isUndecidable is true if Root has lost to a root that can be an orphan too, and has had no supporter since.
-	isUndecidable bool
-	// hasLostToFinalRoot is true if that root was final, or if the same held for the previous boundary when its vote ended.
-	// A head before the boundary then says nothing in favor of Root.
-	hasLostToFinalRoot bool
-}
-
-// InheritSuspension follows the last vote on the previous boundary, whose outcome is earlier. A root that descends from
-// one that has lost to a final root stays suspended until it has a supporter.
-func (c *Choice) InheritSuspension(earlier *Choice) {
-	if earlier.hasLostToFinalRoot && c.Supporters == 0 && c.IsFinal {
-		c.isUndecidable, c.hasLostToFinalRoot = true, true
-	}
+	// isContradicted is true if a view has left Root or its ancestor during a suspension, and Root has had no
+	// supporter since. Only a supporter ends such a suspension. One by rivals also ends when they are refuted.
+	isContradicted bool
 }
 
 // UpstreamSet is a set of upstream indices.
@@ -116,14 +110,11 @@ func (e *Election) ChooseRoot() Choice {
 	}
 	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
 	isMerelyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
-	isUndecidable := e.isBehindAbsentView(&next, supportedSlot) || e.isChangeUndecidable(&next, isMerelyBehind) ||
-		(e.Previous.isUndecidable && next.Supporters == 0) || (e.Previous.hasLostToFinalRoot && isMerelyBehind)
+	isUndecidable := e.isBehindAbsentView(&next, supportedSlot) || e.isChangeUndecidable(&next, isMerelyBehind)
 	switch {
 	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
-		hasLostToFinalRoot := isUndecidable && (e.Previous.hasLostToFinalRoot || (next.IsFinal && next.Root != e.Previous.Root))
 		next = Choice{State: Disputed, Root: e.Previous.Root, IsFinal: e.Previous.IsFinal, Ancestor: e.Previous.Ancestor, Voters: next.Voters}
-		next.isUndecidable, next.hasLostToFinalRoot = isUndecidable, hasLostToFinalRoot
 	case e.isDisputed(ballots, &next, supportedSlot):
 		next.State = Disputed
 	case next.Supporters != 0:
@@ -147,12 +138,17 @@ func (e *Election) ChooseRoot() Choice {
 	switch {
 	case e.isOrphaned(&next):
 		next.State = Orphaned
+	case e.staysSuspended(&next):
+		next.State = Suspended
 	case e.isSuspended(ballots, winner, &next), isUndecidable, isHeldByStalls, e.dependsOnAmbiguousStall(ballots, winner),
 		e.isHeldOnlyByFlags(ballots, &next), e.hasLastHolderRegressed(&next), e.dependsOnSilentVoters(ballots, winner),
 		next.IsRestored && (next.IsContested || e.hasRival(&next)) && e.hasValidatedRival(next.Root):
 		next.State = Suspended
 	case next.IsContested:
 		next.State = Disputed
+	}
+	if next.State == Suspended && next.Supporters == 0 {
+		next.isContradicted = e.Previous.isContradicted || e.Earlier.isContradicted || e.hasDeparture(next.Root)
 	}
 	if next.State == Awaiting || next.State == Disputed || next.State == Suspended {
 		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)

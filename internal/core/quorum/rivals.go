@@ -20,7 +20,6 @@ func getRivalRoot(r *chainview.UpstreamRoot, next *Choice) duty.Root {
 	case r.IsUnconfirmed && r.IsFinal && r.Root != next.Root && next.Supporters == 0: // Late events are the only evidence.
 		return r.Root
 	case rival.IsProvisional && next.IsFinal && !r.IsReorged: // The upstream is behind.
-	case rival.MayBeOldHead && r.IsFailing: // One answer of a frozen backend must not stop the duties for a whole outage.
 	case rival.MayBeOldHead && rival.HeadSlot+LagLimit <= next.supportedSlot: // The upstream is catching up.
 	case !r.IsFinal && next.Supporters == 0 && !rival.IsProvisional && !rival.Root.IsZero(): // The view was only behind.
 		return rival.Root
@@ -168,4 +167,20 @@ func (e *Election) canAwaitedViewsElect(ballots []ballot, root duty.Root) bool {
 // isAwaited reports whether the upstream votes for the root in use until an answer that is expected.
 func (e *Election) isAwaited(ballots []ballot, upstream int) bool {
 	return ballots[upstream].rank == rankCurrent && !ballots[upstream].isLeased && e.Reports[upstream].LeaseState != chainview.Lapsed
+}
+
+// staysSuspended reports whether the root of next was suspended, and no answer has confirmed it since.
+func (e *Election) staysSuspended(next *Choice) bool {
+	if e.Previous.State != Suspended || next.Supporters != 0 {
+		return false
+	}
+	return e.Previous.isContradicted || e.hasRival(next)
+}
+
+// hasDeparture reports whether a view has left root for one that no restart behind explains.
+func (e *Election) hasDeparture(root duty.Root) bool {
+	return slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
+		isOtherBranch := r.IsFinal || r.IsReorged || r.IsLastBlock
+		return r.HasRegressed || (isOtherBranch && cmp.Or(r.Root, root) != root)
+	})
 }
