@@ -44,9 +44,3 @@ func TestQueryAfterAShortPauseFollowsItsReorg(t *testing.T) {
 	knownbug.ExpectFailure(t, "short-pause-delays-a-reorg", `got \[assigned  a287\]`)
 	(&host{}).runLines("init 1", "head 0 a340", "set 0 head=b340", "pause 400ms", "expect attester 10 unresolved|b287")
 }
-
-// The second upstream's lease is renewed just before that of the first ends, at 341+6s.
-func TestFailingUpstreamOnAForkLosesItsVoteAfterItsLease(t *testing.T) {
-	knownbug.ExpectFailure(t, "lapsed-fork-keeps-its-vote", `got \[unresolved unverified\]`)
-	(&host{}).runLines("nodes 2", "set 0 head=b340", "start", "advance 1s", "head 0 b340", "reject 429 0:all", "import 341 1:a", "advance 341+10s", "expect proposer 10 a287")
-}

@@ -24,7 +24,7 @@ func TestKnownBugsOfTheVote(t *testing.T) {
 		"frozen-and-slow-first-delays-a-reorg":     `at 346\+0s: got \[\]`,
 		"fork-wins-beside-impaired-upstreams":      `got \[assigned  b287\]`,
 		"final-root-outlives-an-unseen-reorg":      `got \[342=a287,unverified\]`,
-		"absent-majority-suspends-a-split":         `got \[343=a287,verified 344=a287,unverified\]`,
+		"absent-majority-suspends-a-split":         `got \[343=a287,verified\]`,
 		"stopped-majority-keeps-its-fork":          `got \[346=b287,unverified\]`,
 		"restart-on-an-orphaned-last-block":        `at 343\+0s: got \[\]`,
 		"flagged-reorg-beside-a-fork":              `got \[assigned  b287\]`,

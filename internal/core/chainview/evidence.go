@@ -31,6 +31,7 @@ func (s *Views) ApplyHeadEvent(event *exchange.Event, earliestEnd, latestEnd clo
 		v.probedSlot = 0 // The stream itself has moved back.
 	}
 	v.announcedSlot, v.announcedAt = head.Slot, s.now
+	s.noteNamedHead(v, &head, s.now)
 	observedAt, followsReorg := earliestEnd, v.reorg.block == head.Block
 	if followsReorg {
 		observedAt = max(observedAt, v.reorg.at)
@@ -176,6 +177,7 @@ func (s *Views) ApplyHeader(upstream int, header *exchange.HeadHeader, sentAt cl
 	}
 	isUnannounced := s.findIndex(1<<upstream, header.Block) < 0
 	head, isKnown := s.resolveHead(upstream, header.Slot, header.Block, header.Parent)
+	s.noteNamedHead(v, &head, sentAt)
 	if s.isHeadWithdrawn(v, &head, sentAt) {
 		for index := range v.evidence {
 			if e := &v.evidence[index]; v.isRootWithdrawn(e.boundary, head.getRoot(s.spec, e.boundary), sentAt) {
@@ -409,6 +411,7 @@ func (s *Views) applyRoot(v *view, e *evidence, root duty.Root, isFinal bool, ob
 	e.isFinal = e.isFinal || isFinal
 	if from >= fromProbe {
 		e.headSlot = v.head.Slot
+		e.wasValidated = e.wasValidated || v.optimism == Validated
 		s.completeGap(v, e)
 	}
 	if from == fromProbe && !e.rival.Root.IsZero() && root != e.rival.Root {

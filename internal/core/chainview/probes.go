@@ -83,7 +83,27 @@ func (v *view) mayHaveRestartedSinceHeader() bool {
 func (s *Views) needsRenewal(v *view, e *evidence, lead time.Duration) bool {
 	finalAt := s.getFinalityTime(e)
 	hasMatured := (e.observedAt < finalAt && finalAt <= s.now) || s.getCatchUpProbeTime(v, e) <= s.now
-	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < max(v.invalidatedAt, v.probeRequestedAt) || hasMatured
+	neededSince := max(v.invalidatedAt, v.probeRequestedAt, s.getOpposingTimeout(e))
+	return e.leaseEnd <= s.now.Add(lead) || e.observedAt < neededSince || hasMatured
+}
+
+// getOpposingTimeout returns when the probe of a lapsed view with another final root than that of e has timed out, or
+// zero. That view keeps its vote until another upstream answers, so the answer is requested at once.
+func (s *Views) getOpposingTimeout(e *evidence) (timeoutAt clock.Instant) {
+	for index := 0; index < len(s.views) && e.isFinal; index++ {
+		v := &s.views[index]
+		other := v.findEvidence(e.boundary)
+		isOpposed := other.root != e.root && other.isFinal && other.getLeaseState(s.now, false) == Lapsed
+		if isOpposed && v.getProbeTimeout(other) <= s.now {
+			timeoutAt = max(timeoutAt, v.getProbeTimeout(other))
+		}
+	}
+	return timeoutAt
+}
+
+// getProbeTimeout returns by when a healthy upstream has sent the next response of the probe that renews e.
+func (v *view) getProbeTimeout(e *evidence) clock.Instant {
+	return max(e.leaseEnd.Add(-v.probeLead), v.headerReceivedAt).Add(AnswerTimeout)
 }
 
 // getFinalityTime returns from when a probe makes a root final that is leased as provisional because it can be an old head, or clock.Never.

@@ -77,6 +77,8 @@ type UpstreamRoot struct {
 	HasRegressed bool
 	// IsMisnamed is true if another view shows that the upstream names each root one boundary late.
 	IsMisnamed bool
+	// IsInconsistent is true if the upstream has contradicted itself or its own headers in the last lease duration.
+	IsInconsistent bool
 	// IsStalled is true if the view has missed a block of its own branch.
 	IsStalled bool
 	// IsOnStalledBranch is true if the vote has replaced Root, or another root has opposed it during that stall.
@@ -90,6 +92,8 @@ type UpstreamRoot struct {
 	// IsStallConfirmed is true if the view still had that head at its import deadline, or if the probe for it has timed out.
 	IsStallConfirmed bool
 	Optimism         Optimism
+	// WasValidated is true if a head without the optimistic flag has had Root.
+	WasValidated bool
 	// IsFlagUnchecked is true if the view is Flagged, and no header has arrived for AnswerTimeout while it held Root.
 	IsFlagUnchecked bool
 	// IsFailing is true if the last probe has failed, and InvalidatedAt is when a lease last ended early.
@@ -113,6 +117,8 @@ type evidence struct {
 	returnCount int
 	// replayEndSlot is the slot from which a head shows that the view has not reached root by replaying a reorg, or zero.
 	replayEndSlot duty.Slot
+	// wasValidated is true if a head without the optimistic flag has had root.
+	wasValidated bool
 	// isUnconfirmed is true from the adoption of root until its first lease.
 	isUnconfirmed bool
 	adoptedSlot   duty.Slot
@@ -122,6 +128,9 @@ type evidence struct {
 	hasMovedBack bool
 	// candidateRoot is another root that one probe has named, and that the next must confirm. It is zero otherwise.
 	candidateRoot duty.Root
+	namedRoots    rootSequence
+	// inconsistentUntil is when the upstream's last contradiction of itself stops counting against it.
+	inconsistentUntil clock.Instant
 	// servedRoot is the root that the last duty response has named, whether or not it was believed, and servedAt is its date.
 	servedRoot duty.Root
 	servedAt   clock.Instant
@@ -168,6 +177,7 @@ func (e *evidence) adoptRoot(root duty.Root, slot duty.Slot, observedAt clock.In
 	if e.formerRoot, e.isReplacement = e.root, e.isFinal || e.isReorged; !e.isReplacement {
 		e.formerRoot = duty.Root{}
 	}
+	e.wasValidated = false
 	e.root, e.isFinal, e.isUnconfirmed, e.leaseEnd = root, false, true, 0
 	e.adoptedSlot, e.adoptedAt, e.wasContradicted, e.earlyEventSlot = slot, observedAt, false, 0
 }

@@ -200,6 +200,7 @@ func (s *Views) SetEpoch(epoch duty.Epoch) {
 		if len(v.evidence) > 0 {
 			last := &v.evidence[len(v.evidence)-1]
 			inherited.awaitedUntil = last.awaitedUntil
+			inherited.inconsistentUntil = last.inconsistentUntil
 			if last.leaseEnd == 0 {
 				inherited.observedAt = last.observedAt
 			}
@@ -260,6 +261,8 @@ func (s *Views) GetUpstreamRoot(upstream int, boundary duty.Epoch) UpstreamRoot 
 		IsFirstRootAwaited: e.root.IsZero() && (v.firstHeadAt == 0 || v.firstHeadAt >= e.createdAt),
 		HasRegressed:       e.leaseEnd <= s.now && v.hasRegressed(e),
 		IsMisnamed:         s.isMisnamedByOtherView(v),
+		IsInconsistent:     s.now < e.inconsistentUntil,
+		WasValidated:       e.wasValidated,
 		IsStallPresumed:    v.missedBlock.isPresumed, IsCatchingUp: s.isCatchingUp(v, e),
 		IsStallAmbiguous: s.isStallAmbiguous(v, e),
 		IsStallConfirmed: s.isStallConfirmed(v),
@@ -307,6 +310,7 @@ func (s *Views) NextDeadline() clock.Instant {
 		for evidenceIndex := range v.evidence {
 			e := &v.evidence[evidenceIndex]
 			next = next.GetNext(s.now, e.leaseEnd.Add(-v.probeLead), e.leaseEnd.Add(-failoverLead), e.leaseEnd, e.awaitedUntil, s.getFinalityTime(e), s.getCatchUpProbeTime(v, e))
+			next = next.GetNext(s.now, e.inconsistentUntil, v.getProbeTimeout(e))
 			if v.optimism == Flagged {
 				next = next.GetNext(s.now, v.getFlagTimeout(e))
 			}

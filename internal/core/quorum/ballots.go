@@ -119,7 +119,7 @@ func (e *Election) holdsReplacedAncestor(upstream int) bool {
 func (e *Election) getRank(upstream int) rank {
 	r := &e.Reports[upstream]
 	switch {
-	case e.isBehind(r) && !hasFinalMajority(e.Reports, r) && !e.extendsFinalMajority(upstream):
+	case e.isBehind(r) && !hasFinalMajority(e.Reports, r, e.Previous.Root) && !e.extendsFinalMajority(upstream):
 		return rankLagging
 	case r.Optimism == chainview.Optimistic:
 		return rankOptimistic
@@ -143,18 +143,24 @@ func (e *Election) isBehind(r *chainview.UpstreamRoot) bool {
 	return false
 }
 
-// isAhead excludes the blocks of an optimistic view that contradict a validated final root, because they can be invalid.
+// isAhead excludes the blocks of an optimistic view that contradict a validated root, because they can be invalid. They
+// do not contradict the provisional root of a view that has stalled on their branch.
 func isAhead(other, r *chainview.UpstreamRoot) bool {
-	isOptimisticFork := other.Optimism == chainview.Optimistic && r.Optimism != chainview.Optimistic && r.IsFinal && other.Root != r.Root
+	isOptimisticFork := other.Optimism == chainview.Optimistic && r.Optimism != chainview.Optimistic && other.Root != r.Root
+	isOptimisticFork = isOptimisticFork && (r.IsFinal || !r.IsStalled)
 	return other.LeaseState == chainview.Leased && r.HeadSlot+LagLimit <= other.HeadSlot && !isOptimisticFork
 }
 
 // hasFinalMajority reports whether most configured upstreams hold the root of r as final. Their old heads then do not
-// count against them, because the canonical chain can be sparse beside a dense fork.
-func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoot) bool {
+// count against them, because the canonical chain can be sparse beside a dense fork. An impaired view counts only for
+// rootInUse, because it can be replaying an orphan.
+func hasFinalMajority(reports []chainview.UpstreamRoot, r *chainview.UpstreamRoot, rootInUse duty.Root) bool {
 	count := 0
 	for index := range reports {
 		other := &reports[index]
+		if other.Root != rootInUse && isImpaired(other) {
+			continue
+		}
 		isSlow := other.LeaseState == chainview.Lapsed && !other.IsFailing // Its probe can take longer than the lead of the renewal.
 		if other.Root == r.Root && other.IsFinal && (other.LeaseState == chainview.Leased || other.LeaseState == chainview.Awaited || isSlow) {
 			count++
@@ -176,5 +182,5 @@ func (e *Election) extendsFinalMajority(upstream int) bool {
 			return false
 		}
 	}
-	return hasFinalMajority(e.EarlierReports, earlier)
+	return hasFinalMajority(e.EarlierReports, earlier, e.Earlier.Root)
 }

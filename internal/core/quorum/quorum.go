@@ -6,6 +6,7 @@
 //  1. The root in use changes only to one that a leased view holds.
 //  2. A suspended root stays suspended until a leased view wins the vote for it, or later answers refute all
 //     evidence against it. Time, flags and failures change nothing.
+//  3. An impaired view can make a root unusable, but cannot elect one against a healthy view.
 package quorum
 
 import (
@@ -110,7 +111,8 @@ func (e *Election) ChooseRoot() Choice {
 	}
 	supportedSlot, isAwaiting, isReorged := e.countSupporters(ballots, &next)
 	isMerelyBehind := e.Previous.IsFinal && !next.IsFinal && !isReorged
-	isUndecidable := e.isBehindAbsentView(&next, supportedSlot) || e.isChangeUndecidable(&next, isMerelyBehind)
+	isUndecidable := e.lacksMandate(ballots, &next) || e.isChangeUndecidable(&next, isMerelyBehind) ||
+		e.replacesAbsentHealthyView(&next)
 	switch {
 	case isUndecidable, isMerelyBehind:
 		// An upstream that restarts behind has a provisional root too, and sends no chain_reorg.
@@ -154,15 +156,6 @@ func (e *Election) ChooseRoot() Choice {
 		next.PendingSince = cmp.Or(e.Previous.PendingSince, e.Now)
 	}
 	return next
-}
-
-// isBehindAbsentView reports whether next would replace a final root only because a view that is LagLimit slots ahead of
-// supportedSlot has stopped answering. A frozen upstream on an orphan looks like a sparse chain beside a fork, so neither root is used.
-func (e *Election) isBehindAbsentView(next *Choice, supportedSlot duty.Slot) bool {
-	isMinorityChange := e.Previous.IsFinal && next.IsFinal && next.Root != e.Previous.Root && 2*next.Supporters.countUpstreams() <= len(e.Reports)
-	return isMinorityChange && slices.ContainsFunc(e.Reports, func(r chainview.UpstreamRoot) bool {
-		return r.LeaseState == chainview.Absent && r.Root == e.Previous.Root && supportedSlot+LagLimit <= r.HeadSlot
-	})
 }
 
 // isChangeUndecidable reports whether next has won against the previous root, and either can be an orphan. Supporters that are

@@ -137,7 +137,7 @@ func TestSecondUpstreamCostsNothingBesideAHealthyFirst(t *testing.T) {
 // In the references below, a latency fault of 1 ms selects the settling time that applies while an upstream has a fault.
 
 func TestOneHealthyUpstreamIsEnough(t *testing.T) {
-	checkVoteProperty(t, map[uint64]string{6: "late-import-of-a-last-block", 10: "optimistic-fork-beside-empty-slots"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
+	checkVoteProperty(t, map[uint64]string{6: "late-import-of-a-last-block"}, func(t *testing.T, seed uint64) (reference, scenario *plan.Scenario) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scenario, _ = newVoteScenario(t, seed, 2+random.IntN(3))
 		scenario.FirstSlot = max(scenario.FirstSlot, 32)

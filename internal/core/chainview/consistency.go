@@ -1,0 +1,42 @@
+package chainview
+
+import (
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/clock"
+)
+
+// MarkInconsistent records that the upstream has contradicted itself or its own headers. For one lease duration it
+// can make a root unusable, but cannot elect one against a healthy upstream.
+func (s *Views) MarkInconsistent(upstream int) {
+	v := &s.views[upstream]
+	for index := range v.evidence {
+		v.evidence[index].inconsistentUntil = s.now.Add(s.GetLeaseDuration())
+	}
+}
+
+// rootSequence holds the last two roots that an upstream's events and responses have named for one boundary.
+type rootSequence struct {
+	former, last duty.Root
+	// changedAt is when the first message with last arrived.
+	changedAt clock.Instant
+}
+
+// noteNamedRoot records that a message has named root, which the upstream held at heldAt or later. A return to the
+// former root without a chain_reorg shows backends on different branches or at different heights.
+func (s *Views) noteNamedRoot(v *view, e *evidence, root duty.Root, heldAt clock.Instant) {
+	sequence := &e.namedRoots
+	if root.IsZero() || root == sequence.last || heldAt < sequence.changedAt {
+		return
+	}
+	if root == sequence.former && v.reorg.at < sequence.changedAt {
+		e.inconsistentUntil = s.now.Add(s.GetLeaseDuration())
+	}
+	*sequence = rootSequence{former: sequence.last, last: root, changedAt: s.now}
+}
+
+func (s *Views) noteNamedHead(v *view, head *Head, heldAt clock.Instant) {
+	for index := range v.evidence {
+		e := &v.evidence[index]
+		s.noteNamedRoot(v, e, head.getRoot(s.spec, e.boundary), heldAt)
+	}
+}
