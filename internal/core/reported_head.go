@@ -1,16 +1,24 @@
 package core
 
 import (
+	"slices"
+
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
+	"bifrost.internal/dutyd/internal/core/quorum"
 )
+
+// maxBranchLength bounds reportedHead.branch. An upstream that is further behind has no vote on the head.
+const maxBranchLength = 2 * quorum.LagLimit
 
 // reportedHead tells which of an upstream's heads the status can name. A header becomes the view's head without a proof of the
 // chain, and an address without an event stream can start to lead to another chain unnoticed.
 type reportedHead struct {
-	// latest is the view's head since changedAt, and proven the last one that was known or followed by a proof.
-	latest, proven duty.Block
-	changedAt      clock.Instant
+	// latest is the view's head since changedAt.
+	latest    duty.Block
+	changedAt clock.Instant
+	// branch holds the last heads since a chain_reorg that were known or followed by a proof, in the order of slots.
+	branch []duty.Block
 	// announcedRoot is the block of the last event. The proof of its connection covers it.
 	announcedRoot duty.Root
 }
@@ -18,25 +26,50 @@ type reportedHead struct {
 func (m *Machine) updateReportedHeads() {
 	for upstream := range m.upstreams {
 		u, head := &m.upstreams[upstream], m.views.GetHead(upstream)
-		if block := (duty.Block{Slot: head.Slot, Root: head.Block}); block != u.head.latest {
-			u.head.latest, u.head.changedAt = block, m.now.Elapsed
+		block := duty.Block{Slot: head.Slot, Root: head.Block}
+		if block != u.head.latest {
+			u.head.latest = block
+			u.head.changedAt = m.now.Elapsed
 		}
 		since := u.head.changedAt
 		if head.Block == u.head.announcedRoot && !head.Block.IsZero() {
 			since = u.stream.openedAt
 		}
-		if u.head.proven != u.head.latest && (m.identity.HasShownChain(upstream, since) || m.isRootKnown(head.Block)) {
-			u.head.proven = u.head.latest
+		if u.head.getProvenHead() != block && (m.identity.HasShownChain(upstream, since) || m.isRootKnown(head.Block)) {
+			u.head.addProvenHead(block)
 		}
 	}
 }
 
-// getReportedHead returns the newest proven head of the upstreams that confirm the roots in use.
-func (m *Machine) getReportedHead() (newest duty.Block) {
+func (h *reportedHead) getProvenHead() duty.Block {
+	if len(h.branch) == 0 {
+		return duty.Block{}
+	}
+	return h.branch[len(h.branch)-1]
+}
+
+func (h *reportedHead) addProvenHead(head duty.Block) {
+	h.branch = slices.DeleteFunc(h.branch, func(b duty.Block) bool {
+		return b.Slot >= head.Slot || b.Slot+maxBranchLength <= head.Slot
+	})
+	h.branch = append(h.branch, head)
+}
+
+// getReportedHead returns the newest block of the winning branch, among the upstreams that hold the roots in use.
+// Branches with the same dependent roots can differ, so the upstreams also vote on the head.
+func (m *Machine) getReportedHead() duty.Block {
+	if m.getSupporters() == 0 {
+		return duty.Block{}
+	}
+	var voters []quorum.HeadVoter
+	v := &m.votes[0]
 	for upstream := range m.upstreams {
-		if head := m.upstreams[upstream].head.proven; m.getSupporters().Contains(upstream) && head.Slot > newest.Slot && !m.isOutvoted(upstream) {
-			newest = head
+		u, report := &m.upstreams[upstream], &v.election.Reports[upstream]
+		holdsRoots := report.Root == v.choice.Root && !m.isOutvoted(upstream)
+		if holdsRoots && v.choice.Voters.Contains(upstream) && len(u.head.branch) > 0 {
+			isPolled := u.stream.state != streamOpen || u.stream.silentSince != 0
+			voters = append(voters, quorum.HeadVoter{Branch: u.head.branch, IsStalled: report.IsStalled, IsPolled: isPolled})
 		}
 	}
-	return newest
+	return quorum.ChooseHead(voters)
 }

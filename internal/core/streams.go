@@ -173,6 +173,9 @@ func (m *Machine) applyHeadEvent(event *exchange.Event, receivedAt clock.Instant
 		return
 	}
 	m.addEventLinks(event)
+	if event.Kind == exchange.ChainReorg {
+		m.upstreams[event.Upstream].head.branch = nil
+	}
 	slotEnd := m.spec.SlotStart(event.Slot + 1)
 	earliestEnd := max(min(m.now.GetInstant(m.now.Latest, slotEnd), receivedAt), 1)
 	switch {
