@@ -30,8 +30,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 
 	"lagging_upstreams_share_a_backward_step": {bugName: "new-store-waits-for-a-recent-head", ruleNames: "P1/slot_withheld P1/stream_ended"},
 
-	"root_of_an_empty_epoch_without_events":     {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
-	"second_of_three_forks_beside_a_dead_first": {bugName: "tie-elects-a-fork", ruleNames: wrongRootRules},
+	"root_of_an_empty_epoch_without_events": {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
 
 	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},

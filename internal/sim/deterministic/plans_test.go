@@ -70,10 +70,7 @@ func TestSeeds(t *testing.T) {
 		return true
 	})
 	for _, outcome := range outcomes {
-		// Seed 4 has the known bug tie-elects-a-fork, which TestLimits covers.
-		if failures := strings.Join(outcome.ListFailures(), " "); outcome.Scenario.Seed != 4 || failures != "P3/stale_answer P5/wrong_root" {
-			require.NoError(t, checkOutcome(outcome))
-		}
+		require.NoError(t, checkOutcome(outcome))
 		firingCount, requiredCount = firingCount+outcome.Report.FiringCount, requiredCount+outcome.Report.RequiredFiringCount
 		for class, count := range outcome.Report.MissedFirings {
 			missCounts[class] += count
