@@ -104,12 +104,18 @@ func (s *sweep) updateMember(current *member, u *upstreamTimeline) {
 	answers := state.isAvailable && hasReachedBoundary && !state.hasFaultAt(s.key.endpoint)
 	hasRoot := current.roots.servesOnly(s.root.root) && current.roots.imported == s.root.root
 	keepsUp := !s.hasElapsed(state.healthyUntil, 0)
+	hasRoot = hasRoot && !s.sendsBareReorg(state)
 	isServing := answers && hasRoot && (keepsUp || state.lowestSlot+lagLimit > s.head.Slot)
 	s.updateSince(&current.servingSince, isServing)
 	s.updateSince(&current.healthySince, isServing && keepsUp)
 	servesFinality := u.servesFinality && !state.hasFaultAt(beacontest.EndpointFinality)
 	isJustified := s.truth.GetEpoch(state.lowestSlot) > s.key.boundary && s.truth.GetJustifiedEpoch(state.ImportedHead) >= s.key.boundary
 	s.updateSince(&current.justifiedSince, isServing && servesFinality && isJustified)
+}
+
+// sendsBareReorg reports whether a chain_reorg without a head event is on its way. It fits a reorg of any depth.
+func (s *sweep) sendsBareReorg(state *upstreamState) bool {
+	return state.startsWithBareReorg && !s.hasElapsed(state.start, eventLatency)
 }
 
 // findConflict reports whether a response or an event of the upstream can name another root than the canonical one,
@@ -122,9 +128,7 @@ func (s *sweep) findConflict(current *member, u *upstreamTimeline) (hasConflict,
 		return hidesGenesis || !s.hasElapsed(u.otherGenesis.findStart(s.now), eventLatency), true
 	}
 	isOther := func(root duty.Root) bool { return root != s.root.root }
-	// A chain_reorg names no dependent root, so it fits a reorg of any depth.
-	mayOrphan := state.startsWithBareReorg && !s.hasElapsed(state.start, eventLatency)
-	announcesOther := (isOther(roots.imported) || mayOrphan) && !state.isStreamSilent()
+	announcesOther := (isOther(roots.imported) || s.sendsBareReorg(state)) && !state.isStreamSilent()
 	// The head events of a stream that has been open for the recovery time disprove an incorrect dependent root.
 	announced := interval{s.truth.GetSlotStart(state.ImportedHead.Slot) - s.longRecoveryTime, s.now}
 	namesOther := slices.ContainsFunc(roots.incorrect, isOther) &&
@@ -162,7 +166,7 @@ func (s *sweep) isLagging(current *member, healthySlot duty.Slot) bool {
 // findOtherSlot returns the highest slot of the upstream's heads that have another root than the canonical one.
 func (s *sweep) findOtherSlot(state *upstreamState) (slot duty.Slot) {
 	roots := state.listRoots(s.key.boundary)
-	if roots.imported != s.root.root || len(roots.incorrect) > 0 {
+	if roots.imported != s.root.root || len(roots.incorrect) > 0 || state.startsWithBareReorg {
 		slot = state.ImportedHead.Slot
 	}
 	for index, head := range state.Heads {

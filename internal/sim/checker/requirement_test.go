@@ -116,6 +116,9 @@ func TestWhichFiringsAreRequired(t *testing.T) {
 		{"sync committees fail", firstNode + "error, endpoint: sync, slot: 0}", "", duty.Attester, ""},
 		{"sync committees fail, sync duties", firstNode + "error, endpoint: sync, slot: 0}", "", duty.SyncMessage, "130-163 unsettled_upstream_fault"},
 		{"upstream's clock is a minute slow", firstNode + "wrong_clock, step: -1m, slot: 0}", "", duty.Attester, "130-131 unsettled_upstream_fault, 160-163 unsettled_upstream_fault"},
+		{"shallow reorg", "{kind: reorg, slot: 140, depth: 2}", "", duty.Aggregator, ""},
+		{"shallow reorg without a head event", "{kind: reorg, slot: 140, depth: 2}," + firstNode + "reorg_without_head, slot: 130}", "", duty.Aggregator,
+			"140-145 unsettled_upstream_fault"},
 		{"brief flags", firstNode + "brief_optimistic, slot: 100}", "", duty.Attester, ""},
 
 		{"restart inside a slot", operator + "kill, duration: 749ms}", "", duty.Attester, ""},
