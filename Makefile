@@ -115,21 +115,17 @@ test-lodestar: build install-lodestar $(TSC)
 test-deploy:
 	go test -tags deploy -count 1 ./test/deploy
 
-# Builds release 0.1.0 from this repository's history.
-RELEASE_COMMIT := d34e4db
-bin/0.1.0/source/go.mod:
-	mkdir -p $(@D)
-	git archive $(RELEASE_COMMIT) | tar -x -C $(@D)
-bin/0.1.0/dutyd: bin/0.1.0/source/go.mod
-	cd $(<D) && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
-# Builds the first release with store format 2.
-FORMAT_2_COMMIT := 90bd462
-bin/format-2/dutyd:
+# Builds the earlier releases from this repository's history.
+RELEASE_COMMIT_0.1.0 := d34e4db
+RELEASE_COMMIT_0.2.0 := 90bd462
+RELEASE_COMMIT_0.3.0 := 861022f
+bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd: bin/%/dutyd:
 	mkdir -p $(@D)/source
-	git archive $(FORMAT_2_COMMIT) | tar -x -C $(@D)/source
+	git archive $(RELEASE_COMMIT_$*) | tar -x -C $(@D)/source
 	cd $(@D)/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o ../dutyd ./cmd/dutyd
-test-upgrade: build bin/0.1.0/dutyd bin/format-2/dutyd
-	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" -format-2 "$(CURDIR)/bin/format-2/dutyd" \
+test-upgrade: build bin/0.1.0/dutyd bin/0.2.0/dutyd bin/0.3.0/dutyd
+	go test -tags upgrade -count 1 ./test/upgrade -dutyd "$(CURDIR)/bin/dutyd" \
+		-format-2 "$(CURDIR)/bin/0.2.0/dutyd,$(CURDIR)/bin/0.3.0/dutyd" \
 		-release "$(CURDIR)/bin/0.1.0/dutyd" -release-source "$(CURDIR)/bin/0.1.0/source"
 
 test-install:

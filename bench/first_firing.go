@@ -13,7 +13,7 @@ import (
 const firstFiringCount = 8
 
 // measureFirstFirings kills a daemon just before a slot's attestations are due, and starts it when they are. It
-// measures the time from the exec until they have fired, and until a subscriber holds them.
+// measures the time from the exec until their record is submitted, and until a subscriber holds them.
 func measureFirstFirings(w *worker) {
 	d := w.startDaemon(noLatency)
 	for range max(firstFiringCount/w.Divisor, 1) {
@@ -27,7 +27,7 @@ func measureFirstFirings(w *worker) {
 		err := errors.New("the attestations did not fire after a restart")
 		for event, receivedAt := range d.openEvents(duty.SubscribeOptions{FromSlot: &slot, ToSlot: &slot}, w.getStreamBufferSize(), 0) {
 			if event.Type == duty.Attester && event.Status == duty.Fired {
-				w.addDuration("fired", event.FiredAt.Sub(start))
+				w.addDuration("submitted", event.FiredAt.Sub(start))
 				w.addDuration("received", receivedAt.Sub(start))
 				err = nil
 			}

@@ -77,7 +77,7 @@ func (w *worker) repeatReplays(ctx context.Context, d *daemon, firstSlot duty.Sl
 	}
 }
 
-// measureClusterSubscribers opens one stream per cluster. A sample is the time from a record being durable until
+// measureClusterSubscribers opens one stream per cluster. A sample is the time from the submission of a record until
 // the last subscriber has received it.
 func measureClusterSubscribers(w *worker) {
 	d, members := w.startDaemon(tailLatency), map[string][]duty.ValidatorIndex{}
@@ -107,7 +107,7 @@ func measureClusterSubscribers(w *worker) {
 	}
 	group.Wait()
 	for _, delay := range delays {
-		w.addDuration("durable_to_last", delay)
+		w.addDuration("submitted_to_last", delay)
 	}
 	w.addValues("peak_rss_mib", d.getPeakResidentMiB())
 }

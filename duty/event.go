@@ -37,7 +37,7 @@ type Event struct {
 	// The remaining fields are set in duty events, and in notices as their kinds say.
 
 	Type Type `json:"type"`
-	// Late is true if the duty resolved after its due time, or fired more than 100 ms after it.
+	// Late is true if the duty resolved after its due time, or if FiredAt is more than 100 ms after it.
 	Late bool `json:"late"`
 	// Verified is false if the upstreams did not confirm DependentRoot when the duty fired.
 	Verified bool `json:"verified"`
@@ -45,9 +45,11 @@ type Event struct {
 	Voided bool `json:"voided"`
 	// DueAt is the due time on the node's wall clock.
 	DueAt time.Time `json:"due_at"`
-	// FiredAt is the node's wall clock after the sync.
+	// FiredAt is the node's wall clock when it submitted the record to the disk. The delivery follows the sync.
+	// For a record that was saved ahead it is the time of the delivery.
 	FiredAt time.Time `json:"fired_at"`
-	// SyncDuration is the time from submitting the record until it was durable.
+	// SyncDuration is the time from submitting the record until it was durable. It is set only in an event that was
+	// saved ahead or voided, because any other is stored before it is known.
 	SyncDuration time.Duration `json:"sync_duration_ns"`
 	// ClockEarliest and ClockLatest bound true time at the moment when the outcome was decided.
 	ClockEarliest time.Time `json:"clock_earliest"`

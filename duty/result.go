@@ -22,7 +22,7 @@ const (
 	Fired Status = "fired"
 	// Expired marks a duty that fired in time but reached this subscriber after the deadline.
 	Expired Status = "expired"
-	// Unconfirmed marks a durable duty whose outcome a crash hid. It never fires again.
+	// Unconfirmed marks a duty that was saved ahead, and whose outcome is not stored. It never fires again.
 	Unconfirmed Status = "unconfirmed"
 )
 

@@ -40,7 +40,7 @@ func TestCommandsAgreeOnAProposal(t *testing.T) {
 	slot := daemon.WaitForOutput(`"proposal fired" slot=(\d+)`)
 
 	stored := decodeJSON[duty.Event](t, n.runCommand("records --type proposer --slot "+slot))
-	if stored.Status != duty.Fired || stored.DueAt.IsZero() || stored.SyncDuration <= 0 || stored.ClockLatest.IsZero() || stored.DependentRoot.IsZero() {
+	if stored.Status != duty.Fired || stored.DueAt.IsZero() || stored.FiredAt.IsZero() || stored.ClockLatest.IsZero() || stored.DependentRoot.IsZero() {
 		t.Fatalf("record %+v does not explain the proposal", stored)
 	}
 	index, key := stored.Validators[0], stored.Definitions[0].PublicKey

@@ -72,10 +72,10 @@ type Actor struct {
 	// downtime is nil from the first slot event on.
 	downtime *downtimeReport
 
-	driver     Driver
-	isStopping bool
-	archive    archive
-	// publishedSlotStart is the start of the slot of the last published event.
+	driver  Driver
+	archive archive
+	// publishedID is that of the last published event, and publishedSlotStart the start of its slot.
+	publishedID        duty.EventID
 	publishedSlotStart time.Time
 	// completeSince is the lower bound of Commit.CompleteSince. It is zero until the first slot event.
 	completeSince time.Time
@@ -137,7 +137,7 @@ func (a *Actor) Step(input core.Input) error {
 // locked for as long as a write can still complete. The results of all remaining tasks are discarded.
 func (a *Actor) Stop() {
 	a.log.Close()
-	a.reloadAwaitingCommit, a.deferredInstall, a.isStopping = nil, nil, true
+	a.reloadAwaitingCommit, a.deferredInstall = nil, nil
 	_ = a.stepMachine(core.Cancel{}) // A cancelled machine reports no error.
 	var finishedCount atomic.Int32
 	for queue := range QueueCount {
@@ -169,11 +169,8 @@ func (a *Actor) ReadClock() clock.Reading {
 	return last.Advance(a.config.Clock.Now())
 }
 
-// IsFiringStep reports whether a step commits or publishes duties. The store's next result follows such a step at
-// once, so work that can wait for that result does not delay the firing.
+// IsFiringStep reports whether a step commits duties. The store's result follows such a step at once, so work that can
+// wait for that result does not delay the firing.
 func IsFiringStep(effects *core.Effects) bool {
-	if len(effects.Publish) > 0 {
-		return effects.Store != nil || effects.Background != nil
-	}
 	return effects.Store != nil && len(effects.Store.Commit.Records) > 0
 }

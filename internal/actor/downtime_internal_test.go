@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -79,7 +80,7 @@ func TestPrunedFiringIsNotReportedAsMissed(t *testing.T) {
 }
 
 func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
-	for expected, stop := range map[string]func(*host){"1 unconfirmed [1]": (*host).killProcess, "1 missed cancelled voided [1]": (*host).stopProcess} {
+	for expected, stop := range map[string]func(*host){"": (*host).killProcess, "1 missed cancelled voided [1]": (*host).stopProcess} {
 		h := newHost(t, enableProposals)
 		h.script.attesterSlot = 7
 		h.runUntil(slotDuration)
@@ -89,9 +90,10 @@ func TestInterruptedProposalIsObservedByTheNextProcess(t *testing.T) {
 		h.interceptCommit = nil
 		h.advanceTo(2*slotDuration + tick)
 		h.runUntil(3 * slotDuration)
-		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, []string{expected}) {
+		if observed := strings.Join(h.describeRecords(h.downtime), ","); observed != expected {
 			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)
 		}
+		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 2, "0 fired [1]", cmp.Or(expected, "1 fired [1]"))
 	}
 }
 
@@ -108,7 +110,7 @@ func TestDiskFaultBeforeAStopIsNotRecordedAsDowntime(t *testing.T) {
 	h.advanceTo(5*slotDuration + tick)
 	h.runUntil(7 * slotDuration)
 	const blocked = " missed store_error [1]"
-	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3 missed store_error voided [1]", "4 missed downtime [1]")
+	h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 5, "0 fired [1]", "1"+blocked, "2"+blocked, "3"+blocked, "4 missed downtime [1]")
 }
 
 func TestDiskFaultThatAlsoBlocksTheMarkerIsNotRecordedAsDowntime(t *testing.T) {
@@ -295,11 +297,9 @@ func TestMissesOfADiskFaultAreObservedOnceAfterARestart(t *testing.T) {
 		h.stopProcess()
 		h.fileSystem.SetHook(nil)
 		h.runUntil(4 * slotDuration)
-		expected := []string{"1 missed store_error voided [1]", "1 missed store_error voided [1 2]"}
+		expected := []string{"1 missed store_error [1]", "1 missed store_error [1 2]"}
 		if faultStart > slotDuration {
 			expected = expected[1:]
-		} else {
-			expected[1] = "1 missed store_error [1 2]"
 		}
 		if observed := h.describeRecords(h.downtime); !slices.Equal(observed, expected) {
 			t.Errorf("ObserveDowntime received %q, expected %q", observed, expected)

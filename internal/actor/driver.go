@@ -41,7 +41,7 @@ type Queue uint8
 const (
 	// CommitQueue writes commits. No other write delays them.
 	CommitQueue Queue = iota
-	// BackgroundQueue appends outcomes and maintains the store.
+	// BackgroundQueue maintains the store.
 	BackgroundQueue
 	// StateQueue writes the validator list and the duty sets.
 	StateQueue
@@ -51,7 +51,7 @@ const (
 	ListQueue
 	// RuntimeQueue writes the marker's refreshes and the clock record.
 	RuntimeQueue
-	// EncodeQueue encodes batches ahead of their due time, and appends the outcomes that remain at a stop.
+	// EncodeQueue encodes batches ahead of their due time.
 	EncodeQueue
 	QueueCount
 )

@@ -33,7 +33,8 @@ func (a *Actor) stepMachine(input core.Input) error {
 		if a.downtime != nil {
 			a.beginDowntimeReport(effects.Publish[0].Header.ID, effects.Reading.Elapsed)
 		}
-		a.publishedSlotStart = effects.Publish[len(effects.Publish)-1].Header.SlotStart
+		last := &effects.Publish[len(effects.Publish)-1].Header
+		a.publishedID, a.publishedSlotStart = last.ID, last.SlotStart
 		a.log.Publish(effects.Publish)
 	}
 	history, isPreloaded := a.takePreloadedResult(effects.Store)
@@ -114,13 +115,17 @@ func (a *Actor) applyUpstreamEffects(effects *core.Effects) {
 func (a *Actor) submitCommit(operation *record.Operation) {
 	operation.Commit.UnreportedSince = a.getUnreportedSince()
 	a.setCompleteRanges(&operation.Commit)
+	publishedID := a.publishedID
 	a.driver.RunTask(Task{Queue: CommitQueue, Operation: operation, Run: func() core.Input {
 		result := operation.Execute(a.store)
 		if result.Err == nil && operation.Commit.List != 0 {
 			a.hasStoredList.Store(true)
 		}
 		return continuation(func() error {
-			if a.releaseStoredEvents(operation.Commit.Outcomes, result.Err); result.Err == nil {
+			if operation.Kind == record.CommitRecords && record.AreOutcomesStored(result.Err) {
+				a.log.MarkStored(publishedID) // A commit has the outcome of each event that was published before it.
+			}
+			if result.Err == nil {
 				a.committedGeneration = max(a.committedGeneration, operation.Commit.MarkerGeneration)
 				a.stateWriter.unreportedSince = cmp.Or(operation.Commit.UnreportedSince, a.stateWriter.unreportedSince, operation.Commit.Earliest)
 			}
@@ -131,28 +136,14 @@ func (a *Actor) submitCommit(operation *record.Operation) {
 }
 
 func (a *Actor) submitBackgroundOperation(operation *record.Operation) {
-	queue := BackgroundQueue
-	if a.isStopping { // The last outcomes must not wait for a sync of Maintain, which can outlast the process.
-		queue = EncodeQueue
-	}
-	a.driver.RunTask(Task{Queue: queue, Operation: operation, Run: func() core.Input {
+	a.driver.RunTask(Task{Queue: BackgroundQueue, Operation: operation, Run: func() core.Input {
 		err := operation.Execute(a.store).Err
-		if operation.Kind == record.MaintainStore {
-			a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
-		}
+		a.logError(&a.maintenanceErrorLog, "store maintenance failed; old records are not pruned, or the next segment is not prepared", err)
 		return continuation(func() error {
-			a.releaseStoredEvents(operation.Outcomes, err)
 			a.stateWriter.setDirectoryGeneration(a.store.GetDirectoryGeneration())
 			return a.stepMachine(firing.BackgroundResult{Err: err})
 		})
 	}})
-}
-
-// releaseStoredEvents lets the event log free the events up to the last of outcomes.
-func (a *Actor) releaseStoredEvents(outcomes []record.Record, err error) {
-	if len(outcomes) > 0 && record.AreOutcomesStored(err) {
-		a.log.MarkStored(outcomes[len(outcomes)-1].Header.ID)
-	}
 }
 
 // encodeRows builds the stored and the JSON form of a batch ahead of its due time. Beyond two slots' batches, the rows

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/test/knownbug"
 )
 
 func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
@@ -28,7 +27,6 @@ func TestSlotsArePublishedIfTheDiskStallsRightAfterAStart(t *testing.T) {
 }
 
 func TestFiringThatIsDeliveredBeforeAKillIsStoredAsFired(t *testing.T) {
-	knownbug.ExpectFailure(t, "delivered-firing-reads-unconfirmed", "1 unconfirmed")
 	h := newHost(t)
 	h.script.attesterSlot, h.killsAtFiring = 1, true
 	h.runUntil(3 * slotDuration)

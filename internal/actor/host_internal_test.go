@@ -12,6 +12,7 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/internal/core"
+	"bifrost.internal/dutyd/internal/dutyset"
 	"bifrost.internal/dutyd/internal/exchange"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store"
@@ -78,6 +79,8 @@ type host struct {
 type publication struct {
 	record.Record
 	at time.Duration
+	// registry is the list in use at that time.
+	registry *dutyset.Registry
 }
 
 // newHost returns a host with an initialized store and no process, at tick -3. The list is committed.
@@ -142,8 +145,8 @@ func (h *host) ObserveStep(_ core.Input, effects *core.Effects) {
 		if !h.lastID.IsZero() && r.Header.ID.Compare(h.lastID) <= 0 {
 			h.t.Fatalf("event %s follows event %s", r.Header.ID, h.lastID)
 		}
-		h.published, h.lastID = append(h.published, publication{r, h.now}), r.Header.ID
-		if r.Header.Type == duty.Attester && r.Header.Status == duty.Fired {
+		h.published, h.lastID = append(h.published, publication{r, h.now, h.actor.GetSnapshot().Registry}), r.Header.ID
+		if r.Header.Type == duty.Attester && r.Header.Status == duty.Fired && !r.IsExpired {
 			for _, index := range r.Rows.Validators {
 				h.addAttestation(index, r.Header.ID)
 			}
@@ -339,6 +342,9 @@ func (h *host) assertAttestationCount(index duty.ValidatorIndex, expected int) {
 }
 
 func (h *host) describeRecord(r record.Record) string {
+	if r.IsExpired {
+		r.Header.Status = duty.Expired
+	}
 	text := fmt.Sprintf("%d %s", r.Header.Slot-h.getSlot(0), r.Header.Status)
 	if r.Header.Reason != "" {
 		text += " " + string(r.Header.Reason)

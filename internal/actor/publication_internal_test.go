@@ -51,15 +51,15 @@ func TestRecoveredRecordThatWasSavedAheadIsStoredWithItsReason(t *testing.T) {
 	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, unconfirmed)
 }
 
-func TestOnlyAStoredFiringIsMarkedAsRepublished(t *testing.T) {
-	for _, hasOutcome := range []bool{false, true} {
+func TestRecoveredFiringIsMarkedAsRepublished(t *testing.T) {
+	for _, killsAtFiring := range []bool{false, true} {
 		h := newHost(t)
-		h.killsAtFiring = !hasOutcome
+		h.killsAtFiring = killsAtFiring
 		h.runUntil(2 * tick)
 		h.killProcess()
 		h.runUntil(slotDuration - tick)
-		if last := h.published[len(h.published)-1]; last.Header.Status != duty.Fired || last.IsRepublished != hasOutcome {
-			t.Errorf("the last event is %s with IsRepublished %t, expected fired and %t", last.Header.Status, last.IsRepublished, hasOutcome)
+		if last := h.published[len(h.published)-1]; last.Header.Status != duty.Fired || !last.IsRepublished {
+			t.Errorf("the last event is %s with IsRepublished %t, expected fired and true", last.Header.Status, last.IsRepublished)
 		}
 	}
 }

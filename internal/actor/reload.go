@@ -16,13 +16,12 @@ import (
 // removalTimeout bounds a reload's wait for the commit of its removals. Until that commit, only the runtime directory has them.
 const removalTimeout = time.Second
 
-// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored, or that has moved a validator
-// of a record in flight.
+// reloadAwaitingCommit is a reload whose list is in use, and whose removals are not stored.
 type reloadAwaitingCommit struct {
 	changes    duty.ValidatorChanges
 	generation uint64
-	// deadline ends the wait for the removals, and moveDeadline that for the record, which lasts while no clock is in use.
-	deadline, moveDeadline clock.Instant
+	// deadline ends the wait for the removals.
+	deadline clock.Instant
 }
 
 // Reload is the input that replaces the validator list. Reloads are applied one at a time, in order.
@@ -30,7 +29,7 @@ type Reload struct {
 	Validators []duty.Validator
 	// SourceDigest is what Config.LoadValidators returns for this list, or zero.
 	SourceDigest [32]byte
-	// Done is called by a later Step, once the machine uses the list, a removal is stored, and nothing can fire in a former cluster.
+	// Done is called by a later Step, once the machine uses the list and a removal is stored.
 	// After an error the old list stays in use. It must not block, and is not called after Stop.
 	Done func(duty.ValidatorChanges, error)
 }
@@ -104,7 +103,7 @@ func (a *Actor) buildListChange() {
 			}
 			err = a.recordRemovals(generation, removed)
 		}
-		return a.deferPastPause(func() error {
+		return a.deferInstall(func() error {
 			switch {
 			case err != nil: // This attempt or an earlier one may have recorded removals, and only a commit of this generation clears them.
 				defer a.finishReload(duty.ValidatorChanges{}, err)
@@ -117,20 +116,17 @@ func (a *Actor) buildListChange() {
 			if removed != nil {
 				wait.deadline = now.Add(removalTimeout)
 			}
-			if spec := a.GetSnapshot().Spec; spec != nil {
-				wait.moveDeadline = now.Add(spec.SlotDuration)
-			}
 			a.reloadAwaitingCommit = wait
 			return a.installList(stored.List{Registry: change.registry, SourceDigest: reload.SourceDigest}, change.added)
 		})
 	})
 }
 
-// deferPastPause returns a continuation that runs install once the slots of a pause are reported, because their misses are
-// those of the old list. A pause that no step has followed yet has left an expired timer.
-func (a *Actor) deferPastPause(install continuation) continuation {
+// deferInstall returns a continuation that runs install once canInstallList holds. A pause that no step has followed yet
+// has left an expired timer.
+func (a *Actor) deferInstall(install continuation) continuation {
 	return func() error {
-		if a.ReadClock().Elapsed > clock.Instant(a.stepDeadline.Load()) || a.machine.GetFiringStatus().IsClosingPausedSlots {
+		if a.ReadClock().Elapsed > clock.Instant(a.stepDeadline.Load()) || !a.canInstallList() {
 			a.deferredInstall = install
 			return nil
 		}
@@ -138,10 +134,17 @@ func (a *Actor) deferPastPause(install continuation) continuation {
 	}
 }
 
+// canInstallList is false while events of the old list are unpublished: the misses of a pause, or a record that has been
+// submitted with its validators and clusters. That lasts at most until the slot's deadline.
+func (a *Actor) canInstallList() bool {
+	status := a.machine.GetFiringStatus()
+	return !status.IsClosingPausedSlots && !status.HasRecordInFlight
+}
+
 // runDeferredInstall follows each step.
 func (a *Actor) runDeferredInstall() error {
 	install := a.deferredInstall
-	if install == nil || a.machine.GetFiringStatus().IsClosingPausedSlots {
+	if install == nil || !a.canInstallList() {
 		return nil
 	}
 	a.deferredInstall = nil
@@ -149,10 +152,9 @@ func (a *Actor) runDeferredInstall() error {
 }
 
 // finishReloadAwaitingCommit ends the wait once the removals are stored, or at the first step after removalTimeout.
-// A record that can still fire in a former cluster prolongs it.
 func (a *Actor) finishReloadAwaitingCommit(now clock.Instant) {
 	r := a.reloadAwaitingCommit
-	if r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) && (now >= r.moveDeadline || !a.machine.GetFiringStatus().MayFireInFormerCluster) {
+	if r != nil && (a.committedGeneration >= r.generation || now >= r.deadline) {
 		a.reloadAwaitingCommit = nil
 		a.finishReload(r.changes, nil)
 	}

@@ -179,20 +179,39 @@ func TestRemovalCostsNoRestartOnceItIsStored(t *testing.T) {
 	h.assertEvents(duty.Attester, "2 fired [2]")
 }
 
-func TestValidatorRemovedDuringTheSyncDoesNotFire(t *testing.T) {
+func TestValidatorRemovedDuringTheSyncDoesNotFireAfterTheReloadReturns(t *testing.T) {
 	h := newHost(t)
 	h.runUntil(tick)
 	h.isHeld[CommitQueue] = true
 	h.runUntil(2 * tick)
-	h.reloadValidators(otherValidator)
+	var eventsAtReturn []string
+	observeReturn := func(duty.ValidatorChanges, error) { eventsAtReturn = h.listEvents(duty.Attester) }
+	h.stepActor(Reload{Validators: []duty.Validator{{Index: otherValidator}}, Done: observeReturn})
+	h.runTasks()
 	h.isHeld[CommitQueue] = false
+	h.runUntil(slotDuration)
+	h.assertEvents(duty.Attester, eventsAtReturn...)
+	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, "0 fired [1 2]")
+}
+
+// Without a clock the reload does not wait for the record, which is committed again before it is delivered.
+func TestValidatorRemovedBeforeTheDeliveryDoesNotFire(t *testing.T) {
+	h := newHost(t)
+	h.runUntil(tick)
+	h.isHeld[CommitQueue] = true
+	h.runUntil(2 * tick)
+	h.script.isClockUnconfirmed = true
+	h.wakeProcess()
+	h.reloadValidators(otherValidator)
+	h.isHeld[CommitQueue], h.script.isClockUnconfirmed = false, false
 	h.runUntil(slotDuration)
 	expected := []string{"0 fired [2]", "0 missed unknown_validator voided [1]"}
 	h.assertEvents(duty.Attester, expected...)
 	h.assertStored(h.actor.store.ReadSlot, duty.Attester, 1, expected...)
+	h.assertOneContentPerID()
 }
 
-func TestPowerLossLeavesOnlyTheLastCommitUnconfirmed(t *testing.T) {
+func TestPowerLossKeepsEachFiring(t *testing.T) {
 	h := newHost(t, enableProposals)
 	h.script.attesterSlot = 7
 	h.startProcess(0)
@@ -245,13 +264,13 @@ func TestDutiesOfADowntimeAreReportedOnce(t *testing.T) {
 		h.assertStored(readArchive, duty.Proposer, 3, expected...)
 		h.isHeld[StateQueue] = false
 		h.runTasks()
+		if len(h.downtime) != 3 {
+			t.Errorf("ObserveDowntime received %d records, expected 3", len(h.downtime))
+		}
 		h.killProcess()
 		h.runUntil(5 * slotDuration)
 		h.assertStored(h.actor.store.ReadSlot, duty.Proposer, 3, expected...)
 		h.assertStored(readArchive, duty.Attester, 3, "2 missed "+reason+" [1 2]")
-		if len(h.downtime) != 3 {
-			t.Errorf("ObserveDowntime received %d records, expected 3", len(h.downtime))
-		}
 	}
 }
 

@@ -27,7 +27,7 @@ func TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss(t *testing.T) {
 				h.restartProcess()
 			}
 			h.runUntil(4 * slotDuration)
-			h.assertEvents(duty.Attester, "3 fired [1 2]", "3 unconfirmed history_unknown [1 2]")
+			h.assertEvents(duty.Attester, "3 fired [1 2]", "3 expired [1 2]")
 		})
 	}
 }

@@ -187,6 +187,9 @@ func (b *batch) findRecord() *record.Record {
 func (b *batch) generateDutyEvent(next *record.Record) error {
 	b.delivery = Delivery{Event: next.Header}
 	event := &b.delivery.Event
+	if next.IsExpired {
+		event.Status = duty.Expired
+	}
 	b.updateStatus()
 	if event.Status == duty.Fired && !b.reading.Confirmed {
 		return errClockUnconfirmed

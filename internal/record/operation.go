@@ -6,7 +6,6 @@ import "bifrost.internal/dutyd/duty"
 type Store interface {
 	LoadHistory(HistoryRequest) (History, error)
 	Commit(Commit) error
-	AppendOutcomes([]Record) error
 	Maintain(pruneBefore duty.Slot) error
 }
 
@@ -17,7 +16,6 @@ type OperationKind uint8
 const (
 	LoadHistory OperationKind = iota
 	CommitRecords
-	AppendOutcomes
 	MaintainStore
 )
 
@@ -26,7 +24,6 @@ type Operation struct {
 	Kind        OperationKind
 	History     HistoryRequest
 	Commit      Commit
-	Outcomes    []Record
 	PruneBefore duty.Slot
 }
 
@@ -44,8 +41,6 @@ func (o *Operation) Execute(store Store) Result {
 		result.History, result.Err = store.LoadHistory(o.History)
 	case CommitRecords:
 		result.Err = store.Commit(o.Commit)
-	case AppendOutcomes:
-		result.Err = store.AppendOutcomes(o.Outcomes)
 	case MaintainStore:
 		result.Err = store.Maintain(o.PruneBefore)
 	}

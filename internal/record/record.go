@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"time"
 
 	"bifrost.internal/dutyd/duty"
 )
 
-// Record is an event with its stored status. A record whose outcome is not decided has status Unconfirmed.
+// Record is an event with its stored status. A record is committed as Fired, with the content that it is delivered with,
+// and stays so unless an outcome aborts it. One that is saved ahead has status Unconfirmed until its outcome.
 type Record struct {
 	// Header is the event without Validators and Definitions.
 	Header duty.Event
@@ -20,10 +22,20 @@ type Record struct {
 	UnresolvedClusters []ClusterKey
 	// IsAhead is true in a record that is committed before its due time, under a provisional Header.ID.
 	IsAhead bool
-	// IsRepublished is true if an earlier process has decided the record. It is not stored.
-	IsRepublished bool
 	// SavedAs is set in the outcome of such a record if it got another ID. It is the provisional ID, which Header.ID replaces.
 	SavedAs duty.EventID
+
+	// The remaining fields are not stored.
+
+	// IsDurable is true if the store has read the record from a frame whose sync has certainly returned.
+	IsDurable bool
+	// IsRepublished is true if an earlier process has decided the record.
+	IsRepublished bool
+	// IsExpired is true in a Fired record that is delivered as duty.Expired, also before its deadline.
+	IsExpired bool
+	// Lag is the time from Header.DueAt until the publication of a firing, and SyncDuration the part that the commit took.
+	// Header lacks them, because it is stored before they are known.
+	Lag, SyncDuration time.Duration
 }
 
 // NewHeader returns the header of an event with the fields that follow from the slot of id.
@@ -34,6 +46,7 @@ func NewHeader(spec *duty.ChainSpec, kind duty.EventKind, id duty.EventID) duty.
 // NewVoidHeader returns header as that of a record that was written and does not fire.
 func NewVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
 	header.Status, header.Reason, header.Voided = duty.Missed, reason, true
+	header.FiredAt, header.Verified = time.Time{}, false
 	return header
 }
 
@@ -41,6 +54,9 @@ func NewVoidHeader(header duty.Event, reason duty.Reason) duty.Event {
 func (r *Record) IsUndecided() bool {
 	return r.Header.Status == duty.Unconfirmed && r.Header.Reason == ""
 }
+
+// IsLate reports whether a firing was submitted or published late.
+func (r *Record) IsLate() bool { return r.Header.Late || r.Lag > duty.LateThreshold }
 
 // SelectType returns a copy of records with only those of dutyType.
 func SelectType(records []Record, dutyType duty.Type) []Record {

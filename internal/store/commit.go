@@ -122,7 +122,7 @@ func (s *Store) writeCommit(commit *record.Commit) error {
 		s.shared.hasImportedFiles = s.shared.hasImportedFiles || replacesImport
 	})
 	s.catalog.pending.removeCommitted(outcomes)
-	s.removeCommittedFallback()
+	s.removeOutcomeFiles()
 	return nil
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/fault"
-	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
@@ -84,10 +83,8 @@ func TestStoreOpensOnAFullDiskAndResumes(t *testing.T) {
 	n.requireCompleteHistory(expected)
 	retried := newRecord(2, duty.Attester, newRows(2, 2))
 	for range 20 {
-		for _, err := range []error{n.Commit(newCommit(retried)), n.AppendOutcomes([]record.Record{retried})} {
-			if !errors.Is(err, syscall.ENOSPC) {
-				t.Fatalf("error = %v, expected ENOSPC", err)
-			}
+		if err := n.Commit(newCommit(retried)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("error = %v, expected ENOSPC", err)
 		}
 	}
 	setFaults(`{}`)
@@ -222,4 +219,16 @@ func TestTornCommitIsNoLossOnlyIfTheMarkerProvesIt(t *testing.T) {
 		n.reopenStore()
 		requireEqual(t, "history loss without a marker", n.historyLoss, lossCorrupt)
 	}
+}
+
+func TestRecordWhoseSyncHasFailedDoesNotReadAsFired(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	expected := n.fireSlots(1, 2)
+	failed := newRecord(3, duty.Attester, newRows(3, 2))
+	failed.Header.Status = duty.Fired
+	n.failOperation(memfs.Sync, syscall.EIO)
+	requireErrorText(t, n.Commit(newCommit(failed)), "input/output error")
+	n.disk.SetHook(nil)
+	n.reopenStore()
+	n.requireCompleteHistory(expected)
 }

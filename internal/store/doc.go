@@ -1,12 +1,12 @@
 // Package store keeps what one node must remember: its duty records in a preallocated segment log, and the state that
 // a start needs. It detects a data directory that has lost history. docs/store.md lists its files.
 //
-// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain, SaveState and
-// AppendOutcomes, and none waits for another. Load precedes them. Only AppendOutcomes can run beside itself.
+// It starts no goroutine and reads no clock. Its writers are Commit (with LoadHistory), Maintain and SaveState, and none
+// waits for another. Load precedes them.
 // The other methods are safe for concurrent use, and only Close waits for a write or a sync. So does a commit that
 // finds the data directory changed.
 //
-// # Format 2
+// # Format 3
 //
 // u32 and u64 are little-endian, and other integers are LEB128. Package codec has the primitives:
 //
@@ -24,15 +24,14 @@
 //   - For each new set of rows, a sequence of validator indices, and a detail block: the IDs of up to two key tables, the
 //     clusters and keys that they lack, columns of the slot and the committee fields, and sync committee indices.
 //
-// An outcome replaces the record with its ID, and keeps that record's rows if it has none. A cluster key is the first
+// A record is stored as fired, or as unconfirmed if it is saved ahead. An outcome in a later frame, which aborts it or
+// decides it, replaces it and keeps its rows if it has none. A cluster key is the first
 // 8 bytes of the cluster ID's SHA-256. A key table lasts as long as the records that refer to it, and a list counts once
 // a commit names it. Package dutyset encodes lists and sets. The two manifests are written in turn. Each is one block:
 // length, sequence and head slot as u64, then JSON with the spec, the sets' keys, the key tables in use and the date of a list's lookup.
 //
-// The outcomes file has frames with the store ID as their file ID. It is overwritten from its start after a commit,
-// and its first frame then also repeats the outcomes of the last firings.
-// Firings that it refuses are appended to a file of the same format beside the marker, which ends in ".outcomes". The
-// other outcomes of the newest slot overwrite one that ends in ".misses".
+// Format 2 has the same frames. It stored each record as unconfirmed, and kept the outcomes that waited for a commit in
+// unsynced files. The first commit takes over their content and deletes them.
 //
 // Format 1 has the same header, positional metadata, inline public keys, and outcomes in N.outcomes. Its files stay until
 // they are pruned. testdata has a store of each format, which every release must open whole.

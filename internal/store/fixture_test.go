@@ -158,13 +158,12 @@ func (n *testNode) reopenWithCurrentMarker() {
 	n.reopenStore()
 }
 
-// fireRecord commits a record, appends its outcome and returns the event that the store must hold.
+// fireRecord commits a record as fired, and returns the event that the store must hold.
 func (n *testNode) fireRecord(committed record.Record) duty.Event {
 	n.t.Helper()
-	outcome := newFiredOutcome(committed)
+	committed.Header = newFiredOutcome(committed).Header
 	require.NoError(n.t, n.Commit(newCommit(committed)))
-	require.NoError(n.t, n.AppendOutcomes([]record.Record{outcome}))
-	return convertToEvent(outcome.Header, committed.Rows)
+	return convertToEvent(committed.Header, committed.Rows)
 }
 
 func (n *testNode) fireSlots(first, last duty.Slot) (events []duty.Event) {

@@ -17,11 +17,12 @@ import (
 	"bifrost.internal/dutyd/internal/record/stored"
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/migration"
 	"bifrost.internal/dutyd/internal/store/vfs/memfs"
 	"bifrost.internal/dutyd/test/require"
 )
 
-var rewriteGolden = flag.Bool("rewrite", false, "write testdata/format-2, which must not exist")
+var rewriteGolden = flag.Bool("rewrite", false, "write testdata/format-3, which must not exist")
 
 // writeSampleStore stores every kind of content in several segments, and returns the events in ID order.
 func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) {
@@ -40,7 +41,7 @@ func writeSampleStore(n *testNode) (events []duty.Event, fences []record.Fence) 
 	}
 	voided.Header.Status, voided.Header.Reason, voided.Header.Voided, voided.Header.Late = duty.Missed, duty.ReasonReorg, true, true
 	unresolved, missed := newMissedRecord(5, duty.Proposer, nil), newMissedRecord(5, duty.Attester, newRows(5, 4))
-	require.NoError(n.t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes([]record.Record{{Header: voided.Header}, unresolved, missed})))
+	require.NoError(n.t, n.Commit(record.Commit{Outcomes: []record.Record{{Header: voided.Header}, unresolved, missed}}))
 	for _, stored := range []record.Record{unconfirmed, voided, unresolved, missed} {
 		events = append(events, convertToEvent(stored.Header, stored.Rows))
 	}
@@ -82,10 +83,35 @@ func TestStoreOfFormatVersion1OpensWhole(t *testing.T) {
 }
 
 func TestStoreOfFormatVersion2OpensWhole(t *testing.T) {
-	const directory = "testdata/format-2"
+	checkGoldenStore(t, "testdata/format-2", false)
+}
+
+func TestStoreOfFormatVersion3OpensWhole(t *testing.T) {
+	checkGoldenStore(t, "testdata/format-3", *rewriteGolden)
+}
+
+// The sample store of format 2 has an abort and two misses only in its outcomes file.
+func TestFirstCommitTakesOverTheOutcomeFilesOfFormatVersion2(t *testing.T) {
+	for _, runtimeFileIndex := range []int{-1, 0, 1} {
+		n, expected := openGoldenStore(t, "testdata/format-2")
+		path := filepath.Join(n.options.DataDir, migration.OutcomesName)
+		if runtimeFileIndex >= 0 {
+			require.NoError(t, os.Rename(path, n.outcomeFiles[runtimeFileIndex].path))
+			path = n.outcomeFiles[runtimeFileIndex].path
+			n.reopenStore()
+		}
+		require.NoError(t, n.Commit(newCommit()))
+		_, err := os.Stat(path)
+		requireEqual(t, path+" is deleted", errors.Is(err, fs.ErrNotExist), true)
+		n.reopenStore()
+		n.requireCompleteHistory(expected)
+	}
+}
+
+func checkGoldenStore(t *testing.T, directory string, isRewritten bool) {
 	state := newState(t, 3)
 	lock := record.Lock{LockID: record.LockID{Set: sha256.Sum256(state.Sets[0].Duties.Encode()), Offset: time.Second}, IsConfirmed: true}
-	if *rewriteGolden {
+	if isRewritten {
 		n := newDiskNode(t)
 		n.commitState(state)
 		require.NoError(t, n.Commit(record.Commit{Locks: []record.Lock{lock}}))
@@ -103,7 +129,7 @@ func TestNewerFormatVersionIsRefused(t *testing.T) {
 	require.NoError(t, n.Close())
 	n.disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000001.log": frame.AppendHeader(nil, &frame.Header{Version: frame.Version + 1})})
 	_, err := Open(t.Context(), n.options)
-	requireErrorText(t, err, "needs a newer dutyd: its format version is 3")
+	requireErrorText(t, err, "needs a newer dutyd: its format version is 4")
 	_, err = collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))
 	requireErrorText(t, err, "needs a newer dutyd")
 }
@@ -119,7 +145,7 @@ func FuzzOpenSegment(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, log, outcomes []byte) {
 		disk := memfs.New(1)
-		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000002.log": log, "0000000002.outcomes": outcomes, pendingOutcomesName: outcomes, getManifestName(0): outcomes})
+		disk.RestoreSnapshot(testDataDir, memfs.Snapshot{"0000000002.log": log, "0000000002.outcomes": outcomes, migration.OutcomesName: outcomes, getManifestName(0): outcomes})
 		opened, err := Open(t.Context(), Options{DataDir: testDataDir, RuntimeDir: testRuntimeDir, FileSystem: disk})
 		if errors.Is(err, frame.ErrNewerFormat) {
 			return

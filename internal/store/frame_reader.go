@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"bifrost.internal/dutyd/internal/store/codec"
-	"bifrost.internal/dutyd/internal/store/format1"
 	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/migration"
 )
 
 func (r *fileReader) readHeader(offset int64) (frame.Header, error) {
@@ -16,7 +16,7 @@ func (r *fileReader) readHeader(offset int64) (frame.Header, error) {
 func (r *fileReader) readMetadata(header *frame.Header, kind fileKind) (frame.Metadata, error) {
 	block := r.readBytes(header.Offset+frame.HeaderSize, int64(header.MetadataLength))
 	if header.Version == 1 {
-		return format1.DecodeMetadata(block, kind == outcomeFile)
+		return migration.DecodeFormat1Metadata(block, kind == outcomeFile)
 	}
 	return frame.DecodeMetadata(block)
 }

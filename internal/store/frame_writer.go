@@ -27,7 +27,7 @@ type frameWriter struct {
 	fileID uint64
 	// length is the end of the last frame. The file holds zeros from there to size.
 	length, size int64
-	// lastPage holds the bytes from the last multiple of pageSize to length. It is empty in a writer that continues a file.
+	// lastPage holds the bytes from the last multiple of pageSize to length.
 	lastPage []byte
 	// recentRows holds the rows of the latest slot, so that events that share rows store them once.
 	recentRows []writtenRows

@@ -86,10 +86,14 @@ func (s *Store) isNewestLog(w *logWriter) bool {
 }
 
 // closeFailedLog stops using the active log after cause: the kernel may have dropped its dirty pages, and a later sync
-// would succeed without them.
+// would succeed without them. It truncates the failed frame, whose records would read as fired until a commit aborts them.
 func (s *Store) closeFailedLog(cause error) error {
 	if errors.Is(cause, vfs.ErrDeleted) {
 		s.directory.isChanged.Store(true)
+	}
+	durableLength := s.active.segment.DurableLength
+	if s.active.Truncate(durableLength) == nil { // After an error, only the abort corrects the records.
+		s.catalog.runLocked(func() { s.active.segment.fileSizes[logFile] = durableLength })
 	}
 	return s.closeActiveLog()
 }

@@ -38,8 +38,8 @@ func (s *Store) GetLogNumber(slot duty.Slot) uint64 {
 	return 0
 }
 
-// LoadHistory returns what earlier processes stored. A record without an outcome may not have been synced: commit it
-// again before it fires. With record.ErrIncompleteHistory it returns what it could read.
+// LoadHistory returns what earlier processes stored. Commit a record again before its delivery,
+// unless IsDurable is set. With record.ErrIncompleteHistory it returns what it could read.
 func (s *Store) LoadHistory(request record.HistoryRequest) (history record.History, err error) {
 	reader := recordReader{catalog: s.catalog}
 	history.Records, err = reader.readRecords(frame.SlotRange{First: request.FromSlot, Last: math.MaxUint64}, func(slot duty.Slot) rowDetail {

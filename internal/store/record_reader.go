@@ -42,6 +42,8 @@ type locatedEvent struct {
 	pendingRows *record.Rows
 	// hasInlineNames is false if key tables name every row of the event's frame.
 	hasInlineNames bool
+	// isDurable is true if the sync of the event's frame has certainly returned.
+	isDurable bool
 }
 
 func (e *locatedEvent) hasRows() bool { return e.Rows != frame.RowsLocation{} || e.pendingRows != nil }
@@ -115,7 +117,7 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 			}
 		}
 		for kind := logFile; err == nil && kind < fileKindCount; kind++ {
-			events, err = r.appendFileEvents(events, fileID{summary.Number, kind}, index[kind], slots)
+			events, err = r.appendFileEvents(events, &summary, kind, index[kind], slots)
 		}
 		if err != nil {
 			return nil, err
@@ -129,7 +131,10 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 	return mergeEvents(events), nil
 }
 
-func (r *recordReader) appendFileEvents(events []*locatedEvent, file fileID, frames []frame.Header, slots frame.SlotRange) ([]*locatedEvent, error) {
+func (r *recordReader) appendFileEvents(events []*locatedEvent, summary *frame.SegmentSummary, kind fileKind,
+	frames []frame.Header, slots frame.SlotRange,
+) ([]*locatedEvent, error) {
+	file := fileID{summary.Number, kind}
 	name := file.getName()
 	for index := range frames {
 		if !frames[index].Slots.Overlaps(slots) {
@@ -149,7 +154,10 @@ func (r *recordReader) appendFileEvents(events []*locatedEvent, file fileID, fra
 		}
 		for eventIndex := range metadata.Events {
 			if event := &metadata.Events[eventIndex]; slots.Contains(event.Header.Slot) {
-				events = append(events, &locatedEvent{Event: event, file: file, version: frames[index].Version, hasInlineNames: metadata.Contents.HasInlineNames})
+				events = append(events, &locatedEvent{
+					Event: event, file: file, version: frames[index].Version, hasInlineNames: metadata.Contents.HasInlineNames,
+					isDurable: kind == logFile && frames[index].GetEndOffset() <= summary.DurableLength,
+				})
 			}
 		}
 	}
@@ -201,7 +209,9 @@ func (r *recordReader) readRecords(slots frame.SlotRange, getDetail func(duty.Sl
 			}
 		}
 		if rows := sharedRows[key]; rows != nil || !event.hasRows() {
-			records = append(records, event.NewRecord(rows))
+			stored := event.NewRecord(rows)
+			stored.IsDurable = event.isDurable
+			records = append(records, stored)
 		}
 	}
 	return records, err

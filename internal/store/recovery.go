@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
-	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/frame"
+	"bifrost.internal/dutyd/internal/store/migration"
 )
 
 // The causes of a history loss.
@@ -35,14 +35,15 @@ type recovery struct {
 	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
 	intactLengths map[*segment]int64
-	outcomesFile  outcomesFile
+	// hasOutcomesFile is true if the directory has that file of format 2.
+	hasOutcomesFile bool
 }
 
 // recoverCatalog fills the empty catalog c from its directory. It writes nothing.
 func recoverCatalog(c *catalog) (*recovery, error) {
 	r := &recovery{catalog: c, intactLengths: map[*segment]int64{}}
-	// A running node moves outcomes from this file to the log, so the file is read first.
-	outcomes, file, err := c.readOutcomesFile(pendingOutcomesName)
+	// A running node of format 2 moves outcomes from this file to the log, so the file is read first.
+	outcomesContent, err := c.directory.readOutcomesFile()
 	if err == nil {
 		err = c.listSegments()
 	}
@@ -87,40 +88,11 @@ func recoverCatalog(c *catalog) (*recovery, error) {
 	for index := range r.state.Locks {
 		r.state.Locks[index].IsConfirmed = r.state.Locks[index].IsConfirmed && !r.hasGap
 	}
-	c.pending.storeID = r.state.StoreID
-	if file.storeID == r.state.StoreID {
-		c.pending.records, r.outcomesFile = outcomes, file
+	if outcomes, storeID := migration.DecodeOutcomes(outcomesContent); storeID == r.state.StoreID {
+		c.pending.records = outcomes
 	}
-	if frames := commits[r.checkpointSegment]; frames != nil {
-		c.pending.records = selectUncommitted(c.pending.records, frames)
-	}
-	if len(c.pending.records) > 0 { // The file is continued until a commit has them.
-		r.outcomesFile.keys = listKeys(c.pending.records)
-	}
+	r.hasOutcomesFile = c.directory.isOwned(migration.OutcomesName)
 	return r, nil
-}
-
-// selectUncommitted returns the outcomes that the next commit must carry, given the frames of the newest log. The last
-// frame can be unsynced, but counts if it is also the first: otherwise each start of a crash loop would commit the same
-// outcomes, and so leave a segment that is not empty. If the first has only some, all are returned, or the starts would
-// commit two parts in turn.
-func selectUncommitted(outcomes []record.Record, frames []frame.Metadata) []record.Record {
-	uncommitted := removeOutcomes(outcomes, listOutcomeKeys(frames[:max(len(frames)-1, 1)]))
-	if len(uncommitted) > 0 && len(removeOutcomes(outcomes, listOutcomeKeys(frames[:1]))) < len(outcomes) {
-		return outcomes
-	}
-	return uncommitted
-}
-
-func listOutcomeKeys(commits []frame.Metadata) (keys []outcomeKey) {
-	for index := range commits {
-		for _, event := range commits[index].Events {
-			if event.IsOutcome {
-				keys = append(keys, outcomeKey{event.Header.ID, event.Header.Status})
-			}
-		}
-	}
-	return keys
 }
 
 // selectSummaries returns the earlier segments of checkpoint, which can be nil. An older checkpoint than newest also
@@ -231,13 +203,10 @@ func (r *recovery) markDurable(published position) {
 	s.DurableLength = max(s.DurableLength, published.offset)
 }
 
-// removeLeftovers deletes an outcomes file without pending outcomes, and the segments without records that no later Open
+// removeLeftovers deletes the segments without records that no later Open
 // needs. Each start creates a log, and a process in a crash loop does not live until Maintain. One log with invalid bytes
 // stays, to prove a history loss. An error is left to the first commit, which reports the state of the disk.
 func (r *recovery) removeLeftovers(markedNumber uint64) {
-	if len(r.catalog.pending.records) == 0 && r.catalog.directory.removeFile(pendingOutcomesName) != nil {
-		return
-	}
 	for _, s := range slices.Clone(r.catalog.segments) {
 		_, isFromCheckpointOn := r.intactLengths[s]
 		hasRecoveredFrames := isFromCheckpointOn && s.FileID != 0

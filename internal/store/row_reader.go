@@ -6,9 +6,9 @@ import (
 	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/store/codec"
-	"bifrost.internal/dutyd/internal/store/format1"
 	"bifrost.internal/dutyd/internal/store/frame"
 	"bifrost.internal/dutyd/internal/store/keytable"
+	"bifrost.internal/dutyd/internal/store/migration"
 )
 
 // rowDetail selects the columns that a read returns. Each includes the earlier ones.
@@ -46,9 +46,9 @@ func (r *recordReader) readRows(event *locatedEvent, detail rowDetail, selectRow
 }
 
 func decodeFormat1Rows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
-	rows, err := format1.DecodeValidators(file.readValidatorBlock(location))
+	rows, err := migration.DecodeFormat1Validators(file.readValidatorBlock(location))
 	if err == nil && detail == withDefinitions && (selectRows == nil || len(selectRows.selectAmong(rows.Validators)) > 0) {
-		rows.Definitions, err = format1.DecodeDefinitions(file.readDetailBlock(location), rows.Validators)
+		rows.Definitions, err = migration.DecodeFormat1Definitions(file.readDetailBlock(location), rows.Validators)
 	}
 	if err != nil {
 		return nil, file.resolveError(err)
@@ -82,7 +82,7 @@ func pickElements[T any](column []T, indexes []int) (picked []T) {
 	return picked
 }
 
-// decodeRows reads rows of format 2. Besides checksums, its work is in proportion to the selected rows.
+// decodeRows reads rows of format 2 or 3. Besides checksums, its work is in proportion to the selected rows.
 func (r *recordReader) decodeRows(file *fileReader, location frame.RowsLocation, detail rowDetail, selectRows rowSelector) (*record.Rows, error) {
 	validators, rowCount, err := frame.DecodeValidators(file.readValidatorBlock(location))
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,14 +51,9 @@ type Store struct {
 	active *logWriter
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
-
-	// outcomesFileMutex serializes AppendOutcomes, and guards the three files and recentFirings.
-	outcomesFileMutex sync.Mutex
-	outcomesFile      outcomesFile
-	fallbackOutcomes  fallbackOutcomes
-	fallbackMisses    fallbackOutcomes
-	// recentFirings holds the last fired outcomes without rows that this process has appended.
-	recentFirings []record.Record
+	// hasOutcomeFiles is true while a file of format 2 holds outcomes. outcomeFiles are those of the runtime directory.
+	hasOutcomeFiles bool
+	outcomeFiles    [2]*runtimeFile
 
 	// Only Load, SaveState and adoptDirectory access saver and withdrawalLength.
 	saver            stateSaver
@@ -106,17 +100,16 @@ func newStore(ctx context.Context, options *Options) (*Store, error) {
 	}
 	directory := &dataDirectory{fileSystem: fileSystem, path: configuredPath} // A symbolic link can get another target.
 	return &Store{
-		directory:        directory,
-		catalog:          &catalog{directory: directory},
-		markers:          newMarkerSet(baseFile, configuredPath),
-		clockRecord:      baseFile.appendExtension(clockRecordExtension),
-		listRecord:       baseFile.appendExtension(listRecordExtension),
-		blockedRecord:    baseFile.appendExtension(blockedRecordExtension),
-		withdrawal:       baseFile.appendExtension(withdrawalExtension),
-		fallbackOutcomes: fallbackOutcomes{file: baseFile.appendExtension(fallbackOutcomesExtension)},
-		fallbackMisses:   fallbackOutcomes{file: baseFile.appendExtension(fallbackMissesExtension)},
-		state:            frame.State{StoreID: fileSystem.GenerateID()},
-		saver:            newStateSaver(0),
+		directory:     directory,
+		catalog:       &catalog{directory: directory},
+		markers:       newMarkerSet(baseFile, configuredPath),
+		clockRecord:   baseFile.appendExtension(clockRecordExtension),
+		listRecord:    baseFile.appendExtension(listRecordExtension),
+		blockedRecord: baseFile.appendExtension(blockedRecordExtension),
+		withdrawal:    baseFile.appendExtension(withdrawalExtension),
+		outcomeFiles:  listRuntimeOutcomeFiles(baseFile),
+		state:         frame.State{StoreID: fileSystem.GenerateID()},
+		saver:         newStateSaver(0),
 	}, nil
 }
 
@@ -163,7 +156,7 @@ func Open(ctx context.Context, options Options) (*Store, error) {
 	if err = cmp.Or(err, s.markers.removals.readFile()); err != nil {
 		return nil, fmt.Errorf("data directory %s: %w", options.DataDir, errors.Join(err, s.Close()))
 	}
-	s.state.NeedsFence, s.catalog.pending.storeID = s.historyLoss != "", s.state.StoreID
+	s.state.NeedsFence = s.historyLoss != ""
 	s.measureVolumes()
 	return s, nil
 }
@@ -198,18 +191,11 @@ func (s *Store) recoverState() error {
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)
-	s.firstOwnSegment, s.outcomesFile = s.catalog.getNextNumber(), recovered.outcomesFile
+	s.firstOwnSegment, s.hasOutcomeFiles = s.catalog.getNextNumber(), recovered.hasOutcomesFile
 	for _, fence := range s.state.Fences {
 		s.inheritedFenceClocks = append(s.inheritedFenceClocks, fence.Clock)
 	}
-	firings, err := s.fallbackOutcomes.readFile(s.state.StoreID)
-	misses, missesErr := s.fallbackMisses.readFile(s.state.StoreID)
-	// Release 0.2.0 leaves that file, and reports its slot under other IDs.
-	misses = slices.DeleteFunc(misses, func(r record.Record) bool {
-		return !r.Header.SlotEnd.After(cmp.Or(s.state.UnreportedSince, s.state.Earliest))
-	})
-	s.catalog.pending.adoptRecords(append(firings, misses...))
-	return errors.Join(err, missesErr)
+	return s.importRuntimeOutcomes()
 }
 
 // runWriter runs write unless the store is closed.

@@ -52,8 +52,7 @@ func TestCommitIsOneWriteAndOneSyncIntoPreallocatedSpace(t *testing.T) {
 		requireEqual(t, "calls", calls, []string{"write .log", "sync .log", "write .marker"})
 		requireEqual(t, "size after Commit", n.getSize(), size)
 		requireEqual(t, "file size modulo the page size", n.active.size%pageSize, 0)
-		require.NoError(t, n.AppendOutcomes([]record.Record{newFiredOutcome(committed)}))
-		expected = append(expected, convertToEvent(newFiredOutcome(committed).Header, committed.Rows))
+		expected = append(expected, convertToEvent(committed.Header, committed.Rows))
 	}
 	requireEqual(t, "the log has rotated", n.active.segment.Number > 4, true)
 	n.reopenStore()
@@ -64,9 +63,6 @@ func TestCommitDoesNotWaitForAnotherWriter(t *testing.T) {
 	for name, write := range map[string]func(*testNode) error{
 		"Maintain":  func(n *testNode) error { return n.Maintain(0) },
 		"SaveState": func(n *testNode) error { return n.SaveState(newState(n.t, 4)).Err },
-		"AppendOutcomes": func(n *testNode) error {
-			return n.AppendOutcomes([]record.Record{newMissedRecord(1, duty.Proposer, nil)})
-		},
 	} {
 		// The commit runs inside the hook of each call of the other writer, so it deadlocks if it needs that writer's lock.
 		t.Run(name, func(t *testing.T) {
@@ -126,7 +122,7 @@ func TestOutcomesThatNoCommitCarriesAreBounded(t *testing.T) {
 	refused := []record.Record{newMissedRecord(maxPendingCount, duty.Attester, nil)}
 	require.NoError(t, errors.Join(n.AppendOutcomes(backlog), n.AppendOutcomes(backlog)))
 	requireErrorText(t, n.AppendOutcomes(refused), "wait for a commit")
-	require.NoError(t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes(refused)))
+	require.NoError(t, errors.Join(n.Commit(newCommit()), n.AppendOutcomes(refused), n.Commit(newCommit())))
 	n.reopenStore()
 	events, err := n.loadEvents(0)
 	require.NoError(t, err)
@@ -173,11 +169,12 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 	n.reopenStore()
 	missed, fired := newMissedRecord(5, duty.Proposer, nil), newFiredOutcome(attester)
 	for range 2 {
-		require.NoError(t, n.AppendOutcomes([]record.Record{fired, missed}))
+		require.NoError(t, n.Commit(record.Commit{Outcomes: []record.Record{fired, missed}}))
 	}
+	missed.IsDurable = true
 	expected := []record.Record{missed,
-		{Header: fired.Header, Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters}},
-		{Header: aggregator.Header, Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters}}}
+		{Header: fired.Header, IsDurable: true, Rows: &record.Rows{Validators: attester.Rows.Validators, Clusters: attester.Rows.Clusters}},
+		{Header: aggregator.Header, IsDurable: true, Rows: &record.Rows{Validators: aggregator.Rows.Validators, Clusters: aggregator.Rows.Clusters}}}
 	for range 2 {
 		records, err := n.ReadSlot(5)
 		require.NoError(t, err)
@@ -185,8 +182,8 @@ func TestOutcomesMergeAcrossRestartsAndRetries(t *testing.T) {
 		history, err := n.LoadHistory(record.HistoryRequest{DefinitionsFromSlot: 6})
 		require.NoError(t, err)
 		requireEqual(t, "history with only validators", history.Records, []record.Record{missed,
-			{Header: fired.Header, Rows: &record.Rows{Validators: attester.Rows.Validators}},
-			{Header: aggregator.Header, Rows: &record.Rows{Validators: aggregator.Rows.Validators}}})
+			{Header: fired.Header, IsDurable: true, Rows: &record.Rows{Validators: attester.Rows.Validators}},
+			{Header: aggregator.Header, IsDurable: true, Rows: &record.Rows{Validators: aggregator.Rows.Validators}}})
 		n.reopenStore()
 	}
 }
@@ -227,10 +224,8 @@ func TestRetentionBoundsDiskUse(t *testing.T) {
 			}
 		}
 		var size int64
-		for name, content := range n.disk.TakeSnapshot(testDataDir) {
-			if name != pendingOutcomesName {
-				size += int64(len(content))
-			}
+		for _, content := range n.disk.TakeSnapshot(testDataDir) {
+			size += int64(len(content))
 		}
 		requireEqual(t, "GetSize", n.getSize(), size)
 		events, err := collectEvents(ReadRecordsFrom(n.disk, testDataDir, Filter{}))

@@ -1,12 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
+	"slices"
 
+	"bifrost.internal/dutyd/duty"
 	"bifrost.internal/dutyd/internal/record"
 	"bifrost.internal/dutyd/internal/record/stored"
-	"bifrost.internal/dutyd/internal/store/format1"
+	"bifrost.internal/dutyd/internal/store/migration"
 )
 
 // Release 0.1.0 kept the names of its validators in the runtime directory, and their lookups in the data directory.
@@ -14,7 +19,7 @@ const listRecordExtension, lookupCacheName = ".list", "validators.cache"
 
 // importListRecord reads the validators of a store of format 1.
 func (s *Store) importListRecord(start *stored.Start) error {
-	content, err := s.listRecord.readContent(format1.MaxListRecordSize)
+	content, err := s.listRecord.readContent(migration.MaxListRecordSize)
 	if errors.Is(err, fs.ErrNotExist) && start.Chain == (record.ChainID{}) {
 		start.ListOrigin = stored.ListNeverUsed
 		return nil
@@ -22,7 +27,7 @@ func (s *Store) importListRecord(start *stored.Start) error {
 	if ignoreMissing(err) != nil {
 		return err
 	}
-	if start.ImportedNames, err = format1.DecodeListRecord(content); err != nil {
+	if start.ImportedNames, err = migration.DecodeListRecord(content); err != nil {
 		start.ListOrigin = stored.ListUnknown
 	}
 	return nil
@@ -31,7 +36,7 @@ func (s *Store) importListRecord(start *stored.Start) error {
 // importLookupCache spares the first start after an upgrade a validator lookup, for which its first duties would wait.
 func (s *Store) importLookupCache(start *stored.Start) error {
 	return ignoreCorruption(s.directory.readFile(lookupCacheName, func(reader *fileReader) (err error) {
-		start.ImportedLookups, err = format1.DecodeLookupCache(reader.readBytes(0, reader.size), start.Chain)
+		start.ImportedLookups, err = migration.DecodeLookupCache(reader.readBytes(0, reader.size), start.Chain)
 		return err
 	}))
 }
@@ -46,4 +51,52 @@ func (s *Store) removeImportedFiles() error {
 	err := errors.Join(ignoreMissing(s.listRecord.fileSystem.RemoveFile(s.listRecord.path)), s.directory.removeFile(lookupCacheName))
 	s.catalog.runLocked(func() { s.shared.hasImportedFiles = err != nil })
 	return err
+}
+
+// readOutcomesFile returns nil if the directory has no such file of format 2.
+func (d *dataDirectory) readOutcomesFile() (content []byte, err error) {
+	err = d.readFile(migration.OutcomesName, func(reader *fileReader) error {
+		content = reader.readBytes(0, reader.size)
+		return nil
+	})
+	return content, ignoreMissing(err)
+}
+
+func listRuntimeOutcomeFiles(baseFile runtimeFile) [2]*runtimeFile {
+	return [...]*runtimeFile{
+		baseFile.appendExtension(migration.FiredOutcomesExtension),
+		baseFile.appendExtension(migration.MissesExtension),
+	}
+}
+
+// importRuntimeOutcomes adds the outcomes in the runtime files of format 2 to the next commit.
+func (s *Store) importRuntimeOutcomes() error {
+	// Release 0.2.0 leaves the file of misses, and reports its slot under other IDs.
+	reportedUntil := cmp.Or(s.state.UnreportedSince, s.state.Earliest)
+	isReported := func(r record.Record) bool {
+		return r.Header.Status != duty.Fired && !r.Header.SlotEnd.After(reportedUntil)
+	}
+	for _, file := range s.outcomeFiles {
+		content, err := file.readContent(math.MaxInt64)
+		if ignoreMissing(err) != nil {
+			return fmt.Errorf("read the outcomes in the runtime directory: %w", err)
+		}
+		s.hasOutcomeFiles = s.hasOutcomeFiles || err == nil
+		if outcomes, storeID := migration.DecodeOutcomes(content); storeID == s.state.StoreID {
+			s.catalog.pending.adoptRecords(slices.DeleteFunc(outcomes, isReported))
+		}
+	}
+	return nil
+}
+
+// removeOutcomeFiles follows a commit, which has their outcomes. After an error the next commit tries again.
+func (s *Store) removeOutcomeFiles() {
+	if !s.hasOutcomeFiles {
+		return
+	}
+	err := s.directory.removeFile(migration.OutcomesName)
+	for _, file := range s.outcomeFiles {
+		err = errors.Join(err, ignoreMissing(file.fileSystem.RemoveFile(file.path)))
+	}
+	s.hasOutcomeFiles = err != nil
 }

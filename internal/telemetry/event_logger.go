@@ -45,11 +45,11 @@ func (l *eventLogger) observeSlot(event *duty.Event) {
 
 func (l *eventLogger) observeDuty(event *record.Record) {
 	header := &event.Header
-	l.ensureSummary(header.Epoch).addDuties(header, countDuties(event))
+	l.ensureSummary(header.Epoch).addDuties(event)
 	// During an outage every slot has a missed proposer event without validators. The summary counts those.
 	if header.Type == duty.Proposer && event.Rows != nil {
 		for _, validator := range event.Rows.Validators {
-			l.logProposal(header, validator)
+			l.logProposal(event, validator)
 		}
 	}
 }
@@ -62,8 +62,9 @@ func (l *eventLogger) ensureSummary(epoch duty.Epoch) *epochSummary {
 	return l.summary
 }
 
-func (s *epochSummary) addDuties(event *duty.Event, count int) {
-	s.maxSyncDuration = max(s.maxSyncDuration, event.SyncDuration)
+func (s *epochSummary) addDuties(published *record.Record) {
+	event, count := &published.Header, countDuties(published)
+	s.maxSyncDuration = max(s.maxSyncDuration, published.SyncDuration)
 	switch event.Status {
 	case duty.Missed:
 		s.missedByReason[string(event.Reason)] += count
@@ -71,8 +72,8 @@ func (s *epochSummary) addDuties(event *duty.Event, count int) {
 		s.unconfirmedCount += count
 	case duty.Fired:
 		s.firedByType[event.Type.String()] += count
-		s.maxLag = max(s.maxLag, event.FiredAt.Sub(event.DueAt))
-		if event.Late {
+		s.maxLag = max(s.maxLag, published.Lag)
+		if published.IsLate() {
 			s.lateCount += count
 		}
 		if !event.Verified {
@@ -100,16 +101,16 @@ func groupCounts(name string, counts map[string]int) slog.Attr {
 	return slog.GroupAttrs(name, attributes...)
 }
 
-func (l *eventLogger) logProposal(event *duty.Event, validator duty.ValidatorIndex) {
-	level := slog.LevelInfo
+func (l *eventLogger) logProposal(published *record.Record, validator duty.ValidatorIndex) {
+	event, level := &published.Header, slog.LevelInfo
 	attributes := []any{"slot", uint64(event.Slot), "validator", uint64(validator), "due_at", event.DueAt}
 	if event.Status == duty.Fired {
-		attributes = append(attributes, "fired_at", event.FiredAt, "lag", event.FiredAt.Sub(event.DueAt), "late", event.Late, "verified", event.Verified)
+		attributes = append(attributes, "fired_at", event.FiredAt, "lag", published.Lag, "late", published.IsLate(), "verified", event.Verified)
 	} else {
 		level = slog.LevelError
 		attributes = append(attributes, "reason", event.Reason, "voided", event.Voided)
 	}
-	attributes = append(attributes, "sync_duration", event.SyncDuration, "clock_earliest", event.ClockEarliest,
+	attributes = append(attributes, "sync_duration", published.SyncDuration, "clock_earliest", event.ClockEarliest,
 		"clock_latest", event.ClockLatest, "dependent_root", event.DependentRoot)
 	l.logger.Log(context.Background(), level, "proposal "+string(event.Status), attributes...)
 }

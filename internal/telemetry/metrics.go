@@ -30,7 +30,7 @@ func newMetrics(getStatus func() duty.NodeStatus) *metrics {
 	m.late = m.addCounter("dutyd_duties_late_total", "Fired duties that resolved after their due time or fired over 100 ms after it.", "type")
 	m.unverified = m.addCounter("dutyd_duties_unverified_total", "Fired duties whose dependent root the upstreams did not confirm.", "type")
 	m.missed = m.addCounter("dutyd_duties_missed_total", "Duties that did not fire. A slot whose duties never resolved counts as one.", "type", "reason")
-	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total", "Durable duties whose outcome a crash hid.", "type")
+	m.unconfirmed = m.addCounter("dutyd_duties_unconfirmed_total", "Duties that were saved ahead, and whose outcome is not stored.", "type")
 	m.lostProposals = m.addCounter("dutyd_proposals_lost_unresolved_total", "Managed proposals of slots that were missed as unresolved, counted once their epoch resolves.")
 	m.unknownProposers = m.addCounter("dutyd_proposer_unknown_slots_total",
 		"Slots that ended with an unknown proposer, in an outage or in a gap.")
@@ -93,8 +93,8 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 func (m *metrics) observeDuty(event *record.Record) {
 	header, count := &event.Header, float64(countDuties(event))
 	dutyType := header.Type.String()
-	if header.SyncDuration > 0 {
-		m.syncDuration.WithLabelValues().Observe(header.SyncDuration.Seconds())
+	if event.SyncDuration > 0 {
+		m.syncDuration.WithLabelValues().Observe(event.SyncDuration.Seconds())
 	}
 	switch header.Status {
 	case duty.Missed:
@@ -103,8 +103,8 @@ func (m *metrics) observeDuty(event *record.Record) {
 		m.unconfirmed.WithLabelValues(dutyType).Add(count)
 	case duty.Fired:
 		m.fired.WithLabelValues(dutyType).Add(count)
-		m.firingLag.WithLabelValues(dutyType).Observe(max(header.FiredAt.Sub(header.DueAt), 0).Seconds())
-		if header.Late {
+		m.firingLag.WithLabelValues(dutyType).Observe(max(event.Lag, 0).Seconds())
+		if event.IsLate() {
 			m.late.WithLabelValues(dutyType).Add(count)
 		}
 		if !header.Verified {

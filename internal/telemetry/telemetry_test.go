@@ -75,7 +75,7 @@ func (f *fixture) observeSlot(slot duty.Slot) {
 func (f *fixture) observeDuty(dutyType duty.Type, reason duty.Reason, validators ...duty.ValidatorIndex) {
 	event := record.Record{Header: duty.Event{Kind: duty.DutyEvent, Type: dutyType, Status: duty.Missed, Reason: reason, DueAt: time.Now()}}
 	if reason == "" {
-		event.Header.Status, event.Header.FiredAt, event.Header.SyncDuration = duty.Fired, time.Now().Add(2*time.Millisecond), time.Millisecond
+		event.Header.Status, event.Lag, event.SyncDuration = duty.Fired, 2*time.Millisecond, time.Millisecond
 	}
 	if len(validators) > 0 {
 		event.Rows = &record.Rows{Validators: validators}

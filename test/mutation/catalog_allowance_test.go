@@ -17,7 +17,7 @@ func listAllowanceMutants() []mutant {
 		newMutant("added validator is answered not_assigned", "TestPlans/queries_follow_an_addition",
 			"internal/core/query.go", "isConfirmed && !entry.set.CoversValidator(s.Registry, index):", "false:"),
 		newMutant("late record is voided", "TestSeeds",
-			"internal/core/firing/publish.go", "!= RootInUse {", "!= RootInUse || header.Late {"),
+			"internal/core/firing/publish.go", "!= RootInUse:", "!= RootInUse || header.Late:"),
 		newMutant("lock bars an attestation that has not moved", "TestSeeds",
 			"internal/core/firing/locks.go", "if l.set != nil {", "if l.set != nil && (set == nil || l.set.DependentRoot == set.DependentRoot) {"),
 		newMutant("lock bars an attestation that has moved to a later slot", "TestSeeds", "internal/core/firing/locks.go", "f.findFirstUnfencedSlot(slot)", "slot"),

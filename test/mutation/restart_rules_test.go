@@ -94,7 +94,7 @@ func listRestartMutants() []restartMutant {
 func listEventMutants() map[string]restartMutant {
 	return map[string]restartMutant{
 		`["3 fired [1 2]" "3 fired [1 2]"]`: {"record of a fast clock fires again after a power loss", "TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss", []replacement{
-			{"internal/core/firing/recovery.go", "slot > f.history.firstSlot", "false"},
+			{"internal/core/firing/recovery.go", "r.Header.Slot > f.history.firstSlot", "false"},
 		}},
 		`["0 fired [11]" "3 fired [1]"]`: {"attestation under an unsaved lookup is not fenced", "TestKeyAttestsOnceIfItsLookupWasNotSaved", []replacement{{"internal/core/firing/fences.go", "return append(fences, fence)", "return fences"}}},
 		`["0 fired [2]" "0 fired [3]" "0 missed unknown_validator voided [1]"]`: {"reassignment ignores a record that was saved ahead", "TestKeyAttestsOnceIfItIsReassignedWithinTheCommitLead", []replacement{

@@ -23,9 +23,9 @@ import (
 )
 
 var (
-	releasePath = flag.String("release", "", "dutyd of release 0.1.0")
-	format2Path = flag.String("format-2", "", "dutyd of the first release with store format 2")
-	currentPath = flag.String("dutyd", "", "dutyd of this version")
+	releasePath  = flag.String("release", "", "dutyd of release 0.1.0")
+	format2Paths = flag.String("format-2", "", "dutyd of each release with store format 2, separated by commas")
+	currentPath  = flag.String("dutyd", "", "dutyd of this version")
 )
 
 const (
@@ -41,6 +41,7 @@ type node struct {
 	t                    *testing.T
 	directory, beaconURL string
 	cursor               duty.EventID
+	stopSignal           syscall.Signal
 	// firingCounts counts the deliveries of each fired duty.
 	firingCounts map[string]int
 	// failsLookups makes the upstream answer validator lookups with 503.
@@ -53,7 +54,7 @@ func newNode(t *testing.T) *node {
 	config.SlotDuration = slotDuration
 	beacon, err := beacontest.New(beacontest.Config{Chain: config})
 	require.NoError(t, err)
-	n := &node{t: t, directory: t.TempDir(), firingCounts: map[string]int{}}
+	n := &node{t: t, directory: t.TempDir(), stopSignal: syscall.SIGTERM, firingCounts: map[string]int{}}
 	n.beaconURL = harness.ServeHandler(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if n.failsLookups.Load() && strings.HasSuffix(request.URL.Path, "/validators") {
 			writer.WriteHeader(http.StatusServiceUnavailable)
@@ -107,7 +108,11 @@ func (n *node) runDaemon(path string, flags ...string) (events []duty.Event) {
 			}
 		}
 	}
-	process.Stop(syscall.SIGTERM)
+	if n.stopSignal == syscall.SIGKILL {
+		process.Kill()
+	} else {
+		process.Stop(n.stopSignal)
+	}
 	return events
 }
 
@@ -183,14 +188,14 @@ func TestUpgradeFencesOnlyTheValidatorsThatTheReleaseLacked(t *testing.T) {
 	}
 }
 
-func TestReleaseRefusesFormat2AndIsFencedOnABackup(t *testing.T) {
+func TestReleaseRefusesTheNewFormatAndIsFencedOnABackup(t *testing.T) {
 	n := newNode(t)
 	n.runDaemon(*releasePath)
 	dataDir, backupDir := filepath.Join(n.directory, "dutyd-data"), filepath.Join(n.directory, "backup")
 	require.NoError(t, os.CopyFS(backupDir, os.DirFS(dataDir)))
 	n.runDaemon(*currentPath)
 	refused := harness.StartProcess(t, n.newRunCommand(*releasePath))
-	refused.WaitForOutput("the store needs a newer dutyd: its format version is 2")
+	refused.WaitForOutput("the store needs a newer dutyd: its format version is 3")
 	<-refused.Done()
 
 	require.NoError(t, os.RemoveAll(dataDir))
@@ -199,15 +204,40 @@ func TestReleaseRefusesFormat2AndIsFencedOnABackup(t *testing.T) {
 	requireAttestations(t, n.runDaemon(*releasePath, "--trust-store"), duty.ReasonHistoryUnknown)
 }
 
-func TestUpgradeFromFormat2AndItsRollbackRepeatNothing(t *testing.T) {
-	n := newNode(t)
-	var records string
-	for _, path := range []string{*format2Path, *currentPath, *format2Path, *currentPath} {
-		requireAttestations(t, n.runDaemon(path), "")
-		next := n.runCommand(path, "records")
-		if !strings.HasPrefix(next, records) || next == records {
-			t.Fatalf("the records of %s do not extend the earlier ones:\n%.2000s", path, next)
+func TestUpgradeFromFormat2InsideAnEpochKeepsEachRecordAndSetsNoFence(t *testing.T) {
+	for path := range strings.SplitSeq(*format2Paths, ",") {
+		for _, stopSignal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+			t.Run(filepath.Base(filepath.Dir(path))+" "+stopSignal.String(), func(t *testing.T) {
+				n := newNode(t)
+				n.stopSignal = stopSignal
+				requireAttestations(t, n.runDaemon(path), "")
+				records := n.runCommand(path, "records")
+				if read := n.runCommand(*currentPath, "records"); read != records {
+					t.Errorf("this version reads the release's records as:\n%.2000s", read)
+				}
+				n.stopSignal = syscall.SIGTERM
+				for range 2 { // The first start imports the outcomes file, and the second has only the log.
+					requireAttestations(t, n.runDaemon(*currentPath), "")
+					requireKeptRecords(t, records, n.runCommand(*currentPath, "records"))
+				}
+				refused := harness.StartProcess(t, n.newRunCommand(path))
+				refused.WaitForOutput("the store needs a newer dutyd: its format version is 3")
+				<-refused.Done()
+			})
 		}
-		records = next
+	}
+}
+
+// requireKeptRecords checks that later has each line of earlier. A record that a kill has left without an outcome can gain a reason.
+func requireKeptRecords(t *testing.T, earlier, later string) {
+	t.Helper()
+	if !strings.Contains(earlier, `"status":"fired"`) {
+		t.Fatalf("the release has stored no firing:\n%.2000s", earlier)
+	}
+	later = strings.ReplaceAll(later, `"status":"unconfirmed","reason":"history_unknown"`, `"status":"unconfirmed"`)
+	for line := range strings.Lines(earlier) {
+		if !strings.Contains(later, line) {
+			t.Errorf("the upgrade has lost or changed the record %.400s", line)
+		}
 	}
 }

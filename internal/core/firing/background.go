@@ -21,13 +21,12 @@ const (
 	maintenanceDelay = 60 * time.Millisecond
 )
 
-// outcomeQueue holds the outcomes that are not durable. Each is appended to an unsynced file at once, where readers and
-// a restart find it, and is part of the next commit, so a power loss hides only the outcomes of the last commit.
+// outcomeQueue holds the outcomes that are not durable. The next commit carries them.
 type outcomeQueue struct {
 	records  []record.Record
 	rowCount int
-	// appendedCount and committingCount are lengths of prefixes of records.
-	appendedCount, committingCount int
+	// committingCount is the length of the prefix of records that the commit in flight has.
+	committingCount int
 	// droppedUntil is the end of the last slot that was skipped, or has an outcome that was not queued.
 	droppedUntil time.Time
 }
@@ -57,60 +56,42 @@ func (q *outcomeQueue) finishCommit(err error) {
 		for _, outcome := range q.records[:q.committingCount] {
 			q.rowCount -= outcome.Rows.Len()
 		}
-		// The background queue may still read the old array.
-		q.records, q.appendedCount = append([]record.Record(nil), q.records[q.committingCount:]...), max(q.appendedCount-q.committingCount, 0)
+		q.records = append([]record.Record(nil), q.records[q.committingCount:]...) // The commit keeps the old array.
 	}
 	q.committingCount = 0
 }
 
-// startAppend returns nil if every outcome has been appended.
-func (q *outcomeQueue) startAppend() *record.Operation {
-	outcomes := slices.Clip(q.records[q.appendedCount:])
-	q.appendedCount = len(q.records)
-	if len(outcomes) == 0 {
-		return nil
-	}
-	return &record.Operation{Kind: record.AppendOutcomes, Outcomes: outcomes}
-}
-
 // backgroundState tracks the store's background queue, which runs one operation at a time and never delays a commit.
 type backgroundState struct {
-	isBusy  bool
-	retryAt clock.Instant
+	isBusy bool
 	// maintenanceAt is zero while no maintenance is scheduled, and maintenanceSlot is the next slot to get one.
 	maintenanceAt   clock.Instant
 	maintenanceSlot duty.Slot
 	retention       retentionClock
 }
 
-// submitBackgroundWork starts the most urgent operation if the queue is idle.
+// submitBackgroundWork starts a maintenance that is due. It requests the idle commit also while the last one hangs.
 func (f *Firer) submitBackgroundWork() {
 	b := &f.background
 	f.scheduleMaintenance()
 	b.retention.anchorOnce(&f.now)
-	switch {
-	case b.isBusy:
+	if b.maintenanceAt == 0 || f.now.Elapsed < b.maintenanceAt && !f.canMaintainEarly() {
 		return
-	case b.maintenanceAt != 0 && (f.now.Elapsed >= b.maintenanceAt || f.canMaintainEarly()):
-		// Maintenance does not wait for retryAt, because pruning can be what frees a full disk.
-		f.effects.Background, b.maintenanceAt = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}, 0
-		if f.needsMaintenanceCommit() {
-			f.storage.requestCommit()
-		}
-	case f.now.Elapsed >= b.retryAt && !f.storage.needsRebind:
-		f.effects.Background = f.storage.outcomes.startAppend()
 	}
-	b.isBusy = f.effects.Background != nil
+	b.maintenanceAt = 0
+	if f.needsIdleCommit() {
+		f.storage.requestCommit()
+	}
+	if !b.isBusy {
+		f.effects.Background = &record.Operation{Kind: record.MaintainStore, PruneBefore: f.getFirstRetainedSlot()}
+		b.isBusy = true
+	}
 }
 
-// needsMaintenanceCommit reports whether outcomes wait for a commit that the next slot's duties are unlikely to bring, or
-// whether neither slot has a commit. Only a commit shows that the disk works, and readiness depends on that.
-func (f *Firer) needsMaintenanceCommit() bool {
-	outcomes := f.storage.outcomes.records
-	if len(outcomes) > 0 && outcomes[0].Header.Slot < f.cursor.slot {
-		return true
-	}
-	return (len(outcomes) > 0 || f.storage.lastSlot < f.cursor.slot) && !f.hasAnyDuties(f.cursor.slot+1)
+// needsIdleCommit reports whether neither the cursor's slot nor the next has a commit. Only a commit shows that the disk
+// works, and readiness depends on that.
+func (f *Firer) needsIdleCommit() bool {
+	return f.storage.lastSlot < f.cursor.slot && !f.hasAnyDuties(f.cursor.slot+1)
 }
 
 // scheduleMaintenance schedules one maintenance per slot, at the start of the longest gap between firing instants.
@@ -133,12 +114,10 @@ func (f *Firer) getLastDueDelay() (delay time.Duration) {
 	return delay
 }
 
-// canMaintainEarly is true once the slot's last firing has ended and its outcomes are appended, which saves the wake-up
-// at maintenanceAt. A maintenance that causes a commit waits, because other processes on this disk may still be firing.
+// canMaintainEarly is true once the slot's last firing has ended, which saves the wake-up at maintenanceAt. A maintenance
+// that causes a commit waits, because other processes on this disk may still be firing.
 func (f *Firer) canMaintainEarly() bool {
-	outcomes := &f.storage.outcomes
-	hasEnded := len(f.pending) == 0 && outcomes.appendedCount == len(outcomes.records)
-	return hasEnded && f.getLastDueDelay() == 0 && !f.needsMaintenanceCommit()
+	return len(f.pending) == 0 && f.getLastDueDelay() == 0 && !f.needsIdleCommit()
 }
 
 // CompleteBackgroundOperation applies the result of Effects.Background. After an error a commit tests the disk, and
@@ -146,7 +125,6 @@ func (f *Firer) canMaintainEarly() bool {
 func (f *Firer) CompleteBackgroundOperation(r BackgroundResult) {
 	f.background.isBusy = false
 	if r.Err != nil {
-		f.background.retryAt, f.storage.outcomes.appendedCount = f.now.Elapsed.Add(idleRetryDelay), 0
 		f.storage.requestCommit()
 	}
 }

@@ -234,14 +234,13 @@ func (f *Firer) FenceReassignedKeys(validators []duty.Validator) {
 	}
 }
 
-// Cancel is the last input. Its effects can hold one more operation for each queue, to run after the one in flight.
+// Cancel is the last input. Its effects can hold one more commit, to run after the one in flight.
 func (f *Firer) Cancel() {
 	f.voidRecords(f.cursor.slot+1, duty.ReasonCancelled)
 	f.effects.RefreshesMarker = f.canRefreshMarker()
 	if f.cursor.state == cursorUnset || f.storage.needsRebind {
 		return
 	}
-	f.effects.Background = f.storage.outcomes.startAppend()
 	if f.history.isLoaded && f.hasUnsavedState() && !f.hasFenceWithoutTimes() {
 		f.effects.Store = f.newCommit() // The commit in flight can fail, so this one repeats its content.
 	}
@@ -273,7 +272,7 @@ func (f *Firer) GetEffects() Effects { return f.effects }
 func (f *Firer) NextDeadline() clock.Instant {
 	next := clock.Never
 	if b := &f.background; f.cursor.state != cursorUnset {
-		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt, b.retryAt)
+		next = f.getCursorDeadline().GetNext(f.now.Elapsed, b.maintenanceAt)
 	}
 	return next.GetNext(f.now.Elapsed, f.storage.retryAt, f.getMarkerDeadline())
 }
@@ -281,13 +280,13 @@ func (f *Firer) NextDeadline() clock.Instant {
 // CheckInvariants returns an error if the current step has broken the package's invariant.
 func (f *Firer) CheckInvariants() error {
 	for _, p := range f.pending {
-		if p.IsUndecided() && !f.identities.isReserved(p.Record) {
+		if p.canFire() && !f.identities.isReserved(p.Record) {
 			return fmt.Errorf("firing: %s record %s is being written, but its identities are not reserved", p.Header.Type, p.Header.ID)
 		}
 	}
 	for _, r := range f.effects.Publish {
-		if header := &r.Header; header.Status == duty.Fired && !header.ClockLatest.Before(header.SlotEnd) {
-			return fmt.Errorf("firing: %s record %s fired when latest was %s, but its slot ended at %s", header.Type, header.ID, header.ClockLatest, header.SlotEnd)
+		if header := &r.Header; header.Status == duty.Fired && !r.IsExpired && !f.now.Latest.Before(header.SlotEnd) {
+			return fmt.Errorf("firing: %s record %s fired when latest was %s, but its slot ended at %s", header.Type, header.ID, f.now.Latest, header.SlotEnd)
 		}
 	}
 	return nil

@@ -32,6 +32,9 @@ type pendingRecord struct {
 // isAhead is true for a record that this process has saved ahead.
 func (p *pendingRecord) isAhead() bool { return p.IsAhead && !p.isRecovered }
 
+// canFire is false for a record that is aborted, and for a recovered one that is not stored as fired.
+func (p *pendingRecord) canFire() bool { return p.Header.Status == duty.Fired || p.IsUndecided() }
+
 // canPublishNewEvent is false while a pending record has a lower ID than a new event would get. One that was saved ahead
 // has a higher ID.
 func (f *Firer) canPublishNewEvent() bool {
@@ -121,16 +124,25 @@ func (f *Firer) reserveRecord(dutyType duty.Type, b *batch, isAhead bool) {
 		}
 	} else {
 		r.Header.ID = f.allocateEventID()
+		f.markFired(&r.Header)
 	}
 	f.pending = slices.Insert(f.pending, index, pendingRecord{Record: r, commit: f.storage.getNextCommit(), key: b.key, reservedAt: f.now.Elapsed})
 	f.storage.retryAt = 0
+}
+
+// markFired gives header the content that it is stored and delivered with.
+func (f *Firer) markFired(header *duty.Event) {
+	header.Status = duty.Fired
+	header.FiredAt = f.now.Wall
+	header.Verified = f.schedule.GetDuties(header.Type, header.Slot).IsVerified
+	header.Late = header.Late || f.getDueDelay(header.Type, header.Slot) < -duty.LateThreshold
 }
 
 // canPublishRecord reports whether a pending record of the cursor's slot can be published now.
 func (f *Firer) canPublishRecord(p *pendingRecord) bool {
 	header := &p.Header
 	switch {
-	case !p.IsUndecided():
+	case !p.canFire():
 		return true
 	case !f.isDurable(p.commit):
 		return false
@@ -158,92 +170,93 @@ func (f *Firer) hasVoteReopened(p *pendingRecord) bool {
 
 // publishRecords decides the durable records that are due. The caller has checked that the deadline has not passed.
 func (f *Firer) publishRecords() {
-	f.recommitMovedRecords()
-	var voided []record.Record
+	var aborted []record.Record
 	for len(f.pending) > 0 && f.pending[0].Header.Slot == f.cursor.slot && f.canPublishRecord(&f.pending[0]) {
-		voided = append(voided, f.decideRecord(&f.pending[0])...)
+		p := &f.pending[0]
+		switch header := &p.Header; {
+		case !p.canFire() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse:
+			f.voidRecord(p, duty.ReasonReorg)
+		case f.hasSuspensionTimedOut(p):
+			f.voidRecord(p, duty.ReasonDeadline)
+		case p.isRecovered:
+			p.IsExpired = !f.canDeliverAgain(&p.Record)
+			f.effects.Publish = append(f.effects.Publish, p.Record)
+		case p.IsAhead:
+			aborted = append(aborted, f.decideAheadRecord(p)...)
+		case !f.publishFirstRecord():
+			return
+		}
 		f.pending = slices.Delete(f.pending, 0, 1)
 	}
-	for _, r := range voided {
+	for _, r := range aborted {
 		r.Header.ID = f.allocateEventID()
 		f.publishOutcome(r, r.Rows)
 	}
 	f.renumberBlockingRecords()
 }
 
-// decideRecord publishes p. If only some of its duties can fire, it returns voided records of the others, without IDs.
-func (f *Firer) decideRecord(p *pendingRecord) (voided []record.Record) {
-	header := &p.Header
-	if !p.IsUndecided() || f.schedule.GetRootState(header.Type, header.Slot, header.DependentRoot) != RootInUse {
-		f.voidRecord(p, duty.ReasonReorg)
-		return nil
+// publishFirstRecord publishes the first pending record as it is stored, or aborts it if none of its duties can fire.
+// If only some can, or if their clusters have changed, it returns false: the new rows must be committed first.
+func (f *Firer) publishFirstRecord() (isPublished bool) {
+	p := &f.pending[0]
+	storedRows := p.Rows
+	f.applyClusterMoves(p)
+	reason, aborted := f.excludeRows(p)
+	for _, r := range aborted {
+		r.Header.ID = f.allocateEventID()
+		f.pending = append(f.pending, pendingRecord{Record: r})
 	}
-	if f.hasSuspensionTimedOut(p) {
-		f.voidRecord(p, duty.ReasonDeadline)
-		return nil
+	p = &f.pending[0] // append can have moved it.
+	if p.Rows != storedRows {
+		p.commit = f.storage.getNextCommit()
+		f.identities.addEntry(p.Header.Type, newRecordEntry(&p.Record))
 	}
-	outcomeRows := f.moveAheadRecord(p)
-	parts := f.recheckRows(p)
-	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
-	if p.isRecovered && (parts[notExcluded] != p.Rows || f.mayHaveLostOutcome(header.Slot)) {
-		f.voidRecord(p, duty.ReasonHistoryUnknown) // Its ID may have been delivered with all rows.
-		return nil
+	switch {
+	case reason != "":
+		f.voidRecord(p, reason)
+	case p.Rows != storedRows:
+		return false
+	default:
+		p.Lag = -f.getDueDelay(p.Header.Type, p.Header.Slot)
+		f.effects.Publish = append(f.effects.Publish, p.Record)
 	}
-	if parts[firstPart] != p.Rows {
-		p.Rows, outcomeRows = parts[firstPart], parts[firstPart]
-	}
+	return true
+}
+
+// decideAheadRecord publishes a record that was saved ahead, and stores its outcome. It returns the aborted records of
+// excludeRows.
+func (f *Firer) decideAheadRecord(p *pendingRecord) []record.Record {
+	storedRows := p.Rows
+	f.applyClusterMoves(p)
 	f.setDecisionTimes(p)
-	for part := firstPart + 1; part < len(parts); part++ {
-		if parts[part] != nil {
-			voided = append(voided, record.Record{Header: record.NewVoidHeader(*header, exclusionReasons[part]), Rows: parts[part]})
-		}
-	}
-	if exclusion(firstPart) != notExcluded {
-		*header = record.NewVoidHeader(*header, exclusionReasons[firstPart])
+	reason, aborted := f.excludeRows(p)
+	if reason == "" {
+		f.markFired(&p.Header)
+		p.Lag = -f.getDueDelay(p.Header.Type, p.Header.Slot)
 	} else {
-		header.Status, header.FiredAt, header.Verified = duty.Fired, f.now.Wall, f.schedule.GetDuties(header.Type, header.Slot).IsVerified
-		header.Late = header.Late || f.getDueDelay(header.Type, header.Slot) < -duty.LateThreshold
+		p.Header = record.NewVoidHeader(p.Header, reason)
+	}
+	var outcomeRows *record.Rows
+	if p.Rows != storedRows {
+		outcomeRows = p.Rows
 	}
 	f.publishOutcome(p.Record, outcomeRows)
-	return voided
+	return aborted
 }
 
-// recommitMovedRecords commits a record again if a validator has changed its cluster during the sync, because after a crash
-// it is delivered again as it was committed. Without time for that sync, it keeps the clusters that it was due under,
-// and the reload waits for its decision.
-func (f *Firer) recommitMovedRecords() {
-	for index := range f.pending {
-		p := &f.pending[index]
-		if !p.IsAhead && !p.isRecovered && f.isDurable(p.commit) && p.key.registry != f.schedule.GetRegistry() && f.hasTimeForExtraCommit() && f.applyClusterMoves(p) {
-			p.commit = f.storage.getNextCommit()
+// excludeRows narrows p to the first part of recheckRows, and returns why that cannot fire, or "". Each other part
+// becomes an aborted record without an ID.
+func (f *Firer) excludeRows(p *pendingRecord) (reason duty.Reason, aborted []record.Record) {
+	parts := f.recheckRows(p)
+	firstPart := slices.IndexFunc(parts[:], func(rows *record.Rows) bool { return rows != nil })
+	p.Rows = parts[firstPart]
+	for part := firstPart + 1; part < len(parts); part++ {
+		if parts[part] != nil {
+			header := record.NewVoidHeader(p.Header, exclusionReasons[part])
+			aborted = append(aborted, record.Record{Header: header, Rows: parts[part]})
 		}
 	}
-}
-
-// hasTimeForExtraCommit reports whether one more commit, as slow as the last, leaves every duty of the cursor's slot its own.
-func (f *Firer) hasTimeForExtraCommit() bool {
-	slot, duration := f.cursor.slot, f.storage.lastDuration
-	remaining := f.getDeadlineDelay(slot) - voteWaitMargin
-	delaysOthers, lastDueDelay := false, time.Duration(0)
-	for dutyType := range duty.TypeCount {
-		if f.hasDuties(dutyType, slot) && f.ensureBatch(dutyType, slot).parts[notExcluded] != nil {
-			delay := f.getCommitDelay(dutyType, slot)
-			delaysOthers, lastDueDelay = delaysOthers || delay < duration, max(lastDueDelay, delay)
-		}
-	}
-	if delaysOthers { // The last duty can then wait for a whole commit before its own.
-		return remaining > lastDueDelay+2*duration
-	}
-	return remaining > duration
-}
-
-// moveAheadRecord returns the rows of a record that was saved ahead if applyClusterMoves changes them, or nil. Such a
-// record never fires after a crash, so only its outcome needs them.
-func (f *Firer) moveAheadRecord(p *pendingRecord) *record.Rows {
-	if p.isAhead() && f.applyClusterMoves(p) {
-		return p.Rows
-	}
-	return nil
+	return exclusionReasons[firstPart], aborted
 }
 
 // applyClusterMoves gives p the clusters of the list in use, and reports whether that has changed any.
@@ -299,22 +312,23 @@ func (f *Firer) voidRecords(lastSlot duty.Slot, reason duty.Reason) {
 	f.pending = slices.DeleteFunc(f.pending, func(p pendingRecord) bool { return p.Header.Slot <= lastSlot })
 }
 
-// voidRecord publishes p without firing it. A recovered record stays unconfirmed, or keeps its stored outcome.
+// voidRecord publishes p without firing it. A recovered record is not aborted, because it can have been delivered.
 func (f *Firer) voidRecord(p *pendingRecord, reason duty.Reason) {
-	if !p.IsUndecided() {
+	switch {
+	case p.isRecovered:
+		p.IsExpired = p.Header.Status == duty.Fired
 		f.effects.Publish = append(f.effects.Publish, p.Record)
-		return
-	}
-	outcomeRows := f.moveAheadRecord(p)
-	f.setDecisionTimes(p)
-	p.Header.Reason = reason
-	if !p.isRecovered {
-		p.Header = record.NewVoidHeader(p.Header, reason)
-		if !f.isDurable(p.commit) {
+	case !p.canFire():
+		f.publishOutcome(p.Record, p.Rows)
+	default:
+		var outcomeRows *record.Rows
+		if p.IsAhead && f.applyClusterMoves(p) || !f.isDurable(p.commit) {
 			outcomeRows = p.Rows.StripDefinitions()
 		}
+		f.setDecisionTimes(p)
+		p.Header = record.NewVoidHeader(p.Header, reason)
+		f.publishOutcome(p.Record, outcomeRows)
 	}
-	f.publishOutcome(p.Record, outcomeRows)
 }
 
 // isSlotOpen reports whether slot's event is the last slot event that was published.
@@ -326,13 +340,14 @@ func (f *Firer) isSlotOpen(slot duty.Slot) bool {
 func (f *Firer) setDecisionTimes(p *pendingRecord) {
 	header := &p.Header
 	f.updateSyncDuration(p)
+	header.SyncDuration = p.SyncDuration
 	header.ClockEarliest, header.ClockLatest, header.Deadline = f.now.Earliest, f.now.Latest, f.now.GetDeadline(header.SlotEnd)
 	if p.isAhead() && f.isSlotOpen(header.Slot) {
 		p.IsAhead, header.DueAt = false, f.now.Wall.Add(f.getDueDelay(header.Type, header.Slot))
 	}
 }
 
-// publishOutcome publishes r and stores its outcome. Nil outcomeRows keep the rows that were committed.
+// publishOutcome publishes r and requests a commit of its outcome. Nil outcomeRows keep the rows that were committed.
 func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 	if f.isSlotOpen(r.Header.Slot) {
 		f.effects.Publish = append(f.effects.Publish, r)
@@ -340,12 +355,12 @@ func (f *Firer) publishOutcome(r record.Record, outcomeRows *record.Rows) {
 			f.cursor.sequence = max(f.cursor.sequence, id.Sequence)
 		}
 	}
-	if header := &r.Header; dutytable.IsUniquePerEpoch(header.Type) && r.Rows != nil && (header.Voided || header.ID.Incarnation != f.cursor.incarnation) {
+	if header := &r.Header; dutytable.IsUniquePerEpoch(header.Type) && r.Rows != nil && header.Voided {
 		f.identities.addEntry(header.Type, newRecordEntry(&r)) // Its movedExclusion outranks that of the undecided record.
 	}
 	r.Rows = outcomeRows
 	f.storage.outcomes.addOutcome(r)
-	f.background.retryAt = 0 // The runtime directory can accept what the data directory refuses.
+	f.storage.requestCommit()
 }
 
 func (f *Firer) publishMissed(dutyType duty.Type, reason duty.Reason, rows *record.Rows) {

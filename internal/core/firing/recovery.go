@@ -67,9 +67,9 @@ func (f *Firer) assignIncarnation() {
 	}
 }
 
-// resumeRecoveredRecords makes the stored records of the opening slot pending. Those with an outcome are published
-// again as they are. The others are synced again and then decided under their old IDs, except one that was saved
-// ahead: the earlier process may have delivered it under an ID that the store lacks.
+// resumeRecoveredRecords makes the stored records of the opening slot pending, to be published again as they are. A
+// fired one waits for a commit, which syncs it again if necessary and advances the marker past it. An undecided one never
+// fires: the earlier process may have delivered it with a content that the store lacks.
 func (f *Firer) resumeRecoveredRecords() {
 	var resumed []pendingRecord
 	for _, r := range f.history.recovered {
@@ -77,13 +77,13 @@ func (f *Firer) resumeRecoveredRecords() {
 			continue
 		}
 		p := pendingRecord{Record: r, isRecovered: true, reservedAt: f.now.Elapsed}
+		p.IsRepublished = !p.IsUndecided()
 		switch {
-		case !p.IsUndecided():
-			p.IsRepublished = true
-		case p.IsAhead:
+		case p.IsUndecided():
 			p.Header.Reason = duty.ReasonHistoryUnknown
-			f.storage.outcomes.addOutcome(record.Record{Header: p.Header, IsAhead: true, SavedAs: p.SavedAs})
-		default:
+			f.storage.outcomes.addOutcome(record.Record{Header: p.Header, IsAhead: p.IsAhead, SavedAs: p.SavedAs})
+			f.storage.requestCommit()
+		case p.canFire() && (!p.IsDurable || !f.storage.hasCommitted):
 			p.commit = f.storage.getNextCommit()
 		}
 		resumed = append(resumed, p)
@@ -91,10 +91,21 @@ func (f *Firer) resumeRecoveredRecords() {
 	f.pending = slices.Insert(f.pending, 0, resumed...)
 }
 
-// mayHaveLostOutcome reports whether a recovered record of slot can have fired although it has no outcome, which a power
-// loss discards. A record after firstSlot was written on a fast clock: the fence of a reboot since then ends before it.
-func (f *Firer) mayHaveLostOutcome(slot duty.Slot) bool {
-	return f.config.Start.HistoryLoss != "" || slot > f.history.firstSlot
+// canDeliverAgain reports whether a recovered record whose root is in use can be delivered as fired. The earlier process
+// may have aborted it for a removal. After a history loss, a lost record can have fired its duties under another ID.
+// A standby cannot have, because its own fence blocks them, so the fence of a downtime does not count. A record after
+// firstSlot was written on a fast clock, so the fence of a history loss since then can end before it.
+func (f *Firer) canDeliverAgain(r *record.Record) bool {
+	followsHistoryLoss := slices.ContainsFunc(f.fences, func(loss fence) bool {
+		return loss.IsGlobal() && !loss.IsDueOnly && loss.DueBefore.After(r.Header.SlotStart)
+	})
+	if followsHistoryLoss || r.Header.Slot > f.history.firstSlot {
+		return false
+	}
+	return !slices.ContainsFunc(r.Rows.Validators, func(index duty.ValidatorIndex) bool {
+		_, isListed := f.schedule.GetRegistry().FindIndex(duty.Validator{Index: index})
+		return !isListed
+	})
 }
 
 func (f *Firer) hasRecoveredRecord(dutyType duty.Type, slot duty.Slot) bool {

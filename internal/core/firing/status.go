@@ -27,8 +27,8 @@ type Status struct {
 	BarsMovedAttestations bool
 	// HasMissedDeadline is true if a slow sync has cost duties of the previous slot.
 	HasMissedDeadline bool
-	// MayFireInFormerCluster is true while an undecided record has a validator in a cluster that it has left.
-	MayFireInFormerCluster bool
+	// HasRecordInFlight is true from the submission of a record as fired until its publication, while a clock is in use.
+	HasRecordInFlight bool
 	// IsCatchingUp is true while the cursor is over an epoch behind the clock.
 	IsCatchingUp bool
 	// IsClosingPausedSlots is true after a pause, until the slots that have ended in it are reported. Nothing fires meanwhile.
@@ -60,7 +60,8 @@ func (f *Firer) GetStatus() Status {
 	status.Epoch, status.IsJustified = f.getEpoch(), f.schedule.IsPreviousEpochJustified(f.getEpoch())
 	status.IsCatchingUp = f.canAdvanceCursor() && f.getStartDelay(f.cursor.slot+duty.Slot(f.spec.SlotsPerEpoch)+1) <= 0
 	status.IsClosingPausedSlots = f.canAdvanceCursor() && f.cursor.resumeAt != 0 && f.getDeadlineDelay(f.cursor.slot) <= 0
-	status.MayFireInFormerCluster = slices.ContainsFunc(f.pending, func(p pendingRecord) bool { return !p.IsAhead && p.IsUndecided() && f.hasMovedValidator(&p) })
+	isSubmitted := func(p pendingRecord) bool { return p.Header.Status == duty.Fired && !p.isRecovered }
+	status.HasRecordInFlight = f.canAdvanceCursor() && slices.ContainsFunc(f.pending, isSubmitted)
 	for index := range f.fences {
 		// The cursor leaves an epoch before the estimate does, and drops the lock that has exempted from the fence.
 		fence := &f.fences[index]

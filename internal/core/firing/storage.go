@@ -180,7 +180,7 @@ func (f *Firer) newCommit() *record.Operation {
 		}
 	}
 	for index := range f.pending {
-		if p := &f.pending[index]; !f.isDurable(p.commit) {
+		if p := &f.pending[index]; !f.isDurable(p.commit) && !p.IsDurable {
 			commit.Records, commit.Fences = append(commit.Records, p.Record), f.appendUnsavedKeyFence(commit.Fences, &p.Record)
 		}
 	}
@@ -230,7 +230,7 @@ func (f *Firer) completeCommit(commit *record.Commit, err error) {
 
 // updateSyncDuration sets how long p has waited for its sync, unless that has ended.
 func (f *Firer) updateSyncDuration(p *pendingRecord) {
-	if !f.isDurable(p.commit) {
-		p.Header.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
+	if !f.isDurable(p.commit) && !p.isRecovered {
+		p.SyncDuration = f.now.Elapsed.Sub(p.reservedAt)
 	}
 }

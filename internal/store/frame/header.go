@@ -1,4 +1,4 @@
-// Package frame holds the types of a log's content, and their encoding in format 2. A frame is the content of one
+// Package frame holds the types of a log's content, and their encoding. A frame is the content of one
 // write: a header, a metadata block, and two blocks for each new set of rows.
 package frame
 
@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// Version is the format that this release writes. It also reads version 1.
-	Version = 2
+	// Version is the format that this release writes. Version 2 has the same encoding, and package migration reads version 1.
+	Version = 3
 	// Magic starts each header.
 	Magic = "DUTY"
 	// HeaderSize is the same in every version, so that each release can refuse the later ones.

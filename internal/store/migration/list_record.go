@@ -1,4 +1,4 @@
-package format1
+package migration
 
 import (
 	"bifrost.internal/dutyd/internal/dutyset"

@@ -1,4 +1,4 @@
-package format1
+package migration
 
 import (
 	"bifrost.internal/dutyd/duty"
@@ -6,8 +6,8 @@ import (
 	"bifrost.internal/dutyd/internal/store/codec"
 )
 
-// DecodeValidators decodes a validator block, which also has the clusters.
-func DecodeValidators(block []byte) (*record.Rows, error) {
+// DecodeFormat1Validators decodes a validator block, which also has the clusters.
+func DecodeFormat1Validators(block []byte) (*record.Rows, error) {
 	d := codec.NewBlockDecoder(block)
 	rows := &record.Rows{Validators: codec.ReadDeltas[duty.ValidatorIndex](d)}
 	rows.Clusters = codec.ReadList(d, 8, func(cluster *record.ClusterKey) { *cluster = record.ClusterKey(d.ReadUint64()) })
@@ -15,8 +15,8 @@ func DecodeValidators(block []byte) (*record.Rows, error) {
 	return rows, d.CheckComplete()
 }
 
-// DecodeDefinitions decodes the block after a validator block. The result is nil or parallel to validators.
-func DecodeDefinitions(block []byte, validators []duty.ValidatorIndex) ([]duty.Definition, error) {
+// DecodeFormat1Definitions decodes the block after a validator block. The result is nil or parallel to validators.
+func DecodeFormat1Definitions(block []byte, validators []duty.ValidatorIndex) ([]duty.Definition, error) {
 	d := codec.NewBlockDecoder(block)
 	var slot duty.Slot
 	definitions := codec.ReadList(d, len(duty.PublicKey{}), func(definition *duty.Definition) {

@@ -1,6 +1,4 @@
-// Package format1 decodes the blocks that release 0.1.0 wrote. It is frozen: the store in ../testdata/format-1 must
-// always open whole.
-package format1
+package migration
 
 import (
 	"time"
@@ -14,8 +12,8 @@ import (
 
 const minFenceSize, minSummarySize = 4, 12
 
-// DecodeMetadata decodes a metadata block. Its events are outcomes if it is from a segment's outcome file.
-func DecodeMetadata(block []byte, isOutcomeFile bool) (frame.Metadata, error) {
+// DecodeFormat1Metadata decodes a metadata block. Its events are outcomes if it is from a segment's outcome file.
+func DecodeFormat1Metadata(block []byte, isOutcomeFile bool) (frame.Metadata, error) {
 	d := codec.NewBlockDecoder(block)
 	metadata := frame.Metadata{Contents: frame.NewUnknownContents()}
 	var hasCheckpoint bool
