@@ -57,9 +57,16 @@ func TestCommandsAgreeOnAProposal(t *testing.T) {
 	harness.AssertContains(t, n.runCommand(watch), slot+"  slot", slot+"  proposer", fmt.Sprintf("validators=%d due=+0.5000s", index))
 	harness.AssertContains(t, n.runCommand(watch+" --json"), fmt.Sprintf(`"validators":["%d"]`, index))
 
+	harness.AssertContains(t, n.runCommand("backup --output-dir backup"), "copied the store to backup")
+	harness.AssertContains(t, n.runFailingCommand("backup --output-dir backup"), "expected an empty or missing directory")
+	harness.AssertContains(t, n.runFailingCommand("backup"), "--output-dir is required")
+
 	daemon.Stop(syscall.SIGTERM)
 	records := "records --text --type proposer --slot " + slot
-	harness.AssertContains(t, n.runCommand(records+cluster), "fired=+", "sync=", "clock=[", "root=0x")
+	if copied := n.runCommand(records + " --data-dir backup"); copied != n.runCommand(records) {
+		t.Errorf("the backup has the records %q, expected those of the node", copied)
+	}
+	harness.AssertContains(t, n.runCommand(records+cluster), "fired=+", "clock=[", "root=0x")
 	if output := n.runCommand(records + otherCluster); output != "" {
 		t.Errorf("records of the other cluster: %s", output)
 	}

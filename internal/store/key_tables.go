@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -83,6 +85,10 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 		table, err = keytable.Read(reader.newStream(0), id, cache.getListedNames())
 		return err
 	}); err != nil {
+		// Only the oldest table certainly existed when a copy listed the directory.
+		if errors.Is(err, fs.ErrNotExist) && slices.Index(c.getContents(getAllSlots()).KeyTables, id) > 0 {
+			err = fmt.Errorf("%s is missing: %w", c.directory.getPath(getKeyTableName(id)), ErrPartialCopy)
+		}
 		return nil, err
 	}
 	cache.recent = append(slices.DeleteFunc(cache.recent, hasID), table)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -12,13 +13,13 @@ import (
 
 // ReadSlot returns the records of slot in ID order, with their outcomes and without definitions.
 // If a record of slot may be corrupt, it returns the readable records together with an error. If some may have been
-// pruned or deleted, that error is record.ErrNoRecord.
+// pruned, deleted or left out of a copy, that error is record.ErrNoRecord.
 func (s *Store) ReadSlot(slot duty.Slot) ([]record.Record, error) {
 	reader := recordReader{catalog: s.catalog}
 	records, err := reader.readRecords(frame.SlotRange{First: slot, Last: slot}, func(duty.Slot) rowDetail { return withClusters })
 	var isPruned bool
 	s.catalog.runLocked(func() { isPruned = slot < s.catalog.prunedBefore }) // This follows the read, because pruning can overtake it.
-	if err == nil && (isPruned || reader.hasMissingLog) {
+	if err == nil && (isPruned || reader.lacksRecords) {
 		err = record.ErrNoRecord
 	}
 	if err := cmp.Or(err, reader.skippedErr); err != nil {
@@ -51,7 +52,8 @@ func (s *Store) LoadHistory(request record.HistoryRequest) (history record.Histo
 	if err != nil {
 		return record.History{}, fmt.Errorf("load the history from slot %d: %w", request.FromSlot, err)
 	}
-	err = reader.getCorruptionError(func(segmentNumber uint64) bool { return segmentNumber >= s.state.FencedSegment })
+	isUnfenced := func(segmentNumber uint64) bool { return segmentNumber >= s.state.FencedSegment }
+	err = errors.Join(reader.listCorruptionErrors(isUnfenced)...)
 	s.catalog.runLocked(func() {
 		if err == nil && request.FromSlot < s.catalog.prunedBefore {
 			err = fmt.Errorf("records up to slot %d are pruned", s.catalog.prunedBefore-1)

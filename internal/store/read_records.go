@@ -15,9 +15,11 @@ import (
 	"bifrost.internal/dutyd/internal/store/vfs"
 )
 
+var errNoStore = errors.New("the directory has no store")
+
 // ReadRecords iterates in ID order over the duty events in dataDir that match filter, with their definitions and with
-// their rows narrowed to the filter. It takes no lock, so it works while a node runs. An error is the last element:
-// a corrupt store yields every readable event first.
+// their rows narrowed to the filter. It takes no lock, so it works while a node runs. Errors are the last elements:
+// a corrupt store or a partial copy yields every readable event first.
 func ReadRecords(dataDir string, filter Filter) iter.Seq2[duty.Event, error] {
 	return ReadRecordsFrom(vfs.OS{}, dataDir, filter)
 }
@@ -32,8 +34,10 @@ func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) i
 			isIterating = yield(event, nil)
 			return isIterating
 		})
-		if err != nil && isIterating {
-			yield(duty.Event{}, fmt.Errorf("read the store in %s: %w", dataDir, err))
+		for _, err := range append([]error{err, q.keyTableErr}, q.listCorruptionErrors(q.probeLogExists)...) {
+			if err != nil && isIterating {
+				isIterating = yield(duty.Event{}, fmt.Errorf("read the store in %s: %w", dataDir, err))
+			}
 		}
 	}
 }
@@ -58,7 +62,7 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 		return err
 	}
 	if len(q.catalog.segments) == 0 {
-		return errors.New("the directory has no store")
+		return errNoStore
 	}
 	if q.filter.Epoch != nil {
 		err = q.narrowToEpoch(*q.filter.Epoch)
@@ -72,7 +76,7 @@ func (q *query) visitMatches(visit func(duty.Event) bool) (err error) {
 			return err == nil && isSelected && !visit(event), err
 		})
 	}
-	return errors.Join(err, q.keyTableErr, q.getCorruptionError(q.probeLogExists))
+	return err
 }
 
 // checkContents reports whether segments with contents can have a selected event. It loads their key tables, and

@@ -23,8 +23,8 @@ type recordReader struct {
 	corruptions []corruption
 	// skippedErr names the last corrupt file in which an event of the requested slots may have been skipped.
 	skippedErr error
-	// hasMissingLog is true if a segment of the requested slots has no log.
-	hasMissingLog bool
+	// lacksRecords is true if a segment of the requested slots has no log, or a partial copy lacks one of their records.
+	lacksRecords bool
 
 	openFiles map[string]*fileReader
 }
@@ -74,8 +74,16 @@ func (r *recordReader) skipCorruption(file fileID, err error) error {
 	if !errors.Is(err, codec.ErrCorrupt) {
 		return err
 	}
-	r.skippedErr = err
 	r.addCorruption(file, err)
+	// A frame after the gap of a partial copy can share rows with one inside it.
+	hasUncopiedFrames := slices.ContainsFunc(r.corruptions, func(c corruption) bool {
+		return c.segmentNumber == file.segmentNumber && errors.Is(c.err, ErrPartialCopy)
+	})
+	if hasUncopiedFrames {
+		r.lacksRecords = true
+	} else {
+		r.skippedErr = err
+	}
 	return nil
 }
 
@@ -91,14 +99,14 @@ func (r *recordReader) probeLogExists(segmentNumber uint64) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// getCorruptionError joins the corruptions for whose segment number isRelevant is true. It is nil if there are none.
-func (r *recordReader) getCorruptionError(isRelevant func(segmentNumber uint64) bool) (err error) {
+// listCorruptionErrors returns the errors of the corruptions for whose segment number isRelevant is true.
+func (r *recordReader) listCorruptionErrors(isRelevant func(segmentNumber uint64) bool) (errs []error) {
 	for _, c := range r.corruptions {
 		if isRelevant(c.segmentNumber) {
-			err = errors.Join(err, c.err)
+			errs = append(errs, c.err)
 		}
 	}
-	return err
+	return errs
 }
 
 // readEvents returns the events of slots in ID order, each record once, with its outcome merged.
@@ -106,15 +114,8 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 	pending := r.catalog.pending.getRecords() // A commit moves these to the log, so they are taken first.
 	for _, s := range r.catalog.selectSegments(func(s *segment) bool { return s.Slots.Overlaps(slots) }) {
 		summary, index, err := r.catalog.loadIndex(s)
-		if log := (fileID{summary.Number, logFile}); err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
-			gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), codec.ErrCorrupt)
-			r.addCorruption(log, gapErr)
-			switch {
-			case !r.probeLogExists(summary.Number):
-				r.hasMissingLog = true
-			case index.mayLackCommit(&summary, slots):
-				r.skippedErr = gapErr
-			}
+		if err == nil && index.getIntactLength(summary.FileID) < summary.DurableLength {
+			r.addGap(&summary, &index, slots)
 		}
 		for kind := logFile; err == nil && kind < fileKindCount; kind++ {
 			events, err = r.appendFileEvents(events, &summary, kind, index[kind], slots)
@@ -129,6 +130,23 @@ func (r *recordReader) readEvents(slots frame.SlotRange) (events []*locatedEvent
 		}
 	}
 	return mergeEvents(events), nil
+}
+
+// addGap notes that a segment's log lacks a durable frame.
+func (r *recordReader) addGap(summary *frame.SegmentSummary, index *segmentIndex, slots frame.SlotRange) {
+	log, cause := fileID{summary.Number, logFile}, codec.ErrCorrupt
+	reader, err := r.ensureOpen(log.getName())
+	if err == nil {
+		cause = reader.findGapError(index[logFile], summary.FileID, summary.DurableLength)
+	}
+	gapErr := fmt.Errorf("%s: %w", r.catalog.directory.getPath(log.getName()), cause)
+	r.addCorruption(log, gapErr)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		r.lacksRecords = true
+	case index.mayLackCommit(summary, slots):
+		_ = r.skipCorruption(log, gapErr) // It returns only other errors.
+	}
 }
 
 func (r *recordReader) appendFileEvents(events []*locatedEvent, summary *frame.SegmentSummary, kind fileKind,

@@ -11,6 +11,7 @@ import (
 const (
 	lossWiped    = "the data directory has no store: it was wiped or never initialized"
 	lossCorrupt  = "the store is corrupt, or a power loss has torn its last commit"
+	lossUnwritten = "the store lacks the start of a commit: it was copied while the node ran, or a power loss has torn it"
 	lossReplaced = "the rollback marker names another store: the data directory was replaced or restored"
 	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
 	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
@@ -31,6 +32,8 @@ type recovery struct {
 	checkpointSegment *segment
 	// invalidSegment is the newest segment from checkpointSegment on whose log holds a torn or corrupt frame, or nil.
 	invalidSegment *segment
+	// invalidCause is the history loss that those bytes suggest.
+	invalidCause string
 	// hasGap is true if a frame follows such bytes. state then lacks a commit from the middle of the history.
 	hasGap bool
 	// intactLengths holds the length of the valid prefix of each of those logs.
@@ -124,7 +127,7 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 		s.FileID = frames[0].FileID
 	}
 	var intactLength int64
-	hasInvalidBytes := false
+	hasInvalidBytes, cause := false, lossCorrupt
 	err = r.catalog.directory.readFile(fileID{s.Number, logFile}.getName(), func(reader *fileReader) error {
 		for _, header := range frames {
 			if metadata, err := reader.readMetadata(&header, logFile); err == nil && header.FileID == s.FileID {
@@ -136,6 +139,9 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 			}
 		}
 		hasInvalidBytes = !reader.isZeroFrom(intactLength)
+		if reader.isUnwrittenAt(intactLength) {
+			cause = lossUnwritten
+		}
 		return nil
 	})
 	if err != nil || r.checkpointSegment != nil {
@@ -151,7 +157,7 @@ func (r *recovery) readSegment(s *segment) (commits []frame.Metadata, err error)
 	}
 	r.intactLengths[s] = intactLength
 	if hasInvalidBytes && r.invalidSegment == nil {
-		r.invalidSegment = s
+		r.invalidSegment, r.invalidCause = s, cause
 	}
 	return commits, nil
 }
@@ -163,7 +169,7 @@ func (r *recovery) findHistoryLoss(lastMarker *marker) string {
 	switch {
 	// Only a marker from this boot can prove that invalid bytes are a torn commit, which was never published.
 	case r.invalidSegment != nil && (isBehindMarker || !hasCurrentMarker):
-		return lossCorrupt
+		return r.invalidCause
 	case r.checkpointSegment == nil:
 		return lossWiped
 	case lastMarker != nil && lastMarker.IsEmptied:

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lockFileName is the empty file whose lock excludes other hosts.
-const lockFileName = "lock"
+// LockFileName is the empty file whose lock excludes other hosts.
+const LockFileName = "lock"
 
 // LockDirectory implements FileSystem with two flocks. That of the directory excludes release 0.1.0 and outlasts a
 // deletion of the lock file, but NFS keeps it local to each host. NFS sends that of a writable file to the server.
@@ -49,9 +49,9 @@ func (d *osDirectory) acquireLocks() (err error) {
 	if err := d.lockFile(".", os.O_RDONLY); err != nil {
 		return err
 	}
-	err = d.lockFile(lockFileName, os.O_RDWR|os.O_CREATE)
+	err = d.lockFile(LockFileName, os.O_RDWR|os.O_CREATE)
 	if d.isReadOnly = errors.Is(err, syscall.EROFS); d.isReadOnly { // Slots and queries need no write, and the volume can become writable.
-		err = d.lockFile(lockFileName, os.O_RDONLY)
+		err = d.lockFile(LockFileName, os.O_RDONLY)
 	}
 	// The file is missing, so no other host holds its lock, and pruning must be able to free space.
 	if IsDiskFull(err) || d.isReadOnly && errors.Is(err, fs.ErrNotExist) {

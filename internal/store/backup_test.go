@@ -1,0 +1,172 @@
+package store
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"bifrost.internal/dutyd/duty"
+	"bifrost.internal/dutyd/internal/record"
+	"bifrost.internal/dutyd/internal/record/stored"
+	"bifrost.internal/dutyd/internal/store/vfs/memfs"
+	"bifrost.internal/dutyd/test/require"
+)
+
+const testOutputDir = "/backup"
+
+// runSlot fires two records that share their rows. The list grows in every seventh slot, and a log lasts eight slots.
+func (n *testNode) runSlot(slot duty.Slot) []duty.Event {
+	if slot%7 == 1 {
+		n.commitState(newState(n.t, 10+int(slot)))
+	}
+	rows := newRows(slot, 10)
+	events := []duty.Event{n.fireRecord(newRecord(slot, duty.Attester, rows)), n.fireRecord(newRecord(slot, duty.Aggregator, rows))}
+	require.NoError(n.t, n.Maintain(0))
+	return events
+}
+
+// restoreNode opens files on another host.
+func restoreNode(t *testing.T, files memfs.Snapshot) *testNode {
+	n := newMemoryNode(t, 2)
+	n.disk.KillProcess()
+	n.disk.RestoreSnapshot(testRuntimeDir, nil)
+	n.disk.RestoreSnapshot(testDataDir, files)
+	n.openStore()
+	return n
+}
+
+func TestBackupOfAStoppedNodeHasTheSameFiles(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	for slot := range duty.Slot(20) {
+		n.runSlot(slot + 1)
+	}
+	require.NoError(t, n.Close())
+	expected := n.disk.TakeSnapshot(testDataDir)
+	require.NoError(t, Backup(n.disk, testDataDir, testOutputDir))
+	n.disk.LosePower()
+	requireEqual(t, "files after a power loss", n.disk.TakeSnapshot(testOutputDir), expected)
+}
+
+// The node runs a slot at random reads of the backup.
+func TestBackupOfARunningNodeIsAPrefixOfItsHistory(t *testing.T) {
+	for seed := range uint64(40) {
+		n, random := newMemoryNode(t, seed), rand.New(rand.NewPCG(seed, 0))
+		var events []duty.Event
+		runNextSlot := func() { events = append(events, n.runSlot(duty.Slot(len(events)/2+1))...) }
+		for range 1 + random.IntN(20) {
+			runNextSlot()
+		}
+		earlierCount, isNested := len(events), false
+		n.disk.SetHook(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.Read && !isNested && random.IntN(6) == 0 && len(events) < 100 {
+				isNested = true
+				runNextSlot()
+				isNested = false
+			}
+			return nil
+		})
+		require.NoError(t, Backup(n.disk, testDataDir, testOutputDir))
+		n.disk.SetHook(nil)
+		restored := restoreNode(t, n.disk.TakeSnapshot(testOutputDir))
+		copied, err := restored.loadEvents(0)
+		require.NoError(t, err)
+		requireEqual(t, "records", copied, events[:max(len(copied), earlierCount)])
+		start := restored.loadStart()
+		requireEqual(t, "history loss and list", []any{start.HistoryLoss, start.ListOrigin}, []any{lossNoMarker, stored.ListLoaded})
+		requireEqual(t, "number of sets", len(start.Sets), len(newState(t, 10).Sets))
+	}
+}
+
+func TestBackupRefusesUnusableDirectories(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	n.disk.RestoreSnapshot("/other", memfs.Snapshot{"notes.txt": []byte("text")})
+	for _, test := range []struct{ dataDir, outputDir, expected string }{
+		{"/missing", testOutputDir, "data directory /missing: "},
+		{"/other", testOutputDir, "data directory /other: the directory has no store"},
+		{testDataDir, testDataDir, "inside the data directory"},
+		{testDataDir, testDataDir + "/backup", "inside the data directory"},
+		{testDataDir, "/other", "output directory /other: it contains notes.txt, expected an empty or missing directory"},
+	} {
+		requireErrorText(t, Backup(n.disk, test.dataDir, test.outputDir), test.expected)
+	}
+	requireEqual(t, "other files", n.disk.TakeSnapshot("/other"), memfs.Snapshot{"notes.txt": []byte("text")})
+}
+
+func TestFailedBackupLeavesNoFiles(t *testing.T) {
+	n, writeCount := newMemoryNode(t, 1), 0
+	n.runSlot(1)
+	n.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.HasPrefix(path, testOutputDir) {
+			if writeCount++; writeCount > 2 {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	requireErrorText(t, Backup(n.disk, testDataDir, testOutputDir), "no space left")
+	requireEqual(t, "number of files", len(n.disk.TakeSnapshot(testOutputDir)), 0)
+}
+
+// takePlainCopy lists the files of snapshots[0], and reads them in a random order and in chunks, while time advances.
+func takePlainCopy(snapshots []memfs.Snapshot, random *rand.Rand) memfs.Snapshot {
+	names, files := slices.Sorted(maps.Keys(snapshots[0])), memfs.Snapshot{}
+	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	chunkSize := sectorSize << random.IntN(8)
+	for _, name := range names {
+		for offset := 0; offset < len(snapshots[0][name]); offset += chunkSize {
+			content := snapshots[0][name]
+			files[name] = append(files[name], content[offset:min(offset+chunkSize, len(content))]...)
+			if offset+chunkSize > len(content) {
+				break
+			}
+			next := snapshots[min(random.IntN(2), len(snapshots)-1):]
+			if _, exists := next[0][name]; exists { // An open file outlasts its deletion.
+				snapshots = next
+			}
+		}
+	}
+	return files
+}
+
+func TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder(t *testing.T) {
+	n := newMemoryNode(t, 1)
+	var snapshots []memfs.Snapshot
+	var events []duty.Event
+	for slot := range duty.Slot(40) {
+		events = append(events, n.runSlot(slot+1)...)
+		snapshots = append(snapshots, n.disk.TakeSnapshot(testDataDir))
+	}
+	partialCount := 0
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		firstIndex := random.IntN(30)
+		restored := restoreNode(t, takePlainCopy(snapshots[firstIndex:], random))
+		var copied []duty.Event
+		for event, err := range ReadRecordsFrom(restored.disk, testDataDir, Filter{}) {
+			if errors.Is(err, ErrPartialCopy) {
+				partialCount++
+			} else if require.NoError(t, err); !slices.ContainsFunc(events, func(e duty.Event) bool { return e.ID == event.ID }) {
+				t.Fatalf("seed %d: the copy has the unknown event %s", seed, event.ID)
+			} else {
+				copied = append(copied, event)
+			}
+		}
+		earlier := events[:2*(firstIndex+1)]
+		requireEqual(t, "earlier records", copied[:min(len(copied), len(earlier))], earlier)
+		if _, err := restored.loadEvents(0); restored.historyLoss == lossCorrupt || err != nil && !errors.Is(err, ErrPartialCopy) {
+			t.Fatalf("seed %d: the history loss is %q, and the error %v", seed, restored.historyLoss, err)
+		}
+		for slot := duty.Slot(1); slot < copied[len(copied)-1].Slot; slot++ {
+			if records, err := restored.ReadSlot(slot); !errors.Is(err, record.ErrNoRecord) && (err != nil || len(records) != 2) {
+				t.Fatalf("seed %d: slot %d has %d records and the error %v, expected both or ErrNoRecord", seed, slot, len(records), err)
+			}
+		}
+	}
+	if partialCount == 0 {
+		t.Error("no copy lacks a record, expected some that span a rotation")
+	}
+}
