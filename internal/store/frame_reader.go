@@ -65,7 +65,7 @@ func (r *fileReader) scanHeaders() (headers []frame.Header, err error) {
 
 // findHeader returns the first valid frame header at or after offset.
 func (r *fileReader) findHeader(offset int64) (frame.Header, bool) {
-	for offset+frame.HeaderSize <= r.size {
+	for offset+frame.HeaderSize <= r.size && r.readErr == nil {
 		content := r.readBytes(offset, min(chunkSize, r.size-offset))
 		index := bytes.Index(content, []byte(frame.Magic))
 		if index < 0 {
