@@ -121,6 +121,7 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 	s.catalog.keyTables.setCurrent(nil)
 	s.directoryGeneration.Add(1)
 	s.catalog.pending.adoptRecords(found.pending.records)
+	s.unsyncedLogs = recovered.listUnsyncedLogs()
 	s.hasOutcomeFiles = s.hasOutcomeFiles || recovered.hasOutcomesFile
 	s.catalog.runLocked(func() {
 		s.hasOtherWriter = s.hasOtherWriter || s.catalog.lacksHistoryOf(recovered)

@@ -92,6 +92,7 @@ func newOtherChainError(bound, requested record.ChainID) error {
 
 func (s *Store) writeCommit(commit *record.Commit) error {
 	records, outcomes := commit.Records, s.catalog.pending.mergeWith(commit.Outcomes)
+	s.syncInheritedLogs()
 	if err := s.ensureActiveLog(); err != nil {
 		return err
 	}

@@ -232,3 +232,26 @@ func TestRecordWhoseSyncHasFailedDoesNotReadAsFired(t *testing.T) {
 	n.reopenStore()
 	n.requireCompleteHistory(expected)
 }
+
+func TestRecordThatAKillLeftUnsyncedIsDurableAfterTheNextCommit(t *testing.T) {
+	for seed := range uint64(20) {
+		n := newMemoryNode(t, seed)
+		expected, interrupted := n.fireSlots(1, 1), newRecord(2, duty.Attester, newRows(2, 2))
+		n.disk.SetHook(func(operation memfs.Operation, _ string) error {
+			if operation != memfs.Sync {
+				return nil
+			}
+			n.disk.KillProcess()
+			return syscall.EINTR
+		})
+		requireErrorText(t, n.Commit(newCommit(interrupted)), "commit records")
+		n.disk.SetHook(nil)
+		n.openStore()
+		require.NoError(t, n.Commit(newCommit()))
+		n.disk.LosePower()
+		n.openStore()
+		events, err := n.loadEvents(0)
+		require.NoError(t, err)
+		requireEqual(t, "history", events, append(expected, convertToEvent(interrupted.Header, interrupted.Rows)))
+	}
+}

@@ -52,6 +52,20 @@ func (s *Store) syncLog(w *logWriter) error {
 	return err
 }
 
+// syncInheritedLogs keeps a power loss from removing a record that replays have shown as fired. An error is ignored,
+// because a record is committed again before it is delivered inside its window.
+func (s *Store) syncInheritedLogs() {
+	for _, name := range s.unsyncedLogs {
+		if !s.directory.isOwned(name) { // It is pruned, and openWriter would create it.
+			continue
+		}
+		if writer, err := s.directory.openWriter(name); err == nil {
+			_ = errors.Join(writer.Sync(), writer.Close())
+		}
+	}
+	s.unsyncedLogs = nil
+}
+
 // ensureActiveLog takes the next log if that is due, and creates one if there is none.
 func (s *Store) ensureActiveLog() (err error) {
 	var isRotationDue bool

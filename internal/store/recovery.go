@@ -209,6 +209,16 @@ func (r *recovery) markDurable(published position) {
 	s.DurableLength = max(s.DurableLength, published.offset)
 }
 
+// listUnsyncedLogs returns the names of the logs with records that a kill may have left before the sync of their last frame.
+func (r *recovery) listUnsyncedLogs() (names []string) {
+	for _, s := range r.catalog.segments {
+		if r.intactLengths[s] > s.DurableLength && !s.Slots.IsEmpty() {
+			names = append(names, fileID{s.Number, logFile}.getName())
+		}
+	}
+	return names
+}
+
 // removeLeftovers deletes the segments without records that no later Open
 // needs. Each start creates a log, and a process in a crash loop does not live until Maintain. One log with invalid bytes
 // stays, to prove a history loss. An error is left to the first commit, which reports the state of the disk.

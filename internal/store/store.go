@@ -51,6 +51,8 @@ type Store struct {
 	active *logWriter
 	// hasOtherWriter is true from the evidence of another process in a changed directory until a commit has reported it.
 	hasOtherWriter bool
+	// unsyncedLogs names the logs of earlier processes whose last frame may not be durable.
+	unsyncedLogs []string
 	// hasOutcomeFiles is true while a file of format 2 holds outcomes. outcomeFiles are those of the runtime directory.
 	hasOutcomeFiles bool
 	outcomeFiles    [2]*runtimeFile
@@ -190,6 +192,7 @@ func (s *Store) recoverState() error {
 		s.markers.beginCommit(lastMarker.BlockedSince)
 		s.shared.firstRequiredSegment, s.markers.durable = lastMarker.segmentNumber, &lastMarker.position
 	}
+	s.unsyncedLogs = recovered.listUnsyncedLogs()
 	recovered.removeLeftovers(s.shared.firstRequiredSegment)
 	s.firstOwnSegment, s.hasOutcomeFiles = s.catalog.getNextNumber(), recovered.hasOutcomesFile
 	for _, fence := range s.state.Fences {
