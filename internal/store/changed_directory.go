@@ -118,6 +118,7 @@ func (s *Store) adoptDirectory(chain record.ChainID) error {
 		return err
 	}
 	s.state.Chain, s.saver = cmp.Or(s.state.Chain, bound), newStateSaver(m.sequence)
+	s.saver.manifest.syncedParity = m.getParity()
 	s.catalog.keyTables.setCurrent(nil)
 	s.directoryGeneration.Add(1)
 	s.catalog.pending.adoptRecords(found.pending.records)

@@ -48,6 +48,8 @@ type manifest struct {
 	KeyTables       []uint64        `json:"key_tables"`
 	Sets            []manifestSet   `json:"sets"`
 	Lookup          manifestLookup  `json:"lookup,omitzero"`
+	// InvertsParity is set if a withdrawal that could not be cleared has the parity of sequence.
+	InvertsParity bool `json:"inverts_parity,omitempty"`
 
 	StalledBranches []stored.StalledBranch `json:"stalled_branches,omitempty"`
 }
@@ -73,6 +75,7 @@ type manifestSet struct {
 type manifestWriter struct {
 	// syncedSequence names the copy that must not be overwritten.
 	syncedSequence uint64
+	syncedParity   int64
 	// syncedBody is nil until this process has synced a manifest, and after a failed write, which a start can still read.
 	syncedBody     []byte
 	syncedHeadSlot duty.Slot
@@ -91,13 +94,14 @@ func (w *manifestWriter) findSyncedDigest(set *stored.Set) (digest record.SetDig
 	return digest, false
 }
 
-// writeManifest makes m durable, unless it equals the last manifest.
-func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) error {
+// writeManifest makes m durable, unless it equals the last manifest. withdrawalLength does not refer to the result.
+func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest, withdrawalLength int64) error {
+	sequence := w.syncedSequence + 1
+	m.sequence, m.InvertsParity = sequence, withdrawalLength != 0 && withdrawalLength&1 == int64(sequence&1)
 	body, err := json.Marshal(m)
 	if err != nil || m.headSlot == w.syncedHeadSlot && bytes.Equal(body, w.syncedBody) {
 		return err
 	}
-	sequence := w.syncedSequence + 1
 	writer, err := directory.openWriter(getManifestName(sequence))
 	if err != nil {
 		return err
@@ -113,6 +117,7 @@ func (w *manifestWriter) writeManifest(directory *dataDirectory, m *manifest) er
 	}
 	if err = errors.Join(err, writer.Close()); err == nil {
 		w.syncedSequence, w.syncedBody, w.syncedHeadSlot, w.syncedSets = sequence, body, m.headSlot, m.Sets
+		w.syncedParity = m.getParity()
 	}
 	return err
 }

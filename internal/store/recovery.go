@@ -9,15 +9,15 @@ import (
 
 // The causes of a history loss.
 const (
-	lossWiped    = "the data directory has no store: it was wiped or never initialized"
-	lossCorrupt  = "the store is corrupt, or a power loss has torn its last commit"
+	lossWiped     = "the data directory has no store: it was wiped or never initialized"
+	lossCorrupt   = "the store is corrupt, or a power loss has torn its last commit"
 	lossUnwritten = "the store lacks the start of a commit: it was copied while the node ran, or a power loss has torn it"
-	lossReplaced = "the rollback marker names another store: the data directory was replaced or restored"
-	lossRestored = "the store does not reach the rollback marker: it was restored from a backup or truncated"
-	lossRelinked = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
-	lossUnfenced = "an earlier process found a history loss and stopped before its fence was durable"
-	lossEmptied  = "an earlier process removed validators and stopped before its list was durable"
-	lossNoMarker = "the rollback marker is missing or torn: the host rebooted, the data directory was moved, " +
+	lossReplaced  = "the rollback marker names another store: the data directory was replaced or restored"
+	lossRestored  = "the store does not reach the rollback marker: it was restored from a backup or truncated"
+	lossRelinked  = "the store does not reach the rollback marker of the configured path: a symbolic link has another target"
+	lossUnfenced  = "an earlier process found a history loss and stopped before its fence was durable"
+	lossEmptied   = "an earlier process removed validators and stopped before its list was durable"
+	lossNoMarker  = "the rollback marker is missing or torn: the host rebooted, the data directory was moved, " +
 		"or the runtime directory was deleted, as by a systemd unit without RuntimeDirectoryPreserve=yes"
 	lossRebooted = "the host rebooted, which cannot be told from a restored host"
 )

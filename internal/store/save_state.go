@@ -99,7 +99,7 @@ func (s *Store) saveState(state *stored.State) (result stored.SaveResult, err er
 		}
 	}
 	m.KeyTables = append(saver.keyTables.ListIDs(), saver.inheritedTableIDs...)
-	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m), s.removeUnusedFiles(sets))
+	return result, errors.Join(err, saver.manifest.writeManifest(s.directory, &m, s.withdrawalLength), s.removeUnusedFiles(sets))
 }
 
 func (s *Store) writeStateFile(name string, write func(io.Writer) error) error {

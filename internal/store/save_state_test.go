@@ -94,6 +94,31 @@ func TestSetThatAFailedSaveWithdrawsIsLoadedAsOrphaned(t *testing.T) {
 	}
 }
 
+func TestWithdrawalThatCannotBeClearedMatchesNoLaterManifest(t *testing.T) {
+	for saveCount := 1; saveCount <= 4; saveCount++ {
+		n, state := newMemoryNode(t, 1), newState(t, 4)
+		n.commitState(state)
+		n.disk.SetHook(refuseAllWrites)
+		state.Sets[0].Root = duty.Root{9}
+		requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
+		n.failOperationIn(n.withdrawal.path, memfs.OpenWriter, syscall.EACCES)
+		for range saveCount {
+			state.HeadSlot++
+			requireEqual(t, "number of saved sets", len(n.SaveState(state).Sets), 1)
+		}
+		n.disk.SetHook(nil)
+		n.reopenStore()
+		requireEqual(t, "IsOrphaned after the saves", n.loadStart().Sets[0].IsOrphaned, false)
+
+		n.disk.SetHook(refuseAllWrites)
+		state.Sets[0].Root = duty.Root{10}
+		requireErrorText(t, n.SaveState(state).Err, syscall.ENOSPC.Error())
+		n.disk.SetHook(nil)
+		n.reopenStore()
+		requireEqual(t, "IsOrphaned after another reorg", n.loadStart().Sets[0].IsOrphaned, true)
+	}
+}
+
 func TestSetThatAFailedSaveWithdrawsStaysOutOfUseAfterAReboot(t *testing.T) {
 	knownbug.ExpectFailure(t, "failed-save-revives-an-orphan", "the orphan's set is loaded as in use")
 	n, state := newMemoryNode(t, 1), newState(t, 4)

@@ -8,9 +8,17 @@ import (
 )
 
 // withdrawalExtension ends the name of a runtime file whose length names the manifest's sets that have since gone out of use.
-// Bit 0 is that of the manifest's sequence, and each further bit stands for one of its sets in use, in their order. The save
+// Bit 0 is the manifest's parity, and each further bit stands for one of its sets in use, in their order. The save
 // that replaces the manifest can fail or hang, and a start in an outage would then fire the orphan's duties.
 const withdrawalExtension = ".withdrawn"
+
+// getParity returns bit 0 of the withdrawals that refer to m.
+func (m *manifest) getParity() int64 {
+	if m.InvertsParity {
+		return int64(^m.sequence & 1)
+	}
+	return int64(m.sequence & 1)
+}
 
 // saveWithdrawal precedes the save of sets. It writes nothing while the manifest's roots stay in use.
 func (s *Store) saveWithdrawal(sets []stored.Set) error {
@@ -20,7 +28,7 @@ func (s *Store) saveWithdrawal(sets []stored.Set) error {
 		hasSameDuties := func(set stored.Set) bool { return set.Endpoint == old.Endpoint && set.Epoch == old.Epoch }
 		isInUse := func(set stored.Set) bool { return hasSameDuties(set) && set.Root == old.Root && !set.IsOrphaned }
 		if slices.ContainsFunc(sets, hasSameDuties) && !slices.ContainsFunc(sets, isInUse) {
-			length |= 2<<index | int64(s.saver.manifest.syncedSequence&1)
+			length |= 2<<index | s.saver.manifest.syncedParity
 		}
 	}
 	if length == s.withdrawalLength {
@@ -35,7 +43,8 @@ func (s *Store) saveWithdrawal(sets []stored.Set) error {
 
 // applyWithdrawal returns the sets of m, with the withdrawn ones as orphaned.
 func (s *Store) applyWithdrawal(m *manifest) []manifestSet {
-	if s.withdrawalLength, _ = s.withdrawal.readLength(); uint64(s.withdrawalLength)&1 != m.sequence&1 {
+	s.saver.manifest.syncedParity = m.getParity()
+	if s.withdrawalLength, _ = s.withdrawal.readLength(); s.withdrawalLength&1 != m.getParity() {
 		return m.Sets
 	}
 	sets, mask := slices.Clone(m.Sets), s.withdrawalLength
