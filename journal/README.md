@@ -20,6 +20,7 @@ the fix, its cost and its test.
 | Store | [Store engine](store-engine.md) | A preallocated segment log instead of bbolt or a WAL library |
 | | [Rollback marker](rollback-marker.md) | An unsynced file outside the store detects a restored backup |
 | | [Store format 2](store-format-2.md) | Key tables, durable outcomes, and writers that never delay a commit |
+| | [Fired records](fired-records.md) | A synced record is fired; copies of a running node |
 | | [Epoch lock](epoch-lock.md) | Attesting after a reboot without trusting the disk, with a counterexample per rule |
 | | [Downtime report](downtime-report.md) | Missed duties are derived from the stored sets |
 | | [Restart rules](restart-rules.md) | A downtime across an epoch's start keeps the attestations of the stored root |

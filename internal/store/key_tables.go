@@ -85,8 +85,7 @@ func (c *catalog) loadKeyTable(id uint64) (table *keytable.Table, err error) {
 		table, err = keytable.Read(reader.newStream(0), id, cache.getListedNames())
 		return err
 	}); err != nil {
-		// Only the oldest table certainly existed when a copy listed the directory.
-		if errors.Is(err, fs.ErrNotExist) && slices.Index(c.getContents(getAllSlots()).KeyTables, id) > 0 {
+		if errors.Is(err, fs.ErrNotExist) && c.hasEarlierKeyTable(id) {
 			err = fmt.Errorf("%s is missing: %w", c.directory.getPath(getKeyTableName(id)), ErrPartialCopy)
 		}
 		return nil, err

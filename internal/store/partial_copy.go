@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	"bifrost.internal/dutyd/internal/store/codec"
 	"bifrost.internal/dutyd/internal/store/frame"
@@ -45,4 +46,13 @@ func (r *fileReader) findGapError(frames []frame.Header, logID uint64, durableLe
 		return codec.ErrCorrupt
 	}
 	return ErrPartialCopy
+}
+
+// hasEarlierKeyTable reports whether a key table exists that records used before the table id. That one can then be
+// newer than a copy's list of files.
+func (c *catalog) hasEarlierKeyTable(id uint64) bool {
+	ids := c.getContents(getAllSlots()).KeyTables
+	return slices.ContainsFunc(ids[:max(slices.Index(ids, id), 0)], func(earlierID uint64) bool {
+		return c.directory.readFile(getKeyTableName(earlierID), func(*fileReader) error { return nil }) == nil
+	})
 }

@@ -34,7 +34,16 @@ func ReadRecordsFrom(fileSystem vfs.FileSystem, dataDir string, filter Filter) i
 			isIterating = yield(event, nil)
 			return isIterating
 		})
-		for _, err := range append([]error{err, q.keyTableErr}, q.listCorruptionErrors(q.probeLogExists)...) {
+		// Each ErrPartialCopy is an element of its own, so that a caller can pass over it and still fail at the others.
+		var errs []error
+		for _, cause := range append(q.listCorruptionErrors(q.probeLogExists), q.keyTableErr) {
+			if errors.Is(cause, ErrPartialCopy) {
+				errs = append(errs, cause)
+			} else {
+				err = errors.Join(err, cause)
+			}
+		}
+		for _, err := range append(errs, err) {
 			if err != nil && isIterating {
 				isIterating = yield(duty.Event{}, fmt.Errorf("read the store in %s: %w", dataDir, err))
 			}

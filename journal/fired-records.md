@@ -1,0 +1,74 @@
+# A synced record is fired
+
+## Problem
+
+Release 0.3.0 committed a record as `unconfirmed`, delivered it, and then wrote its outcome to an unsynced file, with two more files in the runtime
+directory for a disk that refused it. A kill or a backup between the two writes left a delivered firing `unconfirmed`. A restart inside the window
+decided the record again, so one ID had two values of `fired_at`, up to 723 ms apart. The specification counts a duty as fired once its record is saved.
+
+## Decision
+
+The frame holds the event's final content. Only an abort, and the outcome of a record that was saved ahead, need a second frame, which is committed at once.
+
+| Question | Options | Choice |
+|-|-|-|
+| `fired_at`, `late`, `verified` | Before the sync, in the frame; or after it, in a second write that can be lost | Before. `sync_duration_ns` is then unknown, and left out. Metrics and logs get lag and sync time beside the event, so they still include the sync. |
+| A recovered firing that could no longer fire | Abort it; deliver it as `fired`; deliver it as `expired` | `expired`. A kill before and after the delivery leave the same bytes, so an abort could deny a delivery, and `fired` could be an orphan's. |
+| The fence of a downtime at a recovered firing | Block it, as for an undecided record before; or ignore the fence | Ignore it. A standby's own fence covers the slot, and a signer that restarts too would lose the duty. |
+| A reload during the sync | Commit again with the new rows, as before; or install the list after the record | After the record. The second sync cost other duties on a slow disk, and without time for it the firing went to the old cluster. A fence or a lookup during the sync still causes that second commit. |
+| A new format number | None is needed for the frames: 0.3.0 reads them | 3, because 0.3.0 would misread the other changes of this release, such as the IDs of derived misses. |
+
+Two wrong guesses, both found by the simulation:
+
+- **A frame whose sync failed stayed readable**, so it read as `fired` until its abort was durable, which on a failing disk can be never. 7 of 150 short seeds
+  reported a stored firing that nobody received. Truncating the failed frame removed it in 4 of those 7, though the seeds' faults were extended in between.
+  The rest are listings during a stalled or slow sync, which no writer can prevent.
+- **A frame that a kill left unsynced** was replayed as `expired`, and a later power loss removed it (`stops_during_writes`). The first commit now syncs that log.
+
+Not built: a start could abort each record beyond a valid marker, because that record was certainly not delivered. It would make a kill during a sync a
+reported miss. But `dutyd records` would show such a record as `fired` before the start and as `missed` after it.
+
+Costs: with `--commit-lead` each firing has a second sync, off its path, and a full disk between the two leaves it `unconfirmed`. Each slot with a miss has one more sync.
+A redelivery after a restart waits for the vote on its root, up to 1 s. The runtime directory has two kinds of file fewer.
+
+## Copies of a running node
+
+A copy that spans a rotation has an old log that ends before the length in the next log's checkpoint. Copying the newest log first avoids that, but no tool does.
+A copied log has zeros exactly where a frame starts, and damage has that form only by chance, so the reader calls such records absent instead of corrupt. The same holds for a hole
+that a slow reader leaves, and for a missing key table if an earlier one exists. Only the report changes: a start that needs the records is fenced as before.
+A copy that reads a log in the microseconds of a write, or that takes a growing log's size before its content, can still have a torn frame before a later log.
+
+`dutyd backup` takes no lock. It copies each file after those that refer to it, reads a mutable file until two reads agree, and repeats until no file was created or deleted during a pass.
+
+## Faults that stay
+
+- `many-hung-reads-block-replays`: after 16 hung reads of one log, 16 bad sectors and a hung disk give the same input. A seventeenth read serves the first and leaks a thread in the second,
+  and nothing can end a read. Any bound has this limit.
+- `failed-save-revives-an-orphan`: after a reboot, a reorg that no write recorded and no reorg give the same input. Known duties fire through an outage, so the stored set is used.
+
+## Changed tests
+
+They assert the old mechanism, and keep their fault:
+
+| Test | Now asserts |
+|-|-|
+| `TestMoveDuringTheSyncFiresInTheNewClusterAlsoAfterAKill`, `TestMoveWithoutTimeForASecondSyncFiresInTheNewCluster` | The list changes after the firing, which keeps one content; each firing has the cluster of the list in use |
+| `TestValidatorRemovedDuringTheSyncDoesNotFire` | Nothing of it fires after the reload returns. `TestValidatorRemovedBeforeTheDeliveryDoesNotFire` keeps the old events. |
+| `TestOnlyAStoredFiringIsMarkedAsRepublished` | Every recovered firing is |
+| The three tests of a backup's order for `outcomes` | `TestBackupKeepsItsLastFiring`, and `TestPlainCopyOfARunningNodeIsNotCorruptInAnyOrder` |
+| `TestDiskFaultBeforeAStopIsNotRecordedAsDowntime`, `TestMissesOfADiskFaultAreObservedOnceAfterARestart` | The same misses without `voided`, which only a runtime file held |
+| `TestDutiesOfADowntimeAreReportedOnce` | Counts the observations before the second kill; the stored records are still checked after it |
+| `TestStoreOpensOnAFullDiskAndResumes`, `TestOutcomesMergeAcrossRestartsAndRetries`, `TestOutcomesThatNoCommitCarriesAreBounded`, `TestCommitDoesNotWaitForAnotherWriter` | The same, with outcomes in commits |
+| `TestFailedAppendKeepsTheEarlierOutcomes`, `TestOutcomesFileHoldsEachPendingOutcomeOnce`, `TestOutdatedMissesInTheRuntimeDirectoryAreNotStored` | Deleted with their files. `TestFirstCommitTakesOverTheOutcomeFilesOfFormatVersion2` covers the import. |
+| `TestCommandsAgreeOnAProposal` | `fired_at` instead of the sync's duration |
+
+They assert a behaviour that is given up:
+
+| Test | Now asserts |
+|-|-|
+| `TestInterruptedProposalIsObservedByTheNextProcess`, `TestMovedAttestationIsAlreadyFiredOnlyAfterAFiring`, `TestFiringOfAFastClockIsNotRepeatedAfterAPowerLoss` | `fired`, `already_fired` and `expired` after a kill, instead of `unconfirmed` |
+| `TestFiringOnAFullDiskIsStoredAsFiredAfterARestart` | `fired` without a lead, and `unconfirmed` with one |
+| `TestUpgradeFromFormat2AndItsRollbackRepeatNothing` | The upgrade keeps each record, after a stop and after a kill, and the old release refuses the store |
+
+Fewer store tasks shift the simulation's random numbers. Four plans of known bugs got another seed to reach their bug again. Two did not reach it with any seed that was tried
+or were too long to search, and now must pass; a unit test marks each of the two bugs.
