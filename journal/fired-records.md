@@ -40,10 +40,20 @@ A copy that reads a log in the microseconds of a write, or that takes a growing 
 
 `dutyd backup` takes no lock. It copies each file after those that refer to it, reads a mutable file until two reads agree, and repeats until no file was created or deleted during a pass.
 
+## Smaller faults
+
+- **A corrupt locked set after a change of the list.** The lock named only the set's digest, which covers the validators, so no fetch could repair it. The lock now also has the dependent root, which
+  determines each slot. The model's lock is a slot per validator, so its rules are unchanged. An upstream that names one root for two assignments could now move a locked slot, but only after both files are lost.
+- **An uncleared withdrawal** matched every second manifest. More bits of the sequence would need a sparse file of terabytes, so each manifest instead takes the parity that the file lacks.
+- **A hung maintenance** kept the idle commit from being requested, so readiness did not show a failing disk in slots without duties.
+- **A log that is a directory** reported a size of 2^63, and the search for the next frame ignored the read error.
+
 ## Faults that stay
 
 - `many-hung-reads-block-replays`: after 16 hung reads of one log, 16 bad sectors and a hung disk give the same input. A seventeenth read serves the first and leaks a thread in the second,
   and nothing can end a read. Any bound has this limit.
+- `start-exits-on-read-error` is open. Counting the store as lost costs the epoch's attestations, which a repeated start keeps, and no duty can fire during the error either way.
+  The remaining design runs without the store, only for slots and queries, and restarts the machine once the store is readable. It needs a chain without the store, and must empty the marker at any reload.
 - `failed-save-revives-an-orphan`: after a reboot, a reorg that no write recorded and no reorg give the same input. Known duties fire through an outage, so the stored set is used.
 
 ## Changed tests

@@ -64,11 +64,26 @@ func TestCorruptLockedSetCostsNoAttestationAfterARemoval(t *testing.T) {
 }
 
 func TestCorruptLockedSetAndCopyCostNoAttestationAfterARemoval(t *testing.T) {
-	knownbug.ExpectFailure(t, "corrupt-locked-set-after-removal", `missed epoch_locked`)
 	runCorruptionAfterRemoval(t, ".set", ".copy")
 }
 
+func TestCorruptLockedSetIsNotReplacedByOneOfAnotherRoot(t *testing.T) {
+	h := corruptLockedSetAfterRemoval(t, ".set", ".copy")
+	h.script.attesterSlot = 2
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "2 missed epoch_locked [1]")
+}
+
 func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
+	h := corruptLockedSetAfterRemoval(t, extensions...)
+	h.runUntil(2 * slotDuration)
+	h.restartProcess()
+	h.runUntil(4 * slotDuration)
+	h.assertEvents(duty.Attester, "3 fired [1]")
+}
+
+// corruptLockedSetAfterRemoval returns a stopped host whose lock names slot 3.
+func corruptLockedSetAfterRemoval(t *testing.T, extensions ...string) *host {
 	h := newHost(t)
 	h.script.attesterSlot = 3
 	h.runUntil(slotDuration)
@@ -84,10 +99,7 @@ func runCorruptionAfterRemoval(t *testing.T, extensions ...string) {
 		}
 	}
 	h.restoreBackup(backup)
-	h.runUntil(2 * slotDuration)
-	h.restartProcess()
-	h.runUntil(4 * slotDuration)
-	h.assertEvents(duty.Attester, "3 fired [1]")
+	return h
 }
 
 func TestLocksExpireOnANodeWithoutDuties(t *testing.T) {

@@ -60,6 +60,8 @@ type Lock struct {
 	LockID
 	// IsConfirmed is true in the entry that is written after the first entry's sync has returned.
 	IsConfirmed bool
+	// Root is the dependent root of the set. It is zero in a lock of format 2.
+	Root duty.Root
 }
 
 // NewFence returns a fence that names validators. The caller sets its times.

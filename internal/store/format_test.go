@@ -111,6 +111,9 @@ func TestFirstCommitTakesOverTheOutcomeFilesOfFormatVersion2(t *testing.T) {
 func checkGoldenStore(t *testing.T, directory string, isRewritten bool) {
 	state := newState(t, 3)
 	lock := record.Lock{LockID: record.LockID{Set: sha256.Sum256(state.Sets[0].Duties.Encode()), Offset: time.Second}, IsConfirmed: true}
+	if directory != "testdata/format-2" {
+		lock.Root = state.Sets[0].Duties.DependentRoot
+	}
 	if isRewritten {
 		n := newDiskNode(t)
 		n.commitState(state)

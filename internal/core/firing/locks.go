@@ -16,10 +16,18 @@ type lock struct {
 	record.Lock
 	// commit is that of the entry with the current IsConfirmed.
 	commit commitNumber
-	// set is nil while no stored set has the digest. The lock then bars every attestation of its epoch.
+	// set is nil while namesSlotsOf holds for no stored set. The lock then bars every attestation of its epoch.
 	set *dutyset.Set
 	// mayBeStored is true once a commit has carried the lock, even one that failed.
 	mayBeStored bool
+}
+
+// namesSlotsOf reports whether set assigns each of its validators the slot of the lock. A set that is fetched again
+// after a change of the list has another digest, but its root determines the same slots. A validator that only such a
+// set covers was added after the lock, so its own fence blocks the epoch.
+func (l *lock) namesSlotsOf(set *stored.Set) bool {
+	hasSameRoot := !l.Root.IsZero() && set.Epoch == l.Epoch && set.Duties.DependentRoot == l.Root
+	return l.Set == set.Digest || hasSameRoot
 }
 
 // loadLocks takes over the stored locks. An unconfirmed one is written again, because its sync may have failed.
@@ -70,7 +78,7 @@ func (f *Firer) applySavedSets(sets []stored.Set) {
 	}
 	for index := range f.locks {
 		for _, set := range f.savedSets {
-			if l := &f.locks[index]; l.set == nil && l.Set == set.Digest {
+			if l := &f.locks[index]; l.set == nil && l.namesSlotsOf(&set) {
 				l.set = set.Duties
 				f.restrictionVersion++
 			}
@@ -110,7 +118,8 @@ func (f *Firer) updateLocks() {
 	index := slices.IndexFunc(f.savedSets, func(set stored.Set) bool { return set.Duties == duties.Set })
 	if index >= 0 && duties.IsComplete && duties.IsVerified {
 		id := record.LockID{Epoch: epoch, Set: f.savedSets[index].Digest, Offset: f.spec.Offset(duty.Attester, epoch)}
-		f.locks = append(f.locks, lock{Lock: record.Lock{LockID: id}, commit: f.storage.getNextCommit(), set: duties.Set})
+		entry := record.Lock{LockID: id, Root: duties.Set.DependentRoot}
+		f.locks = append(f.locks, lock{Lock: entry, commit: f.storage.getNextCommit(), set: duties.Set})
 		f.restrictionVersion++
 	}
 }

@@ -112,7 +112,8 @@ func appendChanges(buffer []byte, c *Changes) []byte {
 		buffer = codec.AppendEntry(buffer, fenceEntry, EncodeFence(&c.Fences[index]))
 	}
 	for _, lock := range c.Locks {
-		buffer = codec.AppendEntry(buffer, lockEntry, codec.AppendUvarints(appendLockID(nil, lock.LockID), codec.PackFlags(lock.IsConfirmed)))
+		body := codec.AppendUvarints(appendLockID(nil, lock.LockID), codec.PackFlags(lock.IsConfirmed))
+		buffer = codec.AppendEntry(buffer, lockEntry, append(body, lock.Root[:]...))
 	}
 	if c.List != 0 {
 		buffer = codec.AppendEntry(buffer, listEntry, codec.AppendUint64s(nil, uint64(c.List)))
@@ -143,6 +144,9 @@ func (c *Changes) readEntry(kind uint64, d *codec.Decoder) {
 	case lockEntry:
 		lock := record.Lock{LockID: readLockID(d)}
 		d.ReadFlags(&lock.IsConfirmed)
+		if !d.IsAtEnd() {
+			d.ReadBytes(lock.Root[:])
+		}
 		c.Locks = append(c.Locks, lock)
 	case listEntry:
 		c.List = record.ListID(d.ReadUint64())
