@@ -80,5 +80,6 @@ They assert a behaviour that is given up:
 | `TestFiringOnAFullDiskIsStoredAsFiredAfterARestart` | `fired` without a lead, and `unconfirmed` with one |
 | `TestUpgradeFromFormat2AndItsRollbackRepeatNothing` | The upgrade keeps each record, after a stop and after a kill, and the old release refuses the store |
 
-Fewer store tasks shift the simulation's random numbers. Four plans of known bugs got another seed to reach their bug again. Two did not reach it with any seed that was tried
-or were too long to search, and now must pass; a unit test marks each of the two bugs.
+Fewer store tasks shift the simulation's random numbers. Four plans of known bugs got another seed to reach their bug again. `standby_runs_inside_the_slot_of_a_kill` reached
+its bug with none of 80 seeds and 46 offsets, so it now must pass, and a unit test marks the bug. `shrunk_seed_7300243` now reaches `misnamed-root-without-a-reference`:
+after a start on a corrupt store, the upstream with wrong roots answers 20 ms before the healthy one. Under 40 other seeds it fails once, with this change and without it.

@@ -35,7 +35,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
-	"standby_runs_inside_the_slot_of_a_kill":               {bugName: "standby-cursor-skips-a-saved-firing", ruleNames: "P1/stored_not_delivered"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
 	"rate_limited_upstream_without_a_stream_leaves_a_fork": {bugName: "late-return-from-a-fork-without-a-stream", ruleNames: `(P5/\w+ ?)+`},
 	"reboot_follows_a_switch_to_another_chain":             {bugName: "stored-suspension-outlives-another-chain", missClass: "unsettled_after_start"},
@@ -46,6 +45,7 @@ var knownFailuresByPlan = map[string]knownFailure{
 
 	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: `P2/wrong_definition [\w/ ]+`},
 	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
+	"shrunk_seed_7300243":                                   {bugName: "misnamed-root-without-a-reference", ruleNames: "P3/wrong_answer"},
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
 	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},

@@ -1,5 +1,5 @@
 description: The first upstream is a balancer with a backend that froze long ago, and both streams lose events.
-seed: 10
+seed: 1
 chain: {sync_committee_size: 1}
 topology: {validator_count: 16, cluster_count: 2}
 queries: {rate: 8}
