@@ -116,7 +116,9 @@ func (m *model) getSettledPeriods(t *timeline, key setKey, slot duty.Slot, perio
 	if !isAnswered || settled.covers(period) {
 		return settled
 	}
-	resolved := intervalSet{{answeredAt, t.running.subtract(t.unlisted).findNextEdge(answeredAt)}}
+	// The answer covers one validator, and the others can need further requests.
+	end := t.running.subtract(t.unlisted).findNextEdge(answeredAt)
+	resolved := mergeIntervals([]interval{{answeredAt + m.getRecoveryTime(t, answeredAt), end}})
 	prompt := m.getPromptSettlement(t, key.dutyType, slot).settled
 	return mergeIntervals(settled, resolved.intersect(prompt.selectOverlapping(interval{answeredAt, answeredAt})))
 }
