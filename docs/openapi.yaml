@@ -430,7 +430,7 @@ components:
         offset_seconds: {type: number}
         uncertainty_seconds: {type: number}
         margin_seconds: {type: number}
-        state: {type: string, enum: [provisional, accepted, spanning, wall_selected, kept_selected, wall_returned]}
+        state: {type: string, enum: [provisional, accepted, spanning]}
         suspect: {type: string}
         confirmed: {type: boolean}
         synchronized: {type: boolean}

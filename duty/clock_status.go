@@ -14,9 +14,10 @@ type ClockStatus struct {
 	UncertaintySeconds float64 `json:"uncertainty_seconds"`
 	// MarginSeconds is Estimate minus Earliest, which is how long a proposal waits.
 	MarginSeconds float64 `json:"margin_seconds"`
-	// State names the clock in use: provisional, accepted, spanning, wall_selected, kept_selected or wall_returned.
+	// State is provisional until the upstreams have confirmed the wall clock, then accepted. It is spanning while the
+	// interval also covers the clock from before a large step.
 	State string `json:"state,omitempty"`
-	// Confirmed is true while a clock is in use. Nothing fires otherwise.
+	// Confirmed is true while the evidence permits the use of the interval. Nothing fires otherwise.
 	Confirmed bool `json:"confirmed"`
 	// Synchronized is true if a majority of the time sources narrows the interval.
 	Synchronized bool               `json:"synchronized"`

@@ -28,9 +28,10 @@ func (f *fixture) assertClockSuspect(expectedPart string) {
 }
 
 func TestClockStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
-	// A step of 5 s can be a correction that the upstream lacks, and the wall clock's deadline then precedes the aggregations.
+	// Only the duties that are inside their slot on both clocks fire while the step lasts.
 	for stepMilliseconds, firedTypes := range map[int][]duty.Type{
-		5_000: {duty.Proposer, duty.Attester, duty.SyncMessage}, 9_000: defaultTypes, -5_000: defaultTypes, 14_400_000: defaultTypes,
+		5_000: {duty.Proposer, duty.Attester, duty.SyncMessage}, 9_000: {duty.Proposer}, -5_000: {duty.Proposer, duty.Attester},
+		14_400_000: nil,
 	} {
 		runWithFixture(t, 1, configureMainnetSlots, func(_ *testing.T, f *fixture) {
 			f.startScheduler()
@@ -41,11 +42,14 @@ func TestClockStepAcrossRestartsFiresInsideTheTrueSlot(t *testing.T) {
 				f.startScheduler()
 			}
 			f.sleepUntil(startSlot+7, 0)
-			f.assertFired(startSlot+1, startSlot+6, firedTypes...)
-			if len(firedTypes) < len(defaultTypes) {
-				f.assertMissed(duty.Aggregator, startSlot+5, duty.ReasonDeadline, false)
+			f.assertFired(startSlot+6, startSlot+6, firedTypes...)
+			f.assertClockSuspect("spans both")
+			f.setFaults(`{}`)
+			f.sleepUntil(startSlot+10, 0)
+			if firedTypes != nil {
+				f.assertMissed(duty.Aggregator, startSlot+6, duty.ReasonDeadline, false)
 			}
-			f.assertClockSuspect("contradict a step")
+			f.assertFired(startSlot+8, startSlot+9, defaultTypes...)
 		})
 	}
 }
@@ -123,10 +127,12 @@ func TestClockFromBeforeAStepIsNotSlewedWithTheWallClock(t *testing.T) {
 		f.setFaults(`{"clock_offset_ms": 5000}`)
 		f.sleepUntil(startSlot+4, 0)
 		f.setFaults(`{"clock_offset_ms": 5000, "clock_slew_ppm": -83333}`)
+		f.sleepUntil(startSlot+20, 0)
+		f.assertClockSuspect("spans both")
 		f.sleepUntil(startSlot+34, 0)
 		f.setFaults(`{"clock_offset_ms": 5000}`)
 		f.sleepUntil(startSlot+40, 0)
-		f.assertFired(startSlot+1, startSlot+39, duty.Proposer, duty.Attester)
+		f.assertFired(startSlot+32, startSlot+39, duty.Proposer, duty.Attester)
 	})
 }
 
@@ -146,5 +152,39 @@ func TestClockThatIsHoursFastWithItsUpstreamAtARebootEmitsNothingUntilCorrected(
 		f.sleepUntil(boundarySlot+3, 0)
 		f.assertFired(startSlot+7, boundarySlot+2, duty.Proposer)
 		f.assertFired(boundarySlot, boundarySlot+2, defaultTypes...)
+	})
+}
+
+func TestSoleUpstreamThatIsTwoSecondsSlowCostsNoDuty(t *testing.T) {
+	configure := func(config *beacontest.Config) {
+		config.Chain.SlotDuration = 6 * time.Second
+		config.Chain.GenesisTime = time.Now().Add(-time.Duration(startSlot) * config.Chain.SlotDuration)
+		// A block that arrives earlier would refute the Date header.
+		config.ClockOffset, config.ImportDelay = -2*time.Second, 1500*time.Millisecond
+	}
+	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
+		f.lossBudget = 7 // Each proposal is late, because it waits until its slot has begun on both clocks.
+		f.sleepUntil(startSlot, 300*time.Millisecond) // At a whole second, the first Date would fit the clock.
+		f.startScheduler()
+		f.sleepUntil(startSlot+8, 0)
+		f.assertFired(startSlot+1, startSlot+7, defaultTypes...)
+		f.assertClockSuspect("Date headers")
+	})
+}
+
+func TestProposalsResumeAfterARebootInAHaltOfTheChain(t *testing.T) {
+	const bootSlot = startSlot + 64
+	configure := func(config *beacontest.Config) {
+		config.Chain.Periods = []beacontest.Period{{StartSlot: startSlot - 2, EndSlot: bootSlot + 10}}
+	}
+	runWithFixture(t, 1, configure, func(_ *testing.T, f *fixture) {
+		f.startScheduler()
+		f.sleepUntil(startSlot+2, slotDuration-time.Millisecond)
+		f.stopScheduler()
+		f.rebootHost()
+		f.sleepUntil(bootSlot, 0)
+		f.startScheduler()
+		f.sleepUntil(bootSlot+8, 0)
+		f.assertFired(bootSlot+2, bootSlot+7, duty.Proposer)
 	})
 }

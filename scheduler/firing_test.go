@@ -159,16 +159,18 @@ func TestNodeIsNotReadyIfMaxDriftDisablesAType(t *testing.T) {
 	})
 }
 
-func TestClockStepsCostNoPromise(t *testing.T) {
+func TestFiringResumesWhenAWrongStepIsUndone(t *testing.T) {
 	for _, offset := range []int{5_000, -5_000, 14_400_000} {
 		runWithFixture(t, 1, nil, func(_ *testing.T, f *fixture) {
 			f.startScheduler()
 			f.sleepUntil(startSlot+3, 600*time.Millisecond)
 			f.setFaults(fmt.Sprintf(`{"clock_offset_ms": %d}`, offset))
 			f.sleepUntil(boundarySlot+3, 0)
+			f.assertClockSuspect("spans both")
 			f.setFaults(`{}`)
 			f.sleepUntil(boundarySlot+10, 0)
-			f.assertFired(startSlot, boundarySlot+9, defaultTypes...)
+			f.assertFired(startSlot, startSlot+2, defaultTypes...)
+			f.assertFired(boundarySlot+4, boundarySlot+9, defaultTypes...)
 		})
 	}
 }

@@ -54,8 +54,6 @@ type host struct {
 	// now and bootedAt are true times since the start of epoch.
 	now, bootedAt, clockError time.Duration
 	clockID                   clock.ID
-	// undecidedSince is that of the clock record that the process has started with.
-	undecidedSince clock.Counter
 
 	// actor is nil while no process runs.
 	actor  *Actor
@@ -120,11 +118,10 @@ func (h *host) NowWithKernel() clock.Sample { return h.Now() }
 
 func (h *host) readClock() clock.Reading {
 	sample := h.Now()
-	earliest, latest := sample.Wall.Add(-maxDrift-h.script.keptLag), sample.Wall.Add(maxDrift)
+	earliest, latest := sample.Wall.Add(-maxDrift-h.script.holdoverLag), sample.Wall.Add(maxDrift)
 	return clock.Reading{
 		Sample: sample, Estimate: sample.Wall, Earliest: earliest, Latest: latest, Elapsed: clock.Instant(sample.Monotonic), Confirmed: !h.script.isClockUnconfirmed,
-		Ambiguous: h.script.keptLag > 0, IsSelecting: h.script.keptLag > 0, DatesPendingUntil: h.script.datesPendingUntil,
-		Record:   clock.Record{HasUndecidedLead: !h.script.hasNoDate && clock.Instant(sample.Monotonic) < h.script.datesPendingUntil, UndecidedSince: h.undecidedSince},
+		Ambiguous: h.script.holdoverLag > 0, DatesPendingUntil: h.script.datesPendingUntil,
 		Accepted: clock.AcceptedClock{ID: h.clockID, Earliest: earliest, Latest: latest, DateLead: h.script.dateLead},
 	}
 }

@@ -34,12 +34,11 @@ type script struct {
 	// hasNoRoot leaves the sets known, but not in use.
 	hasNoRoot           bool
 	isProposerContested bool
-	// keptLag is how far a kept clock is behind the wall clock. If it is positive, the interval spans both.
-	keptLag            time.Duration
+	// holdoverLag is how far a holdover clock is behind the wall clock. If it is positive, the interval spans both.
+	holdoverLag        time.Duration
 	isClockUnconfirmed bool
 	dateLead           time.Duration
 	datesPendingUntil  clock.Instant
-	hasNoDate          bool
 	// indexOffset is added to the index of each validator. It requires a list of public keys.
 	indexOffset duty.ValidatorIndex
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/clock"
 	"bifrost.internal/dutyd/test/knownbug"
 )
 
@@ -139,9 +138,9 @@ func TestRestartAfterAPauseIsFencedWhileTheClockIsAmbiguous(t *testing.T) {
 	h.runUntil(2 * slotDuration)
 	h.killProcess()
 	h.setTime(h.now + pause)
-	h.script.keptLag = pause
+	h.script.holdoverLag = pause
 	h.runUntil(h.now + time.Millisecond)
-	h.script.keptLag = 0
+	h.script.holdoverLag = 0
 	h.clockID++
 	h.wakeProcess()
 	h.runUntil(4 * slotDuration)
@@ -183,7 +182,7 @@ func TestCorrectionMovesANewFenceBeforeItIsSelected(t *testing.T) {
 	h.setTime(-step)
 	h.runUntil(0)
 	h.setTime(step)
-	h.script.keptLag = step
+	h.script.holdoverLag = step
 	h.wakeProcess()
 	if fences := h.actor.ListFences(); len(fences) == 0 || !fences[0].End.Equal(h.spec.EpochStart(h.epoch+1)) {
 		t.Errorf("the fences are %+v, expected them to last until the epoch's end", fences)
@@ -216,9 +215,9 @@ func TestOldFenceBarsItsEpochOnTheLaterOfTwoClocksUntilThatIsRejected(t *testing
 		h.rebootHost()
 		h.restoreBackup(nil)
 		h.runUntil(4 * slotDuration)
-		h.clockError, h.script.keptLag = step, step
+		h.clockError, h.script.holdoverLag = step, step
 		if h.runUntil(5 * slotDuration); isUndone {
-			h.clockError, h.script.keptLag = 0, 0
+			h.clockError, h.script.holdoverLag = 0, 0
 		}
 		h.runUntil(8 * slotDuration)
 		h.assertEvents(duty.Attester, expected)
@@ -268,14 +267,14 @@ func TestVoteOnALeadBarsAnAddedValidatorAndDelaysNoOther(t *testing.T) {
 	h.runUntil(-slotDuration)
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.runUntil(slotDuration / 2)
-	h.script.datesPendingUntil = h.readClock().Elapsed.Add(3 * time.Second)
+	h.script.dateLead, h.script.datesPendingUntil = 2*slotDuration, h.readClock().Elapsed.Add(3*time.Second)
 	h.runUntil(3 * slotDuration)
 	h.assertEvents(duty.Attester, "1 missed history_unknown [3]", "1 fired [1 2]")
 }
 
 func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -3 * slotDuration })
-	h.script.attesterSlot, h.script.hasNoDate = 1, true
+	h.script.attesterSlot = 1
 	h.runUntil(-slotDuration)
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.runUntil(slotDuration)
@@ -284,18 +283,14 @@ func TestWaitForTheFirstDateBarsNoAddedValidator(t *testing.T) {
 	h.assertEvents(duty.Attester, "1 fired [1 2 3]")
 }
 
-// killAndInheritLead kills the process. If its clock record has an undecided lead, the next one gets the greatest lead in its first step.
-func (h *host) killAndInheritLead() {
-	written := h.actor.machine.(*scriptedMachine).firer.GetClockRecord()
+// killAndInheritLead kills the process. The next one has the lead from the clock record, while its own answers are pending.
+func (h *host) killAndInheritLead(lead time.Duration) {
 	h.killProcess()
-	if h.script.dateLead, h.script.datesPendingUntil = 0, 0; written.HasUndecidedLead {
-		h.script.dateLead, h.script.datesPendingUntil, h.undecidedSince = clock.GetMaxHeadAge(&h.spec), h.readClock().Elapsed+1, written.UndecidedSince
-	}
+	h.script.dateLead, h.script.datesPendingUntil = lead, h.readClock().Elapsed.Add(tick)
 	h.startProcess(0)
-	h.script.dateLead = 0
 }
 
-func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
+func TestRestartDuringTheVoteOfAnAdditionAppliesTheLeadToEachFence(t *testing.T) {
 	h := newHost(t, func(h *host) { h.now = -2 * slotDuration })
 	h.script.attesterSlot = 5
 	h.rebootHost()
@@ -303,9 +298,9 @@ func TestRestartDuringTheVoteOfAnAdditionRevivesNoOtherFence(t *testing.T) {
 	h.reloadValidators(testValidator, otherValidator, 3)
 	h.script.datesPendingUntil = h.readClock().Elapsed.Add(2 * tick)
 	h.runUntil(h.now + tick)
-	h.killAndInheritLead()
+	h.killAndInheritLead(3 * slotDuration)
 	h.runUntil(6 * slotDuration)
-	h.assertEvents(duty.Attester, "5 missed history_unknown [3]", "5 fired [1 2]")
+	h.assertEvents(duty.Attester, "5 missed history_unknown [1 2 3]")
 }
 
 // newHostInDateVote attests in slot 0, loses the store, and restarts on a clock that shows slot -2. At the epoch's start on
@@ -340,7 +335,7 @@ func TestRestartBeforeThePostponementIsDurableMovesTheFence(t *testing.T) {
 	h.runUntil(slotDuration)
 	h.isHeld[CommitQueue], h.script.dateLead, h.script.datesPendingUntil = true, 3*slotDuration, 0
 	h.wakeProcess()
-	h.killAndInheritLead()
+	h.killAndInheritLead(3 * slotDuration)
 	h.runUntil(6 * slotDuration)
 	h.assertAttestationCount(testValidator, 1)
 }
@@ -349,7 +344,7 @@ func TestRestartAfterThePostponementIsDurableInheritsNoLead(t *testing.T) {
 	h := newHostInDateVote(t)
 	h.script.dateLead, h.script.datesPendingUntil = slotDuration, 0
 	h.runUntil(tick)
-	h.killAndInheritLead()
+	h.killAndInheritLead(slotDuration)
 	h.runUntil(6 * slotDuration)
 	h.assertEvents(duty.Attester, "0 fired [1 2]", "5 fired [1 2]")
 }

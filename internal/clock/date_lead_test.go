@@ -31,12 +31,12 @@ var slowStarts = map[string]func(t *testing.T, upstreamCount int) *fixture{
 func (f *fixture) assertDateVote(expected string) {
 	f.t.Helper()
 	r, actual := f.reading, "unchanged"
-	if r.Accepted.DateLead > 0 && !r.Latest.Add(r.Accepted.DateLead).Before(f.trueTime) {
-		actual = "postponed"
-	} else if r.Elapsed < r.DatesPendingUntil {
+	if r.Elapsed < r.DatesPendingUntil {
 		actual = "pending"
+	} else if r.Accepted.DateLead > 0 && !r.Latest.Add(r.Accepted.DateLead).Before(f.trueTime) {
+		actual = "postponed"
 	}
-	if actual != expected || actual != "postponed" && r.Accepted.DateLead != 0 {
+	if actual != expected || actual == "unchanged" && r.Accepted.DateLead != 0 {
 		f.t.Fatalf("the fences are %s with DateLead %s, expected %s", actual, r.Accepted.DateLead, expected)
 	}
 }
@@ -74,9 +74,6 @@ func TestOneLeadingDateOfTwoWaitsForTheOther(t *testing.T) {
 				f := start(t, 2)
 				f.probe(1, 0, 0)
 				f.assertDateVote("pending")
-				if startName == "no commit" {
-					f.assertState("provisional", false)
-				}
 				test.endWait(f)
 				f.assertState("accepted", true)
 				f.assertDateVote(test.expected)
@@ -102,9 +99,10 @@ func TestRestartDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 		written = f.reading.Record
 	}
 	f.restart(written, startSlot-1, f.reading.Earliest)
-	f.assertDateVote("postponed")
+	f.run(answerTimeout-latency, func() { f.assertDateVote("pending") })
 	f.run(latency)
-	f.restart(f.reading.Record, startSlot-1, f.reading.Earliest)
+	f.assertDateVote("postponed")
+	f.run(clock.GetMaxHeadAge(&f.spec))
 	f.assertDateVote("unchanged")
 }
 
@@ -112,23 +110,20 @@ func TestReloadDuringTheVoteOnALeadPostponesTheFencesOnce(t *testing.T) {
 	f := slowStarts["an accepted clock"](t, 2)
 	f.probe(1, 0, 0)
 	f.ResetUpstreams(1)
-	f.read()
-	f.assertDateVote("postponed")
+	f.run(answerTimeout-latency, func() { f.assertDateVote("pending") })
 	f.run(latency)
-	f.ResetUpstreams(2)
-	f.read()
+	f.assertDateVote("postponed")
+	f.probe(0, 0, slowError)
 	f.assertDateVote("unchanged")
 }
 
-func TestRestartDuringTheVoteOnAnUnconfirmedClockPostponesTheFences(t *testing.T) {
+func TestRestartDuringTheFirstVoteOfABootPostponesTheFences(t *testing.T) {
 	f := slowStarts["no commit"](t, 2)
 	f.probe(1, 0, 0)
-	f.assertState("provisional", false)
+	f.assertDateVote("pending")
 	f.restart(f.reading.Record, startSlot-1, time.Time{})
-	for !f.reading.Confirmed && f.trueTime.Before(f.spec.SlotStart(startSlot+1)) {
-		f.run(100 * millisecond)
-	}
-	f.assertState("provisional", true)
+	f.run(answerTimeout-latency, func() { f.assertDateVote("pending") })
+	f.run(latency)
 	f.assertDateVote("postponed")
 }
 

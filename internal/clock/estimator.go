@@ -1,46 +1,40 @@
 package clock
 
+// The estimator keeps three invariants:
+//
+//  1. The interval always covers the wall clock ± MaxDrift. Evidence can widen it, which narrows the firing window, or
+//     stop firing. Only time sources raise Earliest, and never beyond that range.
+//  2. A clock that stays within MaxDrift is not stopped by the chain, nor by faulty upstreams beside a timely one.
+//  3. No clock is used or accepted more than two epochs after the proven time.
+//
+// Each Read runs the same steps:
+//
+//   - updateRecord: the Record continues the clock in use on the counter. If the wall clock leaves it by over
+//     2 × MaxDrift, one of the two is wrong, and the Record becomes the holdover clock.
+//   - countVotes: each upstream votes on the wall clock with its Date headers and its heads.
+//   - updateDateOffset: the Record keeps the time of the Date headers that outvote the wall clock.
+//   - acceptWallClock: a majority with current heads makes the wall clock the accepted Record. From then on, Date
+//     headers can only lengthen fences and raise an alert.
+//   - updateReading: the interval is the union of the wall clock, the holdover clock and, before the acceptance, the
+//     Date headers that are behind. findObstacle says whether anything may fire in it.
+//
+// journal/wall-clock.md has the counterexample behind each rule.
+
 import (
 	"fmt"
 	"time"
 
 	"bifrost.internal/dutyd/duty"
-	"bifrost.internal/dutyd/internal/core/dutytable"
 )
 
 const (
 	// maxReadInterval bounds how long a step or a change of the kernel's state goes unnoticed.
 	maxReadInterval = time.Second
-	// readPhase is the point in each second of the wall clock at which the kernel source is read: just before the kernel
-	// raises maxerror, which would add 0.5 ms to the root distance of an update in that second.
+	// readPhase is the point in each second of the wall clock at which the kernel source is read: just before the
+	// kernel raises maxerror, which would add 0.5 ms to the root distance of an update in that second.
 	readPhase = 990 * time.Millisecond
-	// minWindow is the shortest firing window that is enough for a commit.
-	minWindow = 100 * time.Millisecond
-)
-
-// state says which clock is in use. Its values are those of duty.ClockStatus.State.
-//
-//	provisional --current head--> accepted --large step--> spanning --probes--> wallSelected --3 s--> accepted
-//	                                                                 '--------> keptSelected <--> wallReturned
-//
-// From the last four, a step that ends near the kept clock leads to accepted, and any other large step to spanning.
-// From keptSelected and wallReturned, so does a slew that ends near it. If the kept clock has a LaggingOffset, the probes and
-// such a step lead to provisional instead of wallSelected and accepted.
-type state string
-
-const (
-	// provisional uses the wall clock, which no head has accepted, while the store and the heads make it plausible.
-	provisional state = "provisional"
-	// accepted uses the wall clock.
-	accepted state = "accepted"
-	// spanning uses the span of the wall clock and the kept clock, which is the accepted one from before a step.
-	spanning state = "spanning"
-	// wallSelected uses the wall clock until the selection is final, and the span of both while the Date headers leave a doubt.
-	wallSelected state = "wall_selected"
-	// keptSelected uses the kept clock, and the span of both until heads have refuted the wall clock.
-	keptSelected state = "kept_selected"
-	// wallReturned uses a rejected wall clock while it is inside the kept interval. A time daemon's slew can overshoot.
-	wallReturned state = "wall_returned"
+	// maxLeadEpochs is how far a clock that is not accepted can be ahead of the proven time.
+	maxLeadEpochs = 2
 )
 
 // Config configures an Estimator.
@@ -57,63 +51,45 @@ type Config struct {
 
 // Estimator combines clock samples, heads and time source measurements into readings. Each other method must follow a
 // Read, and the next Read reflects it. It is deterministic and not safe for concurrent use.
-//
-// Invariant: a confirmed interval is shorter than a slot and lies inside a clock that a head has accepted, in this
-// process or an earlier one, or else inside one that was before getProvisionalEnd at a use since the newest head.
 type Estimator struct {
 	config Config
-	state  state
-	// wall is the wall clock's current setting, and wallOffset its offset at the last Read.
-	wall       Record
+	record Record
+	// wallOffset is the wall clock's offset at the last Read.
 	wallOffset time.Duration
-	// kept is the last accepted clock. It is unused in the states provisional and accepted.
-	kept Record
-	// lastRateCheck is the wall clock when its rate was last checked. isWallSteady is false if it was slewing.
-	lastRateCheck Record
-	isWallSteady  bool
-	// isWallRefuted is true if heads have excluded the wall clock since its last step or slew.
-	isWallRefuted bool
-	// isAwaitingVotes is true while pending upstreams can reject a provisional clock.
-	isAwaitingVotes bool
-	// mayBeFast is true while most Date headers are or can be behind a provisional clock.
-	mayBeFast bool
-	// hasDiscardedLag is true if a restart, a reload or a large step has discarded the Date headers of a LaggingOffset.
-	hasDiscardedLag bool
-	// selectionEnd is when the selection between wall and kept becomes final.
-	selectionEnd Instant
-	heads        headSet
-	sources      sourceSet
+	// isInHoldover is true while the record does not explain the wall clock.
+	isInHoldover bool
+	// isReturning is true while a time daemon slews the wall clock towards the holdover clock. slewCheck is the wall
+	// clock when that was last tested.
+	isReturning bool
+	slewCheck   timedBounds
+	// provenOffset is the latest offset that a head, the store or the time sources have shown, or zero.
+	provenOffset time.Duration
+	// lastCommit is Accepted.Earliest at the last commit of an earlier process, or zero.
+	lastCommit time.Time
+	// startedAt is the first Read, and usedUntil the last confirmed one, or startedAt before it.
+	startedAt, usedUntil Counter
+	// steppedAt is the start or the last large step.
+	steppedAt Instant
+	// inheritedUntil is how long missing answers support a DateOffset whose Date headers were discarded.
+	inheritedUntil Instant
 
-	// used is the clock of the last confirmed reading, or before that the accepted one of Config.Record.
-	used             usedClock
-	hasBeenConfirmed bool
-	former           FormerClock
-	startedAt        Counter
-	// inheritedLeadEnd is the first confirmed reading, or Never before it, after a restart, a reload or a large step has ended the vote on a lead.
-	inheritedLeadEnd Instant
+	upstreams upstreamSet
+	sources   sourceSet
 
 	reading Reading
-	// clockBounds is the reading's Accepted.
-	clockBounds interval
-}
-
-type usedClock struct {
-	FormerClock
-	id ID
+	// bounds is the reading's Accepted, and obstacle the reason why it is not Confirmed.
+	bounds   interval
+	obstacle obstacle
 }
 
 // NewEstimator returns an estimator whose readings are unconfirmed at least until SetChain.
 func NewEstimator(config Config) *Estimator {
-	e := &Estimator{config: config, state: provisional, wall: config.Record, former: config.Record.Former, sources: newSourceSet(config.SourceNames)}
-	e.heads.upstreamDrift = max(config.MaxDrift, minUpstreamDrift)
-	e.ResetUpstreams(config.UpstreamCount)
-	if config.Record.IsAccepted {
-		e.state = accepted
+	return &Estimator{
+		config: config, record: config.Record, sources: newSourceSet(config.SourceNames),
+		upstreams: upstreamSet{
+			maxDrift: max(config.MaxDrift, minUpstreamDrift), members: make([]upstream, config.UpstreamCount),
+		},
 	}
-	if config.Record.HasUndecidedLead {
-		e.inheritedLeadEnd = Never
-	}
-	return e
 }
 
 // Read returns the reading for sample, which must not precede that of the last call. It does not allocate.
@@ -122,319 +98,267 @@ func (e *Estimator) Read(sample Sample) Reading {
 	if e.reading.Elapsed == 0 {
 		e.startReading(sample)
 	}
-	hasStepped, step := sample.HasSteppedSince(e.reading.Sample), wallOffset-e.wallOffset
-	if hasStepped {
+	var step time.Duration
+	if sample.HasSteppedSince(e.reading.Sample) {
+		step = wallOffset - e.wallOffset
 		e.sources.observeStep(step, sample.Counter)
-		e.wall.WallLead, e.isWallRefuted = e.wallOffset-e.wall.Offset, false
-		e.lastRateCheck.Offset += step // Otherwise the next two checks would see a slew and its end.
 	}
-	e.reading, e.wallOffset = e.reading.Advance(sample), wallOffset
+	e.reading = e.reading.Advance(sample)
+	e.wallOffset = wallOffset
 	e.sources.observeKernel(sample, wallOffset)
-	if e.wall.ID == 0 || !e.canExplainWall(e.wall) {
-		e.applyLargeStep(hasStepped, step)
+	e.updateRecord(step)
+	var votes tally
+	if e.upstreams.spec != nil {
+		e.upstreams.expireFailures(sample.Counter)
+		if e.doSourcesConfirmWall() {
+			e.proveOffset(wallOffset)
+		}
+		votes = e.countVotes()
+		e.updateDateOffset(votes)
+		e.acceptWallClock(votes)
 	}
-	if hasStepped && e.hasTwoClocks() && e.canExplainWall(e.kept) {
-		e.state, e.wall = accepted, e.kept
-	}
-	e.updateState()
-	e.updateReading()
-	if e.reading.SmallStep = 0; hasStepped && IsSmallStep(step, e.config.MaxDrift) {
+	e.updateReading(votes)
+	e.reading.SmallStep = 0
+	if IsSmallStep(step, e.config.MaxDrift) {
 		e.reading.SmallStep = step
 	}
 	return e.reading
 }
 
 func (e *Estimator) startReading(sample Sample) {
-	e.reading, e.startedAt = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}, sample.Counter
-	e.heads.pendingUntil = e.reading.Elapsed.Add(answerTimeout)
-	if e.wall.IsAccepted {
-		e.used = usedClock{FormerClock{e.wall.getKeptBounds(sample.Counter, e.config.MaxDrift).upper, sample.Counter}, e.wall.ID}
+	e.reading = Reading{Sample: sample, Elapsed: Instant(sample.Monotonic)}
+	e.startedAt = sample.Counter
+	e.usedUntil = sample.Counter
+	e.steppedAt = e.reading.Elapsed
+	if e.record.State != Unused {
+		e.provenOffset = e.record.Offset
+	}
+	e.restartVote()
+}
+
+// updateRecord follows the wall clock, or starts or ends a holdover. step is the wall clock's step since the last Read.
+func (e *Estimator) updateRecord(step time.Duration) {
+	now, maxMovement := e.reading.Counter, 2*e.config.MaxDrift+minStep
+	e.updateSlewDirection(step)
+	tolerance := maxMovement
+	if e.isReturning {
+		tolerance = e.config.MaxDrift // The slew shows that the wall clock is still wrong.
+	}
+	hasMoved := !e.record.getBounds(now, tolerance).contains(e.wallOffset)
+	if step.Abs() > maxMovement {
+		e.steppedAt = e.reading.Elapsed
+		e.restartVote()
+	} else if hasMoved && !e.isInHoldover {
+		e.restartVote()
+	}
+	if e.record.State == Unused && (hasMoved || e.record.ID == 0) {
+		e.replaceRecord()
+	}
+	e.isInHoldover = hasMoved && e.record.State != Unused
+	if !e.isInHoldover {
+		e.record = e.record.followWall(e.wallOffset, now)
 	}
 }
 
-// canExplainWall reports whether the wall clock and the recorded clock can both be within MaxDrift of true time.
-func (e *Estimator) canExplainWall(record Record) bool {
-	return record.getBounds(e.reading.Counter, 2*e.config.MaxDrift+minStep).contains(e.wallOffset)
+// updateSlewDirection sets isReturning once per maxReadInterval, and clears it at a step and outside a holdover.
+func (e *Estimator) updateSlewDirection(step time.Duration) {
+	now, last := e.reading.Counter, &e.slewCheck
+	switch {
+	case step != 0 || !e.isInHoldover:
+		e.isReturning = false
+	case now.Sub(last.measuredAt) < maxReadInterval:
+		return
+	default:
+		gap := (e.wallOffset - e.record.Offset).Abs()
+		e.isReturning = gap < (last.lower-e.record.Offset).Abs() && !last.widenByAge(now).contains(e.wallOffset)
+	}
+	*last = timedBounds{newInterval(e.wallOffset, 0), now}
 }
 
-// applyLargeStep starts a new setting of the wall clock. hasStepped is false if a slew has led to it, or if no process ran.
-func (e *Estimator) applyLargeStep(hasStepped bool, step time.Duration) {
-	if e.state == provisional && e.wall.HasCurrentHead && !e.wall.IsRejected {
-		e.state, e.wall.IsAccepted = accepted, true
+// replaceRecord makes the wall clock the record. Duties can have fired on the replaced one, so fences still cover it.
+func (e *Estimator) replaceRecord() {
+	r, now := &e.record, e.reading.Counter
+	replaced := FormerClock{r.getBounds(e.usedUntil, e.config.MaxDrift).upper, e.usedUntil}
+	if r.State != Unused && replaced.getLatestAt(now).After(r.Former.getLatestAt(now)) {
+		r.Former = replaced
 	}
-	if e.state == accepted {
-		e.kept = e.wall
-	}
-	// A forward step can end a pause of the counter, which outdates the Date headers. Any other leaves a rejection standing.
-	keepsDates := e.state == provisional && (!hasStepped || step < 0)
-	if e.heads.requestProbes(e.reading.Elapsed, keepsDates); !keepsDates {
-		e.abortDateVote()
-	}
-	isRejected := e.wall.IsRejected && !hasStepped && e.reading.Counter != e.startedAt
-	laggingOffset := e.wall.LaggingOffset
-	e.hasDiscardedLag = laggingOffset != 0 || e.hasTwoClocks() && e.kept.LaggingOffset != 0
-	e.wall = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: e.reading.Counter, IsRejected: isRejected}
-	e.isWallRefuted = false
-	if e.state == provisional {
-		e.wall.LaggingOffset = laggingOffset
-	} else {
-		e.state, e.selectionEnd = spanning, Never
-	}
+	*r = Record{ID: ID(e.wallOffset | 1), Offset: e.wallOffset, ValidAt: now, DateOffset: r.DateOffset, Former: r.Former}
+	e.isInHoldover = false
 }
 
-func (e *Estimator) hasTwoClocks() bool { return e.state != provisional && e.state != accepted }
-
-// updateState makes the transitions that need no new head.
-func (e *Estimator) updateState() {
-	now := e.reading.Counter
-	e.wall = e.wall.followWall(e.wallOffset, now)
-	e.heads.expireFailedUpstreams(now, e.state == provisional)
-	isSteady := e.checkRate()
-	switch e.state {
-	case provisional:
-	case accepted:
-		if isSteady {
-			e.wall.WallLead = e.wallOffset - e.wall.Offset
-		}
-	case wallSelected:
-		if e.reading.Elapsed >= e.selectionEnd {
-			e.state, e.wall.IsAccepted = accepted, true
-		}
-	case spanning:
-		e.wall.Offset = e.wallOffset // A slew of a doubtful clock is no new step.
-		e.selectClock()
-	case keptSelected, wallReturned:
-		e.wall.Offset, e.state = e.wallOffset, keptSelected
-		if e.getKeptBounds().contains(e.wallOffset) {
-			e.state = wallReturned
-		}
-		if isSteady && e.canExplainWall(e.kept) {
-			e.state, e.wall = accepted, e.kept
-		}
-	}
-	if e.state == keptSelected {
-		e.refuteWall()
-	}
-	if e.state == accepted && e.wall.LaggingOffset != 0 {
-		e.state, e.wall.IsAccepted = provisional, false
-	}
-	if e.state == provisional {
-		e.judgeProvisionalClock()
+// restartVote discards the Date headers and requests new ones. They are measured on the counter, and a movement of the
+// wall clock can be the end of a pause in which that stood still.
+func (e *Estimator) restartVote() {
+	e.upstreams.requestDates(e.reading.Elapsed)
+	e.inheritedUntil = 0
+	if e.record.DateOffset != 0 {
+		e.inheritedUntil = Never // updateDateOffset sets it, because that needs the spec.
 	}
 }
 
-// checkRate reports whether the wall clock has kept the counter's rate since the last check, if the next one is due. A slew
-// has then ended, which counts like a step.
-func (e *Estimator) checkRate() bool {
-	now, wasSteady := e.reading.Counter, e.isWallSteady
-	if now.Sub(e.lastRateCheck.ValidAt).Abs() < maxReadInterval {
-		return false
-	}
-	e.isWallSteady, e.lastRateCheck = e.lastRateCheck.getBounds(now, 0).contains(e.wallOffset), Record{Offset: e.wallOffset, ValidAt: now}
-	e.isWallRefuted = e.isWallRefuted && (wasSteady || !e.isWallSteady)
-	return e.isWallSteady
-}
-
-func (e *Estimator) getKeptBounds() interval {
-	return e.kept.getKeptBounds(e.reading.Counter, e.config.MaxDrift)
-}
-
-// isAmbiguous reports whether either clock can be the right one.
-func (e *Estimator) isAmbiguous() bool {
-	return e.state == spanning || e.state == keptSelected && !e.isWallRefuted || e.state == wallSelected && e.isSelectionDoubtful()
-}
+// isWallAccepted reports whether the record is accepted and explains the wall clock.
+func (e *Estimator) isWallAccepted() bool { return e.record.State == Accepted && !e.isInHoldover }
 
 func (e *Estimator) getWallBounds() interval { return newInterval(e.wallOffset, e.config.MaxDrift) }
 
-// getClockInUse returns the bounds and the identity of the clock in use, and the record for the next process.
-func (e *Estimator) getClockInUse() (interval, ID, Record) {
-	if e.isAmbiguous() {
-		return e.kept.spanLaggingDates(e.getKeptBounds().span(e.getWallBounds())), e.kept.ID, e.kept
+// getHoldoverBounds is empty outside a holdover.
+func (e *Estimator) getHoldoverBounds() interval {
+	if !e.isInHoldover {
+		return interval{}
 	}
-	if e.isSpanningDates() {
-		return e.wall.spanLaggingDates(e.getWallBounds()), e.wall.ID, e.wall
-	}
-	switch e.state {
-	case keptSelected:
-		return e.kept.spanLaggingDates(e.getKeptBounds()), e.kept.ID, e.kept
-	case wallReturned:
-		return e.kept.spanLaggingDates(e.getWallBounds()), e.kept.ID, e.kept
-	case wallSelected:
-		return e.getWallBounds(), e.wall.ID, e.kept
-	}
-	return e.getWallBounds(), e.wall.ID, e.wall
+	return e.record.getBounds(e.reading.Counter, e.config.MaxDrift)
 }
 
-func (e *Estimator) updateReading() {
-	r := &e.reading
-	clockBounds, id, record := e.getClockInUse()
-	earliest, estimate := e.applySources(clockBounds)
-	e.clockBounds = clockBounds
-	r.Estimate, r.Earliest, r.Latest = e.getTime(estimate), e.getTime(earliest), e.getTime(clockBounds.upper)
-	r.Accepted, r.Record = AcceptedClock{id, e.getTime(clockBounds.lower), e.getTime(clockBounds.upper), 0}, record
-	r.Ambiguous = e.isAmbiguous()
-	r.IsSelecting = r.Ambiguous && e.state != keptSelected
-	// An interval of a whole slot leaves no firing window and does not identify the current slot.
-	r.Confirmed = e.heads.spec != nil && clockBounds.upper-earliest < e.heads.spec.SlotDuration && e.isUsable()
-	e.updateUsedClock(id)
-	r.Record.Former, r.Record.HasUndecidedLead, r.Record.UndecidedSince = e.former, e.inheritedLeadEnd == Never, e.config.Record.UndecidedSince
-	if e.heads.spec != nil {
-		e.updateDateLead()
+// proveOffset raises the proven time, but not beyond the wall clock: the genesis block is reported before its slot.
+func (e *Estimator) proveOffset(offset time.Duration) {
+	if offset = min(offset, e.wallOffset); e.provenOffset == 0 || offset > e.provenOffset {
+		e.provenOffset = offset
 	}
 }
 
-// isUsable reports whether the evidence permits the use of clockBounds. It requires a spec.
-func (e *Estimator) isUsable() bool {
-	switch {
-	case e.isProvenSlow():
-		return false
-	case e.state == provisional:
-		return e.isPlausible() && (!e.isAwaitingVotes || e.isWallInUse() || e.isAdmittedAtOnce())
-	case e.state == spanning && !e.hasBeenConfirmed:
-		// The slot cursor starts at Latest, which a selection can move back.
-		return e.countVotes().pendingCount == 0
-	}
-	return true
-}
-
-// isProvenSlow reports whether most heads are early on clockBounds. One early block can be its proposer's fault, so a clock
-// that a head has accepted needs two in a row.
-func (e *Estimator) isProvenSlow() bool {
-	if e.state == provisional {
-		return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarly)
-	}
-	return e.heads.areMostEarly(e.clockBounds, e.reading.Elapsed, e.heads.isEarlyAgain)
-}
-
-// updateUsedClock keeps the latest time that a clock of this boot has shown while duties could fire on it.
-func (e *Estimator) updateUsedClock(id ID) {
-	r := &e.reading
-	if e.used.id != 0 && e.used.id != id {
-		if e.used.getLatestAt(r.Counter).After(e.former.getLatestAt(r.Counter)) {
-			e.former = e.used.FormerClock
-		}
-		e.used = usedClock{}
-	}
-	if !r.Confirmed {
-		return
-	}
-	e.hasBeenConfirmed, e.used = true, usedClock{FormerClock{e.clockBounds.upper, r.Counter}, id}
-	if e.state == provisional {
-		e.wall.IsAdmitted, r.Record.IsAdmitted = true, true
-	}
-	if r.Ambiguous {
-		e.used.LatestOffset = e.getKeptBounds().upper // No duty is due on a later wall clock yet.
-	}
+// isBeyondProvenTime reports whether the wall clock is over maxLeadEpochs after the proven time. That time advances
+// with the counter, so a halt of the chain adds nothing to the lead. Only a downtime across a reboot, or a step, does.
+func (e *Estimator) isBeyondProvenTime() bool {
+	spec := e.upstreams.spec
+	maxLead := maxLeadEpochs * time.Duration(spec.SlotsPerEpoch) * spec.SlotDuration
+	return e.provenOffset == 0 || e.getWallBounds().upper-e.provenOffset > maxLead
 }
 
 func (e *Estimator) getTime(offset time.Duration) time.Time {
 	return e.reading.Wall.Add(offset - e.wallOffset)
 }
 
-// applySources returns the reading's Earliest and Estimate for the bounds of the clock in use. Latest is always their
-// upper end: a source can be wrong, and a forward step of any size can be the end of a pause of the counter.
-func (e *Estimator) applySources(bounds interval) (earliest, estimate time.Duration) {
-	maxDrift := e.config.MaxDrift
-	estimate = bounds.getMidpoint()
-	if agreed := e.getAgreedBounds(bounds); !agreed.isEmpty() {
-		widened := e.sources.intersectMajority(func(s *source) interval { return s.getBoundsOnBothClocks(e.reading.Sample) })
-		bounds.lower, estimate = max(bounds.lower, widened.lower), agreed.getMidpoint()
+func (e *Estimator) updateReading(votes tally) {
+	r, wall := &e.reading, e.getWallBounds()
+	e.bounds = e.getHoldoverBounds().span(wall)
+	estimate := e.bounds.lower + e.config.MaxDrift
+	if e.isSpanningDates() {
+		// No slot opens before the Date headers reach it. Within it, they delay a duty only by what drift cannot explain.
+		e.bounds.lower = min(e.bounds.lower, e.record.DateOffset)
+		estimate = min(estimate, e.record.DateOffset+e.upstreams.maxDrift+e.config.MaxDrift)
 	}
-	// On a wall clock that is MaxDrift fast, Latest is 2 × MaxDrift after the sources' estimate. If that closes the last
-	// duty's window, the sources do not delay the estimate.
-	if e.getWindowSlack() < 2*maxDrift {
-		estimate = max(estimate, bounds.upper-maxDrift)
+	earliest, estimate := e.applySources(estimate)
+	r.Estimate = e.getTime(estimate)
+	r.Earliest = e.getTime(earliest)
+	r.Latest = e.getTime(e.bounds.upper)
+	r.EarliestLag = max(wall.lower-earliest, 0)
+	r.Ambiguous = e.isInHoldover
+	r.Accepted = AcceptedClock{ID: e.record.ID, Earliest: e.getTime(e.bounds.lower), Latest: r.Latest}
+	e.obstacle = noChain
+	if e.upstreams.spec != nil {
+		e.obstacle = e.findObstacle(votes)
+		r.Accepted.DateLead, r.DatesPendingUntil = e.getDateLead(votes)
 	}
-	// In a wider interval, no duty is due earlier than drift explains.
-	return bounds.lower, bounds.clamp(min(estimate, bounds.lower+maxDrift))
+	r.Confirmed = e.obstacle == noObstacle
+	if r.Confirmed {
+		e.usedUntil = r.Counter
+		e.record.State = max(e.record.State, Used)
+	}
+	r.Record = e.record
 }
 
-// getAgreedBounds returns the bounds of the sources' majority if they overlap clockBounds. Sources never select a clock
-// after a step: the host's time daemon may have followed the same wrong servers.
-func (e *Estimator) getAgreedBounds(clockBounds interval) interval {
-	agreed := e.sources.getMajorityBounds(e.reading.Counter)
-	if e.isAmbiguous() || !agreed.overlaps(clockBounds) {
-		return interval{}
-	}
-	return agreed
-}
+// obstacle is the reason why nothing may fire.
+type obstacle uint8
 
-// getWindowSlack returns how far Latest can be after Estimate before the last duty of a slot has less than minWindow.
-func (e *Estimator) getWindowSlack() time.Duration {
-	spec := e.heads.spec
-	if spec == nil {
-		return maxUnixTime
+const (
+	noObstacle obstacle = iota
+	noChain
+	// earlyHeads means that the heads of most upstreams arrive before their slots.
+	earlyHeads
+	// wideInterval means that the interval leaves no firing window and does not identify the current slot.
+	wideInterval
+	// distantDates means that most Date headers are too far from the wall clock for a head to be current on both.
+	distantDates
+	// unprovenTime means that the wall clock precedes the last commit, or is too far after the proven time.
+	unprovenTime
+	// pendingVotes means that pending answers can contradict a clock on which nothing has fired yet.
+	pendingVotes
+)
+
+func (e *Estimator) findObstacle(votes tally) obstacle {
+	switch {
+	case votes.areMostHeadsEarly:
+		return earlyHeads
+	case e.isWallAccepted():
+		return noObstacle
+	case e.bounds.getWidth() >= e.upstreams.spec.SlotDuration:
+		return wideInterval
+	case e.areDatesDistant():
+		return distantDates
+	case e.record.State == Unused && (e.isBeyondProvenTime() || e.reading.Latest.Before(e.lastCommit)):
+		return unprovenTime
+	case e.mustAwaitVotes(votes):
+		return pendingVotes
 	}
-	var lastOffset time.Duration
-	epoch := spec.EpochOf(spec.SlotAt(e.reading.Latest))
-	for dutyType := range duty.TypeCount {
-		exists := dutyType != duty.PayloadAttester || epoch >= spec.GloasForkEpoch
-		if exists && dutytable.HasWindow(spec, dutyType, epoch, e.config.MaxDrift) {
-			lastOffset = max(lastOffset, spec.Offset(dutyType, epoch))
-		}
-	}
-	return spec.SlotDuration - lastOffset - minWindow
+	return noObstacle
 }
 
 // SetChain sets the spec, which includes the host's duty offsets, and what the chain's store holds: the newest head,
 // and Accepted.Earliest at the last commit. Both are zero if unknown.
-func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommitEarliest time.Time) {
-	s := &e.heads
+func (e *Estimator) SetChain(spec *duty.ChainSpec, storedHead duty.Slot, lastCommit time.Time) {
+	s := &e.upstreams
 	if s.spec != nil && (!s.spec.GenesisTime.Equal(spec.GenesisTime) || s.spec.SlotDuration != spec.SlotDuration) {
-		s.newestSlot, e.hasBeenConfirmed, e.wall.IsRejected, e.wall.IsAdmitted, e.wall.HasCurrentHead = 0, false, false, false, false
-		e.ResetUpstreams(len(s.upstreams))
+		e.ResetUpstreams(len(s.members))
+		if e.record.State != Accepted {
+			e.record.State = Unused
+			e.provenOffset = 0
+		}
 	}
 	if s.spec == nil {
-		s.pendingUntil = max(s.pendingUntil, e.reading.Elapsed.Add(time.Millisecond)) // The heads that waited for the spec arrive at this instant.
+		s.extendWait(e.reading.Elapsed.Add(time.Millisecond)) // The heads that waited for the spec arrive at this instant.
 	}
-	s.spec, s.newestSlot, s.lastCommitEarliest = spec, max(s.newestSlot, storedHead), lastCommitEarliest
+	s.spec = spec
+	e.lastCommit = lastCommit
+	if storedHead > 0 {
+		e.proveOffset(computeOffset(spec.SlotStart(storedHead), e.reading.Counter))
+	}
+	if !lastCommit.IsZero() {
+		e.proveOffset(computeOffset(lastCommit, e.startedAt))
+	}
 }
 
 // AddHead records a head of an upstream of this chain, and reports whether it first arrived too long before its slot.
 // Such a head must not be stored.
 func (e *Estimator) AddHead(report HeadReport) (isEarly bool) {
-	newestSlot := e.heads.newestSlot
-	isEarly = e.heads.addReport(report, &e.reading, e.clockBounds)
-	if !report.Date.IsZero() {
-		testedBounds := e.clockBounds
-		if e.state == spanning || e.state == wallSelected {
-			testedBounds = e.getWallBounds()
+	s := &e.upstreams
+	u := &s.members[report.Upstream]
+	s.addHead(u, report, &e.reading)
+	if report.SentAt >= s.requestedAt {
+		s.addAnswer(u, report, &e.reading, e.getWallBounds())
+	}
+	isEarly = u.head.isEarly(e.bounds)
+	switch {
+	case isEarly && report.SentAt == 0:
+		u.probeAt = min(u.probeAt, e.reading.Elapsed)
+	case !isEarly:
+		e.proveOffset(u.head.offset)
+		if e.record.State == Accepted {
+			u.raiseFloor(e.reading.Counter)
 		}
-		e.heads.addDate(&e.heads.upstreams[report.Upstream], report, &e.reading, testedBounds)
-	}
-	e.wall.IsAdmitted = e.wall.IsAdmitted && e.heads.newestSlot == newestSlot
-	if e.state == accepted {
-		e.heads.updateHeadFloor(&e.heads.upstreams[report.Upstream], e.clockBounds, e.reading.Counter)
-	}
-	e.selectClock()
-	// An event has no Date, and the kept clock needs one to be selected or refuted, and a provisional one to be accepted.
-	if report.SentAt == 0 && (isEarly || e.state == spanning || e.state == keptSelected || e.state == provisional && e.mayBeFast) {
-		e.heads.upstreams[report.Upstream].requestProbe(e.reading.Elapsed)
 	}
 	return isEarly
 }
 
-// ResetUpstreams replaces the upstreams by upstreamCount that have not answered. The newest head stays.
+// ResetUpstreams replaces the upstreams by upstreamCount that have not answered.
 func (e *Estimator) ResetUpstreams(upstreamCount int) {
-	e.abortDateVote()
-	e.hasDiscardedLag = e.hasDiscardedLag || e.wall.LaggingOffset != 0
-	e.heads.upstreams, e.heads.pendingUntil = make([]upstreamHead, upstreamCount), e.reading.Elapsed.Add(answerTimeout)
+	e.upstreams.members = make([]upstream, upstreamCount)
+	e.restartVote()
 }
 
 // RemoveUpstream discards the reports of an upstream that has left the chain.
-func (e *Estimator) RemoveUpstream(upstream int) {
-	u := &e.heads.upstreams[upstream]
-	*u = upstreamHead{probeAt: u.probeAt, hasFailed: true}
+func (e *Estimator) RemoveUpstream(index int) { e.upstreams.members[index].discardReports() }
+
+// MarkUpstreamFailed ends the wait for an upstream. Its reports count until its head can no longer be current, so that
+// one failed request does not hand the majority to the others.
+func (e *Estimator) MarkUpstreamFailed(index int) {
+	e.upstreams.members[index].hasFailed = true
+	e.upstreams.members[index].pendingUntil = 0
 }
 
-// MarkUpstreamFailed ends the wait for an upstream. Its reports count until its head can no longer be current, so that one
-// failed request does not hand the majority to the others.
-func (e *Estimator) MarkUpstreamFailed(upstream int) { e.heads.upstreams[upstream].hasFailed = true }
-
-// NeedsProbe reports whether the clock waits for a probe of upstream. It is true until AddHead gets one that was sent
-// since it became true.
-func (e *Estimator) NeedsProbe(upstream int) bool {
-	return e.heads.upstreams[upstream].probeAt <= e.reading.Elapsed
+// NeedsProbe reports whether the clock waits for a probe of an upstream. It is true until AddHead gets one that was
+// sent since it became true.
+func (e *Estimator) NeedsProbe(index int) bool {
+	return e.upstreams.members[index].probeAt <= e.reading.Elapsed
 }
 
 // AddMeasurement records the result of a poll of an NTP source. After a failed poll the source's earlier measurements
@@ -445,30 +369,28 @@ func (e *Estimator) AddMeasurement(measurement Measurement) { e.sources.addMeasu
 func (e *Estimator) NextDeadline() Instant {
 	now := e.reading.Elapsed
 	deadline := now.Add(maxReadInterval)
-	if e.state == provisional || e.state == spanning {
-		deadline = deadline.GetNext(now, e.heads.pendingUntil, e.getVoteDeadline())
+	if !e.isWallAccepted() {
+		deadline = deadline.GetNext(now, e.getShortWaitEnd(), e.steppedAt.Add(answerTimeout))
 	}
 	if e.reading.Kernel != nil {
-		deadline = deadline.GetNext(now, now.Add(time.Second-time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())))
+		phase := time.Duration(e.reading.Wall.Add(-readPhase).Nanosecond())
+		deadline = deadline.GetNext(now, now.Add(time.Second-phase))
 	}
-	for index := range e.heads.upstreams {
-		deadline = deadline.GetNext(now, e.heads.upstreams[index].probeAt)
+	for index := range e.upstreams.members {
+		u := &e.upstreams.members[index]
+		deadline = deadline.GetNext(now, u.probeAt, u.pendingUntil)
 	}
 	return deadline
 }
 
-// CheckInvariants returns an error if the last reading breaks the Estimator's invariant.
+// CheckInvariants returns an error if the last reading breaks the first invariant.
 func (e *Estimator) CheckInvariants() error {
-	r := &e.reading
+	r, maxDrift := &e.reading, e.config.MaxDrift
 	switch {
-	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate) || !r.Latest.Equal(r.Accepted.Latest):
-		return fmt.Errorf("clock: estimate %s and interval [%s, %s] are not nested in the accepted clock %+v", r.Estimate, r.Earliest, r.Latest, r.Accepted)
-	case !r.Confirmed:
-		return nil
-	case r.Latest.Sub(r.Earliest) >= e.heads.spec.SlotDuration:
-		return fmt.Errorf("clock: confirmed interval [%s, %s] spans a slot", r.Earliest, r.Latest)
-	case !r.Record.IsAccepted && (e.state != provisional || r.Record.IsRejected):
-		return fmt.Errorf("clock: confirmed record %+v in state %s is neither accepted nor provisional", r.Record, e.state)
+	case r.Accepted.Earliest.After(r.Wall.Add(-maxDrift)) || r.Latest.Before(r.Wall.Add(maxDrift)):
+		return fmt.Errorf("clock: interval %+v does not cover the wall clock %s ± %s", r.Accepted, r.Wall, maxDrift)
+	case r.Earliest.Before(r.Accepted.Earliest) || r.Estimate.Before(r.Earliest) || r.Latest.Before(r.Estimate):
+		return fmt.Errorf("clock: earliest %s and estimate %s are not nested in %+v", r.Earliest, r.Estimate, r.Accepted)
 	}
 	return nil
 }

@@ -130,6 +130,16 @@ func (f *fixture) addHead(report clock.HeadReport) (isEarly bool) {
 	return f.AddHead(report)
 }
 
+// announceBlocks sends the head events of the next blockCount slots, each a quarter into its slot.
+func (f *fixture) announceBlocks(upstream, blockCount int, checks ...func()) {
+	f.t.Helper()
+	for range blockCount {
+		slot := f.getHead(0) + 1
+		f.run(f.spec.SlotStart(slot).Add(f.spec.SlotDuration/4).Sub(f.trueTime), checks...)
+		f.addHead(clock.HeadReport{Upstream: upstream, Slot: slot})
+	}
+}
+
 // measure polls each NTP source. The first sources have sourceErrors, the others are correct.
 func (f *fixture) measure(sourceErrors ...time.Duration) {
 	const roundTrip = 400 * time.Microsecond
@@ -170,6 +180,18 @@ func (f *fixture) assertContainsTrueTime() {
 	if r := f.reading; !r.Confirmed || r.Earliest.After(f.trueTime) || r.Latest.Before(f.trueTime) {
 		f.t.Fatalf("interval [%s, %s] around true time, confirmed %t", r.Earliest.Sub(f.trueTime), r.Latest.Sub(f.trueTime), r.Confirmed)
 	}
+}
+
+// assertHoldover checks that the interval covers the wall clock and true time, whether or not it is narrow enough to
+// fire in, and that the status reports the wall clock.
+func (f *fixture) assertHoldover() {
+	f.t.Helper()
+	r := f.reading
+	if !r.Ambiguous || r.Earliest.After(f.trueTime) || r.Latest.Before(f.trueTime) {
+		f.t.Fatalf("interval [%s, %s] around true time, ambiguous %t, expected a holdover",
+			r.Earliest.Sub(f.trueTime), r.Latest.Sub(f.trueTime), r.Ambiguous)
+	}
+	f.assertSuspect("spans both")
 }
 
 func (f *fixture) assertNear(name string, actual, expected, tolerance time.Duration) {

@@ -67,9 +67,10 @@ func TestDateLeadCoversTrueTimeOnceMostDatesAreAhead(t *testing.T) {
 	f := newFixture(t, mainnetSlot, 3, -5*time.Second)
 	f.probe(0, headDelay, -5*time.Second)
 	f.probe(1, headDelay, 0)
-	f.assertNear("DateLead after one of two headers", f.reading.Accepted.DateLead, 0, 0)
+	f.assertDateVote("pending")
 	f.probe(2, headDelay, 0)
 	f.assertState("accepted", true)
+	f.assertDateVote("postponed")
 	f.assertNear("the lead over true time", f.reading.Latest.Add(f.reading.Accepted.DateLead).Sub(f.trueTime), time.Second, maxDrift+latency)
 }
 
@@ -174,14 +175,14 @@ func TestUpstreamWithoutDateHeadersIsNotSuspect(t *testing.T) {
 	f.assertSuspect("")
 }
 
-func TestDisagreeingDateIsCheckedOncePerEpochUntilItAgrees(t *testing.T) {
+func TestDisagreeingDateIsCheckedOncePerSlotUntilItAgrees(t *testing.T) {
 	const epoch = 32 * mainnetSlot
 	f := newFixture(t, mainnetSlot, 1, 0)
 	f.serveProbes(time.Minute, time.Minute)
-	if probeCount := f.serveProbes(10*epoch, time.Minute); probeCount != 10 {
-		t.Errorf("%d probes in 10 epochs, expected 10", probeCount)
+	if probeCount := f.serveProbes(10*epoch, time.Minute); probeCount > 10*32 {
+		t.Errorf("%d probes in 10 epochs, expected at most one per slot", probeCount)
 	}
-	f.serveProbes(epoch, 0)
+	f.serveProbes(mainnetSlot+time.Second+latency, 0)
 	f.assertSuspect("")
 	if probeCount := f.serveProbes(10*epoch, 0); probeCount != 0 {
 		t.Errorf("%d probes of a correct upstream, expected 0", probeCount)

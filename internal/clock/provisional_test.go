@@ -20,11 +20,12 @@ func newRebootedFixture(t *testing.T, upstreamCount int, wallError, downtime tim
 }
 
 func TestMinorityThatSharesTheErrorOfARebootDoesNotAdmitTheClock(t *testing.T) {
-	for _, headDelay := range []time.Duration{0, -fastError} {
+	// With a block of its own clock's slot, the minority looks like a healthy upstream beside two that hang.
+	for headDelay, maxAnswerDelay := range map[time.Duration]time.Duration{0: 1400 * millisecond, -fastError: 400 * millisecond} {
 		f := newRebootedFixture(t, 3, fastError, time.Second)
 		f.probe(2, headDelay, fastError)
 		for upstream := range 2 {
-			f.run(1400*millisecond, f.assertExcludesNoTrueTime)
+			f.run(maxAnswerDelay, f.assertExcludesNoTrueTime)
 			f.probe(upstream, 0, 0)
 		}
 		f.run(time.Minute, f.assertExcludesNoTrueTime)
@@ -59,14 +60,14 @@ func TestRejectedClockStaysUnusedUntilItIsCorrected(t *testing.T) {
 	}
 }
 
-func TestSoleUpstreamWhoseDatePrecedesTheLastCommitDoesNotRejectTheClock(t *testing.T) {
+func TestDatesThatPrecedeTheLastCommitDoNotRejectTheClock(t *testing.T) {
 	const lag = 5 * mainnetSlot
-	for upstreamCount, isConfirmed := range map[int]bool{1: true, 2: false} {
+	for _, upstreamCount := range []int{1, 2} {
 		f := newRebootedFixture(t, upstreamCount, 0, lag/2)
 		for upstream := range upstreamCount {
 			f.probe(upstream, lag, -lag)
 		}
-		f.run(time.Minute, func() { f.assertState("provisional", isConfirmed) })
+		f.run(time.Minute, f.assertContainsTrueTime)
 	}
 }
 
@@ -108,14 +109,109 @@ func TestSlowUpstreamDoesNotRejectARightClockAfterADowntimeLongerThanItsError(t 
 	f.assertContainsTrueTime()
 }
 
+// newHaltedFixture boots after downtime, in which the chain has had no block. The Date header fits the wall clock.
+func newHaltedFixture(t *testing.T, downtime, wallError time.Duration, sourceNames ...string) *fixture {
+	f := newFixture(t, mainnetSlot, 1, wallError, sourceNames...)
+	f.restart(clock.Record{}, f.getHead(downtime), f.trueTime.Add(-downtime))
+	f.probe(0, downtime, wallError)
+	return f
+}
+
 // The node observes the same as with a clock that is epochs fast, on this host and on its upstream's.
 func TestRightClockIsUsedAfterEpochsWithoutABlockOrACommit(t *testing.T) {
 	knownbug.ExpectFailure(t, "reboot-after-empty-epochs", `confirmed false`)
-	const downtime = 3 * 32 * mainnetSlot
-	f := newFixture(t, mainnetSlot, 1, 0)
-	f.restart(clock.Record{}, f.getHead(downtime), f.trueTime.Add(-downtime))
-	f.probe(0, downtime, 0)
-	f.assertContainsTrueTime()
+	newHaltedFixture(t, 3*32*mainnetSlot, 0).assertContainsTrueTime()
+}
+
+func TestRightClockIsUsedInAHaltAfterADowntimeOfUpToTwoEpochs(t *testing.T) {
+	f := newHaltedFixture(t, 64*mainnetSlot-time.Second, 0)
+	f.run(time.Hour, f.assertContainsTrueTime)
+}
+
+func TestTimeSourceConfirmsAClockInAHaltAfterAnyDowntime(t *testing.T) {
+	for wallError, isConfirmed := range map[time.Duration]bool{0: true, 4 * time.Hour: false} {
+		f := newHaltedFixture(t, 24*time.Hour, wallError, "ntp://a")
+		f.assertSuspect("time-sources")
+		f.measure()
+		f.run(2*time.Hour, func() { f.assertState("provisional", isConfirmed) })
+	}
+}
+
+func TestTimeSourceOutweighsASlowDateAfterAReboot(t *testing.T) {
+	for _, lag := range []time.Duration{5 * time.Second, 5 * mainnetSlot} {
+		f := newFixture(t, mainnetSlot, 1, 0, "ntp://a")
+		f.probe(0, lag, -lag)
+		f.measure()
+		f.assertContainsTrueTime()
+		f.assertNear("the estimate's error", f.getError(), 0, millisecond)
+	}
+}
+
+func TestOneHealthyUpstreamConfirmsARightClockAgainstTwoWrongOnes(t *testing.T) {
+	for _, dateError := range []time.Duration{-4 * time.Hour, -time.Minute, -2 * time.Second, 2 * time.Second, time.Minute} {
+		for _, formerError := range []time.Duration{0, -time.Minute} {
+			f := newFixture(t, mainnetSlot, 3, formerError)
+			if formerError != 0 {
+				f.probe(0, -formerError, formerError)
+				f.run(answerTimeout)
+				f.setWallError(0)
+			}
+			f.probe(0, time.Hour, dateError)
+			f.probe(1, time.Hour, dateError)
+			f.probe(2, 0, 0)
+			f.announceBlocks(2, 2)
+			f.assertState("accepted", true)
+			f.assertContainsTrueTime()
+		}
+	}
+}
+
+func TestFutureHeadsOfMostUpstreamsDoNotStopAClockBesideAHealthyOne(t *testing.T) {
+	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
+	f.announceBlocks(2, 2)
+	f.run(mainnetSlot / 4)
+	f.sendEarlyHeads(0, 2)
+	f.sendEarlyHeads(1, 2)
+	f.announceBlocks(2, 3, f.assertContainsTrueTime)
+}
+
+func TestFirstUpstreamAfterAnOutageDoesNotAcceptAFastClockAlone(t *testing.T) {
+	const wallError = 5 * time.Second
+	f := newRebootedFixture(t, 3, wallError, time.Minute)
+	for upstream := range 3 {
+		f.MarkUpstreamFailed(upstream)
+	}
+	f.run(time.Minute)
+	f.probe(0, 0, wallError)
+	f.run(time.Second)
+	f.probe(1, 0, 0)
+	f.probe(2, 0, 0)
+	f.run(time.Minute, f.assertContainsTrueTime)
+}
+
+func TestCorrectionIsAcceptedByItsDateOnceTheHeadsHaveStalled(t *testing.T) {
+	const pause = time.Minute
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	f.pauseMachine(pause)
+	f.probe(0, pause, 0)
+	f.assertHoldover()
+	f.run(clock.GetMaxHeadAge(&f.spec) + pause)
+	f.assertState("accepted", true)
+}
+
+func TestSharedStepsInAHaltMoveTheClockByAtMostTwoEpochs(t *testing.T) {
+	const epoch = 32 * mainnetSlot
+	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
+	haltedAt := f.trueTime
+	for range 5 {
+		f.stepWall(epoch * 3 / 4)
+		f.probe(0, f.trueTime.Sub(haltedAt), f.sample.Wall.Sub(f.trueTime))
+		f.run(3*epoch, func() {
+			if lead := f.reading.Latest.Sub(f.trueTime); f.reading.Confirmed && lead > 2*epoch {
+				t.Fatalf("a confirmed reading leads true time by %s, expected at most %s", lead, 2*epoch)
+			}
+		})
+	}
 }
 
 func TestClockThatIsASlotFastAtARebootIsNotAccepted(t *testing.T) {
@@ -130,9 +226,9 @@ func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
 		beforeRestart func(*fixture)
 		isConfirmed   bool
 	}{
-		"without evidence":            {func(*fixture) {}, true},
-		"not after a step":            {func(f *fixture) { f.sample.Wall = f.sample.Wall.Add(time.Hour) }, false},
-		"not after a newer, old head": {func(f *fixture) { f.probe(0, outage-2*mainnetSlot, 0) }, false},
+		"without evidence":        {func(*fixture) {}, true},
+		"not after a step":        {func(f *fixture) { f.sample.Wall = f.sample.Wall.Add(time.Hour) }, false},
+		"after a newer, old head": {func(f *fixture) { f.probe(0, outage-2*mainnetSlot, 0) }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newRebootedFixture(t, 1, 0, time.Second)
@@ -141,7 +237,7 @@ func TestRestartLateInAnOutageKeepsTheProvisionalClock(t *testing.T) {
 			test.beforeRestart(f)
 			f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 			f.run(time.Minute)
-			f.assertState("provisional", test.isConfirmed)
+			f.assertState(map[bool]string{true: "provisional", false: "spanning"}[test.isConfirmed], test.isConfirmed)
 		})
 	}
 }
@@ -153,9 +249,7 @@ func TestQuickRestartUsesAnAdmittedClockAtOnce(t *testing.T) {
 	f.assertContainsTrueTime()
 }
 
-// The node observes the same as with a clock that is epochs fast on both hosts, beside a synced upstream.
 func TestOldHeadOfASyncingUpstreamDoesNotStopAnAdmittedClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "syncing-upstream-stops-a-provisional-clock", `confirmed false`)
 	const outage = 3 * 32 * mainnetSlot
 	f := newRebootedFixture(t, 1, 0, time.Second)
 	f.run(outage)
@@ -204,13 +298,15 @@ func TestSlowDateOfOneUpstreamOfTwoOrOfACacheDoesNotDelayARightClock(t *testing.
 	}
 }
 
-// The node observes the same as in TestSlowSecondUpstreamDoesNotRejectARightClockInEmptySlots.
 func TestSyncedUpstreamRejectsAFastClockThatOneOfTwoShares(t *testing.T) {
-	knownbug.ExpectFailure(t, "fast-clock-at-reboot-in-outage", `interval \[5m59\.5s, 6m0\.5s\] around true time`)
 	f := newRebootedFixture(t, 2, fastError, time.Second)
 	f.probe(0, 0, fastError)
 	f.probe(1, 0, 0)
-	f.assertExcludesNoTrueTime()
+	for range 10 {
+		f.run(mainnetSlot, f.assertExcludesNoTrueTime)
+		f.probe(0, 0, fastError)
+		f.probe(1, 0, 0)
+	}
 }
 
 func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testing.T) {
@@ -227,7 +323,7 @@ func TestBackwardStepOfAProvisionalClockIsNotUsedAgainstTheDateHeaders(t *testin
 
 // The node observes the same as with a clock that is 5 s fast, whose firings a successor would repeat.
 func TestUpstreamThatIsSecondsSlowDoesNotDelayARightClockAfterAReboot(t *testing.T) {
-	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `the estimate's error is -4\.5\d*s`)
+	knownbug.ExpectFailure(t, "slow-upstream-after-reboot", `the estimate's error is -4\.\d*s`)
 	f := newRebootedFixture(t, 1, 0, time.Minute)
 	f.probe(0, -slowError, slowError)
 	f.assertNear("the estimate's error", f.getError(), 0, maxDrift)
@@ -242,6 +338,7 @@ func TestSlowDatesOfUpstreamsThatAreDownYieldToOneThatAnswers(t *testing.T) {
 	f.run(time.Minute)
 	f.assertSuspect("behind the wall clock since the boot")
 	f.probe(0, 0, 0)
+	f.run(answerTimeout)
 	f.assertState("accepted", true)
 }
 
@@ -295,7 +392,7 @@ func TestSpanOfAFastClockOutlastsTheLossOfItsDateHeaders(t *testing.T) {
 				f.run(2*answerTimeout, f.assertExcludesNoTrueTime)
 				f.probe(0, 0, 0)
 				f.run(2*answerTimeout, f.assertContainsTrueTime)
-				f.assertState("provisional", true)
+				f.assertSuspect("spans both")
 			})
 		}
 	}
@@ -328,17 +425,19 @@ func TestCorrectionEndsTheSpanBesideAnUpstreamWithSlowResponses(t *testing.T) {
 		f.addHead(report)
 		f.assertContainsTrueTime()
 	}
+	f.run(answerTimeout, f.assertContainsTrueTime)
 	f.assertNear("the estimate's error", f.getError(), 0, 0)
 }
 
 func TestSlowResponseAfterARestartDoesNotEndTheSpanOfAFastClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "standby-with-a-wrong-clock", `interval \[4\.5s, 5\.5s\] around true time`)
 	f := newSpanningFixture(t, 1)
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	sentAt := f.reading.Elapsed
 	f.run(8 * time.Second)
 	f.addHead(clock.HeadReport{SentAt: sentAt, Slot: f.getHead(0), Date: f.trueTime.Truncate(time.Second)})
-	f.assertExcludesNoTrueTime()
+	f.run(time.Second, f.assertExcludesNoTrueTime)
+	f.probe(0, 0, 0)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
 }
 
 func TestSpanOfAFastClockWithoutACurrentHeadOutlastsAStepInAnOutage(t *testing.T) {
@@ -363,8 +462,7 @@ func TestMinorityThatSharesAFastClockDoesNotEndItsSpan(t *testing.T) {
 		"a rejected step": func(f *fixture) {
 			f.stepWall(time.Minute)
 			probeAll(f)
-			f.assertState("kept_selected", true)
-			f.run(2*answerTimeout, f.assertContainsTrueTime)
+			f.run(2*answerTimeout, func() { f.assertState("spanning", false) })
 			f.stepWall(-time.Minute)
 		},
 	} {
@@ -391,6 +489,7 @@ func TestInheritedSpanYieldsToTheOnlyUpstreamThatAnswers(t *testing.T) {
 	f.restart(f.reading.Record, startSlot, f.reading.Earliest)
 	f.run(clock.GetMaxHeadAge(&f.spec))
 	f.probe(0, 0, f.sample.Wall.Sub(f.trueTime))
+	f.run(answerTimeout)
 	f.assertState("accepted", true)
 }
 
@@ -429,4 +528,15 @@ func TestFurtherStepDoesNotAcceptAFastClockAgainstTheDateHeaders(t *testing.T) {
 	f.stepWall(2 * time.Second)
 	f.probe(0, 0, 0)
 	f.assertExcludesNoTrueTime()
+}
+
+func TestLateMajorityStopsAFastClockThatAFutureBlockHasSupported(t *testing.T) {
+	f := newRebootedFixture(t, 3, fastError, time.Second)
+	f.probe(2, -fastError, fastError)
+	f.run(1400 * millisecond)
+	f.probe(0, 0, 0)
+	f.run(1400*millisecond, f.assertExcludesNoTrueTime)
+	f.probe(1, 0, 0)
+	f.run(time.Minute, f.assertExcludesNoTrueTime)
+	f.assertSuspect("Date headers")
 }

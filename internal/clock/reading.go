@@ -36,12 +36,12 @@ type Reading struct {
 	Elapsed Instant
 	// SmallStep is the part of Elapsed since the last Read that is a forward step of up to 2 × MaxDrift.
 	SmallStep time.Duration
-	// Confirmed is true while a clock is in use. Nothing is emitted otherwise.
+	// Confirmed is true while the evidence permits the use of the interval. Nothing is emitted otherwise.
 	Confirmed bool
-	// Ambiguous is true while the interval spans two clocks. Latest moves back when the earlier one is selected.
+	// Ambiguous is true while the interval spans the wall clock and the holdover clock. Latest can move back at its end.
 	Ambiguous bool
-	// IsSelecting is true if Ambiguous is, and the probes have not selected the kept clock.
-	IsSelecting bool
+	// EarliestLag is how far other clocks in the interval put Earliest before the wall clock - MaxDrift.
+	EarliestLag time.Duration
 	Accepted    AcceptedClock
 	// DatesPendingUntil is after Elapsed while the duties that a DateLead would fence must wait for outstanding answers.
 	DatesPendingUntil Instant
@@ -49,12 +49,12 @@ type Reading struct {
 	Record Record
 }
 
-// AcceptedClock is the clock in use ± MaxDrift. A time source can be wrong, so none narrows it.
+// AcceptedClock is the interval without the time sources, which can be wrong.
 type AcceptedClock struct {
 	ID               ID
 	Earliest, Latest time.Time
 	// DateLead is how far true time can be after Latest by the Date headers, up to GetMaxHeadAge. It is zero unless most of
-	// them show that the clock is slow.
+	// them show that the clock is slow. Until DatesPendingUntil, the outstanding answers count among them.
 	DateLead time.Duration
 }
 

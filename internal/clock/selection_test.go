@@ -26,8 +26,9 @@ func TestCorrectionThatOnlyDateHeadersRejectStaysInTheInterval(t *testing.T) {
 				f.probe(0, slotDuration/2, formerError*4/3)
 				f.run(1100*millisecond, f.assertExcludesNoTrueTime)
 			}
-			f.assertState("kept_selected", slotDuration == mainnetSlot)
-			f.assertSuspect("duties outside the window of either are missed")
+			if slotDuration == mainnetSlot {
+				f.assertHoldover()
+			}
 		}
 	}
 }
@@ -39,10 +40,11 @@ func TestOneDateHeaderOfTwoUpstreamsDoesNotRejectACorrection(t *testing.T) {
 	f.probe(1, 0, formerError)
 	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed})
 	f.run(answerTimeout, f.assertContainsTrueTime)
+	f.announceBlocks(0, 2, f.assertContainsTrueTime)
 	f.assertState("accepted", true)
 }
 
-func TestKeptClockCoversTheWallClocksLastSetting(t *testing.T) {
+func TestWallClockThatWasSlewedToTrueTimeIsUsedAgainAfterAWrongStep(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		f := newAcceptedFixture(t, mainnetSlot, 1, -900*millisecond)
 		written := f.reading.Record
@@ -56,16 +58,19 @@ func TestKeptClockCoversTheWallClocksLastSetting(t *testing.T) {
 			f.restart(written, 0, time.Time{})
 		}
 		f.probe(0, 0, 0)
-		f.assertState("kept_selected", true)
+		f.assertState("spanning", false)
+		f.setWallError(0)
 		f.assertContainsTrueTime()
 	}
 }
 
-func TestKeptClockMakesNoDutyDueBeforeTheWallClocksLastSetting(t *testing.T) {
+func TestUndoneStepRestoresTheWallClocksLastSetting(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 300*millisecond)
 	f.stepWall(-300 * millisecond)
 	f.stepWall(time.Hour)
 	f.probe(0, 0, 0)
+	f.assertState("spanning", false)
+	f.stepWall(-time.Hour)
 	f.assertNear("the estimate's error", f.getError(), 0, millisecond)
 }
 
@@ -87,7 +92,7 @@ func TestMinorityThatSharesAStepDoesNotSelectTheWallClock(t *testing.T) {
 	}
 }
 
-func TestFinalSelectionOutlivesAMinoritysFutureBlock(t *testing.T) {
+func TestHoldoverOutlivesAMinoritysFutureBlock(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 3, 0)
 	f.stepWall(time.Hour)
 	f.probe(0, 0, time.Hour)
@@ -95,16 +100,18 @@ func TestFinalSelectionOutlivesAMinoritysFutureBlock(t *testing.T) {
 	f.probe(2, 0, 0)
 	f.run(answerTimeout)
 	f.probe(0, -time.Hour, time.Hour)
-	f.run(time.Minute, f.assertContainsTrueTime)
+	f.run(time.Minute, f.assertHoldover)
 }
 
-func TestHungUpstreamDelaysTheSelectionOnlyUntilTheTimeout(t *testing.T) {
+func TestHungUpstreamDoesNotDelayTheReturnOfTheWallClock(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
 	f.stepWall(time.Hour)
 	f.probe(0, 0, 0)
 	f.assertState("spanning", false)
 	f.run(answerTimeout - latency)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
+	f.stepWall(-time.Hour)
+	f.assertContainsTrueTime()
 }
 
 func TestBackwardStepStaysRefutedUntilTheNextBlock(t *testing.T) {
@@ -115,7 +122,7 @@ func TestBackwardStepStaysRefutedUntilTheNextBlock(t *testing.T) {
 	for upstream := range 3 {
 		f.probe(upstream, 0, 0)
 	}
-	f.run(3*time.Second, f.assertContainsTrueTime)
+	f.run(3*time.Second, f.assertHoldover)
 }
 
 func TestHeadThatIsEarlyOnBothClocksDoesNotRefuteACorrection(t *testing.T) {
@@ -124,7 +131,7 @@ func TestHeadThatIsEarlyOnBothClocksDoesNotRefuteACorrection(t *testing.T) {
 	f.probe(0, 0, formerError)
 	f.setWallError(0)
 	f.probe(0, 0, formerError)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 	f.addHead(clock.HeadReport{Slot: startSlot + 1000})
 	f.assertContainsTrueTime()
 }
@@ -136,20 +143,20 @@ func TestRightWallClockIsSelectedAgainBesideAFastOscillator(t *testing.T) {
 		f.run(time.Second, f.assertExcludesNoTrueTime)
 		f.probe(0, 0, 900*millisecond+second*60*millisecond) // This Date fits only the kept clock.
 	}
-	f.assertState("kept_selected", false)
+	f.assertHoldover()
 	f.probe(0, 0, 0)
 	f.assertState("accepted", true)
 	f.assertContainsTrueTime()
 }
 
-func TestStartOnARejectedWallClockIsUnconfirmedUntilTheSelection(t *testing.T) {
+func TestStartInAHoldoverIsUnconfirmedUntilTheVoteEnds(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0)
 	f.stepWall(9 * time.Second)
 	f.probe(0, 0, 0)
 	f.restart(f.reading.Record, 0, time.Time{})
 	f.assertState("spanning", false)
 	f.probe(0, 0, 0)
-	f.assertNear("Latest", f.reading.Latest.Sub(f.trueTime), maxDrift, millisecond)
+	f.assertContainsTrueTime()
 
 	f.restart(f.reading.Record, 0, time.Time{})
 	f.run(answerTimeout)
@@ -163,7 +170,7 @@ func TestFenceTimeCoversTheClockThatABackwardStepReplaced(t *testing.T) {
 	f.restart(f.reading.Record, 0, time.Time{})
 	startedAt, expected := f.reading.Counter, f.trueTime.Add(maxDrift)
 	f.probe(0, 0, step)
-	f.assertState("wall_selected", true)
+	f.assertState("accepted", true)
 	f.assertNear("the latest time at the start", f.reading.GetLatestAt(startedAt).Sub(expected), 0, millisecond)
 
 	f.run(answerTimeout)
@@ -175,12 +182,11 @@ func TestFenceTimeCoversTheClockThatABackwardStepReplaced(t *testing.T) {
 
 // The upstream holds back each block until its own clock reaches the slot, as it seems to after a wrong forward step.
 func TestCorrectionOfOver8SecondsThatMostUpstreamsLackStaysInTheInterval(t *testing.T) {
-	knownbug.ExpectFailure(t, "upstreams-keep-a-large-clock-error", `interval \[-1m0\.5\d*s, -59\.49\d*s\] around true time`)
 	f := newFixture(t, mainnetSlot, 1, -time.Minute)
 	f.probe(0, time.Minute, -time.Minute)
 	f.stepWall(time.Minute)
 	f.probe(0, time.Minute, -time.Minute)
-	f.assertExcludesNoTrueTime()
+	f.run(time.Minute, f.assertHoldover)
 }
 
 func TestSmallWrongStepIsNotUsedWhileAProbeCanExcludeIt(t *testing.T) {
@@ -237,7 +243,7 @@ func TestFrozenUpstreamDoesNotSelectABackwardStep(t *testing.T) {
 		f.run(time.Second-latency, f.assertExcludesNoTrueTime)
 	}
 	f.probe(0, 0, 0)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestLaggingUpstreamDoesNotSelectABackwardStep(t *testing.T) {

@@ -168,13 +168,17 @@ func TestSmallStepMovesTheDeadlineButNotTheEstimateOfTheSources(t *testing.T) {
 	f.run(5*time.Second, f.assertContainsTrueTime, func() { f.assertNear("the estimate's error", f.getError(), 0, millisecond) })
 }
 
-func TestSourcesSelectNoClockButNarrowTheKeptOne(t *testing.T) {
+func TestSourcesEndNoHoldover(t *testing.T) {
 	f := newAcceptedFixture(t, mainnetSlot, 1, 0, "ntp://a")
 	f.stepWall(time.Hour)
 	f.run(time.Second)
 	f.measure(time.Hour)
 	f.assertState("spanning", false)
 	f.probe(0, 0, 0)
+	f.measure()
+	f.assertHoldover()
+	f.stepWall(-time.Hour)
+	f.run(time.Second)
 	f.measure()
 	f.assertNear("the margin", f.getMargin(), 0, millisecond)
 }

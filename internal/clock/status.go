@@ -12,14 +12,14 @@ import (
 // log their changes.
 func (e *Estimator) GetStatus() duty.ClockStatus {
 	r := &e.reading
-	agreed := e.getAgreedBounds(e.clockBounds)
+	agreed := e.getAgreedBounds()
 	status := duty.ClockStatus{
 		Wall: r.Wall, Estimate: r.Estimate, Earliest: r.Earliest, Latest: r.Latest,
 		OffsetSeconds:      r.Estimate.Sub(r.Wall).Seconds(),
 		UncertaintySeconds: max(r.Estimate.Sub(r.Earliest), r.Latest.Sub(r.Estimate)).Seconds(),
 		MarginSeconds:      r.Estimate.Sub(r.Earliest).Seconds(),
-		State:              string(e.state), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
-		Suspect: e.describeSuspicion(e.clockBounds),
+		State:              e.getStateName(), Confirmed: r.Confirmed, Synchronized: !agreed.isEmpty(),
+		Suspect: e.describeSuspicion(),
 	}
 	if status.Synchronized {
 		status.UncertaintySeconds = max(r.Estimate.Sub(r.Earliest), min(r.Latest.Sub(r.Estimate), e.getTime(agreed.upper).Sub(r.Estimate))).Seconds()
@@ -54,26 +54,43 @@ func (e *Estimator) getSourceStatus(s *source, agreed interval) duty.TimeSourceS
 	return status
 }
 
-func (e *Estimator) describeSuspicion(clockBounds interval) string {
-	now := e.reading.Counter
+func (e *Estimator) getStateName() string {
+	switch {
+	case e.isInHoldover:
+		return "spanning"
+	case e.record.State == Accepted:
+		return "accepted"
+	}
+	return "provisional"
+}
+
+func (e *Estimator) describeSuspicion() string {
+	s, wall, now := &e.upstreams, e.getWallBounds(), e.reading.Counter
+	dateCount := s.countMembers(func(u *upstream) bool { return !u.date.isEmpty() })
+	fittingCount := s.countMembers(func(u *upstream) bool { return s.getDateBounds(u, now).overlaps(wall) })
 	majority := e.sources.getMajorityBounds(now)
 	switch {
-	case e.heads.spec != nil && e.isProvenSlow():
-		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; nothing fires until that ends"
-	case e.state == spanning || e.state == wallSelected && e.isAmbiguous():
-		return "the wall clock moved by over twice max-drift; the interval spans both clocks until a beacon node's current head selects one"
-	case e.isAmbiguous():
-		return "the Date headers contradict a step of the wall clock, but no head does; the interval spans both clocks, and duties outside the window of either are missed, until the wall clock or the beacon nodes' clocks are corrected"
-	case e.state == keptSelected:
-		return "the beacon nodes contradict a step of the wall clock; running on the clock from before it until the wall clock is corrected"
-	case e.state == provisional && e.heads.countAnswering() > 0 && !e.isPlausible():
-		return "no head is current on the wall clock, and the last commit, the newest head or the Date headers do not fit it; nothing fires until the clock is corrected or a beacon node has synced"
+	case e.obstacle == earlyHeads:
+		return "the clock is slow: the heads of most beacon nodes arrived over 1s before their slots; " +
+			"nothing fires until that ends"
+	case e.isInHoldover:
+		return "the wall clock moved by over twice max-drift; the interval spans both clocks, and duties outside " +
+			"the window of either are missed, until the wall clock returns or most beacon nodes confirm it"
+	case e.obstacle == distantDates:
+		return "no head is current on the wall clock, and the Date headers of most beacon nodes are over two slots " +
+			"from it; nothing fires until the wall clock or the beacon nodes' clocks are corrected"
+	case e.obstacle == unprovenTime && e.provenOffset != 0:
+		return "no head is current on the wall clock, which precedes the last commit or is over two epochs after it " +
+			"and the newest head; nothing fires until the clock is corrected, a block arrives or time-sources confirm it"
 	case e.isSpanningDates():
-		return "the Date headers of most beacon nodes have been behind the wall clock since the boot; the interval spans both clocks, and duties outside the window of either are missed, until the wall clock or the beacon nodes' clocks are corrected"
-	case e.heads.areMostDatesOff(clockBounds, now):
-		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: their clocks or this host's are wrong", e.config.MaxDrift+e.heads.upstreamDrift)
-	case !majority.isEmpty() && !majority.overlaps(clockBounds):
-		return fmt.Sprintf("the time sources differ from the wall clock by more than max-drift %s and are ignored", e.config.MaxDrift)
+		return "the Date headers of most beacon nodes have been behind the wall clock since the boot; the interval " +
+			"spans both clocks, and duties outside the window of either are missed, until one of them is corrected"
+	case isMajority(dateCount-fittingCount, dateCount):
+		return fmt.Sprintf("the Date headers of most beacon nodes differ from the clock by over %s: "+
+			"their clocks or this host's are wrong", e.config.MaxDrift+s.maxDrift)
+	case !majority.isEmpty() && !majority.overlaps(wall):
+		return fmt.Sprintf("the time sources differ from the wall clock by more than max-drift %s and are ignored",
+			e.config.MaxDrift)
 	}
 	return ""
 }

@@ -56,10 +56,8 @@ func TestProbeRejectsALargeStepUntilTheWallClockIsCorrected(t *testing.T) {
 				t.Fatalf("step %s: NeedsProbe %t, reading %+v", step, f.NeedsProbe(0), f.reading)
 			}
 			f.probe(0, 0, 0)
-			f.run(time.Minute, f.assertContainsTrueTime)
-			f.assertState("kept_selected", true)
-			f.assertSuspect("contradict a step")
-			f.assertNear("the widening", f.reading.Latest.Sub(f.trueTime), maxDrift+12*time.Millisecond, 100*time.Microsecond)
+			f.run(time.Minute, f.assertHoldover)
+			f.assertNear("the width", f.reading.Latest.Sub(f.reading.Earliest), step.Abs()+2*maxDrift+12*millisecond, millisecond/10)
 			f.stepWall(-step + 400*time.Millisecond)
 			f.assertState("accepted", true)
 			if f.reading.Accepted.ID != id {
@@ -75,9 +73,7 @@ func TestStepOfHoursIsNeverUsedDuringAnOutageOrWhenTheUpstreamSharesIt(t *testin
 	f.run(time.Minute, func() { f.assertState("spanning", false) })
 	f.probe(0, 0, 4*time.Hour)
 	f.run(time.Minute, func() { f.assertState("spanning", false) })
-	if f.NeedsProbe(0) || f.addHead(clock.HeadReport{Slot: f.getHead(0)}) || !f.NeedsProbe(0) {
-		t.Error("expected the next probe exactly after the next event")
-	}
+	f.announceBlocks(0, 100, f.assertHoldover)
 }
 
 func TestPauseOfTheVirtualMachineEndsLeasesAndSelectsTheWallClock(t *testing.T) {
@@ -87,11 +83,11 @@ func TestPauseOfTheVirtualMachineEndsLeasesAndSelectsTheWallClock(t *testing.T) 
 		f.pauseMachine(pause)
 		f.assertNear("Elapsed", f.reading.Elapsed.Sub(before.Elapsed), pause, 0)
 		f.probe(0, 0, 0)
-		f.assertState("wall_selected", true)
+		f.assertState("accepted", true)
 		id := f.reading.Accepted.ID
 		f.run(3*time.Second, f.assertContainsTrueTime)
 		f.assertState("accepted", true)
-		if record := f.reading.Record; id == before.Accepted.ID || record.ID != id || !record.IsAccepted {
+		if record := f.reading.Record; id == before.Accepted.ID || record.ID != id || record.State != clock.Accepted {
 			t.Errorf("pause %s: record %+v, expected an accepted one with a new ID", pause, record)
 		}
 	}
@@ -106,23 +102,24 @@ func TestSuspendNeedsNoAcceptance(t *testing.T) {
 	f.assertState("accepted", true)
 }
 
-func TestNewerHeadOfASlowerUpstreamChangesTheSelectionWhichThenOutlivesIt(t *testing.T) {
+func TestNewerHeadOfASlowerUpstreamRejectsABackwardStepAndOutlivesIt(t *testing.T) {
 	const step = 5 * time.Minute
 	f := newAcceptedFixture(t, mainnetSlot, 2, 0)
 	f.stepWall(-step)
 	f.probe(0, step, -step)
 	f.run(2 * time.Second)
 	f.probe(1, 0, 0)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
+	f.announceBlocks(1, 1, f.assertHoldover)
 	f.RemoveUpstream(1)
 	f.run(time.Minute)
 	f.probe(0, step, -step)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestOnlyMostDateHeadersRejectAStepAfterWhichBothClocksHaveTheHead(t *testing.T) {
 	const step = 1500 * millisecond
-	for wrongDateCount, expectedState := range []string{"accepted", "accepted", "kept_selected", "kept_selected"} {
+	for wrongDateCount, expectedState := range []string{"accepted", "accepted", "spanning", "spanning"} {
 		f := newFixture(t, mainnetSlot, 3, step)
 		for upstream := range 3 {
 			f.probe(upstream, 0, step)
@@ -150,9 +147,9 @@ func TestRejectedCorrectionIsAcceptedOnceTheUpstreamsClockIsCorrectedToo(t *test
 	f.stepWall(-step)
 	f.probe(0, 0, step)
 	f.run(time.Minute)
-	f.assertState("kept_selected", true)
-	if f.addHead(clock.HeadReport{Slot: f.getHead(0)}); !f.NeedsProbe(0) {
-		t.Fatal("a head event causes no probe while the kept clock is in use")
+	f.assertHoldover()
+	if !f.NeedsProbe(0) {
+		t.Fatal("no probe is needed while the Date disagrees")
 	}
 	f.probe(0, 0, 0)
 	f.assertState("accepted", true)
@@ -165,7 +162,7 @@ func TestRejectedCorrectionIsAcceptedByDateHeadersThatFitBothClocks(t *testing.T
 	f.stepWall(step)
 	f.probe(0, 0, -2*time.Second)
 	f.run(time.Minute)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 	f.probe(0, 0, 0)
 	f.assertState("accepted", true)
 }
@@ -177,7 +174,7 @@ func TestKeptClockOutlivesTheOnlyUpstreamThatSendsDateHeaders(t *testing.T) {
 	f.run(time.Minute)
 	f.RemoveUpstream(0)
 	f.addHead(clock.HeadReport{Upstream: 1, Slot: f.getHead(0), SentAt: f.reading.Elapsed})
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T) {
@@ -186,7 +183,7 @@ func TestKeptClockStaysInUseWhileTheDateHeadersContradictBothClocks(t *testing.T
 	f.probe(0, 0, 0)
 	f.run(time.Minute)
 	f.probe(0, 0, -time.Hour)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
@@ -197,7 +194,7 @@ func TestKeptClockNeedsADateAndYieldsToEarlyHeads(t *testing.T) {
 	f.assertState("spanning", false)
 	f.probe(0, pause, -pause)
 	f.run(time.Minute)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 	f.addHead(clock.HeadReport{Slot: f.getHead(0)})
 	f.assertState("accepted", true)
 	f.assertContainsTrueTime()
@@ -210,9 +207,9 @@ func TestSlewOfARejectedWallClockLeavesTheKeptClockRight(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.slew = -chronySlew
 	f.run(60*time.Second, f.assertNearlyContainsTrueTime)
-	f.assertState("wall_returned", true)
+	f.assertContainsTrueTime()
 	f.run(23*time.Second, f.assertNearlyContainsTrueTime) // chrony overshoots by 1.9 s.
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 	f.slew = chronySlew
 	f.run(23*time.Second, f.assertNearlyContainsTrueTime)
 	f.slew = 0
@@ -230,8 +227,8 @@ func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock(t *testi
 		f.slew = -slew
 		// The wall clock ends 400 ms fast, which is right, and 800 ms from the kept clock.
 		f.run(time.Duration(float64(2200*time.Millisecond)/slew), func() {
-			if f.GetStatus().State == "accepted" {
-				t.Fatalf("slew %g: the wall clock is accepted before the slew's end", slew)
+			if age := f.trueTime.Sub(f.spec.SlotStart(startSlot)); age < time.Hour/2 {
+				f.assertHoldover() // Later, the holdover clock's own rate error explains the difference.
 			}
 		})
 		f.slew = 0
@@ -242,12 +239,13 @@ func TestRejectedWallClockIsAcceptedOnceItsSlewHasEndedNearTheKeptClock(t *testi
 	}
 }
 
-// assertNearlyContainsTrueTime allows for a wall clock at the edge of a kept interval that has widened for two minutes.
+// assertNearlyContainsTrueTime allows for a wall clock that the record, widened for two minutes, still explains.
 func (f *fixture) assertNearlyContainsTrueTime() {
 	f.t.Helper()
-	f.assertNear("the accepted clock's error", f.reading.Accepted.Latest.Sub(f.trueTime)-maxDrift, 0, maxDrift+24*time.Millisecond)
-	if !f.reading.Confirmed {
-		f.t.Fatal("the clock is unconfirmed")
+	if f.reading.Ambiguous {
+		f.assertHoldover()
+	} else {
+		f.assertNear("the wall clock's error", f.sample.Wall.Sub(f.trueTime), 0, 2*maxDrift+24*time.Millisecond)
 	}
 }
 
@@ -257,8 +255,11 @@ func TestStepWithinTheBoundIsFollowedAfterARejectedStepWasSlewedAway(t *testing.
 	f.probe(0, 0, 0)
 	f.slew = 0.05
 	f.run(100 * time.Second)
-	f.assertState("wall_returned", true)
+	f.assertContainsTrueTime()
 	f.stepWall(2 * maxDrift)
+	f.assertContainsTrueTime()
+	f.probe(0, 0, 0)
+	f.run(answerTimeout)
 	f.assertState("accepted", true)
 }
 
@@ -303,7 +304,7 @@ func TestRejectedWallClockIsNotAcceptedByTheAgeOfTheKeptOne(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.advance(2 * time.Hour)
 	f.read()
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestKeptClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
@@ -313,7 +314,7 @@ func TestKeptClockStaysInUseWhileTheWallClockIsSlewed(t *testing.T) {
 	f.slew = -0.05
 	f.run(84 * time.Second)
 	f.probe(0, 0, 0)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }
 
 func TestDateHeadersSelectTheKeptClockOnlyWithTheNewestHead(t *testing.T) {
@@ -328,7 +329,7 @@ func TestDateHeadersSelectTheKeptClockOnlyWithTheNewestHead(t *testing.T) {
 	f.probe(0, pause, -pause)
 	f.probe(1, pause, -pause)
 	f.probe(2, 0, 0)
-	f.run(time.Minute, func() { f.assertState("kept_selected", false) })
+	f.run(time.Minute, func() { f.assertHoldover() })
 	f.probe(0, 0, 0)
 	f.assertState("accepted", true)
 	f.assertContainsTrueTime()
@@ -341,7 +342,7 @@ func TestDateOfARequestFromBeforeAPauseDoesNotSelectTheKeptClock(t *testing.T) {
 	f.pauseMachine(4 * time.Second)
 	f.addHead(report)
 	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: f.reading.Elapsed})
-	f.assertState("wall_selected", true)
+	f.assertState("accepted", true)
 }
 
 func TestLatestFollowsAnotherClockAtOnceAtShortSlots(t *testing.T) {
@@ -364,7 +365,6 @@ func TestLatestFollowsAnotherClockAtOnceAtShortSlots(t *testing.T) {
 	f.probe(0, 0, 0)
 	f.slew = -0.05
 	f.run(111 * time.Second)
-	f.assertState("kept_selected", true)
 	assertLatest(f)
 }
 
@@ -387,7 +387,7 @@ func TestOldHeadWithADateThatFitsBothClocksSelectsNeither(t *testing.T) {
 	f.addHead(clock.HeadReport{Slot: startSlot, SentAt: f.reading.Elapsed, Date: f.trueTime})
 	f.assertState("spanning", true)
 	f.probe(0, 0, 0)
-	f.assertState("wall_selected", true)
+	f.assertState("accepted", true)
 }
 
 func TestDateOfAHungProbeDoesNotAcceptARejectedStep(t *testing.T) {
@@ -399,8 +399,8 @@ func TestDateOfAHungProbeDoesNotAcceptARejectedStep(t *testing.T) {
 		f.probe(1, 0, 0)
 		f.run(4 * time.Second)
 	}
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 	f.addHead(clock.HeadReport{Slot: f.getHead(0), SentAt: sentAt, Date: f.trueTime.Truncate(time.Second)})
 	f.run(time.Second)
-	f.assertState("kept_selected", true)
+	f.assertHoldover()
 }

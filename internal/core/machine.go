@@ -144,7 +144,6 @@ func (m *Machine) Step(sample clock.Sample, input Input) *Effects {
 	}
 	m.updateSnapshot()
 	m.effects.Reading, m.effects.Effects = m.now, m.firer.GetEffects()
-	m.effects.Reading.Record = m.firer.GetClockRecord()
 	m.wakeAt = max(m.getNextDeadline(), m.now.Elapsed)
 	m.effects.WakeAfter = m.wakeAt.Sub(m.now.Elapsed)
 	return &m.effects

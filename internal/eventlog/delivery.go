@@ -39,7 +39,7 @@ func setDeliveryStatus(event *duty.Event, reading *clock.Reading, isHeadSlot boo
 	switch {
 	case event.Kind == duty.SlotEvent && isOpen:
 		event.Status, event.Reason = duty.Late, ""
-		if reading.Confirmed && reading.Earliest.Sub(event.SlotStart) <= duty.LateThreshold {
+		if reading.Confirmed && reading.Earliest.Sub(event.SlotStart)+reading.EarliestLag <= duty.LateThreshold {
 			event.Status = duty.OnTime
 		}
 	case event.Status == duty.Fired && !isOpen:

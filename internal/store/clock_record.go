@@ -11,9 +11,13 @@ import (
 
 const (
 	clockRecordExtension = ".clock"
-	// clockRecordSize has 10 fields. A released record can have only the first 4.
+	// clockRecordSize has 10 fields, of which the 6th and the 9th are unused. A record can have only the first 4.
 	clockRecordSize      = sha256.Size + 10*8 + codec.ChecksumSize
 	shortClockRecordSize = sha256.Size + 4*8 + codec.ChecksumSize
+
+	// These are flags of the 5th field. Only release 0.3.0 sets rejectedClockFlag.
+	rejectedClockFlag = 1
+	usedClockFlag     = 2
 )
 
 // ReadClockRecord returns the value of the last WriteClockRecord. It returns the zero value if the file is missing,
@@ -23,27 +27,35 @@ func (s *Store) ReadClockRecord() clock.Record {
 	d := codec.NewBlockDecoder(block)
 	var bootDigest [sha256.Size]byte
 	d.ReadBytes(bootDigest[:])
-	clockRecord := clock.Record{
-		ID: clock.ID(d.ReadUint64()), Offset: time.Duration(d.ReadUint64()), ValidAt: clock.Counter(d.ReadUint64()), IsAccepted: d.ReadUint64() == 1,
+	r := clock.Record{
+		ID: clock.ID(d.ReadUint64()), Offset: time.Duration(d.ReadUint64()), ValidAt: clock.Counter(d.ReadUint64()),
+	}
+	if d.ReadUint64() == 1 {
+		r.State = clock.Accepted
 	}
 	if len(block) != shortClockRecordSize {
-		flags := d.ReadUint64()
-		clockRecord.IsRejected, clockRecord.IsAdmitted, clockRecord.WallLead = flags&1 != 0, flags&2 != 0, time.Duration(d.ReadUint64())
-		clockRecord.HasUndecidedLead, clockRecord.HasCurrentHead = flags&4 != 0, flags&8 != 0
-		clockRecord.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
-		clockRecord.UndecidedSince, clockRecord.LaggingOffset = clock.Counter(d.ReadUint64()), time.Duration(d.ReadUint64())
+		flags, _ := d.ReadUint64(), d.ReadUint64()
+		r.Former = clock.FormerClock{LatestOffset: time.Duration(d.ReadUint64()), UsedUntil: clock.Counter(d.ReadUint64())}
+		d.ReadUint64()
+		r.DateOffset = time.Duration(d.ReadUint64())
+		if flags&usedClockFlag != 0 {
+			r.State = max(r.State, clock.Used)
+		}
+		if flags&rejectedClockFlag != 0 && r.State != clock.Accepted {
+			r.DateOffset = 1 // The Date is not stored. One of 1970 stops the clock until new ones outvote it.
+		}
 	}
 	if d.GetError() != nil || bootDigest != s.clockRecord.bootDigest {
 		return clock.Record{}
 	}
-	return clockRecord
+	return r
 }
 
 // WriteClockRecord overwrites the clock record with one unsynced write.
 func (s *Store) WriteClockRecord(r clock.Record) error {
-	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt), codec.PackFlags(r.IsAccepted),
-		codec.PackFlags(r.IsRejected, r.IsAdmitted, r.HasUndecidedLead, r.HasCurrentHead), uint64(r.WallLead), uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil),
-		uint64(r.UndecidedSince), uint64(r.LaggingOffset))
+	content := codec.AppendUint64s(s.clockRecord.bootDigest[:], uint64(r.ID), uint64(r.Offset), uint64(r.ValidAt),
+		codec.PackFlags(r.State == clock.Accepted), codec.PackFlags(false, r.State != clock.Unused), 0,
+		uint64(r.Former.LatestOffset), uint64(r.Former.UsedUntil), 0, uint64(r.DateOffset))
 	if err := s.clockRecord.overwriteContent(content); err != nil {
 		return fmt.Errorf("write clock record: %w", err)
 	}

@@ -24,9 +24,17 @@ func TestClockRecordIsValidUntilAReboot(t *testing.T) {
 	require.NoError(t, n.clockRecord.overwriteContent(append(n.clockRecord.bootDigest[:], firstReleaseFields...)))
 	assertRecord(clock.Record{})
 	require.NoError(t, n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:], 3, uint64(time.Hour), 5, 1)))
-	assertRecord(clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsAccepted: true})
-	rejected := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, IsRejected: true, IsAdmitted: true, HasUndecidedLead: true, UndecidedSince: -4, LaggingOffset: time.Second, HasCurrentHead: true, WallLead: -time.Second, Former: clock.FormerClock{LatestOffset: time.Minute, UsedUntil: -2}}
-	for _, written := range []clock.Record{rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, IsAccepted: true}} {
+	assertRecord(clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, State: clock.Accepted})
+	// Release 0.3.0 has set each flag, WallLead and UndecidedSince in this record, and has no Date in the rejected one.
+	former := clock.FormerClock{LatestOffset: time.Minute, UsedUntil: 2}
+	used := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, State: clock.Used, DateOffset: time.Second, Former: former}
+	rejected := clock.Record{ID: 3, Offset: time.Hour, ValidAt: 5, DateOffset: 1, Former: former}
+	for flags, expected := range map[uint64]clock.Record{2 | 4 | 8: used, 1: rejected} {
+		require.NoError(t, n.clockRecord.overwriteContent(codec.AppendUint64s(n.clockRecord.bootDigest[:],
+			3, uint64(time.Hour), 5, 0, flags, 7, uint64(time.Minute), 2, 4, uint64(time.Second))))
+		assertRecord(expected)
+	}
+	for _, written := range []clock.Record{used, rejected, {ID: -7, Offset: -time.Hour, ValidAt: -9, State: clock.Accepted}} {
 		require.NoError(t, n.WriteClockRecord(written))
 		assertRecord(written)
 	}

@@ -15,6 +15,7 @@ type restartMutant struct {
 
 func listRestartMutants() []restartMutant {
 	const fences, locks, storage = "internal/core/firing/fences.go", "internal/core/firing/locks.go", "internal/core/firing/storage.go"
+	const fenceTimes = "internal/core/firing/fence_times.go"
 	const standby, takeoverTest = "internal/core/firing/standby.go", "TestInterruptedTakeoverAtAnEpochStartGivesNoRightToAttest"
 	const epochHasBegun = "!f.now.Accepted.Earliest.Before(f.spec.EpochStart(epoch))"
 	const dueTest = "TestLockDoesNotLiftTheFenceOfDutiesThatWereDue"
@@ -29,12 +30,12 @@ func listRestartMutants() []restartMutant {
 		{"lock's epoch comes from the estimate", "TestLockIsNotWrittenWhileOnlyTheEstimateIsInItsEpoch", []replacement{
 			{locks, "f.now.Accepted.Earliest", "f.now.Estimate"},
 		}},
-		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fences, "coverTime(f.config.Start.LastEarliest)", ""}}},
-		{"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst", []replacement{{fences, "stored.IsGlobal()", "stored == nil"}}},
-		{"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, "return f.now.Accepted.DateLead", "return 0"}}},
-		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fences, " || f.endsBeforeDates(fence)", ""}}},
+		{"fence ignores the last commit", "TestFenceOfASlowClockCoversTheLastCommit", []replacement{{fenceTimes, "coverTime(f.config.Start.LastEarliest)", ""}}},
+		{"fence ignores the epochs of stored fences", "TestSecondFenceOfASlowClockCoversTheEpochOfTheFirst", []replacement{{fenceTimes, "stored.IsGlobal()", "stored == nil"}}},
+		{"fence ignores the Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fenceTimes, "lead = f.now.Accepted.DateLead", "lead = 0"}}},
+		{"fence ignores later Date headers", "TestFenceOfASlowClockCoversTheDateHeaders", []replacement{{fenceTimes, "case isLater || ", "case "}}},
 		{"ended fence keeps its date", "TestCorrectionOfASlowClockMovesAnEndedFence", []replacement{
-			{fences, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
+			{fenceTimes, "fence.Clock.ClockID != clockID", "fence.Clock.ClockID != clockID && fence.LastEpoch >= f.getEpoch()"},
 		}},
 		{"lock lifts a stored fence", "TestLockDoesNotLiftAStoredFence", []replacement{
 			{fences, "range start.Fences {", "range start.Fences {\nstored.Exemption = f.findExemption()"},
@@ -61,15 +62,15 @@ func listRestartMutants() []restartMutant {
 		{"lock lifts the fence of earlier duties", dueTest, []replacement{
 			{fences, "	slot := f.spec.SlotAt(fence.DueBefore)", "if f.isExempt(fence) { return time.Time{} }\nslot := f.spec.SlotAt(fence.DueBefore)"},
 		}},
-		{"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly", []replacement{{fences, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}}},
-		{"fence ends at the estimate", dueTest, []replacement{{fences, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
+		{"fence's instant has no margin", "TestFenceCoversASlotThatWasOpenedEarly", []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin + time.Nanosecond"}}},
+		{"fence ends at the estimate", dueTest, []replacement{{fenceTimes, "margin + time.Nanosecond", "0*margin - f.config.MaxDrift"}}},
 		{"downtime never bars the epoch", "TestDowntimeAcrossAnEpochStartBarsItsAttestations", []replacement{
 			{fences, " && fence.FirstSlot >= f.spec.FirstSlot(fence.LastEpoch)", ""}, {standby, "len(moved.Indices) > 0", "false"},
 		}},
 		{"interrupted takeover counts as a run", takeoverTest, []replacement{{standby, "f.getTakeoverRemainder(fence, refreshedAt) > 0", "false"}}},
 		{"lock does not wait for the takeover", takeoverTest, []replacement{{locks, " && f.getTakeoverDelay() <= 0", ""}}},
 		{"fence keeps the date of a slow clock", "TestFenceIsDatedAgainByACorrectedClock", []replacement{
-			{fences, "fence.Clock.ClockID != clockID", "false"},
+			{fenceTimes, "fence.Clock.ClockID != clockID", "false"},
 		}},
 		{"removal is stored in the background", "TestRemovalIsRecordedBeforeTheReloadReturns", []replacement{
 			{"internal/actor/reload.go", "removed = change.removed;", "removed = nil;"},

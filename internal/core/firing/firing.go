@@ -252,8 +252,6 @@ func (f *Firer) ProcessDueWork() {
 	if f.spec != nil && f.now.Confirmed {
 		f.startCursor()
 		f.assignFenceTimes()
-	} else if f.spec != nil {
-		f.deferDateLead()
 	}
 	if f.cursor.state != cursorUnset {
 		f.updateRootPermissions()

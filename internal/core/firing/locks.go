@@ -98,7 +98,7 @@ func (f *Firer) updateLocks() {
 	epoch := f.getEpoch()
 	f.locks = slices.DeleteFunc(f.locks, func(l lock) bool { return l.Epoch < epoch })
 	// No later boot can postpone a fence that awaits the Date headers, and the lock would exempt the epoch from that boot's fence.
-	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsDates }) {
+	if !f.canWriteLock(epoch) || slices.ContainsFunc(f.fences, func(fence fence) bool { return fence.awaitsClock() }) {
 		return
 	}
 	for index := range f.locks {

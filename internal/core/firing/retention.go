@@ -29,7 +29,7 @@ func (c *retentionClock) getTime(counter clock.Counter) time.Time {
 // be two epochs fast, and after its correction the cursor stays that far ahead.
 func (f *Firer) getFirstRetainedSlot() duty.Slot {
 	slot := min(f.cursor.slot, f.spec.SlotAt(f.now.Accepted.Latest), f.spec.SlotAt(f.background.retention.getTime(f.now.Counter)))
-	if !f.now.Record.IsAccepted {
+	if f.now.Record.State != clock.Accepted {
 		slot -= min(slot, f.spec.FirstSlot(2))
 	}
 	retainedSlotCount := duty.Slot(f.config.Retention / f.spec.SlotDuration)

@@ -206,7 +206,7 @@ func (f *Firer) skipUnknownEpochs() {
 
 // keepDutiesBeforeAddition keeps the complete duties of the cursor's slot that the fence of an addition at this time bars.
 func (f *Firer) keepDutiesBeforeAddition() {
-	if !f.spec.SlotStart(f.cursor.slot).Before(f.getDueBefore(f.now.Counter)) {
+	if !f.spec.SlotStart(f.cursor.slot).Before(f.addFenceMargin(f.now.Accepted.Latest)) {
 		return
 	}
 	for dutyType := range duty.TypeCount {

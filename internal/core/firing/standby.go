@@ -96,13 +96,6 @@ func (f *Firer) getUncountedDowntime() time.Duration {
 	return max(f.now.Accepted.Latest.Sub(time.Unix(0, int64(former.LatestOffset)+int64(f.now.Counter))), 0)
 }
 
-// mayFollowAPause reports whether the interval spans the kept clock and a later wall clock. getUncountedDowntime is zero
-// until that is selected, but duties can fire before then.
-func (f *Firer) mayFollowAPause() bool {
-	accepted := &f.now.Accepted
-	return f.now.IsSelecting && f.now.Wall.Sub(accepted.Earliest) > accepted.Latest.Sub(f.now.Wall)
-}
-
 // requestStandbyFence bars what a standby can have fired since the previous process stopped.
 func (f *Firer) requestStandbyFence() {
 	f.marker.isContinuous = false

@@ -24,15 +24,9 @@ const wrongRootRules = `((P2/orphaned_definition|P3/stale_answer|P5/\w+) ?)+`
 const lostFiringRules = `(P5/(not_fired|fired_late|no_quorum) ?)+`
 
 var knownFailuresByPlan = map[string]knownFailure{
-	"correction_among_empty_slots":                        {bugName: "slew-undoes-a-rejected-step", ruleNames: "P1/slot_withheld P5/not_fired"},
-	"most_dates_reject_a_correction":                      {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
-	"primary_continues_the_kept_clock_from_an_old_record": {bugName: "slew-undoes-a-rejected-step", ruleNames: "P2/fired_before_due"},
-
-	"lagging_upstreams_share_a_backward_step": {bugName: "new-store-waits-for-a-recent-head", ruleNames: "P1/slot_withheld P1/stream_ended"},
 
 	"root_of_an_empty_epoch_without_events": {bugName: "silent-return-to-older-head", ruleNames: lostFiringRules},
 
-	"one_date_of_two_shares_a_fast_clock":                  {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"first_date_hides_a_fast_standby":                      {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"fast_standby_beside_an_upstream_without_dates":        {bugName: "standby-with-a-wrong-clock", ruleNames: "P2/fired_twice"},
 	"demo_reorgs_a_justified_epoch":                        {bugName: "lock-bars-earlier-attestations", missClass: "moved_after_lock"},
@@ -49,15 +43,10 @@ var knownFailuresByPlan = map[string]knownFailure{
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
 	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
-	"slew_follows_a_corrected_clock":                        {bugName: "slew-after-a-corrected-clock", ruleNames: "P1/slot_status P5/fired_late"},
-	"slew_undoes_a_rejected_step":                           {bugName: "slew-undoes-a-rejected-step", ruleNames: lostFiringRules},
-	"reboot_beside_a_hung_majority":                         {bugName: "reboot-beside-a-hung-majority", ruleNames: lostFiringRules},
-	"addition_just_before_an_epoch":                         {bugName: "old-date-extends-a-fence", ruleNames: lostFiringRules},
 	"optimistic_fork_beside_a_frozen_upstream":              {bugName: "optimistic-fork-beside-a-frozen-upstream", missClass: "unsettled_upstream_fault"},
 	"first_balancer_has_a_frozen_backend":                   {bugName: "balancer-suspends-the-root", ruleNames: lostFiringRules},
 	"proxy_releases_a_reverted_reorg":                       {bugName: "late-reorg-event-ends-the-leases", ruleNames: "P3/unresolved_without_cause"},
 	"first_forks_in_empty_slots_without_a_healthy_majority": {bugName: "fork-beside-empty-slots", missClass: "unsettled_upstream_fault"},
-	"brief_step_beside_a_time_source":                       {bugName: "small-clock-error-is-accepted", ruleNames: "P2/fired_before_due"},
 }
 
 func TestLimits(t *testing.T) {
