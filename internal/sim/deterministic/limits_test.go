@@ -39,7 +39,6 @@ var knownFailuresByPlan = map[string]knownFailure{
 
 	"all_upstreams_misname_their_roots":                     {bugName: "misnamed-root-without-a-reference", ruleNames: `P2/wrong_definition [\w/ ]+`},
 	"misnamed_root_becomes_the_root_of_an_empty_epoch":      {bugName: "misnamed-root-without-a-reference", ruleNames: `((P2/wrong_definition|P3/wrong_answer) ?)+`},
-	"shrunk_seed_7300243":                                   {bugName: "misnamed-root-without-a-reference", ruleNames: "P3/wrong_answer"},
 	"first_balancer_has_a_backend_on_an_optimistic_fork":    {bugName: "balancers-outvote-a-healthy-upstream", ruleNames: wrongRootRules},
 	"fork_of_an_empty_epoch_ends_without_an_event":          {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
 	"reorg_empties_an_epoch_during_a_downtime":              {bugName: "final-root-outlives-an-unseen-reorg", ruleNames: wrongRootRules},
