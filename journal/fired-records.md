@@ -31,6 +31,10 @@ reported miss. But `dutyd records` would show such a record as `fired` before th
 Costs: with `--commit-lead` each firing has a second sync, off its path, and a full disk between the two leaves it `unconfirmed`. Each slot with a miss has one more sync.
 A redelivery after a restart waits for the vote on its root, up to 1 s. The runtime directory has two kinds of file fewer.
 
+On seeds 1 to 400 of 200 slots, with one checker, neither version has a repeat or a lost record. Canonical firings go from 1,973,065 to 1,972,667, and late ones from 320 to 334.
+Failing plans go from 76 to 82. The two seeds that were traced, 136 and 168, differ in an upstream's or a clock's timing, which follows the shifted random numbers.
+Plans with a sync of 150 to 600 ms at 2 s slots, with and without a lead and with a miss in every slot, lose the same duties before and after, so the prompt commits cost none.
+
 ## Copies of a running node
 
 A copy that spans a rotation has an old log that ends before the length in the next log's checkpoint. Copying the newest log first avoids that, but no tool does.

@@ -11,6 +11,6 @@ faults:
   # Each restart follows the attestations by 667 ms and precedes their deadline by 1.5 s.
   - {kind: kill, targets: [2], slot: 130, offset: 2s, duration: 10ms}
   - {kind: wipe, targets: [3], slot: 131, offset: 2s, duration: 10ms}
-  # No commit is in progress at this offset: one that is saved without its marker and outcome is listed as unconfirmed.
+  # No commit is in progress at this offset: one that is saved without its marker and its abort is listed as fired.
   - {kind: full_disk, targets: [1], slot: 131, offset: 3300ms}
   - {kind: terminate, targets: [2], slot: 132, offset: 900ms, duration: 2s}
